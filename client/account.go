@@ -1,25 +1,11 @@
 package client
 
-import (
-	"crypto/rand"
-	"sync"
-	"sync/atomic"
-	"time"
-
-	"pinegate.example/cordon/internal/submission"
-)
-
-// sessionLifetime is how long one HPKE encapsulation is used.
-const sessionLifetime = 10 * time.Minute
+import "sync/atomic"
 
 // account is one identity's state in one collection.
 type account struct {
 	// position is the highest that the identity has seen in a receipt.
 	position atomic.Uint64
-
-	mutex            sync.Mutex
-	session          *submission.Session
-	sessionStartedAt time.Time
 }
 
 func (a *account) observePosition(position uint64) {
@@ -28,19 +14,4 @@ func (a *account) observePosition(position uint64) {
 			return
 		}
 	}
-}
-
-func (a *account) getSession(target *collectionState, now time.Time) (*submission.Session, error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	key := target.key.current.Load().PublicKey
-	if a.session == nil || a.session.Key.Epoch != key.Epoch || now.Sub(a.sessionStartedAt) > sessionLifetime {
-		session, err := submission.NewSessionWithKey(rand.Reader, target.directory, target.Collection, key)
-		if err != nil {
-			return nil, err
-		}
-		session.Roots = &target.dependencyRoots
-		a.session, a.sessionStartedAt = session, now
-	}
-	return a.session, nil
 }

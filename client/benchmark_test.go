@@ -22,8 +22,12 @@ type blockConnection struct {
 	cancel            context.CancelFunc
 }
 
-func (c *blockConnection) Send(message *wire.Message) error {
-	c.inbound <- message
+func (c *blockConnection) SendPaced(message *wire.Message, _ time.Duration) error {
+	if message.GetPing() != nil {
+		c.outbound <- message
+	} else {
+		c.inbound <- message
+	}
 	return nil
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -24,6 +23,10 @@ type call struct {
 	// followsUpgrades hands a receipt that an upgrade may explain to a follower, and isUnbound the whole call.
 	followsUpgrades, isUnbound bool
 	isFirstAttempt             bool
+	shape                      resultShape
+	// reservedBytes is the size that the next submission reserves for the result.
+	reservedBytes          int
+	hasEnlargedReservation bool
 
 	// mutex orders markSent against completion, so that "not sent" is always true.
 	mutex  sync.Mutex
@@ -40,7 +43,7 @@ func (c *call) start() {
 		return
 	}
 	shard, isCrossShard := c.transaction.Locate(len(c.target.routes))
-	c.route = c.target.routes[shard]
+	c.route, c.shape = c.target.routes[shard], getResultShape(c.transaction)
 	pendingCount, pendingBytes := c.addToQueueSize(1)
 	switch {
 	case c.owner.isClosed.Load() || c.owner.engine.ctx.Err() != nil:
@@ -56,17 +59,30 @@ func (c *call) addToQueueSize(sign int64) (pendingCount, pendingBytes int64) {
 	return c.route.pendingCount.Add(sign), c.route.pendingBytes.Add(sign * int64(len(c.transaction.Encoded)))
 }
 
-func (c *call) waitForResult() (*Receipt, error) {
+func (c *call) waitForResult() (*Receipt, error) { return c.startAwaited().waitForResult(c.ctx) }
+
+// awaitedCall is a started call whose result one goroutine will take.
+type awaitedCall struct {
+	call    *call
+	results chan Result
+}
+
+func (c *call) startAwaited() awaitedCall {
 	results := make(chan Result, 1)
 	c.done = func(result Result) { results <- result }
 	c.start()
+	return awaitedCall{c, results}
+}
+
+// waitForResult abandons the call if ctx ends first.
+func (a awaitedCall) waitForResult(ctx context.Context) (*Receipt, error) {
 	select {
-	case result := <-results:
+	case result := <-a.results:
 		return result.Receipt, result.Err
-	case <-c.ctx.Done():
-		c.abandon(c.ctx.Err())
+	case <-ctx.Done():
+		a.call.abandon(ctx.Err())
 	}
-	result := <-results
+	result := <-a.results
 	return result.Receipt, result.Err
 }
 
@@ -143,9 +159,7 @@ func (c *call) abandon(cause error) {
 	if !isClaimed {
 		return
 	}
-	if linkErr := c.route.findLinkError(); linkErr != nil && cause != nil && reason == ReasonNoReply {
-		cause = fmt.Errorf("%w; %w", cause, linkErr)
-	}
+	cause = c.route.explainCause(cause, reason)
 	if sentAt.IsZero() {
 		c.done(Result{Err: &NotSentError{Cause: cause}})
 		return

@@ -18,8 +18,8 @@ import (
 )
 
 // RetryWindow is how long after its first send a transaction is retried or can be
-// resolved. Executors remember an idempotency key for longer.
-const RetryWindow = 24 * time.Hour
+// resolved: 24 hours. Executors remember an idempotency key for longer.
+const RetryWindow = ledger.RetryPeriod
 
 // DefaultQueueLimit is the default of WithQueueLimit.
 const DefaultQueueLimit = 100_000
@@ -157,7 +157,7 @@ func (c *Client) Submit(ctx context.Context, transaction Transaction) (*Receipt,
 
 // SubmitAsync is Submit without waiting. It does not retain transaction, and calls
 // done exactly once, possibly before it returns. done runs on a shared goroutine and
-// must not block. The end of ctx is noticed within about 25 ms, or that long per
+// must not block. The end of ctx is noticed within about 100 ms, or 25 ms per
 // thousand submissions that wait for an overloaded shard.
 func (c *Client) SubmitAsync(ctx context.Context, transaction Transaction, done func(Result)) {
 	pending, err := c.newCall(ctx, transaction)
@@ -176,10 +176,11 @@ func (c *Client) Resolve(ctx context.Context, unknown *UnknownError) (*Receipt, 
 	if unknown == nil || unknown.owner != c {
 		return nil, errors.New("resolve: the UnknownError is not from this client")
 	}
-	return (&call{
+	receipt, err := (&call{
 		ctx: ctx, owner: c, target: unknown.target, transaction: unknown.transaction, sentAt: unknown.SentAt, reason: unknown.Reason,
 		isUnbound: unknown.transaction.HasCall(),
 	}).waitForResult()
+	return unknown.next.continueAfter(ctx, receipt, err)
 }
 
 // findTarget returns a collection to which c can submit.

@@ -51,29 +51,31 @@ func requireCounter(t *testing.T, client *Client, expected int) {
 }
 
 func TestOperationsAndReceipts(t *testing.T) {
-	client := openClient(t, submissiontest.StartCluster(t))
-	requireReceipt(t, client, StatusApplied, "all", Put("lot", []byte{0, 0xff}))
-	receipt := requireReceipt(t, client, StatusApplied, "maker",
-		RequireAbsent("a"), RequireExists("lot").From("all"), Copy("all", "lot", "copy"), RequireEquals("copy", []byte{0, 0xff}),
-		Add("a", 7).WithMaximum(7), Transfer("a", 2, "b"), Delete("copy"), GetFrom("maker", "copy"), RequireUnchangedSince("c", 0))
-	var values string
-	for _, value := range receipt.Values {
-		values += string(value.Data) + ","
-	}
-	position, _ := receipt.ID.GetDependencyPosition("all")
-	if values != "\x00\xff,7,5,2,," || receipt.Values[4].Exists || receipt.ID.String() != "maker:1[all:1]" || position != 1 {
-		t.Errorf("got values %q and ID %s", values, receipt.ID)
-	}
-	receipt = requireReceipt(t, client, StatusRefused, "maker", Get("a"), Add("a", -6).WithMinimum(0))
-	if receipt.Reason != ReasonOutOfBounds || receipt.OperationIndex != 1 || receipt.Values != nil {
-		t.Errorf("got %+v", receipt)
-	}
-	for _, source := range []string{"maker", "supplier"} {
-		invalidRead := Transaction{Collection: "all", Operations: []Operation{GetFrom(source, "a")}}
-		if result := requireStatus(t, submitAsync(t.Context(), client, invalidRead), StatusNotSent); !errors.Is(result.Err, ErrNotADependency) {
-			t.Errorf("a read of %s returned %v", source, result.Err)
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		client := cluster.client
+		requireReceipt(t, client, StatusApplied, "all", Put("lot", []byte{0, 0xff}))
+		receipt := requireReceipt(t, client, StatusApplied, "maker",
+			RequireAbsent("a"), RequireExists("lot").From("all"), Copy("all", "lot", "copy"), RequireEquals("copy", []byte{0, 0xff}),
+			Add("a", 7).WithMaximum(7), Transfer("a", 2, "b"), Delete("copy"), GetFrom("maker", "copy"), RequireUnchangedSince("c", 0))
+		var values string
+		for _, value := range receipt.Values {
+			values += string(value.Data) + ","
 		}
-	}
+		position, _ := receipt.ID.GetDependencyPosition("all")
+		if values != "\x00\xff,7,5,2,," || receipt.Values[4].Exists || receipt.ID.String() != "maker:1[all:1]" || position != 1 {
+			t.Errorf("got values %q and ID %s", values, receipt.ID)
+		}
+		receipt = requireReceipt(t, client, StatusRefused, "maker", Get("a"), Add("a", -6).WithMinimum(0))
+		if receipt.Reason != ReasonOutOfBounds || receipt.OperationIndex != 1 || receipt.Values != nil {
+			t.Errorf("got %+v", receipt)
+		}
+		for _, source := range []string{"maker", "supplier"} {
+			invalidRead := Transaction{Collection: "all", Operations: []Operation{GetFrom(source, "a")}}
+			if result := requireStatus(t, submitAsync(t.Context(), client, invalidRead), StatusNotSent); !errors.Is(result.Err, ErrNotADependency) {
+				t.Errorf("a read of %s returned %v", source, result.Err)
+			}
+		}
+	})
 }
 
 func TestInvalidTransactionIsNotSent(t *testing.T) {
@@ -102,24 +104,25 @@ func TestInvalidTransactionIsNotSent(t *testing.T) {
 }
 
 func TestMinimumsNameOnlyReadDependencies(t *testing.T) {
-	cluster := submissiontest.StartCluster(t)
-	client := openClient(t, cluster)
-	requireReceipt(t, client, StatusApplied, "all", Put("a", nil))
-	var minimums atomic.Pointer[[]*wire.MinimumPosition]
-	cluster.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
-		minimums.Store(&received.Envelope.Minimums)
-		return submissiontest.AnswerCorrectly(orderer, received)
-	})
-	requireReceipt(t, client, StatusApplied, "maker", GetFrom("all", "a"), GetFrom("all", "b"))
-	if actual := *minimums.Load(); len(actual) != 1 || actual[0].Collection != cluster.Consortium.Shared || actual[0].Position != 1 {
-		t.Errorf("got minimums %v, expected all:1", actual)
-	}
-	for _, collection := range []string{"maker", "all"} {
-		requireReceipt(t, client, StatusApplied, collection, GetFrom(collection, "a"))
-		if actual := *minimums.Load(); len(actual) != 0 {
-			t.Errorf("%s: got minimums %v, expected none", collection, actual)
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		client := cluster.client
+		requireReceipt(t, client, StatusApplied, "all", Put("a", nil))
+		var minimums atomic.Pointer[[]*wire.MinimumPosition]
+		cluster.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
+			minimums.Store(&received.Envelope.Minimums)
+			return submissiontest.AnswerCorrectly(orderer, received)
+		})
+		requireReceipt(t, client, StatusApplied, "maker", GetFrom("all", "a"), GetFrom("all", "b"))
+		if actual := *minimums.Load(); len(actual) != 1 || actual[0].Collection != cluster.Consortium.Shared || actual[0].Position != 1 {
+			t.Errorf("got minimums %v, expected all:1", actual)
 		}
-	}
+		for _, collection := range []string{"maker", "all"} {
+			requireReceipt(t, client, StatusApplied, collection, GetFrom(collection, "a"))
+			if actual := *minimums.Load(); len(actual) != 0 {
+				t.Errorf("%s: got minimums %v, expected none", collection, actual)
+			}
+		}
+	})
 }
 
 func TestIdentitiesSubmitConcurrently(t *testing.T) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -24,11 +25,15 @@ var ErrUnknownContract = errors.New("unknown contract")
 //
 // The client computes the keys with the contract's own code, which it caches, and
 // follows upgrades by itself. An error of that code makes the transaction not sent.
+// So does a decimal argument that a 64-bit float would round, or text that is not valid Unicode.
 func Call(contract, function string, arguments any) Operation {
 	var encoded bytes.Buffer
 	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false) // An escape has six bytes, which count against the limit of arguments.
 	err := encoder.Encode(arguments)
+	if err == nil {
+		err = cmp.Or(checkUnicode(arguments, encoded.Bytes()), script.CheckDecimals(encoded.Bytes()))
+	}
 	return Operation{kind: kindCall, key: contract, function: function, value: bytes.TrimSpace(encoded.Bytes()), err: err}
 }
 
@@ -46,7 +51,7 @@ func convertEvents(encoded []*wire.Event) (events []Event) {
 	return events
 }
 
-// Contract is a contract of one collection. ApproveContract uses only Name and Source.
+// Contract is a contract of one collection. ApproveContract uses only Name, Source and ReviewedPosition.
 type Contract struct {
 	// Name has 1 to 64 lower-case letters, digits, hyphens and underscores.
 	Name string `json:"name"`
@@ -61,6 +66,9 @@ type Contract struct {
 	// The version runs at every position after Position, whose block time is InstalledAt.
 	Position    uint64    `json:"position,omitempty"`
 	InstalledAt time.Time `json:"installed_at,omitzero"`
+	// ReviewedPosition is the position as of which the approver has reviewed the records that Source would
+	// newly protect. Nil selects the latest position at the start of ApproveContract.
+	ReviewedPosition *uint64 `json:"-"`
 	// Proposals are the sources that only some members have approved.
 	Proposals []Proposal `json:"proposals,omitempty"`
 }
@@ -82,7 +90,9 @@ func (c *collectionState) convertContract(entry *wire.ContractEntry) Contract {
 	digests := make(map[ledger.CompanyID]string)
 	for _, approval := range entry.Approvals {
 		digest := hex.EncodeToString(approval.SourceDigest)
-		digests[ledger.CompanyID(approval.Company)] = digest
+		if !approval.Tentative {
+			digests[ledger.CompanyID(approval.Company)] = digest
+		}
 		if !slices.ContainsFunc(converted.Proposals, func(p Proposal) bool { return p.Digest == digest }) {
 			converted.Proposals = append(converted.Proposals, Proposal{Digest: digest})
 		}
@@ -118,28 +128,40 @@ func (e *RefusedError) Error() string {
 
 // ApproveContract approves c.Source as the contract c.Name on behalf of the client's company,
 // in place of its earlier approval. The approval that completes the members' installs it.
-// The credential must administer contracts. It is harmless to approve the same source again.
+// The credential must administer contracts. An approval also covers the records that the source
+// newly protects: a write to one of them after c.ReviewedPosition makes it refused, or later outdated.
 // The error is a *NotSentError, an *UnknownError or a *RefusedError.
 func (c *Client) ApproveContract(ctx context.Context, collection string, approved Contract) (*Approval, error) {
 	target, err := c.findTarget(collection)
 	if err != nil {
 		return nil, &NotSentError{Cause: err}
 	}
-	if _, failure := contract.Compile(approved.Name, approved.Source, &script.Budget{Steps: script.MaxSteps}); failure != nil {
+	if err := script.CheckSourceText(approved.Name, approved.Source); err != nil {
+		return nil, &NotSentError{Cause: fmt.Errorf("%w: %w", ErrInvalid, err)}
+	}
+	program, failure := contract.Compile(approved.Name, approved.Source, &script.Budget{Steps: script.MaxSteps})
+	if failure != nil {
 		return nil, &NotSentError{Cause: fmt.Errorf("%w: %w", ErrInvalid, failure)}
 	}
-	receipt, err := c.submitBody(ctx, target, &wire.Transaction{Approval: &wire.Approval{Contract: approved.Name, Source: approved.Source}})
+	var receipt *Receipt
+	if len(program.ProtectedPrefixes) > 0 && len(target.Committee) > 1 {
+		approved.Source = bytes.Clone(approved.Source) // Resolve may use it after this call has returned.
+		receipt, err = reviewedApproval{c, target, approved}.submitApproval(ctx)
+	} else {
+		body := &wire.Transaction{Approval: &wire.Approval{Contract: approved.Name, Source: approved.Source}}
+		receipt, err = c.submitBody(ctx, target, body)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if receipt.Status != StatusApplied {
 		return nil, &RefusedError{receipt}
 	}
-	var entry wire.ContractEntry
-	if len(receipt.Values) != 1 || entry.UnmarshalVT(receipt.Values[0].Data) != nil {
-		return nil, errUnexpectedResult
+	entry, err := decodeContractEntry(receipt)
+	if err != nil {
+		return nil, err
 	}
-	approval := &Approval{Receipt: receipt, Contract: target.convertContract(&entry)}
+	approval := &Approval{Receipt: receipt, Contract: target.convertContract(entry)}
 	for _, proposal := range approval.Contract.Proposals {
 		if slices.Contains(proposal.ApprovedBy, c.GetCompany()) {
 			approval.WaitingFor = proposal.WaitingFor

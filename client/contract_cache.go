@@ -137,7 +137,7 @@ func (c *Client) loadProgram(ctx context.Context, target *collectionState, name 
 }
 
 func compileInstalled(name string, source []byte) (*script.Program, error) {
-	program, failure := contract.Compile(name, source, &script.Budget{Steps: script.MaxSteps})
+	program, failure := contract.CompileInstalled(name, source)
 	if failure != nil {
 		return nil, fmt.Errorf("an installed contract does not compile; check that the nodes' version matches this program's: %w", failure)
 	}

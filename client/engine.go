@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"pinegate.example/cordon/internal/crypto"
@@ -21,6 +22,9 @@ import (
 // scanInterval is the resolution of timeouts, backoffs and asynchronous cancellation.
 const scanInterval = 25 * time.Millisecond
 
+// healthyScanInterval replaces scanInterval for the requests that a route has sent, while none can need a retry.
+const healthyScanInterval = 4 * scanInterval
+
 // engine is the state that the identities of one Open share. A transaction moves
 // from a call into a request, which waits in its route's sendQueue until the
 // congestionWindow admits it, and is then signed and sent over a link.
@@ -31,6 +35,7 @@ type engine struct {
 	dial       dialFunc
 	queueLimit int64
 
+	clusters        []*cluster
 	collections     map[string]*collectionState
 	collectionsByID map[ledger.CollectionID]*collectionState
 
@@ -54,8 +59,10 @@ type collectionState struct {
 	supersets       []*collectionState
 	routes          []*route
 	dependencyRoots submission.DependencyRoots
+	crossSession    sessionSlot
 	contracts       contractCache
 	key             collectionKey
+	clockEra        clockEra
 }
 
 // cluster is the engine's state for one shard of its company.
@@ -64,6 +71,7 @@ type cluster struct {
 	faultBound int
 	links      []*link
 	verifier   *bundleVerifier
+	pings      pingState
 }
 
 func newEngine(profile *wire.ClientProfile, settings options) (*engine, error) {
@@ -90,13 +98,19 @@ func newEngine(profile *wire.ClientProfile, settings options) (*engine, error) {
 	if e.company == nil {
 		return nil, fmt.Errorf("company %d is not in the directory", profile.Company)
 	}
-	clusters := make([]*cluster, directory.ShardCount)
-	for shard := range clusters {
-		if clusters[shard], err = e.newCluster(ledger.ClusterID{Company: e.company.ID, Shard: shard}); err != nil {
-			return nil, err
-		}
+	e.clusters = make([]*cluster, directory.ShardCount)
+	// Preparing a cluster's threshold key takes most of a millisecond.
+	var group errgroup.Group
+	for shard := range e.clusters {
+		group.Go(func() (err error) {
+			e.clusters[shard], err = e.newCluster(ledger.ClusterID{Company: e.company.ID, Shard: shard})
+			return err
+		})
 	}
-	e.addCollections(clusters, settings.keyLease)
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	e.addCollections(settings.keyLease)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.workers.start(runtime.GOMAXPROCS(0))
 	e.goroutines.Go(e.scanRoutes)
@@ -115,7 +129,7 @@ func (e *engine) newCluster(id ledger.ClusterID) (*cluster, error) {
 	return c, nil
 }
 
-func (e *engine) addCollections(clusters []*cluster, keyLease time.Duration) {
+func (e *engine) addCollections(keyLease time.Duration) {
 	// One preferred orderer per collection and shard keeps down the number of orderers
 	// that verify each bundle. The random offset spreads processes over the orderers.
 	offset := rand.N(e.directory.OrdererCount())
@@ -123,7 +137,7 @@ func (e *engine) addCollections(clusters []*cluster, keyLease time.Duration) {
 		target := &collectionState{Collection: collection, directory: e.directory, index: index}
 		target.key.initialize(e.profile, collection, keyLease)
 		target.contracts.fetchLock = semaphore.NewWeighted(1)
-		for _, c := range clusters {
+		for _, c := range e.clusters {
 			target.routes = append(target.routes, &route{
 				target:   target,
 				cluster:  c,
@@ -133,6 +147,7 @@ func (e *engine) addCollections(clusters []*cluster, keyLease time.Duration) {
 				window:   congestionWindow{limit: maxWindow},
 				selector: ordererSelector{
 					links:          c.links,
+					pings:          &c.pings,
 					preferredIndex: (offset + index) % len(c.links),
 					suspicions:     make([]suspicion, len(c.links)),
 				},
@@ -186,12 +201,17 @@ func (e *engine) scanRoutes() {
 		case <-e.ctx.Done():
 			return
 		case <-ticker.C:
+			for _, c := range e.clusters {
+				now := time.Now()
+				c.compareOrderers(now)
+				c.pingOrderers(now)
+			}
 			e.visitRoutes((*route).scanRequests)
 		}
 	}
 }
 
-// close closes the routes first, since only an open route starts a link.
+// close closes the routes first, since only an open route or the scanning goroutine starts a link.
 func (e *engine) close() {
 	e.closeOnce.Do(func() {
 		e.visitRoutes((*route).close)

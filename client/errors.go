@@ -17,6 +17,7 @@ var (
 	ErrNotADependency    = errors.New("a transaction reads only its own collection and those with all of its members and more")
 	ErrNoCredential      = errors.New("the profile has no credential for the collection")
 	ErrRetryWindow       = errors.New("the retry window has ended")
+	ErrUnreachable       = errors.New("the orderers are unreachable")
 )
 
 // NotSentError reports that no copy of the transaction left the client in this
@@ -32,7 +33,7 @@ func (e *NotSentError) Unwrap() error { return e.Cause }
 
 // UnknownError reports that a transaction was sent and has no receipt. It may
 // have applied, and may still apply. Client.Resolve finds out; so does submitting
-// the same operations with IdempotencyKey, from any process with the same profile.
+// the same operations with IdempotencyKey, from any process with the same client name.
 type UnknownError struct {
 	Reason Reason
 	// Cause is why the client stopped retrying. It is nil if Reason is why.
@@ -44,13 +45,25 @@ type UnknownError struct {
 	owner       *Client
 	target      *collectionState
 	transaction *contract.Transaction
+	next        continuation
 }
 
 func (e *UnknownError) Error() string {
-	if e.Cause == nil {
-		return fmt.Sprintf("transaction outcome unknown (%s)", e.Reason)
+	summary := "transaction outcome unknown"
+	if e.IsReadOnly() {
+		summary = "read not answered"
 	}
-	return fmt.Sprintf("transaction outcome unknown (%s): %v", e.Reason, e.Cause)
+	if e.Cause == nil {
+		return fmt.Sprintf("%s (%s)", summary, e.Reason)
+	}
+	return fmt.Sprintf("%s (%s): %v", summary, e.Reason, e.Cause)
+}
+
+// IsReadOnly reports whether the transaction only reads, so that it has changed nothing whatever its outcome.
+// A call never counts as such, since another version of its contract may write.
+func (e *UnknownError) IsReadOnly() bool {
+	t := e.transaction
+	return t != nil && t.IsReadOnly() && !t.HasCall() && t.Revocation == nil
 }
 
 // Unwrap returns Cause.

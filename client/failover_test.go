@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -55,37 +56,38 @@ func TestFailoverFromFaultyOrderer(t *testing.T) {
 		"undefined reason":  submissiontest.RejectWith(99),
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := submissiontest.StartCluster(t)
-			_, submissionCount := corruptFirstOrderer(cluster, behavior)
-			client := openClient(t, cluster)
-			result := requireStatus(t, submitAsync(t.Context(), client, increment), StatusApplied)
-			if elapsed := time.Since(result.SentAt); (elapsed >= initialTimeout) != (name == "silence") {
-				t.Errorf("failover took %s", elapsed)
-			}
-			requireCounter(t, client, 1)
-			if count := submissionCount.Load(); count != 1 {
-				t.Errorf("the faulty orderer got %d submissions, expected 1", count)
-			}
-			expectedCount := map[string]uint64{"invalid signature": 1, "invalid reply": 1, "no reply": 1}[name]
-			if count := client.CountInvalidReceipts(); count != expectedCount {
-				t.Errorf("%d invalid receipts, expected %d", count, expectedCount)
-			}
+			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+				client := cluster.client
+				_, submissionCount := corruptFirstOrderer(cluster.Cluster, behavior)
+				result := requireStatus(t, submitAsync(t.Context(), client, increment), StatusApplied)
+				if elapsed := time.Since(result.SentAt); (elapsed >= initialTimeout) != (name == "silence") {
+					t.Errorf("failover took %s", elapsed)
+				}
+				requireCounter(t, client, 1)
+				if count := submissionCount.Load(); count != 1 {
+					t.Errorf("the faulty orderer got %d submissions, expected 1", count)
+				}
+				expectedCount := map[string]uint64{"invalid signature": 1, "invalid reply": 1, "no reply": 1}[name]
+				if count := client.CountInvalidReceipts(); count != expectedCount {
+					t.Errorf("%d invalid receipts, expected %d", count, expectedCount)
+				}
+			})
 		})
 	}
 }
 
 func TestFailoverFromBrokenConnection(t *testing.T) {
-	cluster := submissiontest.StartCluster(t)
-	faulty, _ := corruptFirstOrderer(cluster, submissiontest.WithholdReply)
-	client := openClient(t, cluster)
-	pending := submitAsync(t.Context(), client, increment)
-	transporttest.WaitUntil(t, "the submission arrives", func() bool { return faulty.Load() != nil })
-	faulty.Load().Stop()
-	if elapsed := time.Since(requireStatus(t, pending, StatusApplied).SentAt); elapsed >= initialTimeout {
-		t.Errorf("failover took %s", elapsed)
-	}
-	requireCounter(t, client, 1)
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		client := cluster.client
+		faulty, _ := corruptFirstOrderer(cluster.Cluster, submissiontest.WithholdReply)
+		pending := submitAsync(t.Context(), client, increment)
+		transporttest.WaitUntil(t, "the submission arrives", func() bool { return faulty.Load() != nil })
+		cluster.setDown(true, slices.Index(cluster.Orderers, faulty.Load()))
+		if elapsed := time.Since(requireStatus(t, pending, StatusApplied).SentAt); elapsed >= initialTimeout {
+			t.Errorf("failover took %s", elapsed)
+		}
+		requireCounter(t, client, 1)
+	})
 }
 
 func TestUnreachableClusterIsNotSent(t *testing.T) {
@@ -100,80 +102,82 @@ func TestUnreachableClusterIsNotSent(t *testing.T) {
 }
 
 func TestStalledClusterCausesFewRetries(t *testing.T) {
-	t.Parallel()
-	const submissionCount = 100
-	cluster := submissiontest.StartCluster(t)
-	cluster.SetBehavior(submissiontest.WithholdReply)
-	client := openClient(t, cluster)
-	var pending []<-chan Result
-	for index := range int64(submissionCount) {
-		pending = append(pending, submitAsync(t.Context(), client, increment))
-		transporttest.WaitUntil(t, "the submission arrives", func() bool { return cluster.SubmissionCount.Load() > index })
-	}
-	time.Sleep(2 * initialTimeout)
-	if count := cluster.SubmissionCount.Load() - submissionCount; count < 1 || count > submissionCount/5 {
-		t.Errorf("%d retries during the stall, expected a few probes", count)
-	}
-	cluster.SetBehavior(submissiontest.AnswerCorrectly)
-	for _, results := range pending {
-		requireStatus(t, results, StatusApplied)
-	}
-	requireCounter(t, client, submissionCount)
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		client := cluster.client
+		const submissionCount = 100
+		cluster.SetBehavior(submissiontest.WithholdReply)
+		var pending []<-chan Result
+		for index := range int64(submissionCount) {
+			pending = append(pending, submitAsync(t.Context(), client, increment))
+			transporttest.WaitUntil(t, "the submission arrives", func() bool { return cluster.SubmissionCount.Load() > index })
+		}
+		time.Sleep(2 * initialTimeout)
+		if count := cluster.SubmissionCount.Load() - submissionCount; count < 1 || count > submissionCount/5 {
+			t.Errorf("%d retries during the stall, expected a few probes", count)
+		}
+		cluster.SetBehavior(submissiontest.AnswerCorrectly)
+		for _, results := range pending {
+			requireStatus(t, results, StatusApplied)
+		}
+		requireCounter(t, client, submissionCount)
+	})
 }
 
 func TestOverloadedClusterGetsBackoff(t *testing.T) {
-	t.Parallel()
-	cluster := submissiontest.StartCluster(t)
-	cluster.SetBehavior(submissiontest.RejectWith(wire.RejectionReason_REJECTION_REASON_OVERLOADED))
-	client := openClient(t, cluster)
-	pending := submitAsync(t.Context(), client, increment)
-	// An unknown transaction may still apply, as when it shares a submission with the pending one.
-	_, err := client.Submit(newTimeoutContext(t, time.Second), Transaction{Collection: "maker", Operations: []Operation{Add("other", 1)}})
-	if unknown, _ := errors.AsType[*UnknownError](err); unknown == nil || unknown.Reason != ReasonOverloaded || cluster.SubmissionCount.Load() > 40 {
-		t.Errorf("got error %v after %d submissions", err, cluster.SubmissionCount.Load())
-	}
-	cluster.SetBehavior(submissiontest.AnswerCorrectly)
-	requireStatus(t, pending, StatusApplied)
-	requireCounter(t, client, 1)
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		client := cluster.client
+		cluster.SetBehavior(submissiontest.RejectWith(wire.RejectionReason_REJECTION_REASON_OVERLOADED))
+		pending := submitAsync(t.Context(), client, increment)
+		// An unknown transaction may still apply, as when it shares a submission with the pending one.
+		_, err := client.Submit(newTimeoutContext(t, time.Second), Transaction{Collection: "maker", Operations: []Operation{Add("other", 1)}})
+		if unknown, _ := errors.AsType[*UnknownError](err); unknown == nil || unknown.Reason != ReasonOverloaded || cluster.SubmissionCount.Load() > 40 {
+			t.Errorf("got error %v after %d submissions", err, cluster.SubmissionCount.Load())
+		}
+		cluster.SetBehavior(submissiontest.AnswerCorrectly)
+		requireStatus(t, pending, StatusApplied)
+		requireCounter(t, client, 1)
+	})
 }
 
 func TestPermanentRejectionIsUnknown(t *testing.T) {
-	cluster := submissiontest.StartCluster(t)
-	cluster.SetBehavior(submissiontest.RejectWith(wire.RejectionReason_REJECTION_REASON_UNKNOWN_COLLECTION))
-	_, err := openClient(t, cluster).Submit(t.Context(), increment)
-	if unknown, _ := errors.AsType[*UnknownError](err); unknown == nil || unknown.Reason != ReasonUnknownCollection || cluster.SubmissionCount.Load() != 2 {
-		t.Errorf("got error %v after %d submissions, expected f+1", err, cluster.SubmissionCount.Load())
-	}
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		client := cluster.client
+		cluster.SetBehavior(submissiontest.RejectWith(wire.RejectionReason_REJECTION_REASON_UNKNOWN_COLLECTION))
+		_, err := client.Submit(t.Context(), increment)
+		if unknown, _ := errors.AsType[*UnknownError](err); unknown == nil || unknown.Reason != ReasonUnknownCollection || cluster.SubmissionCount.Load() != 2 {
+			t.Errorf("got error %v after %d submissions, expected f+1", err, cluster.SubmissionCount.Load())
+		}
+	})
 }
 
 // Execution 15: a payment applies, its reply is withheld, and a later copy is not executed.
 func TestNotExecutedIsUnknownAndResolves(t *testing.T) {
-	t.Parallel()
-	cluster := submissiontest.StartCluster(t)
-	var copyCount atomic.Int64
-	cluster.Intercept = func(*submission.Opened) wire.Reason {
-		if copyCount.Add(1) == 2 {
-			return wire.Reason_REASON_UNAUTHORIZED
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		client := cluster.client
+		var copyCount atomic.Int64
+		cluster.Intercept = func(*submission.Opened) wire.Reason {
+			if copyCount.Add(1) == 2 {
+				return wire.Reason_REASON_UNAUTHORIZED
+			}
+			return wire.Reason_REASON_UNSPECIFIED
 		}
-		return wire.Reason_REASON_UNSPECIFIED
-	}
-	corruptFirstOrderer(cluster, submissiontest.WithholdReply)
-	client := openClient(t, cluster)
-	_, err := client.Submit(t.Context(), increment)
-	unknown, _ := errors.AsType[*UnknownError](err)
-	if unknown == nil || unknown.Reason != ReasonUnauthorized {
-		t.Fatalf("got error %v", err)
-	}
-	receipt, err := client.Resolve(t.Context(), unknown)
-	if err != nil || receipt.Status != StatusApplied || receipt.ID.Position != 1 {
-		t.Fatalf("got receipt %+v and error %v", receipt, err)
-	}
-	requireCounter(t, client, 1)
+		corruptFirstOrderer(cluster.Cluster, submissiontest.WithholdReply)
+		_, err := client.Submit(t.Context(), increment)
+		unknown, _ := errors.AsType[*UnknownError](err)
+		if unknown == nil || unknown.Reason != ReasonUnauthorized {
+			t.Fatalf("got error %v", err)
+		}
+		receipt, err := client.Resolve(t.Context(), unknown)
+		if err != nil || receipt.Status != StatusApplied || receipt.ID.Position != 1 {
+			t.Fatalf("got receipt %+v and error %v", receipt, err)
+		}
+		requireCounter(t, client, 1)
 
-	unknown.SentAt = unknown.SentAt.Add(-RetryWindow)
-	if _, err = client.Resolve(t.Context(), unknown); !errors.Is(err, ErrRetryWindow) || (Result{Err: err}).GetStatus() != StatusUnknown {
-		t.Errorf("got error %v after the retry window", err)
-	}
+		unknown.SentAt = unknown.SentAt.Add(-RetryWindow)
+		if _, err = client.Resolve(t.Context(), unknown); !errors.Is(err, ErrRetryWindow) || (Result{Err: err}).GetStatus() != StatusUnknown {
+			t.Errorf("got error %v after the retry window", err)
+		}
+	})
 }
 
 func TestExpiredAndOversizedSubmissionsAreRetried(t *testing.T) {

@@ -98,7 +98,8 @@ func (t *route) startKeyProbe(blocked *request) {
 }
 
 func (r *request) sealKeyProbe(now time.Time) (*submission.Sealed, error) {
-	return submission.SealKeyProbe(rand.Reader, r.route.target.Collection, r.route.cluster.id, now.Add(submissionLifetime))
+	target := r.route.target
+	return submission.SealKeyProbe(rand.Reader, target.directory.Suite, target.Collection, r.route.cluster.id, now.Add(submissionLifetime))
 }
 
 // finishKeyProbe resumes the queue. If the probe got no key notice, the calls that waited for it end too.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -18,13 +19,15 @@ const (
 	firstDialWait  = 500 * time.Millisecond
 	minRedialDelay = 50 * time.Millisecond
 	maxRedialDelay = 2 * time.Second
+	// maxBusyRedialDelay replaces maxRedialDelay while the cluster has pending transactions.
+	maxBusyRedialDelay = 200 * time.Millisecond
 )
 
 var errNotConnected = errors.New("not connected")
 
 // connection is an authenticated connection to an orderer.
 type connection interface {
-	Send(*wire.Message) error
+	SendPaced(message *wire.Message, writeInterval time.Duration) error
 	Receive() (*wire.Message, error)
 	Close() error
 }
@@ -38,7 +41,8 @@ type linkState struct {
 	err error
 	// firstDialAt is set only during the first dial.
 	firstDialAt time.Time
-	avoidUntil  time.Time
+	// The orderer is avoided until avoidUntil after misbehavior, and until recoveringUntil after a reconnection.
+	avoidUntil, recoveringUntil time.Time
 }
 
 func (s *linkState) isDialing(now time.Time) bool {
@@ -55,6 +59,7 @@ type link struct {
 	// state is nil before the first use. mutex serializes its writers.
 	state atomic.Pointer[linkState]
 	mutex sync.Mutex
+	meter delayMeter
 }
 
 // requestConnection starts the link if necessary and returns its state.
@@ -84,33 +89,52 @@ func (l *link) recordMisbehavior(cause error, now time.Time) {
 	l.updateState(func(state *linkState) { state.err, state.avoidUntil = cause, now.Add(misbehaviorPenalty) })
 }
 
-func (l *link) sendMessage(message *wire.Message) error {
+// sendMessage lets message wait until writeInterval has passed since the connection's last write.
+func (l *link) sendMessage(message *wire.Message, writeInterval time.Duration) error {
 	if current := l.state.Load().connection; current != nil {
-		return current.Send(message)
+		return current.SendPaced(message, writeInterval)
 	}
 	return errNotConnected
 }
 
 // publishConnection records a new connection, or the error that ended or prevented one.
 func (l *link) publishConnection(current connection, err error) {
-	l.updateState(func(state *linkState) { state.connection, state.err, state.firstDialAt = current, err, time.Time{} })
+	l.updateState(func(state *linkState) {
+		if current != nil && state.firstDialAt.IsZero() {
+			state.recoveringUntil = time.Now().Add(recoveryPenalty + rand.N(recoveryPenalty))
+		}
+		state.connection, state.err, state.firstDialAt = current, err, time.Time{}
+	})
+	l.meter.resetEstimate()
 	for _, target := range l.engine.collections {
 		target.routes[l.cluster.id.Shard].handleLinkChange(l, err != nil)
 	}
 }
 
 func (l *link) maintainConnection() {
-	ctx := l.engine.ctx
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+	backoff := timing.Backoff{Initial: minRedialDelay, Max: maxRedialDelay}
+	for ctx := l.engine.ctx; ctx.Err() == nil; {
 		startedAt := time.Now()
 		l.publishConnection(nil, l.serveConnection(ctx))
 		if time.Since(startedAt) > dialTimeout {
-			delay = minRedialDelay
+			backoff.Reset()
 		}
+		l.waitForRedial(ctx, addJitter(backoff.GetNextDelay()))
+	}
+}
+
+// waitForRedial waits for delay, or less if transactions are pending.
+func (l *link) waitForRedial(ctx context.Context, delay time.Duration) {
+	for ; delay > 0; delay -= maxBusyRedialDelay {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-time.After(min(delay, maxBusyRedialDelay)):
+		}
+		for _, target := range l.engine.collections {
+			if target.routes[l.cluster.id.Shard].pendingCount.Load() > 0 {
+				return
+			}
 		}
 	}
 }
@@ -131,6 +155,10 @@ func (l *link) serveConnection(ctx context.Context) error {
 		message, err := current.Receive()
 		if err != nil {
 			return err
+		}
+		l.meter.hasReceived.Store(true)
+		if message.GetPing() != nil {
+			l.meter.finishPing(time.Now())
 		}
 		target := l.engine.collectionsByID[ledger.CollectionID(message.GetCollection())]
 		if target == nil {

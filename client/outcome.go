@@ -8,18 +8,22 @@ import (
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // Outcome is what a collection has recorded for one idempotency key of one client.
 type Outcome struct {
 	// Executions is in position order. It is empty if no transaction with the key was applied
-	// or refused at or before Position, and has several entries only if the key was reused
+	// or refused between Since and Position, and has several entries only if the key was reused
 	// for other operations on another shard.
 	Executions []Execution
 	Position   uint64
+	// Since is 24 hours before the query. Outcomes expire, so Executions may lack a transaction that was first sent earlier.
+	Since time.Time
 	// Time is a lower bound on the timestamp of any block that executes a copy later.
-	// A copy expires one minute after it was signed.
+	// That covers the copies signed so far: if the timestamp steps back, all of them expire.
+	// A copy also expires one minute after it was signed.
 	Time time.Time
 }
 
@@ -34,7 +38,7 @@ type Execution struct {
 	Events         []Event
 }
 
-// GetOutcome looks up the transaction that c's key signed with idempotencyKey. Unlike
+// GetOutcome looks up the transaction that a profile of c's name sent with idempotencyKey. Unlike
 // Resolve it executes nothing. A read-only transaction is not recorded.
 func (c *Client) GetOutcome(ctx context.Context, collection, idempotencyKey string) (*Outcome, error) {
 	run, err := c.startQuery(Query{Collection: collection}, "outcome", "")
@@ -51,8 +55,10 @@ func (c *Client) GetOutcome(ctx context.Context, collection, idempotencyKey stri
 		return nil, err
 	}
 	outcome, timestampNs := &Outcome{Position: math.MaxUint64}, int64(math.MaxInt64)
+	latestNs := time.Now().UnixNano()
 	for _, answer := range answers {
 		page := answer.Page
+		latestNs = max(latestNs, page.TimestampNs)
 		outcome.Position, timestampNs = min(outcome.Position, page.Horizon), min(timestampNs, page.TimestampNs)
 		if len(page.Outcome) == 0 {
 			continue
@@ -71,5 +77,7 @@ func (c *Client) GetOutcome(ctx context.Context, collection, idempotencyKey stri
 	}
 	slices.SortFunc(outcome.Executions, func(a, b Execution) int { return cmp.Compare(a.ID.Position, b.ID.Position) })
 	outcome.Time = time.Unix(0, timestampNs).UTC()
+	// The later of the two clocks keeps the bound true if either of them is behind.
+	outcome.Since = time.Unix(0, latestNs).Add(-ledger.RetryPeriod).UTC()
 	return outcome, nil
 }

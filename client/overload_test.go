@@ -43,7 +43,11 @@ func (c *boundedCluster) dial(context.Context, *wire.ClientProfile, *ledger.Dire
 	return &boundedConnection{cluster: c, outbound: make(chan *wire.Message, 1<<16), isClosed: make(chan struct{})}, nil
 }
 
-func (c *boundedConnection) Send(message *wire.Message) error {
+func (c *boundedConnection) SendPaced(message *wire.Message, _ time.Duration) error {
+	if message.GetPing() != nil {
+		c.outbound <- message
+		return nil
+	}
 	cluster := c.cluster
 	collection := cluster.executor.Directory.FindCollection(ledger.CollectionID(message.Collection))
 	received, err := ledger.ParseSubmission(collection, message.GetSubmission())

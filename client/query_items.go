@@ -110,6 +110,9 @@ func iterateItems[T any](ctx context.Context, start func() (*itemSource[T], erro
 // yieldItems returns nil if yield ends the iteration.
 func (s *itemSource[T]) yieldItems(ctx context.Context, yield func(T, error) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
+	if s.scope.Limit == 0 {
+		s.prefetcher = newPagePrefetcher(ctx, s.queryRun, s.reader)
+	}
 	rounds := make(chan []query.Row)
 	var readErr error
 	go func() {

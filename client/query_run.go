@@ -28,6 +28,8 @@ type queryRun struct {
 	// subject identifies the query in its cursors, and cursor is nil at its start.
 	subject string
 	cursor  *query.Cursor
+	// prefetcher is set if the run will read every page.
+	prefetcher *pagePrefetcher
 }
 
 // startQuery checks selection. kind and argument, a key or a prefix, tell the queries of a collection apart.
@@ -123,23 +125,39 @@ func (r *queryRun) fetchAnswers(ctx context.Context, queries []*wire.Query) ([]q
 	for index := range queries {
 		group.Go(func() (err error) {
 			answers[index], err = r.fetchAnswer(ctx, queries[index])
+			if err == nil && r.prefetcher != nil {
+				r.prefetcher.startNextPage(queries[index], answers[index].Page)
+			}
 			return err
 		})
 	}
 	return answers, group.Wait()
 }
 
-func (r *queryRun) fetchAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
+// startPage submits request, which is retried until ctx ends.
+func (r *queryRun) startPage(ctx context.Context, request *wire.Query) (awaitedCall, error) {
 	if err := query.Validate(request); err != nil {
-		return query.Answer{}, newInvalidQueryError(err)
+		return awaitedCall{}, newInvalidQueryError(err)
 	}
 	// The unique key keeps an orderer from passing off the reply to an earlier, equal query.
 	transaction, err := contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte(NewIdempotencyKey()), Query: request}))
 	if err != nil {
-		return query.Answer{}, newInvalidQueryError(err)
+		return awaitedCall{}, newInvalidQueryError(err)
 	}
+	pending := &call{ctx: ctx, owner: r.owner, target: r.target, transaction: transaction, reason: ReasonNoReply}
+	return pending.startAwaited(), nil
+}
+
+func (r *queryRun) fetchAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
 	for {
-		receipt, err := (&call{ctx: ctx, owner: r.owner, target: r.target, transaction: transaction, reason: ReasonNoReply}).waitForResult()
+		pending, isStarted := r.prefetcher.takePage(request)
+		if !isStarted {
+			var err error
+			if pending, err = r.startPage(ctx, request); err != nil {
+				return query.Answer{}, err
+			}
+		}
+		receipt, err := pending.waitForResult(ctx)
 		if notSent, isNotSent := errors.AsType[*NotSentError](err); isNotSent {
 			return query.Answer{}, &QueryError{Cause: notSent.Cause}
 		}

@@ -4,14 +4,19 @@ import (
 	"container/heap"
 	"slices"
 	"time"
-
-	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/submission"
 )
 
 const (
 	// requestsPerFlush is how many requests one task signs and then sends with one write.
-	requestsPerFlush = 8
+	requestsPerFlush = 32
+	// A write costs the client and the orderer more than a signature. A busy route or connection therefore collects
+	// requests for a fraction of the route's latency beyond unloadedLatency. An idle one waits for nothing.
+	// See journal/client-cost.md.
+	unloadedLatency      = 20 * time.Millisecond
+	flushIntervalDivisor = 32
+	maxFlushInterval     = 6 * time.Millisecond
+	// A shorter interval than minFlushInterval is not kept, since a timer of an idle process takes a millisecond.
+	minFlushInterval = 400 * time.Microsecond
 	// waitingPerScan bounds the waiting requests that a scan visits, on average.
 	waitingPerScan = 1024
 )
@@ -38,29 +43,36 @@ type batchKey struct {
 	isKeyProbe   bool
 }
 
-// sendQueue holds the requests of one route that no orderer has. It waits for no
-// timer: a submission takes whatever its identity added before it was signed.
+// sendQueue holds the requests of one route that no orderer has. A submission
+// takes whatever its identity added before it was signed.
 type sendQueue struct {
 	waiting requestHeap
 	// unsigned holds the waiting request of each key that still takes calls.
 	unsigned map[batchKey]*request
 	// delayed holds the requests that rejoin waiting at their retryAt.
-	delayed      []*request
+	delayed []*request
+	// renewed holds the requests that are in the window, and need a new signature.
+	renewed      []*request
 	lastSequence uint64
 	// flushCount is the number of flushRequests tasks that are queued or running.
 	flushCount       int
 	skippedScanCount int
+	// A flush that is not full starts no earlier than nextFlushAt, which flushTimer awaits if isFlushDelayed is set.
+	nextFlushAt    time.Time
+	flushTimer     *time.Timer
+	isFlushDelayed bool
 }
 
 func (q *sendQueue) addCall(key batchKey, pending *call, now time.Time) {
-	r, byteCount := q.unsigned[key], len(pending.transaction.Encoded)
-	if r == nil || len(r.calls) == ledger.MaxTransactionsPerSubmission || r.byteCount+byteCount > submission.MaxPayloadBytes {
+	r := q.unsigned[key]
+	if r == nil || !r.hasRoomFor(pending) {
 		q.lastSequence++
 		r = &request{batchKey: key, route: pending.route, sequence: q.lastSequence}
 		q.unsigned[key] = r
 		heap.Push(&q.waiting, r)
 	}
-	r.calls, r.byteCount, r.lastCallAt = append(r.calls, pending), r.byteCount+byteCount, now
+	r.appendCall(pending)
+	r.lastCallAt = now
 }
 
 func (q *sendQueue) closeBatch(r *request) {
@@ -75,6 +87,7 @@ func (t *route) addCall(pending *call, isCrossShard bool) {
 	isClosed := t.isClosed
 	if !isClosed {
 		now := time.Now()
+		pending.reservedBytes = t.sizer.chooseReservation(pending.shape)
 		t.queue.addCall(batchKey{owner: pending.owner, isCrossShard: isCrossShard}, pending, now)
 		t.scheduleFlush(now)
 	}
@@ -84,11 +97,16 @@ func (t *route) addCall(pending *call, isCrossShard bool) {
 	}
 }
 
-// addDelayed queues an unsealed request at its retryAt.
-func (t *route) addDelayed(r *request) {
+// addRetry queues an unsealed request at its retryAt, or now if that is zero.
+func (t *route) addRetry(r *request) {
 	t.mutex.Lock()
 	isClosed := t.isClosed
-	if !isClosed {
+	switch {
+	case isClosed:
+	case r.retryAt.IsZero():
+		heap.Push(&t.queue.waiting, r)
+		t.scheduleFlush(time.Now())
+	default:
 		t.queue.delayed = append(t.queue.delayed, r)
 	}
 	t.mutex.Unlock()
@@ -105,18 +123,47 @@ func (t *route) canSend(now time.Time) bool {
 
 // scheduleFlush starts a task if there is none, or if those that exist are behind.
 func (t *route) scheduleFlush(now time.Time) {
-	if q := &t.queue; len(q.waiting) > q.flushCount*requestsPerFlush && q.flushCount < t.workers.size && t.canSend(now) {
+	q := &t.queue
+	unassignedCount := len(q.waiting) + len(q.renewed) - q.flushCount*requestsPerFlush
+	switch {
+	case unassignedCount <= 0 || q.flushCount >= t.workers.size:
+	case unassignedCount < requestsPerFlush && now.Before(q.nextFlushAt):
+		t.delayFlush(q.nextFlushAt.Sub(now))
+	case len(q.renewed) > 0 || t.canSend(now):
 		q.flushCount++
+		q.nextFlushAt = now.Add(t.computeFlushInterval())
 		t.workers.post(t.flushRequests)
 	}
 }
 
+func (t *route) computeFlushInterval() time.Duration {
+	interval := (t.retries.latency.GetSmoothed() - unloadedLatency) / flushIntervalDivisor
+	if interval >= minFlushInterval {
+		return min(interval, maxFlushInterval)
+	}
+	return 0
+}
+
+func (t *route) delayFlush(delay time.Duration) {
+	q := &t.queue
+	if q.flushTimer == nil {
+		q.flushTimer = time.AfterFunc(delay, t.resumeFlush)
+	} else if !q.isFlushDelayed {
+		q.flushTimer.Reset(delay)
+	}
+	q.isFlushDelayed = true
+}
+
+func (t *route) resumeFlush() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.queue.isFlushDelayed = false
+	t.scheduleFlush(time.Now())
+}
+
 // flushRequests signs and sends the oldest requests that the window admits.
 func (t *route) flushRequests() {
-	requests := t.takeUnsealed(make([]*request, 0, requestsPerFlush))
-	for _, r := range requests {
-		r.seal()
-	}
+	requests := t.sealOldest()
 	t.mutex.Lock()
 	isClosed, now := t.isClosed, time.Now()
 	for _, r := range requests {
@@ -134,17 +181,43 @@ func (t *route) flushRequests() {
 		for _, r := range requests {
 			abandonCalls(r.calls, ErrClosed)
 		}
+		return
+	}
+	t.session.prepareKeys()
+	t.target.crossSession.prepareKeys()
+}
+
+// sealOldest signs up to requestsPerFlush requests. It includes those that arrive while
+// it signs, so that the end of a burst does not wait for the next flush.
+func (t *route) sealOldest() []*request {
+	requests := make([]*request, 0, requestsPerFlush)
+	for {
+		sealedCount := len(requests)
+		if requests = t.takeUnsealed(requests); len(requests) == sealedCount {
+			return requests
+		}
+		for _, r := range requests[sealedCount:] {
+			r.seal()
+		}
 	}
 }
 
 // takeUnsealed moves the oldest requests into the window, and appends those that need a
 // signature to requests, up to its capacity. It sends those that were signed before a rejection.
+// It stops at a request that still takes calls, if it follows one of the same identity, so that more share its signature.
 func (t *route) takeUnsealed(requests []*request) []*request {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	for takenCount := 0; takenCount < cap(requests) && t.canSend(now); takenCount++ {
-		if oldest := t.queue.waiting[0]; !oldest.isRemoved && oldest.needsKeyProbe() {
+	renewedCount := min(len(t.queue.renewed), cap(requests)-len(requests))
+	requests = append(requests, t.queue.renewed[:renewedCount]...)
+	t.queue.renewed = slices.Delete(t.queue.renewed, 0, renewedCount)
+	for takenCount := len(requests); takenCount < cap(requests) && t.canSend(now); takenCount++ {
+		oldest := t.queue.waiting[0]
+		if len(requests) > 0 && requests[len(requests)-1].batchKey == oldest.batchKey && t.queue.unsigned[oldest.batchKey] == oldest {
+			break
+		}
+		if !oldest.isRemoved && oldest.needsKeyProbe() {
 			t.startKeyProbe(oldest)
 		}
 		r := heap.Pop(&t.queue.waiting).(*request)

@@ -62,6 +62,10 @@ const (
 	ReasonDependencyPending Reason = "dependency_pending"
 	// ReasonWrongKeyEpoch means that a copy was not encrypted to the current key. The client then uses that key.
 	ReasonWrongKeyEpoch Reason = "wrong_key_epoch"
+	// ReasonReservationExceeded means that a result repeatedly grew past the size that the client had reserved for it.
+	ReasonReservationExceeded Reason = "reservation_exceeded"
+	// ReasonReplayed means that orderers repeatedly returned only the reply to a second copy of a read, which has no data.
+	ReasonReplayed Reason = "replayed"
 )
 
 func convertReason(reason wire.Reason) Reason {

@@ -15,12 +15,13 @@ const (
 	submissionLifetime = time.Minute
 	// maxResendAge is the age after which a retry is signed again, with a new expiry.
 	maxResendAge = submissionLifetime / 2
-	// maxNotExecutedCount bounds the retries after "expired", a pending dependency, a rotation
-	// or a budget of a block. Eight of them can halve a full submission to one transaction.
+	// maxNotExecutedCount bounds the retries after "expired", a pending dependency or a rotation.
 	maxNotExecutedCount = 12
-	// maxStepShortageCount replaces it after "block_steps_exhausted". That is about 90 s, in
+	// maxBudgetShortageCount replaces it if a budget of a block was exhausted. That is about 90 s, in
 	// which a backlog of expensive calls drains at the client's rate of steps.
-	maxStepShortageCount = 64
+	maxBudgetShortageCount = 64
+	// maxImmediateRetryCount bounds the retries after "reservation_exceeded" or "replayed".
+	maxImmediateRetryCount = 16
 )
 
 // request is one submission in progress. Its first fields are constant once it is sealed.
@@ -28,15 +29,16 @@ type request struct {
 	batchKey
 	route *route
 	// sequence is the rank by age in the route. A renewed request keeps it, and a key probe has 0.
-	sequence  uint64
-	calls     []*call
-	byteCount int
+	sequence uint64
+	calls    []*call
+	// byteCount and reservedBytes are the totals of calls, while calls are added.
+	byteCount, reservedBytes int
 	// lastCallAt is when the newest of calls was submitted.
 	lastCallAt time.Time
 	// sealed is nil until the request first enters the window.
-	sealed           *submission.Sealed
-	sealedAt         time.Time
-	notExecutedCount int
+	sealed                                *submission.Sealed
+	sealedAt                              time.Time
+	notExecutedCount, immediateRetryCount int
 	// isExpensive is set once a block had too few steps for one of the calls.
 	isExpensive bool
 
@@ -64,17 +66,29 @@ type request struct {
 func (r *request) renew(calls []*call) *request {
 	return &request{
 		batchKey: r.batchKey, route: r.route, sequence: r.sequence, calls: slices.Clone(calls), lastCallAt: r.lastCallAt,
-		notExecutedCount: r.notExecutedCount, isExpensive: r.isExpensive,
+		notExecutedCount: r.notExecutedCount, immediateRetryCount: r.immediateRetryCount, isExpensive: r.isExpensive,
 	}
+}
+
+func (r *request) hasRoomFor(pending *call) bool {
+	return len(r.calls) < ledger.MaxTransactionsPerSubmission &&
+		r.byteCount+len(pending.transaction.Encoded) <= submission.MaxPayloadBytes &&
+		r.reservedBytes+pending.reservedBytes <= ledger.MaxReservedBytes
+}
+
+func (r *request) appendCall(pending *call) {
+	r.calls = append(r.calls, pending)
+	r.byteCount += len(pending.transaction.Encoded)
+	r.reservedBytes += pending.reservedBytes
 }
 
 // seal signs the calls that have not ended. If it leaves sealed nil, all have ended.
 func (r *request) seal() {
-	target, now := r.route.target, time.Now()
+	now := time.Now()
 	var session *submission.Session
 	var err error
 	if !r.isKeyProbe {
-		if session, err = r.owner.accounts[target.index].getSession(target, now); err != nil {
+		if session, err = r.getSession(); err != nil {
 			abandonCalls(r.calls, err)
 			return
 		}
@@ -91,7 +105,8 @@ func (r *request) seal() {
 	if r.isKeyProbe {
 		r.sealed, err = r.sealKeyProbe(now)
 	} else {
-		r.sealed, err = r.owner.identity.Seal(session, r.buildDraft(now))
+		draft := r.buildDraft(now)
+		r.sealed, err = r.owner.identity.Seal(session, &draft)
 	}
 	if err != nil {
 		abandonCalls(r.calls, err)
@@ -99,17 +114,19 @@ func (r *request) seal() {
 	r.sealedAt = now
 }
 
-func (r *request) buildDraft(now time.Time) *submission.Draft {
-	draft := &submission.Draft{
+func (r *request) buildDraft(now time.Time) submission.Draft {
+	draft := submission.Draft{
 		Cluster:      r.route.cluster.id,
 		IsCrossShard: r.isCrossShard,
 		IsExpensive:  r.isExpensive,
 		Now:          now,
 		Expiry:       now.Add(submissionLifetime),
+		ClockEra:     r.route.target.clockEra.getLatest(),
 		Transactions: make([]*contract.Transaction, len(r.calls)),
+		ResultBytes:  make([]int, len(r.calls)),
 	}
 	for index, pending := range r.calls {
-		draft.Transactions[index] = pending.transaction
+		draft.Transactions[index], draft.ResultBytes[index] = pending.transaction, pending.reservedBytes
 		for _, key := range pending.transaction.Keys {
 			if key.Collection != 0 {
 				draft.Minimums = r.appendMinimum(draft.Minimums, key.Collection)
@@ -136,20 +153,21 @@ func (r *request) appendMinimum(minimums []*wire.MinimumPosition, id ledger.Coll
 }
 
 // verifyReceipts checks what from sent, and completes the request if it is valid.
+// The signature comes first, so that only replies which honest executors produced are decoded.
 func (r *request) verifyReceipts(from *link, message *wire.Receipts) {
 	route := r.route
-	replies, err := r.sealed.OpenReceipts(message)
-	if err != nil {
-		route.handleInvalidReceipts(r, from, err)
-		return
-	}
 	route.cluster.verifier.verifyBundle(message.Statement, message.Signature, func(isValid bool) {
 		if !isValid {
 			route.handleInvalidReceipts(r, from, errInvalidSignature)
 			return
 		}
+		replies, err := r.sealed.OpenReceipts(message)
+		if err != nil {
+			route.handleInvalidReceipts(r, from, err)
+			return
+		}
 		route.target.key.confirmKey(replies[0].Key, r.sealedAt)
-		if route.removeAnswered(r, from) {
+		if route.removeAnswered(r, from, replies) {
 			r.completeCalls(replies)
 		}
 	})
@@ -158,7 +176,7 @@ func (r *request) verifyReceipts(from *link, message *wire.Receipts) {
 // completeCalls ends the calls that have a final reply, and retries those that
 // were not executed for a reason that a new submission can remove.
 func (r *request) completeCalls(replies []submission.Receipt) {
-	var retries []*call
+	var retries, immediateRetries []*call
 	isExpensive := r.isExpensive
 	for index, pending := range r.calls {
 		result := &replies[index].Result
@@ -166,23 +184,46 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 			pending.complete(&replies[index])
 			continue
 		}
+		r.route.target.clockEra.observeEra(result.ClockEra)
+		if result.Reason == wire.Reason_REASON_RESERVATION_EXCEEDED {
+			pending.enlargeReservation(int(result.RequiredBytes))
+		}
+		needsOnlyNewSubmission := result.Reason == wire.Reason_REASON_RESERVATION_EXCEEDED || result.Reason == wire.Reason_REASON_REPLAYED
+		if needsOnlyNewSubmission && r.immediateRetryCount < maxImmediateRetryCount {
+			immediateRetries = append(immediateRetries, pending)
+			continue
+		}
 		pending.setReason(convertReason(result.Reason))
-		lacksSteps := result.Reason == wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED
-		isExpensive = isExpensive || lacksSteps
-		isTransient := result.Reason == wire.Reason_REASON_EXPIRED || result.Reason == wire.Reason_REASON_RESULT_TOO_LARGE ||
+		lacksBudget := result.Reason == wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED || result.Reason == wire.Reason_REASON_RESULT_TOO_LARGE
+		isExpensive = isExpensive || lacksBudget
+		isTransient := result.Reason == wire.Reason_REASON_EXPIRED ||
 			result.Reason == wire.Reason_REASON_DEPENDENCY_PENDING || result.Reason == wire.Reason_REASON_WRONG_KEY_EPOCH && !r.isKeyProbe
-		if isTransient && r.notExecutedCount < maxNotExecutedCount || lacksSteps && r.notExecutedCount < maxStepShortageCount {
+		if isTransient && r.notExecutedCount < maxNotExecutedCount || lacksBudget && r.notExecutedCount < maxBudgetShortageCount {
 			retries = append(retries, pending)
 		} else {
 			pending.abandon(nil)
 		}
 	}
+	r.retryImmediately(immediateRetries)
 	// Halving gets under a size budget, and the delay moves the retry to a later block.
 	for calls := range slices.Chunk(retries, (len(r.calls)+1)/2) {
 		retry := r.renew(calls)
 		retry.retryAt = time.Now().Add(computeBackoff(r.notExecutedCount))
 		retry.notExecutedCount++
 		retry.isExpensive = isExpensive
-		r.route.addDelayed(retry)
+		r.route.addRetry(retry)
+	}
+}
+
+// retryImmediately queues calls of r in as few submissions as their reservations allow.
+func (r *request) retryImmediately(calls []*call) {
+	for len(calls) > 0 {
+		retry := r.renew(nil)
+		retry.immediateRetryCount++
+		for len(calls) > 0 && (len(retry.calls) == 0 || retry.hasRoomFor(calls[0])) {
+			retry.appendCall(calls[0])
+			calls = calls[1:]
+		}
+		r.route.addRetry(retry)
 	}
 }

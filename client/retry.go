@@ -3,6 +3,8 @@ package client
 import (
 	"math/rand/v2"
 	"time"
+
+	"pinegate.example/cordon/internal/timing"
 )
 
 const (
@@ -11,6 +13,11 @@ const (
 	// minTimeout leaves time to replace a silent orderer that is also the leader within a second.
 	minTimeout = 300 * time.Millisecond
 	maxTimeout = 8 * time.Second
+	// The timeout of a submission up to maxSmallSubmissionBytes doubles only to maxSmallTimeout, so that
+	// it is resent soon after an outage. A larger one may need the time to cross a slow link.
+	maxSmallTimeout         = time.Second
+	maxSmallSubmissionBytes = 64 << 10
+
 	minBackoff = 10 * time.Millisecond
 	maxBackoff = 2 * time.Second
 )
@@ -18,19 +25,16 @@ const (
 // retryPolicy decides when one route's unanswered requests are sent again. A cluster that is
 // slow or stalled gets one retry per quarter timeout, however many are pending.
 type retryPolicy struct {
-	// The smoothed latency and its variation, as in RFC 6298.
-	latency, variation time.Duration
-	answeredAt         time.Time
-	probedAt           time.Time
+	latency    timing.LatencyEstimator
+	answeredAt time.Time
+	probedAt   time.Time
 	// newestAnsweredSend is the latest send time of an answered request. A request
 	// sent before overtakenBefore, its value at the previous scan, was probably lost.
 	newestAnsweredSend, overtakenBefore time.Time
 }
 
 func (p *retryPolicy) recordAnswer(sentAt, now time.Time) {
-	deviation := now.Sub(sentAt) - p.latency
-	p.variation += (deviation.Abs() - p.variation) / 4
-	p.latency += deviation / 8
+	p.latency.AddSample(now.Sub(sentAt))
 	p.answeredAt = now
 	if sentAt.After(p.newestAnsweredSend) {
 		p.newestAnsweredSend = sentAt
@@ -43,7 +47,7 @@ func (p *retryPolicy) getTimeout() time.Duration {
 	if p.answeredAt.IsZero() {
 		return initialTimeout
 	}
-	return min(max(2*p.latency+4*p.variation, minTimeout), maxTimeout)
+	return min(max(2*p.latency.GetSmoothed()+4*p.latency.GetDeviation(), minTimeout), maxTimeout)
 }
 
 // claimTimeout reports whether r, which an orderer holds, is to be sent to another.
@@ -52,7 +56,11 @@ func (p *retryPolicy) getTimeout() time.Duration {
 func (p *retryPolicy) claimTimeout(r *request, now time.Time) bool {
 	timeout := p.getTimeout()
 	age := now.Sub(r.sentAt)
-	if age < min(timeout<<min(r.timeoutCount, 3), maxTimeout) {
+	limit := maxTimeout
+	if len(r.sealed.Encoded) <= maxSmallSubmissionBytes {
+		limit = max(timeout, maxSmallTimeout)
+	}
+	if age < timing.ComputeBackoff(timeout, limit, r.timeoutCount) {
 		return false
 	}
 	if r.sentAt.Before(p.overtakenBefore) {
@@ -68,6 +76,7 @@ func (p *retryPolicy) claimTimeout(r *request, now time.Time) bool {
 
 // computeBackoff returns an exponential delay with jitter.
 func computeBackoff(retryCount int) time.Duration {
-	delay := min(minBackoff<<min(retryCount, 8), maxBackoff)
-	return delay/2 + rand.N(delay/2)
+	return addJitter(timing.ComputeBackoff(minBackoff, maxBackoff, retryCount))
 }
+
+func addJitter(delay time.Duration) time.Duration { return delay/2 + rand.N(delay/2) }

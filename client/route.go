@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -21,6 +22,7 @@ type route struct {
 	target  *collectionState
 	cluster *cluster
 	workers *workerPool
+	session sessionSlot
 	// The pending transactions are bounded per route, so that a stalled one does not block others.
 	pendingCount, pendingBytes atomic.Int64
 
@@ -33,11 +35,22 @@ type route struct {
 	window   congestionWindow
 	selector ordererSelector
 	retries  retryPolicy
+	sizer    resultSizer
+
+	lastScan windowScan
+}
+
+// windowScan is what the last scanWindow found.
+type windowScan struct {
+	// No request that is in the window was first sent before oldestSentAt.
+	scannedAt, oldestSentAt time.Time
+	hasOverdue, hasUnsent   bool
 }
 
 func (t *route) enterWindow(r *request) {
 	r.windowShare = len(r.calls)
 	t.window.inFlightCount += r.windowShare
+	t.window.peakCount = max(t.window.peakCount, t.window.inFlightCount)
 }
 
 func (t *route) leaveWindow(r *request) {
@@ -57,7 +70,8 @@ func (t *route) removeRequest(r *request) {
 func (t *route) returnToQueue(r *request, now time.Time) {
 	t.leaveWindow(r)
 	if r.isAwaitingMinimum {
-		r.isAwaitingMinimum, r.retryAt, r.delayCount = false, now.Add(computeBackoff(r.delayCount)), r.delayCount+1
+		r.isAwaitingMinimum, r.retryAt = false, now.Add(computeBackoff(min(r.delayCount, maxPauseDoublings)))
+		r.delayCount++
 		t.queue.delayed = append(t.queue.delayed, r)
 		return
 	}
@@ -75,7 +89,9 @@ func (t *route) resendRequest(r *request, now time.Time) {
 	t.removeRequest(r)
 	renewed := r.renew(r.calls)
 	renewed.timeoutCount, renewed.delayCount = r.timeoutCount, r.delayCount
-	heap.Push(&t.queue.waiting, renewed)
+	// The window may be full of requests that were lost, so the renewed one keeps r's part of it.
+	t.enterWindow(renewed)
+	t.queue.renewed = append(t.queue.renewed, renewed)
 }
 
 // sendRequest sends r to the best orderer outside r.failedBy. If there is none, r
@@ -88,8 +104,10 @@ func (t *route) sendRequest(r *request, now time.Time) {
 		return
 	}
 	r.sentAt = now
+	t.cluster.pings.submissionCount.Add(1)
 	message := &wire.Message{Collection: uint64(t.target.ID), Body: &wire.Message_Submission{Submission: r.sealed.Encoded}}
-	if r.link.sendMessage(message) != nil {
+	// The time in the queue counts, so that a request does not wait for one interval there and for another in the connection.
+	if r.link.sendMessage(message, max(t.computeFlushInterval()-now.Sub(r.lastCallAt), 0)) != nil {
 		t.returnToQueue(r, now)
 	}
 }
@@ -116,7 +134,7 @@ func (t *route) handleReceipts(from *link, message *wire.Receipts) {
 }
 
 // removeAnswered returns true to the first caller that verified a reply to r.
-func (t *route) removeAnswered(r *request, from *link) bool {
+func (t *route) removeAnswered(r *request, from *link, replies []submission.Receipt) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.requests[r.sealed.ID] != r {
@@ -128,8 +146,20 @@ func (t *route) removeAnswered(r *request, from *link) bool {
 	}
 	t.selector.recordAnswer(from, sentAt, r.timeoutCount > 0 && r.link != from)
 	t.retries.recordAnswer(sentAt, now)
+	overBudgetCount := 0
+	for index, pending := range r.calls {
+		result := &replies[index].Result
+		if result.Verdict == wire.Verdict_VERDICT_NOT_EXECUTED && result.Reason == wire.Reason_REASON_RESULT_TOO_LARGE {
+			overBudgetCount++
+		}
+		t.sizer.recordResult(pending.shape, result)
+		// A faulty orderer could order every read twice, and return only the second reply.
+		if result.Reason == wire.Reason_REASON_REPLAYED {
+			t.selector.recordRejection(from, now)
+		}
+	}
 	t.removeRequest(r)
-	t.window.recordAnswer(len(r.calls))
+	t.window.recordAnswer(len(r.calls), overBudgetCount)
 	t.scheduleFlush(now)
 	return true
 }
@@ -204,27 +234,67 @@ func (t *route) handleLinkChange(changed *link, isBroken bool) {
 func (t *route) scanRequests() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.requests)+len(t.queue.waiting)+len(t.queue.delayed) == 0 {
+	if len(t.requests)+len(t.queue.waiting)+len(t.queue.delayed)+len(t.queue.renewed) == 0 {
 		return
 	}
 	now := time.Now()
+	if t.needsWindowScan(now) {
+		t.scanWindow(now)
+	}
+	if t.lastScan.hasOverdue {
+		t.cluster.pings.isAnswerOverdue.Store(true)
+	}
+	t.scanQueue(now)
+	t.scheduleFlush(now)
+}
+
+// needsWindowScan reports whether a scan is due, or could find a request to resend or newly overdue. A scan
+// visits every pending request, so one per scanInterval would cost a backlog more than its signatures.
+func (t *route) needsWindowScan(now time.Time) bool {
+	last, timeout := &t.lastScan, t.retries.getTimeout()
+	maxAge := now.Sub(last.oldestSentAt)
+	switch {
+	case now.Sub(last.scannedAt) >= healthyScanInterval || last.hasUnsent:
+		return true
+	case slices.ContainsFunc(t.selector.links, t.selector.hasStopped):
+		return last.hasOverdue || now.Sub(t.retries.answeredAt) > 2*scanInterval
+	case last.hasOverdue:
+		return maxAge >= timeout
+	default:
+		return maxAge > timeout/2 && now.Sub(t.retries.answeredAt) > 2*scanInterval
+	}
+}
+
+// scanWindow visits the requests in the window.
+func (t *route) scanWindow(now time.Time) {
+	scan := windowScan{scannedAt: now, oldestSentAt: now}
 	for _, r := range t.requests {
+		if r.windowShare > 0 {
+			scan.hasOverdue = scan.hasOverdue || now.Sub(r.firstSentAt) > t.retries.getTimeout()/2
+			scan.hasUnsent = scan.hasUnsent || r.link == nil
+		}
+		if r.firstSentAt.Before(scan.oldestSentAt) {
+			scan.oldestSentAt = r.firstSentAt
+		}
 		switch {
 		case r.windowShare == 0:
 		case t.stopCalls(r, now) == len(r.calls):
 			t.removeRequest(r)
 		case r.link == nil:
 			t.resendRequest(r, now)
-		case r.answeredBy&r.link.bit == 0 && t.retries.claimTimeout(r, now):
+		case r.answeredBy&r.link.bit != 0:
+		case r.timeoutCount == 0 && t.selector.hasStopped(r.link):
+			r.timeoutCount++
+			t.failOver(r, now)
+		case t.retries.claimTimeout(r, now):
 			r.timeoutCount++
 			t.selector.recordTimeout(r.link, r.sentAt, now)
 			r.failedBy = r.link.bit
 			t.resendRequest(r, now)
 		}
 	}
+	t.lastScan = scan
 	t.retries.finishScan()
-	t.scanQueue(now)
-	t.scheduleFlush(now)
 }
 
 // stopCalls abandons the calls of r that must not be sent again, and returns their count.
@@ -240,19 +310,9 @@ func (t *route) stopCalls(r *request, now time.Time) (stoppedCount int) {
 	return stoppedCount
 }
 
-// findLinkError returns an orderer's last failure unless some orderer has none.
-func (t *route) findLinkError() (err error) {
-	for _, candidate := range t.cluster.links {
-		if err = candidate.getError(); err == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf("every orderer of shard %d failed: %w", t.cluster.id.Shard, err)
-}
-
 func (t *route) close() {
 	t.mutex.Lock()
-	requests := slices.DeleteFunc(slices.Concat(t.queue.waiting, t.queue.delayed), func(r *request) bool { return r.isRemoved })
+	requests := slices.DeleteFunc(slices.Concat(t.queue.waiting, t.queue.delayed, t.queue.renewed), func(r *request) bool { return r.isRemoved })
 	for _, r := range t.requests {
 		requests = append(requests, r)
 	}

@@ -3,15 +3,18 @@ package client
 import (
 	"math/bits"
 	"time"
+
+	"pinegate.example/cordon/internal/timing"
 )
 
 // How long an orderer is avoided while another is available.
 const (
 	rejectionPenalty   = time.Second
 	minTimeoutPenalty  = 30 * time.Second
+	maxTimeoutPenalty  = 8 * time.Minute
 	misbehaviorPenalty = 10 * time.Minute
-	// maxPenaltyDoublings limits the penalty for repeated timeouts to 8 minutes.
-	maxPenaltyDoublings = 4
+	// An orderer that has reconnected may be catching up. It is avoided for one to two times recoveryPenalty.
+	recoveryPenalty = 10 * time.Second
 )
 
 // ordererSet holds one bit per orderer index.
@@ -30,37 +33,63 @@ type suspicion struct {
 // one when a penalty ends, so that failovers do not erode the spread of the load.
 type ordererSelector struct {
 	links          []*link
+	pings          *pingState
 	preferredIndex int
 	suspicions     []suspicion
 }
 
-// selectLink returns the connected orderer outside excluded that is first in order
-// of preference and has no penalty, or else the one whose penalty ends first. It
-// returns nil if there is none, or if a better one is about to connect.
+// selectLink returns the connected orderer outside excluded with the lowest penalty. Among equals it
+// takes the one whose suspicion ends first, and then the first in order of preference. It returns nil
+// if there is none, or if a better one is about to connect.
 func (s *ordererSelector) selectLink(now time.Time, excluded ordererSet) *link {
-	var fallback *link
-	var fallbackUntil time.Time
+	var best *link
+	var bestPenalty int
 	for offset := range s.links {
 		candidate := s.links[(s.preferredIndex+offset)%len(s.links)]
 		if excluded&candidate.bit != 0 {
 			continue
 		}
 		state := candidate.requestConnection(now)
-		until := s.suspicions[candidate.index].until
-		if state.avoidUntil.After(until) {
-			until = state.avoidUntil
-		}
-		switch {
-		case state.isDialing(now):
+		if state.isDialing(now) {
 			return nil
-		case state.connection == nil:
-		case !until.After(now):
+		}
+		if state.connection == nil {
+			continue
+		}
+		penalty := s.computePenalty(candidate, state, now)
+		if penalty == 0 {
 			return candidate
-		case fallback == nil || until.Before(fallbackUntil):
-			fallback, fallbackUntil = candidate, until
+		}
+		if best == nil || penalty < bestPenalty ||
+			penalty == bestPenalty && s.suspicions[candidate.index].until.Before(s.suspicions[best.index].until) {
+			best, bestPenalty = candidate, penalty
 		}
 	}
-	return fallback
+	return best
+}
+
+// computePenalty has one bit for each reason to avoid candidate. A reason outweighs all later ones.
+func (s *ordererSelector) computePenalty(candidate *link, state *linkState, now time.Time) (penalty int) {
+	record := &s.suspicions[candidate.index]
+	isSuspected := record.until.After(now)
+	for _, applies := range [...]bool{
+		state.avoidUntil.After(now),
+		s.hasStopped(candidate),
+		isSuspected && record.timeoutCount > 0,
+		s.pings.isSlow(candidate),
+		isSuspected,
+		state.recoveringUntil.After(now),
+	} {
+		if penalty *= 2; applies {
+			penalty++
+		}
+	}
+	return penalty
+}
+
+// hasStopped reports whether candidate sends nothing while other orderers answer pings.
+func (s *ordererSelector) hasStopped(candidate *link) bool {
+	return s.pings.isSilent(candidate) && s.pings.isSlow(candidate)
 }
 
 // isExhausted reports whether every orderer outside excluded has failed to connect.
@@ -82,7 +111,8 @@ func (s *ordererSelector) recordRejection(from *link, now time.Time) {
 // recordTimeout counts the requests that were pending together as one timeout.
 func (s *ordererSelector) recordTimeout(silent *link, sentAt, now time.Time) {
 	if record := &s.suspicions[silent.index]; sentAt.After(record.since) || record.timeoutCount == 0 {
-		record.since, record.until = now, now.Add(minTimeoutPenalty<<min(record.timeoutCount, maxPenaltyDoublings))
+		penalty := timing.ComputeBackoff(minTimeoutPenalty, maxTimeoutPenalty, record.timeoutCount)
+		record.since, record.until = now, now.Add(penalty)
 		record.timeoutCount++
 	}
 }

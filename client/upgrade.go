@@ -20,8 +20,12 @@ import (
 // applied: either that one was refused as upgraded, which is final, or it shares this
 // one's outcome record.
 
-// replacedVersionAge is how long after an upgrade a retry can stem from the replaced version.
-const replacedVersionAge = RetryWindow + (contract.VersionRetention-RetryWindow)/2
+const (
+	// replacedVersionAge is how long after an upgrade, in log time, a retry can stem from the replaced version.
+	replacedVersionAge = RetryWindow + (contract.VersionRetention-RetryWindow)/2
+	// snapshotRefreshAge is the age at which a snapshot with a recent upgrade is fetched again, to learn the log time.
+	snapshotRefreshAge = time.Hour
+)
 
 // latestPosition selects the installed versions.
 const latestPosition = math.MaxUint64
@@ -68,7 +72,9 @@ func unbindCalls(body *wire.Transaction) {
 func (s *contractSnapshot) listEarlierPositions(body *wire.Transaction) (positions []uint64) {
 	for call := range listCalls(body) {
 		for index, version := range s.versions[call.Contract] {
-			if index > 0 && time.Since(time.Unix(0, version.TimestampNs)) < replacedVersionAge {
+			// Outcomes expire by log time, which an error of this machine's or the orderers' clocks barely moves.
+			age := time.Duration(s.manifest.LogTimeNs - version.TimestampNs - version.LogTimeOffsetNs)
+			if index > 0 && age < replacedVersionAge {
 				positions = append(positions, version.Position-1)
 			}
 		}
@@ -182,7 +188,8 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 			return nil, err
 		}
 		current, invalid := c.target.bindCalls(body, snapshot, latestPosition)
-		if invalid != nil && notBefore.IsZero() && snapshot.requestedAt.Before(startedAt) {
+		mayHaveAged := startedAt.Sub(snapshot.requestedAt) > snapshotRefreshAge && len(snapshot.listEarlierPositions(body)) > 0
+		if (invalid != nil || mayHaveAged) && notBefore.IsZero() && snapshot.requestedAt.Before(startedAt) {
 			notBefore = startedAt
 			continue
 		}

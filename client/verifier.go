@@ -1,18 +1,23 @@
 package client
 
 import (
+	"slices"
 	"sync"
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 )
 
-// verifiedGenerationSize is the number of bundles in each of the cache's two generations.
-const verifiedGenerationSize = 2048
+const (
+	// verifiedGenerationSize is the number of bundles in each of the cache's two generations.
+	verifiedGenerationSize = 1024
+	// callbacksPerTask spreads the receipts of a large bundle over the workers.
+	callbacksPerTask = 32
+)
 
 // bundleCheck is a signature that awaits verification, with the callbacks that need it.
 type bundleCheck struct {
-	key                ledger.Hash
+	key                string
 	message, signature []byte
 	callbacks          []func(isValid bool)
 }
@@ -25,15 +30,15 @@ type bundleVerifier struct {
 
 	mutex sync.Mutex
 	// verified and previouslyVerified hold the keys of valid signatures.
-	verified, previouslyVerified map[ledger.Hash]struct{}
-	checks                       map[ledger.Hash]*bundleCheck
+	verified, previouslyVerified map[string]struct{}
+	checks                       map[string]*bundleCheck
 	// queued holds the checks that are in no running batch.
 	queued    []*bundleCheck
 	isRunning bool
 }
 
 func newBundleVerifier(key crypto.ThresholdVerifier, workers *workerPool) *bundleVerifier {
-	return &bundleVerifier{key: key, workers: workers, verified: make(map[ledger.Hash]struct{}), checks: make(map[ledger.Hash]*bundleCheck)}
+	return &bundleVerifier{key: key, workers: workers, verified: make(map[string]struct{}), checks: make(map[string]*bundleCheck)}
 }
 
 // verifyBundle calls done, now or on a worker, with the verdict on signature. The
@@ -44,18 +49,18 @@ func (v *bundleVerifier) verifyBundle(statement, signature []byte, done func(isV
 		return
 	}
 	var buffer [256]byte
-	key := ledger.ComputeHash("verified-bundle", append(append(buffer[:0], signature...), statement...))
+	key := append(append(buffer[:0], signature...), statement...)
 	v.mutex.Lock()
-	_, isVerified := v.verified[key]
-	if _, wasVerified := v.previouslyVerified[key]; isVerified || wasVerified {
+	_, isVerified := v.verified[string(key)]
+	if _, wasVerified := v.previouslyVerified[string(key)]; isVerified || wasVerified {
 		v.mutex.Unlock()
 		done(true)
 		return
 	}
-	check := v.checks[key]
+	check := v.checks[string(key)]
 	if check == nil {
-		check = &bundleCheck{key: key, message: ledger.FrameStatement(statement), signature: signature}
-		v.checks[key], v.queued = check, append(v.queued, check)
+		check = &bundleCheck{key: string(key), message: ledger.FrameStatement(statement), signature: signature}
+		v.checks[check.key], v.queued = check, append(v.queued, check)
 	}
 	check.callbacks = append(check.callbacks, done)
 	wasRunning := v.isRunning
@@ -92,16 +97,25 @@ func (v *bundleVerifier) verifyQueued() {
 	if hasMore {
 		v.workers.post(v.verifyQueued)
 	}
+	var tasks []func()
 	for index, check := range batch {
-		for _, done := range check.callbacks {
-			done(verdicts[index])
+		for callbacks := range slices.Chunk(check.callbacks, callbacksPerTask) {
+			tasks = append(tasks, func() {
+				for _, done := range callbacks {
+					done(verdicts[index])
+				}
+			})
 		}
 	}
+	for _, task := range tasks[1:] {
+		v.workers.post(task)
+	}
+	tasks[0]()
 }
 
-func (v *bundleVerifier) rememberValid(key ledger.Hash) {
+func (v *bundleVerifier) rememberValid(key string) {
 	if len(v.verified) == verifiedGenerationSize {
-		v.previouslyVerified, v.verified = v.verified, make(map[ledger.Hash]struct{}, verifiedGenerationSize)
+		v.previouslyVerified, v.verified = v.verified, make(map[string]struct{}, verifiedGenerationSize)
 	}
 	v.verified[key] = struct{}{}
 }

@@ -9,6 +9,10 @@ const (
 	minAnsweredWindow = 16
 	// windowGrowth is added per answered transaction, so the window grows by half per round trip.
 	windowGrowth = 0.5
+	// A copy that a block had no budget for is wasted work for the executors. For the next
+	// slowGrowthAnswerCount answers, the window therefore grows only by slowWindowGrowth.
+	slowWindowGrowth      = 1.0 / 16
+	slowGrowthAnswerCount = 1024
 	// windowDecrease multiplies the transactions that the orderers kept when they rejected one.
 	windowDecrease = 0.75
 	// maxPauseDoublings limits the pause between probes of a cluster that rejects everything to 160 ms.
@@ -20,6 +24,10 @@ const (
 type congestionWindow struct {
 	limit         float64
 	inFlightCount int
+	// peakCount is the highest inFlightCount so far.
+	peakCount int
+	// slowGrowthCount is how many more answers add slowWindowGrowth.
+	slowGrowthCount int
 	// With nothing in flight no answer can reopen the window, so a pause ends instead.
 	pausedUntil time.Time
 	pauseCount  int
@@ -29,8 +37,18 @@ func (w *congestionWindow) isOpen(now time.Time) bool {
 	return float64(w.inFlightCount) < w.limit && !now.Before(w.pausedUntil)
 }
 
-func (w *congestionWindow) recordAnswer(transactionCount int) {
-	w.limit = min(max(w.limit+windowGrowth*float64(transactionCount), minAnsweredWindow), maxWindow)
+// recordAnswer takes the replies to one submission, of which overBudgetCount lacked a budget of their block.
+func (w *congestionWindow) recordAnswer(transactionCount, overBudgetCount int) {
+	if overBudgetCount > 0 {
+		w.limit = min(w.limit, float64(w.peakCount)) - float64(overBudgetCount)
+		w.slowGrowthCount = slowGrowthAnswerCount
+	}
+	growth := windowGrowth
+	if w.slowGrowthCount > 0 {
+		growth = slowWindowGrowth
+		w.slowGrowthCount -= transactionCount
+	}
+	w.limit = min(max(w.limit+growth*float64(transactionCount-overBudgetCount), minAnsweredWindow), maxWindow)
 	w.pausedUntil, w.pauseCount = time.Time{}, 0
 }
 

@@ -1,9 +1,12 @@
 # Agreement instead of signature checks
 
+Of what follows, only the unanimous shares and the orderers' check remain. The grace period and the agreement of filters were
+removed: they ran only on shared machines, so the process tests exercised a protocol that production did not.
+
 **Problem.** With 352 processes on 32 cores, filters spent half of their CPU time on pairings and an eighth on attestations
 ([one-machine.md](one-machine.md)). Batches were too small to help: each filter sees about 20 releases per second. Yet every
 copy arrives from several neighbors, and enough equal copies prove as much as a signature. [docs/firewall.md](../docs/firewall.md)
-has the rules and their safety argument.
+has the remaining rules and their safety argument.
 
 ## Each change by itself
 

@@ -4,7 +4,7 @@
 
 The design rejected both protocols on a paper model ([prior-work.md](prior-work.md)): with locks held for 5 ms, a hot key
 allows 200 transfers per second. The expectation was at least twice the better baseline on `hot-records`.
-[docs/performance.md](../docs/performance.md#other-cross-cluster-protocols) has the method and every figure.
+[v0.1.0-runs.md](v0.1.0-runs.md#other-cross-cluster-protocols) has the method and every figure.
 
 ## Decision
 

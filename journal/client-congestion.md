@@ -51,3 +51,9 @@ stays behind gets 1.5 s. A stalled one keeps the larger allowance, so that a fai
 - **A window that follows latency** would need a base latency, which the orderers' pacing changes with load.
 - **A small initial window** would add round trips to every burst and failover. It starts at the orderers' quota instead, so
   the first overload costs one burst of rejections: its first 2 s completed 6,000 to 10,000 tx/s in the runs above.
+
+## Replies that lack a block's budget
+
+Orderers can admit far more large reads than a block can return. Each `result_too_large` grew the window like any other answer,
+so most copies were wasted. It now shrinks the window by one, and slows its growth. In `TestWindowFollowsTheBudgetOfBlocks`, in simulated
+time, 1,200 transactions took 6,003 copies and 2.44 s before, and take 1,337 and 1.54 s now. The minimum is 1.5 s.

@@ -26,6 +26,6 @@ took 2.0 cores, at about 48 µs a signature: twice the unit cost, since every pr
 
 ## A wrong guess
 
-The plan had certified releases travel back to the executors, so that one which skips blocks by state transfer could still
+The first design had certified releases travel back to the executors, so that one which skips blocks by state transfer could still
 supply an earlier bundle. That costs each executor a pairing per bundle. Putting the bundle inside the hash-chained block
 record removed the need: any executor that holds the record can sign its share again.

@@ -59,6 +59,15 @@ Half of the seeds move seats and replace orderers during their faults.
 
 Then 4,000 fresh seeds passed, with 3,769 moves, 7,380 replacements and 14,006 epochs. Orderers stored 5,352 proofs with a closing block.
 
+## Readiness before the key change was durable
+
+Seed 94350570 stalled permanently, without data loss. An orderer with a new key and its old disk reported ready once the
+epoch's last block had committed in memory. The next disk was erased, and a power loss then undid that commit on every
+orderer. In the old epoch one orderer had no key and one no voting record, which left 2 voters of 4.
+
+Readiness now waits for a sync after the block that commits the orderer's key. One durable copy suffices, since its archive
+announces the epoch's end to the others. An emptied voter was not affected: it already syncs the end of its recovery.
+
 ## Gaps
 
 | Measurement | Move | Replacement |

@@ -18,7 +18,8 @@ took up to half a core more. The profile is flat: signatures 18%, record reads 2
 8%, the event loop 14%. One sample showed 14% steal time. The p99 was 431 ms in the first run after preloading and 136 to
 159 ms in three shorter runs later, which suggests cold memory (see `pacing.md`); that was not isolated.
 
-The analytical model put T1 at 86 ms and T2 at 150 ms. It was wrong about capacity: an executor pays about 70 to 100 µs per
+The analytical model predicted a latency of 86 ms at 40,000 tx/s, and of 150 ms at 200,000.
+It was wrong about capacity: an executor pays about 70 to 100 µs per
 transaction on these machines, not the 42 of the benchmark, and small blocks of 20 shared collections on top.
 
 What would raise the limit, by expected gain:

@@ -22,6 +22,24 @@ in-order release, duplicate detection and the versioned read. It missed the f+1 
 either filter row, g+1 agreement on values and the client's signature. Whole-system tests therefore do not replace the
 tests of one check. No mutation ran against the seeded simulation.
 
+## Panics are not detections
+
+The runner first counted runtime errors as detections, and later every panic. It now skips a test that panics and looks
+for a failed assertion in the others. Only the checks in `panicGuards` are exempt.
+
+289 mutations ran under this rule, including all that were added between v0.1.0 and cc35e6f. 95 older ones did not.
+
+| Mutation | Finding | Change |
+|---|---|---|
+| Budget: priority rotates | Survived. The large transaction came last, when unused shares had returned to the pool | It now precedes the other clients' last transactions |
+| A later copy supplies a missing body | Survived the filter's tests and the short scenarios | `TestCertifiedReleaseTakesCopiesUntilItHasBody` |
+| Unanimity needs all values; reads only of dependencies | The replacement made tests panic, or no assertion failed within 10 minutes | Replacements that give a wrong result |
+| A change for a new dependency; genesis chunks | Another case of the same test ended the run | Subtests, and another order of the cases |
+| Blob files before a compaction; rejected transactions | The code can only panic without the check | Listed in `panicGuards` |
+
+One gap remains. Package `rapid` and the seeded simulation recover a panic and fail the test, which the runner takes for
+an assertion.
+
 ## Results
 
 Each run stops at the first failing test of the nearest package.

@@ -103,7 +103,7 @@ the clusters' firewalls every 250 ms, and the bound leaves no room for a longer 
 ## The second round
 
 [agreement.md](agreement.md) took the filters from 6.9 to about 4.3 cores and made share signing 40% cheaper.
-[docs/performance.md](../docs/performance.md#one-machine) has the final runs. The best short run went from a p99 of about 590 ms
+[v0.1.0-runs.md](v0.1.0-runs.md#one-machine) has the final runs. The best short run went from a p99 of about 590 ms
 at 10,000 tx/s to 439 (local) and 514 (cross-cluster) at 10,800. That is a small gain, and not from alternating runs.
 
 Most experiments were spoiled by the host: of 32 single runs with a 15 s peak, 21 had over 20 s of steal, and up to 1,180. These are
@@ -135,3 +135,29 @@ No single part is large any more. The cost is that 2,400 blocks per second each 
 close the gap, by estimate: one attestation and one threshold signature per cluster and interval for all collections (4 cores);
 not sending a shared block through clusters that it does not touch until the next one that does; and several transactions per
 client signature. The generator needs about 5 cores at 40,000 tx/s and got under 3.
+
+## After the second data path
+
+The rebuilt nodes have no logic for a shared machine, and `pinegate` at 6,000 tx/s on 32 cores went from a local p99 of 313-544 ms to
+3-7 s. The pacer's cost model assumes free cores, and the filters' deadlines hid the first 48 ms of queueing from its latency signal.
+
+These runs used `pinegate` with one shard, as 88 processes at 1,000 tx/s for 12 s. Each variant ran on four of sixteen 8-core VMs. The
+histories were not checked.
+
+| Variant | Local p50, ms | Local p99, ms | Decision |
+|---|---|---|---|
+| v0.1.0, eight runs | 44-85 | 114-209 | |
+| The rebuilt nodes | 245-344 | 435-747 | |
+| Proposals at common clock times | 274-293 | 487-865 | No gain by itself here. Kept, since the rows below were measured with it |
+| And an interval of 3 times the firewall latency above 35 ms | 155-180 | 248-308 | Rejected: separate machines reach that latency without queueing |
+| And instead 20 times the timer lateness above 1.5 ms | 187-200 | 335-407 | Kept |
+| 25 times the lateness above 1 ms | 159-174 | 260-311 | Rejected: an idle Go timer is up to 1 ms late |
+| 40 times the lateness above 1.5 ms | 185-279 | 329-504 | Rejected |
+| The kept variant with relays for two members | 132-218 | 248-402 | No clear gain |
+| The same, and small batches not streamed | 148-185 | 238-334 | Not taken: its cost on separate machines is unmeasured |
+
+On 44 separate VMs, one run each, the kept variant gave a p50 / p99 of 79 / 107 against 78 / 105 ms at 20,000 tx/s, and 282 / 478 against
+256 / 424 at 110,000. The block rates differed by at most 6%.
+
+A busy shared machine remains two to three times slower than under v0.1.0. Its filters use 1.9 instead of 1.0 cores, since every one now verifies
+every signature, and the deadlines sit at their limit: the firewall took 66 instead of 17 ms.

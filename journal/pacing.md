@@ -38,7 +38,7 @@ the processors of these VMs differed by a third.
 
 The rule above had three faults. The latency included the block's own execution. Its mean made every stall lengthen the next
 intervals. And a leader saw only its own cluster, so idle companies sent small shared blocks to a saturated one.
-`docs/protocol.md` has the rule that replaced it.
+The next rule followed the *pressure*: the median latency, scaled to an empty block.
 
 The test bed had four companies of two shards on 88 VMs, with the load of one of Pinegate's largest clusters on each shard of the
 first: 7,100 tx/s in all, 7 shared collections. One process changed its rule every 6 or 7 s. Figures are p50 / p99 in ms, of single windows.
@@ -80,3 +80,17 @@ The requests to the leader were not measured by themselves.
 **What the request reveals.** Its value is a median of times at which bundles left the firewall, which orderers and clients already
 see, so a faulty executor gains no channel. Other members learn up to 4 bits twice a second about a cluster's load, which they could
 estimate before from its latency. A member with f+1 lying orderers in one cluster can hold its shared collections at 250 ms.
+
+## From pressure to cost
+
+The pressure included the network. It therefore lengthened the intervals of a cluster with idle cores, and a
+shared machine needed a rule of its own. The interval now follows a utilization that each orderer computes from the
+blocks, batches and transactions that it delivers; `docs/protocol.md` has the rule. The latency remains only as a guard for
+machines that are far slower than the model.
+
+- **The first model ignored batches,** charged 750 µs per block, and closed three batches per interval. One cluster at 5,000
+  tx/s then made 139 blocks a second, and an orderer's machine used 1.03 cores for 2,243 socket writes a second. With four
+  shards the orderers saturated; see `availability.md`.
+- **With 250 µs per batch, 1 ms per block and one batch per interval,** four shards made 93, 76, 47 and 32 blocks a second
+  at 20,000, 50,000, 80,000 and 110,000 tx/s, in single runs.
+- The constants are not calibrated at run time, and the shared intervals have not been measured on the full topology.

@@ -135,3 +135,94 @@ With every operation on the main branch, on 10 to 12 cores of a 32-core virtual 
 The default run took 24 s before and 26 to 30 s after the extension at a load average near 30. Near 200 it took 22 to
 30 s longer than the old one beside it: 110 s against 88 s on 2 cores. Not covered: admitting a company, reads of a new
 collection, a gateway's restart, and writes of a client that is then revoked.
+
+## Format 2
+
+A third independent, model-written check followed the rebuild of the orderer, the filter, the executor, the store, the
+submission format and the keys. The promises are those of `docs/guarantees.md`. The table has the ones that the rebuild put at
+risk and that the record did not reach.
+
+| Promise | Addition |
+|---|---|
+| A saved write survives a power loss of all machines | `-discard-unsynced` runs on an ext4 image, which it shuts down without a flush. A build without `diskFile.Sync` failed at the first power loss |
+| At most once per client name | A third of the workers retry, also concurrently, through a profile with the same name and another key |
+| Results are exact, whatever their reservation | Values near 16, 32 and 48 KiB, and bursts of eight requests that mix small and large results |
+| Two executors suffice to decrypt and sign | In every cluster one executor is down while a second restarts. Then the third stops, and the first returns |
+| Batches and records survive the loss of one disk at a time | All orderers, or all executors, lose their disks in turn. During the former, the executors of a non-voting cluster are down |
+| Reads and queries are exact across index merges | Transactions of up to 256 rows, and 25,600 writes of 1 KB keys. The run waits until a merge has deleted a table |
+
+The earlier load wrote one index table in about a minute at the executor that was inspected. A hundred values of 256 KiB
+were the wrong remedy: a memtable is charged an eighth of a value's size, so the first merge still took a minute. Keys count in full.
+
+### Runs
+
+The machine had 32 cores and a load average of 55 to 400. The additions grew between the runs, and only the last two have all of them.
+
+| Seed | Commit | Rounds | Calls | Queries | Result |
+|---|---|---|---|---|---|
+| 90417 | 05810a6 | The earlier default | 2,866 | 369 | 223 reports: the first finding below |
+| 90418 | fce0320 | 7, with unsynced writes discarded once | 8,760 | 1,254 | No violation |
+| 90419 | fce0320 | 10, discarded four times | 13,772 | 2,062 | No violation |
+| 90420 | ca9d113 | Mostly operations | | | Stopped in round 25: the second finding |
+| 90420 | 8f44f97 | 21, with 58 Byzantine variants | 31,848 | 4,137 | No violation |
+| 90421 | 5801288 | 7, discarded twice | 10,147 | 1,452 | No violation |
+| 90422 | d6dd937 | 10, discarded four times | 8,335 | 1,187 | No violation |
+| 1 | d6dd937 | The default, on 2 of those busy cores | | | All rounds ended, but the final checks exceeded a `-timeout` of 200 s |
+
+Three failures are attributed to the test.
+
+- The model installed a contract that the product did not. It lacked the new rule that a write under a newly protected prefix
+  outdates an approval. With that rule no run has such a report. The model now accepts any delay of those upgrades.
+- The revocation round submitted with a profile that lacked a newer collection, which the manual rules out. It now issues a
+  current one. The repeated run was slower, and ended before a revocation that follows the new collection.
+- In a separate run, two gateway requests timed out, and every retry was `not_sent`. That history was not kept. A call of a
+  function that was never installed produces the same report, which `TestGatewayRefusesUncallableRequestAfterTimeout` shows
+  with a real gateway. The first exemption trusted the model alone, so it also excused a gateway that hung. The checker now
+  needs proof in each history: after the last timeout, the gateway must refuse the request with the code of a missing function.
+
+### Overload
+
+`workloads/overload` ran at reduced rates and durations on one or two shards, with all nodes on 2 to 6 cores. A light client
+with its own profile ran `cordon add` in a loop. The times say little on that machine.
+
+| Shape | History | Largest node | Light client's calls; the slowest |
+|---|---|---|---|
+| Small | Passed | 376 MiB | 66 of 66; 1.2 s |
+| 256 keys | Passed | 586 MiB | 85 of 85; 1.9 s |
+| Values of 256 KiB | Passed | 437 MiB | 63 of 63; 1.2 s |
+| Reads of 256 KiB | Interrupted during the drain, to save disk space | 530 MiB | 119 of 119; 1.0 s |
+| The same as a ramp and one burst | Passed | 529 MiB | 148 of 148; 1.8 s |
+| That ramp at 5801288 | **Failed**: 103 unknown after the drain's 120 s | 574 MiB | 131 of 131; 3.5 s |
+| A shorter burst of those reads | Passed | 452 MiB | 73 of 73; 3.2 s |
+| That burst on v0.1.0 | Passed | 2,562 MiB | 8 of 11; timeouts at 15 s |
+
+**Large reads were executed 2.6 times per receipt, and up to 8 times early in a burst.** A `result_too_large` reply enlarged the
+SDK's window like any answer, and a result above its reservation used the block's budget. With both fixed the ratio is 1.56,
+nearly all of which is the second round trip of a large read. In that run the three executors together got about one core,
+at a load average of 250, so it does not show whether the new window costs throughput.
+
+Checkpoints count request bytes and blocks, not replies, so the bundles of large reads reached 1 GB per executor.
+
+### As a user
+
+The README's commands for a consortium and `cordon demo` worked as written. So did `docs/upgrade.md`, for three separately provisioned
+companies of v0.1.0. A private collection ran before the partners had upgraded. Old profiles, receipts, idempotency keys and a
+backup stayed valid, and a reissued profile found an outcome from before the upgrade.
+
+Not covered: partitions, confidentiality, clock errors, bounds above 1, and a missing sync of a directory, which ext4 hides.
+
+## Repeat at b7accfc
+
+A model that wrote neither the code nor the checker repeated the check, on 32 cores shared with other jobs. The load average
+was 22 at the start of the first run and 165 at its end. Each command ran once.
+
+| Arguments of `go test ./test/promises` | Rounds | Byzantine variants | Calls | Queries | Result |
+|---|---|---|---|---|---|
+| `-duration 2m -seed 8801` | 17 | 39 | 17,316 | 2,257 | No violation, in 152 s |
+| `-run TestPromisesHoldUnderFaults -duration 70s -seed 8801 -rounds create-collection,revoke-client` | 10 | 4 | 10,343 | 1,321 | No violation, in 100 s |
+
+The first run revoked a client only before it created the collection. The second drew three revocation rounds after the creation.
+The log does not name their companies, so it does not prove that one was a member of the new collection. Neither run used
+`-discard-unsynced`.
+
+Concurrently, `taskset -c 30,31 go test -short -timeout 7m ./...` passed on 2 cores in about 4.5 minutes, including compilation.

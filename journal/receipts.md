@@ -45,6 +45,7 @@ a budget of the block, so the SDK now also waits for a later block.
 
 Each identity has its own HPKE session per collection, for 10 minutes. One session per process would save every executor
 a key agreement per identity, but a load generator would then cost the ledger less than the clients it stands for.
+Format 2 reversed this, since a session now ends after 16 KiB; see [submission-format.md](submission-format.md).
 
 ## Measurements
 

@@ -87,6 +87,15 @@ the 68 Byzantine variants acted at least 9,931 times. f, g and h were 2 in 9,764
 | message delay | 165,655 | slow disk and workers | 85,294 |
 | message duplication | 86,282 | storage error | 140,249 |
 
+## After the change to format 2
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `TestCheckpointSurvivesReplacedOrdererDisks` at h=0: **a collection stalled for good** | With one row, an emptied orderer was ready without the stable checkpoint, since executors could repeat every release. They now delete the bundles before that checkpoint | Every orderer waits for 2f answers |
+| Seed 91210035: a balance that nobody had written | A false alarm. The faulty client's submission that had expired 2 minutes earlier was valid while all clocks were 21 hours behind. Changing that submission's value changed the balance | It expires 2 minutes before the collection's block time |
+| Seed 530568: a refused read | A false alarm. The final read of all records had 2.13 MB of results, and the limit is 2 MiB | The read is divided |
+| `TestCheckpointThatReachesOneOrdererBecomesStable`: two reads without a receipt | Only one orderer could reply, and the simulator's client always reached it with a copy that had already executed | That client retries at once after `replayed`, as the SDK does |
+
 ## Sensitivity
 
 Each defect was put into a copy of the product, and seeds from 1 were run.
@@ -116,3 +125,16 @@ seeds 50000 to 54480 passed after the last fix.
   before they pass it on, and row 0 restarts, the inner rows must be restarted too.
 - A crash keeps whole batches of writes. Torn writes and corrupt files are left to the tests of `pebblekv`.
 - Links have no bandwidth or queue limit, and machines take no virtual time to compute.
+
+## Fresh seeds after the second data path
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| Shortly before 4af55aa | 18,400 | None |
+| 49d228e | 109,195 | 93620905 lost a committed batch, 93121043 stalled for good, and in 93200735 an orderer was ready one block early |
+| c46a56c | 102,964 | 94350570 and 94550641 stalled for good, both because an orderer was ready before its key change was durable |
+| e4b9a1c | About 19,400, and 7,700 more with a batch lifetime of 24 blocks | None |
+| 187b7ed | 111,315, and 8,971 more with that lifetime | None |
+
+All five failing seeds pass since 37b4d24. A failure appeared about once in 40,000 seeds, so the smaller runs show little. Ordinary seeds are too
+short for an emptied orderer to start at an anchor, which the shorter lifetime changes. A seed takes about 1.4 CPU seconds, and 100,000 take about five minutes on 63 eight-core VMs.

@@ -1,5 +1,7 @@
 # Storage: one Pebble-backed store for orderers and executors
 
+Executors' records have since moved out of Pebble; see `record-store.md`.
+
 All figures are from a shared 32-core virtual machine with other work running, without cgo. "2 cores" means
 `GOMAXPROCS=2`. A range covers three alternating runs; a single figure is one run.
 

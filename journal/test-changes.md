@@ -105,3 +105,128 @@ Each has a test that fails without the fix.
 The simulator reaches neither agreement between filters nor a restore, so each ran once in a temporary build, with no failure.
 Seeds 7,700,000 to 7,701,199 had trusted rows and a fixed grace period of 6 ms, at f, g and h from 0 to 2. Seeds 8,800,000 to
 8,801,199 restored 957 orderer disks, without the exemption that an old disk gets from the check for double votes.
+
+# Third review: from 834a111 to 653bfe1
+
+An independent, model-written review of the existing tests that changed in this range. Its author wrote none of them. The
+verdicts rest on reading. The mutation patterns, the benchmarks and `experiments/` were not reviewed.
+
+## Less strict than before
+
+| Change | Verdict | Remedy |
+|---|---|---|
+| `TestRevocationRacesWithRandomFaults` skips `expired` copies | The test was wrong under the new clock fault, but the exemption is too wide. `unauthorized` is excused only in a block stamped an hour off, and `expired` in any block, so a wrongly expired payment passes | Done: `expired` is excused only if the block's time or clock era explains it |
+| `TestBudgetsLeaveHalfOfTheMemory` loses its cache term | Pebble's cache is gone, but the store's limits replace it, and the test omits them. They are 328 MiB per executor with up to 64 nodes, whatever the machine's memory | Done: the store's limits follow the machine's memory, and the test counts them |
+| The reply's ciphertext as a control, per tier instead of per node | The test was wrong, since a node may now get no body. The control is necessarily weaker. The control on the collection's ID and every absence check are still per node | None |
+| The simulator's contract model follows the receipt for some dropped approvals | It requires every drop that a write causes. It accepts an unjustified one unless the approval is first in its block | Done: a drop needs a declared write that the same section orders between the two approvals |
+| `TestLeaderChangesBackOffWhenLeadingMakesNodesSlow` becomes two tests | The rule changed on purpose, and the limit of 6 changes stands. But the delays are now 15 ms and twice `slowNodeDelay`, so the original workload no longer runs | Done: both delays run, with the same limits |
+
+## As strict as before, or following a documented change
+
+| Change | Verdict |
+|---|---|
+| The admission tests | The rule changed. Timeouts that cleared a quota or the backlog became assertions that nothing clears them for a minute. Light clients have a lower and an upper bound |
+| The pacer's tests; the grace period, agreement and merged attestations; Pebble's `Load`, `Iterate` and Bloom filters; `TestPartsDivideNoSubmission` | The tested code is gone. The filters' random faults keep their seeds and conditions |
+| The firewall's byte-for-byte checks | A body may be absent only below a height that the outer side sent, and all other bytes are compared. Both checks now accept any `OmitBatches` and `Repeat` flag; `TestExecution03RequestsFromInsideChangeNoOutwardMessage` compares those, for one kind of faulty traffic |
+| `TestRestartedFiltersSkipBodiesThatNoOrdererNeeds` counts one collection | Judged from its author's description: the limit concerns declined bodies, and is unchanged |
+| `TestExhaustedLimitsRejectAndRecover`, the JSON Lines schema, the backup's version, the precise timer | The same assertions, on the input or name that the product now has |
+| `TestMessageCountOfNormalBlock` | Exact counts for all-to-all voting. The count for eight clusters is unchanged, and one case is new |
+| Executions 2, 3 and 15 | Signing the relabeled copy, using Z's shard and forging a consistent log time keep the original checks reachable |
+| Execution 7, `TestOneDamagedBlockIsDetectedWhenRead`, the fuzzer's damage and the marker search | They follow the data into the new files. The assertions are unchanged |
+| `TestLeaderThatHoldsBatchesIsReplaced` | Z also delays availability votes, which is the same fault in the new protocol |
+| `TestLostValuesAreRequestedAgain` | It drops every message between shards as before, and spares only the new ones inside a cluster |
+| The resharing scenario, and the searches for secrets | The added steps are the operator's. The searches now cover the share, the MAC key and the whole key |
+| `TestNodesRejoinWithDamagedDisk` kills one follower instead of two | Progress still needs the damaged node. Two exceeded f, but v0.1.0 tolerated that in a following cluster, and this version does not |
+| `TestNodesSurviveDamageToEveryKindOfFile` deletes quarantined stores | The test was wrong: it has more rounds than the documented limit of quarantines. `TestNodeStopsInsteadOfKeepingNinthCorruptStore` now tests that limit |
+| `TestRecoveredExecutorSignsReleasesThatItMissed`, `TestOmittedPagesAreComputedAgain` | They asked for bundles that are now deleted by design. A resent release must now equal its first copy. The second test moved to a fixture without checkpoints, so it no longer includes a state transfer |
+| The record store's unit tests | Stricter: a model with a power loss before every write, concurrent reads, and damage to every file. They passed with `-race -short` |
+| `TestLoadBudgetIsAgreedAcrossShardsAndCompanies`, and 240 documents instead of 200 | The budget grew. It must still be exceeded, and exactly two blocks must suffice |
+| `TestModifiedCopyIsNotAdmitted`, `FuzzOpen`, `TestUndecryptableSubmissionOnlyConsumesPositions` | The signature moved outside the ciphertext, and its checks moved with it |
+| The orderer fixture's checkpoint interval of 16 MiB, and its wait for signature checks | The default interval keeps the outbox limit the first one reached. The expected verdicts are unchanged |
+| `TestLateRelayOfLargeBatchesCostsLittle` writes 12 KiB instead of 4 | The limit is unchanged, and a new control requires that the late node was a relay |
+| `TestChunkListOfAnotherShardIsInvalid` | Stricter: it requires recovery, and a report of only the faulty peer |
+| The simulator | It gains a clock fault, Byzantine variants and the readiness monitor. No timeout, seed or seed count changed |
+| The vaccine contracts' heartbeat | Judged from its author's description: the rules now require that record |
+
+# Fourth review: from dc23bf3 to d6dd937
+
+An independent, model-written review of the existing tests that changed in this range. Its author wrote only the two repairs
+named below. A verdict rests on reading, except where it names a run.
+
+## Two seeds that were declared false alarms (92a7193)
+
+Both were reproduced, and both are false alarms. The history checker did not change.
+
+| Seed | Cause | Replacement |
+|---|---|---|
+| 91210035 | The faulty client's put had expired by its own clock, but every orderer's clock was 21 hours behind. An instrumented run showed executors admitting that very expiry, as `docs/protocol.md` allows | As strict: the put expires before the last block's time, and must still never write the guarded record. The seed now draws other events, so it is a weak regression test |
+| 530568 | At b09a792, the final read of 32 keys was refused as `result_too_large`, a documented limit | As strict: every member still reads every key. The seed passes with only this change |
+
+## Less strict than before
+
+| Change | Verdict | Remedy |
+|---|---|---|
+| The promise model of approvals that protect new keys of a shared collection | The model was wrong, and now also rejects an installation over an unreviewed write. But it accepts any `condition_failed` and any delay, even without an attempted write | Done: they need a recorded request that declared such a write, and of which a copy could still be admitted. The load nearly always has one, so every second generation now adds a prefix that nobody writes, and must install at once |
+| The mutation of the replying company moved to the certification | No test reached the check that format 1 still needs | Done: `TestFormat1RepliesAreUnchanged` fails without that check, and the mutation is back |
+| The third review's remedies for the revocation races and the simulator's contract model | Neither had been applied | The first is done, and passes with the same seeds. The second is done too |
+
+## As strict as before, or following a documented change
+
+| Change | Verdict |
+|---|---|
+| Slow tests skip under `-short` (8612cbd) | The full run keeps its seeds and cases, and CI does not use `-short`. Mutations run both tiers |
+| The simulator's client retries a replayed read at once | It follows the SDK. No check or timeout changed |
+| The scrub test's values of 16 KiB | The same bytes, damage and timeout. A damaged Pebble block of 512 KiB, which takes over 10 s to reject, is no longer run |
+| `TestServingPeersStaysWithinBudget` | The rule changed. The limit on busy time is gone with it; the rate keeps its upper bound and gains a lower one |
+| `TestWrongGenesisAffectsOnlyItsCollection` | The test required the fault. It now forbids the wrong history, and its old assertions moved to `TestDamagedGenesisKeepsItsBlocks` |
+| `TestInnerNeighborDoesNotMoveRequestedBody` declines the body earlier | Only the setup changed. The three times must still be equal |
+| `TestExecution01SourceSendsOtherBytesOrNone` | It keeps its 276 blocks, although the constant that gave that number shrank |
+| The availability vote's power loss, the latent damage, the memory budget, the forbidden imports, the tentative approval and the reader of the same keys | Stricter: each gains an assertion |
+| The store's tests without `GetMany`, and the tests of repeated Ed25519 keys | The tested code is gone |
+| The compatibility subtests, the harness's backoff and renamed types | The same checks and timeouts |
+| Mutation patterns, and any panic but a timeout counting as a catch | Each pattern disables the same check. A mutation that panics by accident would now count as caught |
+
+# Fifth review: from 8f44f97 to b7accfc
+
+An independent, model-written review of the existing tests and checkers that changed in this range, including the fourth review's
+own repairs. Its author wrote none of them and changed no code. The verdicts rest on reading and on the two runs of seed 8801 in
+`promise-check.md`. No mutation was run.
+
+## Less strict than before
+
+| Change | Verdict | Remedy |
+|---|---|---|
+| The promise checker excuses an unresolved gateway request that calls a function that was never installed | Justified: no client can encode that call, so no receipt can exist. Every attempt must be `no_response` or `not_sent`, and no installed generation may have had the function. The planted cases cover another reason and another operation, but neither an installed function nor `optional`. That this caused the CI failure is still an inference | Done: both are planted, and the checker also needs the gateway's own refusal |
+| The mutation runner counts any panic except the test timeout as a detection | Weaker: a mutation that panics by accident counts as detected. | Done: see [panics](mutation-tests.md#panics-are-not-detections) |
+| CI's race step skips the store's crash model and damaged file tests, and its timeout is 60 minutes instead of the default 10 | Acceptable: both tests still run without the detector. A race that only they reach would be missed | None |
+| The tests and three mutations of repeated Ed25519 keys are deleted | Justified: that verifier is deleted too, and the library verifies every batch. The cases of a noncanonical S and of errors that cancel were not ported to `VerifyBatch` | None |
+
+## As strict as before, or stricter
+
+| Change | Verdict |
+|---|---|
+| The revocation round submits with a newly issued read-only profile | The test was wrong: `docs/operations.md` requires a profile with all of the company's collections, and allows a read-only one. Every collection must still return a receipt, with the same faults and timeout |
+| The promise model of approvals | Stricter: a refusal or a delay needs a declared write, and every other complete set of approvals must install. The window is wide: 2 minutes after any request that declares such a write. Under this load it excuses nearly every delay of an odd generation, so the gain lies mostly in the `unwritten/` prefix of the even ones |
+| The simulator's model of approvals | Stricter: every drop after a write is still required. Any other drop needs a declared write between the two approvals and in the later one's section. Before, any approval that was not first in its block could cause one |
+| The revocation races | Stricter: `expired` is excused only by the block's time or clock era. The bound of one hour for `unauthorized` is unchanged |
+| The promise workload and rounds | They gain rows, bursts, a reissued profile and three rounds. Existing cases are drawn somewhat less often, and a seed now draws other events. No timeout or required outcome changed |
+| The tentative approval, the reader of the same keys and the replies of format 1 | Stricter: each gains an assertion |
+| The mutation overlay reaches the binaries that process tests build | A correction: those binaries had no mutation |
+| Two updated mutation patterns, `runSeed` and the budget tests' literals | The same checks |
+
+# Review of the store's and the executor's tests: from cc35e6f to ecfae1d
+
+An independent model-written review of the tests that changed with snapshots, outcome expiry and the executor's pipeline. Its
+author wrote none of them. The verdicts rest on reading. None is less strict than before.
+
+| Change | Verdict |
+|---|---|
+| `TestFiltersRuleOutAbsentKeys` | Stricter: the same limits now apply to both prefix lengths |
+| `TestNewOutcomesAndCachedRecordsNeedNoRead` uses the new layout of outcome keys | The same limits. The layout of format 1 is now checked only by the test above |
+| `TestScrubFindsDamageThatNothingReads` has values of 512 KiB again | Stricter: it restores a case, with the same timeout |
+| `BenchmarkTransactionMix` includes prefetches and outcome lookups | It is no test. Its earlier figures are not comparable |
+| `readDurableHeight` decodes the progress record itself | The same height from the same crashed copy |
+| The session tests compare a derived salt seed instead of the salt key | As strict: the seed is an AES block under that key, and the reference uses the standard library |
+| `TestAddedDependencyMatchesSerialModel` first writes the source of its copy | The test was wrong, since its random blocks may delete the source. No assertion or seed changed |
+| `TestTransferStartsAfterExecutedBlocksAreStored` has 17 requests in place of a removed constant | The same workload, and it still fails unless a block is unstored |
+| The mutation "Wait until a dependency is stored" replaces that of a feed's wait | It covers more: every read of a dependency now passes the mutated condition |

@@ -1,7 +1,8 @@
 # The timing channel through the firewall
 
 The honest row fixes every byte that leaves a cluster, but a faulty executor still influences when it leaves. A filter
-used to send each release as soon as it was verified, and to answer each probe at once.
+used to send each release as soon as it was verified, and to answer each probe at once. A tick came first, and
+[deadlines](#deadlines), a [precise timer](#the-precise-timer) and a [budget](release-budget.md) later.
 
 ## Encodings
 
@@ -44,7 +45,7 @@ each the best of two encodings. Without the tick these encodings were not tuned,
 | 5,000 per second, p50 | 18.0-20.5 | 21.3-22.0 |
 | 5,000 per second, p99 | 33.7-38.9 | 35.6-61.5 |
 
-## The design
+## The tick
 
 - Every outward message waits for a tick of the local clock, and the collections go in the directory's order. The order
   of n releases that arrive together carried up to log2(n!) bits without noise; a test shows that it now carries none.
@@ -54,8 +55,6 @@ each the best of two encodings. Without the tick these encodings were not tuned,
 - Sending when a batch is verified would show the verification time, which the sender controls. Verifying only at ticks
   would cost two periods per row. So the first batch after a tick starts at once, and the rest waits for the next tick.
   The CPU time that this saves has not been measured.
-- Rejected on paper: sending at a fixed delay after the block went in, and doubling the delay after each miss. It leaks
-  only a few bits per change of the delay, but every reply then takes as long as the slowest recent one.
 
 ## The flood
 
@@ -75,12 +74,76 @@ The last version showed no clear gain over the second, and delays inward blocks,
 machine. A read budget was rejected on paper: it must admit an honest executor's 80 KB per tick, and a burst of that size
 just before the tick shifts it too.
 
+## Deadlines
+
+The figures above were too low. A better encoding needs no clock: the sender withholds its copy of a release, or sends it at
+once, independently for each honest filter. The decoder gets the exact time from each block to its release. With eight
+collections, the tick alone then passes 530 bit/s.
+
+We had rejected a delay after the block on paper, because every reply would take as long as the slowest. What makes it usable is
+to limit the *misses per second*, and not their fraction: an idle cluster then has no delay, and the leak does not grow with load.
+Release at the next tick remains as `nextTickPolicy` in `experiments/timingchannel`.
+
+`BenchmarkPolicies`, one seed, links of 1 to 1.5 ms, the best of five densities of withheld copies. Rates are for a faulty filter
+in row 0 / row 1, and latencies are p50 / p99 in ms without faults.
+
+| Collections, longest job | Miss interval | bit/s | Latency |
+|---|---|---|---|
+| 1, 1 ms | Next tick | 5 / 60 | 24 / 29 |
+| | 0.25 s | 0.7 / 22 | 27 / 34 |
+| | 1 s | 0.1 / 8.5 | 29 / 35 |
+| | **2 s** | 0.1 / 5.9 | 30 / 37 |
+| 1, 8 ms | Next tick | 17 / 108 | 47 / 58 |
+| | 0.25 s | 2.4 / 27 | 52 / 62 |
+| | 1 s | 0.5 / 10.8 | 54 / 64 |
+| | **2 s** | 0.5 / 7.6 | 55 / 65 |
+| 8, 8 ms | Next tick | 84 / 530 | 70 / 89 |
+| | **2 s** | 0.6 / 8.1 | 88 / 114 |
+| 8, 24 ms | Next tick | 5 / 37 | 263 / 417 |
+| | **2 s** | 5 / 48 | 271 / 420 |
+
+In the last setting, replies take longer than the largest delay, and deadlines gain nothing. With one honest executor down (one
+collection, 8 ms, row 0), the rate falls from 93 to 41.
+
+| Measurement | Next tick | Deadlines |
+|---|---|---|
+| Processes, three runs, faulty filter in row 0 / row 1, bit/s | 1-7 / 45-51 | 0 / 0-5 |
+| Processes with two cores each, three runs, 20 tx/s, p50 / p99 in ms | 16-17 / 20-21 | 19 / 22-23 |
+| The same, 5,000 tx/s | 22-23 / 29-30 | 29-34 / 35-40 |
+| 44 virtual machines, one run each, 20,000 tx/s | 62 / 94 | 69 / 90 |
+| The same, 50,000 tx/s | 82 / 113 | 98 / 123 |
+| The same, 80,000 tx/s | 121 / 165 | 134 / 188 |
+
+Deadlines won, because 530 bit/s is a leak under default settings, and their cost falls more on the median than on the p99.
+
+- The delay belongs to a class of block sizes, not to a collection. On paper, a small collection's share of the misses would take
+  minutes to undo one overload, whereas an overload's large blocks have their own class. The price is that a client whose small
+  requests are slow, such as scans, lengthens the delay of everyone's small blocks.
+- A delay computed from measured certification times was rejected on paper: each change would leak what the deadline hides.
+- The pacer would have taken a delay above 40 ms for queueing, and lengthened the block intervals. Its limit now covers the delay.
+
+## The precise timer
+
+An idle Go process fires a timer up to 1 ms late, and any message wakes it. One small message per tick therefore carried almost a
+whole bit, which no rate limit or report could have caught. `BenchmarkFlood` on an idle machine, three runs, the best of three
+times before the tick, in bit/s:
+
+| Flood | Cores | Ordinary timer | Precise timer |
+|---|---|---|---|
+| One small message | 4 for all 11 nodes | 227-228 | 3-5 |
+| 2,000 messages | 4 for all 11 nodes | 87-103 | 106-116 |
+| 2,000 messages | 2 for each node | 134-187 | 0 |
+| One message of 512 KiB | 4 for all 11 nodes | 149-152 | 76-101 |
+| One message of 512 KiB | 2 for each node | 149-175 | 0 |
+
+The ordinary timer here does not write as soon as it has fired. The rows with shared cores first suggested that the precise timer
+had failed, but the sender was delaying the other processes directly. The benchmark now pins each node.
+
 ## What remains
 
-- With an honest executor down, the faulty one chooses each release's tick.
-- A flood can still make the tick late by one turn of the event loop, which a message of megabytes would lengthen, or
-  make it punctual by keeping the loop awake. Neither encoding has been tuned.
-- Not measured: many collections at once, the timing of TCP acknowledgements, and slowing the honest executors down.
+- The policy above, with its size classes and its limit of 48 ms, has been [replaced](release-budget.md).
+- A message of many megabytes can make one turn of the event loop outlast the 0.4 ms before a tick. Sustained, that is reported.
+- Not measured: those messages, separate machines, the timing of TCP acknowledgements, and slowing the honest executors down.
 
 ## What a rival can observe
 

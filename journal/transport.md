@@ -87,3 +87,20 @@ that read nothing from a full socket was disconnected after 5.3 s.
 - Frames are not fragmented, so a vote can wait for one frame of each other collection on its link.
 - Clients are limited per connection and in total (4,096 connections, 256 MiB of buffers), but not per certificate.
 - There is no certificate revocation. Filters and executors ignore validity periods.
+
+## Healing after a partition
+
+In v0.1.0, the slowest transactions took 13 s when one cluster was cut off for 10 s. Three delays add up after the network
+heals: the redial backoff of up to 3 s, TCP's backoff for the connection request, and, after a partition shorter than the 5 s
+timeout, TCP's backoff for the data.
+
+| Option | Decision |
+|---|---|
+| A `TCP_USER_TIMEOUT` of 1.5 s | Rejected on paper. With keepalives it ends an idle connection after one lost probe, and it disconnects a peer that is only paused |
+| `TCP_RTO_MAX_MS` | Rejected on paper. Its minimum is 1 s, and it needs Linux 6.15 |
+| Closing a connection at its second retransmission | Rejected on paper. A machine that loses its CPU for 0.6 s would lose its queued messages too |
+| A new connection request every 200 ms, and replacing a stalled connection only once a probe has succeeded | Built |
+
+On 44 two-core VMs, one cluster was cut off for 7 s at 2,000 tx/s. The longest time without a receipt was 7,019 ms, and the
+backlog had drained 1.3 s after the network healed. A node cannot dial outward, so data that only an inner node has outstanding still waits for
+TCP, unless the outer node's own traffic stalls too.

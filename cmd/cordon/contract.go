@@ -34,8 +34,14 @@ func newContractApproveCommand() *cobra.Command {
 	}
 	options := addContractFlags(command)
 	name := command.Flags().String("name", "", "the contract's `name` (default: that of FILE, without its extension)")
+	reviewedPosition := command.Flags().Uint64("reviewed-at", 0,
+		"refuse if a record that the contract would newly protect was written after `position` (default: the latest)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return clientcli.ApproveContract(command.Context(), command.InOrStdin(), command.OutOrStdout(), *options, arguments[0], *name, arguments[1])
+		if !command.Flags().Changed("reviewed-at") {
+			reviewedPosition = nil
+		}
+		return clientcli.ApproveContract(command.Context(), command.InOrStdin(), command.OutOrStdout(),
+			*options, arguments[0], *name, arguments[1], reviewedPosition)
 	}
 	return command
 }

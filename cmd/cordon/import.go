@@ -45,6 +45,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&files.ValueColumn, "value", "", "the `column` of the value (default: value if there is no other, else the row as a JSON object)")
 	flags.StringVar(&files.Format, "format", "", "the files' `format`, csv or jsonl (default: by extension)")
 	flags.StringVar(&files.Encoding, "encoding", "", "the `encoding` of files without a byte-order mark, such as windows-1252 (default: UTF-8)")
+	flags.IntVar(&files.HeaderLine, "header-line", 0, "the line `number` of the header in each CSV file (default: detected)")
 	return command
 }
 

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,7 +43,9 @@ func newNodeReshareCommand() *cobra.Command {
 		Short: "Add this executor's part to the transcript from \"cordon company replace-executor\"",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			awaitedNames, err := update.AdvanceReshare(configPath, arguments[0])
+			ctx, cancel := context.WithTimeout(command.Context(), time.Minute)
+			defer cancel()
+			awaitedNames, err := update.AdvanceReshare(ctx, configPath, arguments[0])
 			if err != nil {
 				return err
 			}

@@ -1,4 +1,4 @@
-"""Stock that only this contract can change, and that cannot move once its lot is recalled."""
+"""Stock that only this contract can change, and that cannot move once the recall of its lot has arrived."""
 
 PROTECTED_PREFIXES = ["stock/"]
 

@@ -18,8 +18,10 @@ func newDemoCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			// A signal only cancels ctx, so that the demo can stop its nodes.
-			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 			defer stop()
+			// With a closed standard output, the demo must still stop its nodes.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 			return demo.Run(ctx, command.OutOrStdout(), options)
 		},
 	}

@@ -24,6 +24,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newDemoCommand(), newCheckCommand(), newCaptureCommand(), newEventsCommand(), newTraceCommand())
+	root.AddCommand(newDemoCommand(), newCheckCommand(), newCaptureCommand(), newEventsCommand(), newTraceCommand(), newHeartbeatCommand())
 	return root
 }

@@ -67,14 +67,21 @@ func newTraceCommand() *cobra.Command {
 	})
 }
 
-// openView warns about a malformed identifier, and about each record that the view skips.
+// openView warns about a malformed identifier, each stale collection and each record that the view skips.
 func openView(command *cobra.Command, ledger *client.Client, identifier string) (*eventstore.View, error) {
 	if _, err := epcis.CanonicalizeIdentifier(identifier); err != nil {
 		command.PrintErrf("warning: only this exact spelling matches: %v\n", err)
 	}
-	return eventstore.OpenView(command.Context(), ledger, func(collection, key string) {
+	view, err := eventstore.OpenView(command.Context(), ledger, func(collection, key string) {
 		command.PrintErrf("warning: skipped the invalid record %q in %s\n", key, collection)
 	})
+	if err != nil {
+		return nil, err
+	}
+	for _, collection := range view.ListStaleCollections() {
+		command.PrintErrf("warning: %s did not answer; reading this company's copy, which may lack the latest events\n", collection)
+	}
+	return view, nil
 }
 
 // writeDocument writes each event of format once. Events are never converted, so a document has one format.

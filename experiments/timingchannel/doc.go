@@ -6,8 +6,8 @@
 // share a clock, which is the best case for them. The figure is what these
 // encodings achieve, and so a lower bound on the capacity.
 //
-//	go test ./experiments/timingchannel -run '^$' -bench Simulated -v
-//	go test ./experiments/timingchannel -run '^$' -bench 'Processes|Flood|Latency' -v
+//	go test ./experiments/timingchannel -run '^$' -bench 'Model|Simulated|Policies' -timeout 2h -v
+//	go test ./experiments/timingchannel -run '^$' -bench 'Processes|Flood|Latency' -timeout 2h
 //
-// The results are in journal/timing-channel.md.
+// The results are in journal/timing-channel.md and journal/release-budget.md.
 package timingchannel

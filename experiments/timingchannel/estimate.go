@@ -11,8 +11,10 @@ import (
 type Sample struct {
 	Symbol int
 	TimeNs int64
-	// RoundTrip is set only by the flood encoding.
-	RoundTrip time.Duration
+	// Latency is the round trip of a probe, or the time from a deadline to its release. The phase encoding does not set it.
+	Latency time.Duration
+	// Height is set if Scenario.TimesBlocks is.
+	Height uint64
 }
 
 // Estimate is the information that a run carried.
@@ -22,7 +24,7 @@ type Estimate struct{ BitsPerSymbol, SymbolsPerSecond float64 }
 func (e Estimate) GetBitsPerSecond() float64 { return e.BitsPerSymbol * e.SymbolsPerSecond }
 
 // EstimateInformation decodes samples, which are in order of time, by their phase
-// within period and by their round trip, at several resolutions, and returns the best result.
+// within period and by their latency, at several resolutions, and returns the best result.
 func EstimateInformation(samples []Sample, period time.Duration) (estimate Estimate) {
 	if len(samples) < 2 {
 		return estimate
@@ -30,7 +32,7 @@ func EstimateInformation(samples []Sample, period time.Duration) (estimate Estim
 	estimate.SymbolsPerSecond = float64(len(samples)-1) / time.Duration(samples[len(samples)-1].TimeNs-samples[0].TimeNs).Seconds()
 	for _, getFeature := range []func(Sample) int64{
 		func(s Sample) int64 { return s.TimeNs % int64(period) },
-		func(s Sample) int64 { return int64(s.RoundTrip) },
+		func(s Sample) int64 { return int64(s.Latency) },
 	} {
 		sorted := slices.SortedFunc(slices.Values(samples), func(a, b Sample) int { return cmp.Compare(getFeature(a), getFeature(b)) })
 		for binCount := 2; binCount <= min(256, len(samples)/10); binCount *= 2 {
@@ -45,22 +47,31 @@ func EstimateInformation(samples []Sample, period time.Duration) (estimate Estim
 			estimate.BitsPerSymbol = max(estimate.BitsPerSymbol, computeMutualInformation(symbols, bins))
 		}
 	}
+	// Bins of equal width isolate the rare symbols that bins of equal counts would mix with others.
+	for _, binWidth := range []time.Duration{time.Millisecond, 4 * time.Millisecond} {
+		symbols, bins := make([]int, len(samples)), make([]int, len(samples))
+		for index, sample := range samples {
+			symbols[index], bins[index] = sample.Symbol, int(sample.Latency/binWidth)
+		}
+		estimate.BitsPerSymbol = max(estimate.BitsPerSymbol, computeMutualInformation(symbols, bins))
+	}
 	return estimate
 }
 
-// computeMutualInformation predicts each uniformly drawn symbol from the other
+// computeMutualInformation predicts each symbol from the other
 // samples of its bin. Unlike the empirical mutual information, the result has no upward bias.
 func computeMutualInformation(symbols, bins []int) (bits float64) {
 	const priorCount = 1.0
-	symbolCount := float64(slices.Max(symbols) + 1)
+	frequencies := map[int]float64{}
 	binCounts, jointCounts := map[int]float64{}, map[[2]int]float64{}
 	for index, symbol := range symbols {
+		frequencies[symbol] += 1 / float64(len(symbols))
 		binCounts[bins[index]]++
 		jointCounts[[2]int{symbol, bins[index]}]++
 	}
 	for pair, count := range jointCounts {
-		probability := (count - 1 + priorCount/symbolCount) / (binCounts[pair[1]] - 1 + priorCount)
-		bits += count / float64(len(symbols)) * math.Log2(probability*symbolCount)
+		probability := (count - 1 + priorCount*frequencies[pair[0]]) / (binCounts[pair[1]] - 1 + priorCount)
+		bits += count / float64(len(symbols)) * math.Log2(probability/frequencies[pair[0]])
 	}
 	return bits
 }

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	floodMessageCount = 2000
 	// probeLead is how long before the end of a period the receiver sends its probe.
 	// With a tick it sends earlier, so that the answer leaves at that tick.
 	probeLead = 300 * time.Microsecond
@@ -29,7 +28,7 @@ type Platform struct {
 func NewFactory(scenario Scenario, platform Platform) daemon.MachineFactory {
 	return func(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, store kv.Store) (node.Machine, error) {
 		if isFilter := ledger.NodeID(config.Node).Role() == ledger.RoleFilter; scenario.IsHonest && isFilter {
-			return filter.NewWithTickPeriod(env, config, directory, scenario.TickPeriod)
+			return filter.NewWithPolicy(env, config, directory, scenario.TickPeriod, scenario.Policy.newPolicy(ledger.NodeID(config.Node).Row()))
 		} else if scenario.IsHonest {
 			return daemon.NewMachine(env, config, directory, store)
 		}
@@ -40,9 +39,13 @@ func NewFactory(scenario Scenario, platform Platform) daemon.MachineFactory {
 		var err error
 		switch {
 		case m.id == Cluster.Filter(scenario.FaultyRow, 0):
-			m.Machine, err = filter.NewWithTickPeriod(m, config, directory, NoTick)
+			m.Machine, err = filter.NewWithPolicy(m, config, directory, NoTick, immediatePolicy{})
 		case m.id.Role() == ledger.RoleFilter:
-			m.Machine, err = filter.NewWithTickPeriod(m, config, directory, scenario.TickPeriod)
+			policy := scenario.Policy.newPolicy(m.id.Row())
+			if (scenario.Delay > 0 || scenario.TimesBlocks) && m.id.Cluster() == Cluster && m.id.Row() != scenario.FaultyRow {
+				policy = observedPolicy{policy, m}
+			}
+			m.Machine, err = filter.NewWithPolicy(m, config, directory, scenario.TickPeriod, policy)
 		default:
 			m.Machine, err = daemon.NewMachine(m, config, directory, store)
 		}
@@ -78,12 +81,19 @@ func getSequence(release *wire.Release) uint64 {
 	return statement.Sequence
 }
 
+func (m *machine) NewPreciseTimer(fire func()) node.Timer {
+	if m.IsTickImprecise || m.id == Cluster.Filter(m.FaultyRow, 0) {
+		return m.NewTimer(fire)
+	}
+	return m.Env.NewPreciseTimer(fire)
+}
+
 func (m *machine) Start() {
 	m.Machine.Start()
 	if m.FloodLead > 0 && m.id == m.getSender() {
 		m.repeatEachPeriod(m.FloodLead, m.sendFlood)
 	}
-	if m.FloodLead > 0 && m.id == m.GetReceiver() {
+	if m.FloodLead > 0 && !m.TimesBlocks && m.id == m.GetReceiver() {
 		m.repeatEachPeriod(probeLead+m.TickPeriod/4, m.sendProbe)
 	}
 }
@@ -92,7 +102,18 @@ func (m *machine) Start() {
 func (m *machine) Send(message *wire.Message, to ...ledger.NodeID) {
 	release := message.GetRelease()
 	switch {
+	case m.TimesBlocks && m.id == m.GetReceiver() && message.GetDelivery() != nil:
+		m.recordBlock(message.GetDelivery())
 	case release == nil || m.FloodLead > 0:
+	case m.id == m.getSender() && m.Delay > 0:
+		for _, peer := range to {
+			if m.getDelaySymbol(message.Collection, getSequence(release), peer) == 0 {
+				m.Env.Send(message, peer)
+			} else {
+				m.platform.Schedule(m.Env, m.Now().Add(m.Delay), func() { m.Env.Send(message, peer) })
+			}
+		}
+		return
 	case m.id == m.getSender():
 		key, earliest := streamKey{message.Collection, to[0]}, m.Now()
 		if last := m.lastSendTimes[key]; last.After(earliest) {
@@ -108,6 +129,15 @@ func (m *machine) Send(message *wire.Message, to ...ledger.NodeID) {
 	m.Env.Send(message, to...)
 }
 
+// recordBlock records a block that goes inward, with the symbol of the last flood.
+func (m *machine) recordBlock(delivery *wire.Delivery) {
+	var header wire.Header
+	_ = header.UnmarshalVTUnsafe(delivery.Header) // The filter has verified it.
+	floodedAt := m.getNextTime(m.Now().Add(-m.Period), m.Period-m.FloodLead)
+	symbol := m.getSymbol(0, uint64(floodedAt.UnixNano()/int64(m.Period)))
+	m.platform.Record(Sample{Symbol: symbol, TimeNs: m.Now().UnixNano(), Height: header.Height})
+}
+
 func (m *machine) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	if m.id == m.GetReceiver() {
 		m.observeMessage(from, message)
@@ -116,14 +146,14 @@ func (m *machine) HandleMessage(from ledger.NodeID, message *wire.Message) {
 }
 
 func (m *machine) observeMessage(from ledger.NodeID, message *wire.Message) {
-	if release := message.GetRelease(); release != nil && m.FloodLead == 0 {
+	if release := message.GetRelease(); release != nil && m.FloodLead == 0 && m.Delay == 0 {
 		if sequence := getSequence(release); sequence > m.lastSequences[message.Collection] {
 			m.lastSequences[message.Collection] = sequence
 			m.platform.Record(Sample{Symbol: m.getSymbol(message.Collection, sequence), TimeNs: m.Now().UnixNano()})
 		}
 	}
 	if message.GetAck().GetRewind() && from == Cluster.Filter(1, 0) && !m.probeTime.IsZero() {
-		m.platform.Record(Sample{Symbol: m.probeSymbol, TimeNs: m.Now().UnixNano(), RoundTrip: m.Now().Sub(m.probeTime)})
+		m.platform.Record(Sample{Symbol: m.probeSymbol, TimeNs: m.Now().UnixNano(), Latency: m.Now().Sub(m.probeTime)})
 		m.probeTime = time.Time{}
 	}
 }
@@ -142,9 +172,10 @@ func (m *machine) buildProbe() *wire.Message {
 }
 
 func (m *machine) sendFlood(symbol int) {
-	probe := m.buildProbe()
-	for range symbol * floodMessageCount {
-		m.Env.Send(probe, Cluster.Filter(1, 0))
+	message := m.buildProbe()
+	message.GetProbe().Checkpoint = &wire.StableCheckpoint{Statement: make([]byte, m.FloodBytes)}
+	for range symbol * m.FloodCount {
+		m.Env.Send(message, Cluster.Filter(1, 0))
 	}
 }
 

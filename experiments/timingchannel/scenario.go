@@ -12,14 +12,18 @@ import (
 // NoTick is the tick period that makes a filter send at once.
 const NoTick = time.Nanosecond
 
-// Cluster is the only cluster of the experiment. It has f=g=h=1.
+// Cluster is the cluster with the faulty nodes. It has f=g=h=1.
 var Cluster = ledger.ClusterID{Company: 1}
 
 // Scenario places the faulty nodes and selects their encoding. Executor 0,
 // orderer 0 and filter 0 of FaultyRow are faulty.
 type Scenario struct {
 	TickPeriod time.Duration
-	// IsHonest leaves only TickPeriod in effect.
+	// Policy may be empty, and a release then leaves as soon as the tick allows.
+	Policy PolicyName
+	// IsTickImprecise makes the filters tick with an ordinary timer.
+	IsTickImprecise bool
+	// IsHonest leaves only the fields above in effect.
 	IsHonest  bool
 	FaultyRow int
 	// IsExecutorDown stops an honest executor, so that every release needs the faulty one.
@@ -32,11 +36,19 @@ type Scenario struct {
 	// the executor floods row 1, or does not, this long before the period ends.
 	// The faulty filter in row 0 times the answer to a probe.
 	FloodLead time.Duration
+	// TimesBlocks makes that filter time its blocks instead. A flood can delay their acceptance, and so their deadlines.
+	TimesBlocks bool
+	// A flood has FloodCount messages with bodies of FloodBytes.
+	FloodCount, FloodBytes int
+	// Delay, if positive, selects a third encoding. The sender delays one in SymbolCount
+	// releases by this much, independently for each filter of the honest row.
+	Delay time.Duration
 }
 
 func (s Scenario) String() string {
-	return fmt.Sprintf("tick=%v row=%d executor_down=%v period=%v symbols=%d flood_lead=%v",
-		s.TickPeriod.Round(time.Microsecond), s.FaultyRow, s.IsExecutorDown, s.Period, s.SymbolCount, s.FloodLead)
+	return fmt.Sprintf("tick=%v precise=%v policy=%v row=%d executor_down=%v period=%v symbols=%d delay=%v flood=%dx%dB lead=%v",
+		s.TickPeriod.Round(time.Microsecond), !s.IsTickImprecise, s.Policy, s.FaultyRow, s.IsExecutorDown, s.Period, s.SymbolCount,
+		s.Delay, s.FloodCount, s.FloodBytes, s.FloodLead)
 }
 
 // getSender returns the node that delays releases. A faulty filter of row 1 does
@@ -61,6 +73,11 @@ func (s Scenario) GetReceiver() ledger.NodeID {
 func (s Scenario) getSymbol(collection, number uint64) int {
 	digest := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, collection), number))
 	return int(binary.BigEndian.Uint32(digest[:])) % s.SymbolCount
+}
+
+// getDelaySymbol returns 1 if the delay encoding delays a release on its way to the given filter, and otherwise 0.
+func (s Scenario) getDelaySymbol(collection, sequence uint64, filter ledger.NodeID) int {
+	return 1 - min(s.getSymbol(collection+uint64(filter), sequence), 1)
 }
 
 // getNextTime returns the first time from earliest that has the given phase within Period.

@@ -16,18 +16,15 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// runSimulated offers one collection 500 transactions per second, on links of
-// 0.05 to 0.25 ms with jobs of up to 1 ms. The faulty nodes' jobs take no time.
-func runSimulated(t testing.TB, scenario Scenario, duration time.Duration, hasClockSkew bool) Estimate {
-	topology := sim.NewTopology(1, 1, 1, 1, "a")
+// newSimulatedWorld returns a world that has not started, in which the faulty nodes' jobs take no time.
+func newSimulatedWorld(t testing.TB, scenario Scenario, collections []string, samples *[]Sample) *sim.World {
+	topology := sim.NewTopology(1, 1, 1, 1, collections...)
 	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
 	w, err := sim.NewWorld(1, topology, sim.Options{})
 	require.NoError(t, err)
-	w.Network.DefaultConditions = simnet.Conditions{MinDelay: 50 * time.Microsecond, MaxDelay: 250 * time.Microsecond}
-	var samples []Sample
 	factory := NewFactory(scenario, Platform{
 		Schedule: func(env node.Env, at time.Time, run func()) { env.NewTimer(run).Reset(at.Sub(env.Now())) },
-		Record:   func(sample Sample) { samples = append(samples, sample) },
+		Record:   func(sample Sample) { *samples = append(*samples, sample) },
 	})
 	for _, n := range w.Nodes {
 		n.Factory = factory
@@ -35,6 +32,14 @@ func runSimulated(t testing.TB, scenario Scenario, duration time.Duration, hasCl
 	for _, id := range []ledger.NodeID{Cluster.Executor(0), Cluster.Filter(scenario.FaultyRow, 0)} {
 		w.GetNode(id).Factory = removeJobDelay(factory)
 	}
+	return w
+}
+
+// runSimulated offers one collection 500 transactions per second, on links of 0.05 to 0.25 ms with jobs of up to 1 ms.
+func runSimulated(t testing.TB, scenario Scenario, duration time.Duration, hasClockSkew bool) Estimate {
+	var samples []Sample
+	w := newSimulatedWorld(t, scenario, []string{"a"}, &samples)
+	w.Network.DefaultConditions = simnet.Conditions{MinDelay: 50 * time.Microsecond, MaxDelay: 250 * time.Microsecond}
 	w.Start()
 	if hasClockSkew {
 		// The filters of the honest row tick half a period apart, which doubles the receiver's resolution.
@@ -69,9 +74,9 @@ func findBestEncoding(t testing.TB, placement Scenario, duration time.Duration, 
 }
 
 func BenchmarkSimulated(b *testing.B) {
-	for _, tickPeriod := range []time.Duration{NoTick, filter.TickPeriod, 2 * filter.TickPeriod} {
+	for tickPeriod, policy := range map[time.Duration]PolicyName{NoTick: "", filter.TickPeriod: NextTick} {
 		for index := range 8 {
-			placement := Scenario{TickPeriod: tickPeriod, FaultyRow: index & 1, IsExecutorDown: index&2 != 0}
+			placement := Scenario{TickPeriod: tickPeriod, Policy: policy, FaultyRow: index & 1, IsExecutorDown: index&2 != 0}
 			if hasClockSkew := index&4 != 0; !hasClockSkew || tickPeriod == filter.TickPeriod {
 				best, estimate := findBestEncoding(b, placement, 6*time.Second, hasClockSkew)
 				b.Logf("%s skew=%v: %.0f bit/s, %+.2f", best, hasClockSkew, estimate.GetBitsPerSecond(), estimate)
@@ -81,10 +86,11 @@ func BenchmarkSimulated(b *testing.B) {
 }
 
 func TestTickCutsTimingChannel(t *testing.T) {
+	require.SkipIfShort(t)
 	for faultyRow := range 2 {
 		scenario := Scenario{FaultyRow: faultyRow, IsExecutorDown: true, Period: filter.TickPeriod, SymbolCount: 8, TickPeriod: NoTick}
 		before := runSimulated(t, scenario, 10*time.Second, false)
-		scenario.TickPeriod = filter.TickPeriod
+		scenario.TickPeriod, scenario.Policy = filter.TickPeriod, NextTick
 		if after := runSimulated(t, scenario, 10*time.Second, false); before.BitsPerSymbol < 1.5 || after.BitsPerSymbol > 0.05 {
 			t.Errorf("row %d: the phase within a period carries %+v without the tick and %+v with it", faultyRow, before, after)
 		}

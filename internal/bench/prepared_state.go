@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"pinegate.example/cordon/internal/bench/workload"
+	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/deploy/local"
 )
 
@@ -31,10 +32,13 @@ func savePreparedState(directory string, w *workload.Workload) error {
 	return os.WriteFile(filepath.Join(directory, preparedStateName), content, 0o600)
 }
 
+// maxPreparedStateBytes allows for the defaults and the indentation that encoding adds to a workload.
+const maxPreparedStateBytes = 16 * workload.MaxFileBytes
+
 // checkPreparedState requires the topology and the records that w expects.
 func checkPreparedState(deployment *local.Deployment, w *workload.Workload) error {
 	path := filepath.Join(deployment.Directory, preparedStateName)
-	content, err := os.ReadFile(path)
+	content, err := boundedfile.Read(path, maxPreparedStateBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s was not created by \"cordon bench prepare\": %s is missing", deployment.Directory, preparedStateName)
 	}

@@ -60,7 +60,10 @@ func (o *Options) runWithClient(ctx context.Context, run func(context.Context, *
 }
 
 // ApproveContract approves the source at path. An empty name selects the file's name without its extension.
-func ApproveContract(ctx context.Context, stdin io.Reader, stdout io.Writer, options Options, collection, name, path string) error {
+// reviewedPosition is as in client.Contract.
+func ApproveContract(
+	ctx context.Context, stdin io.Reader, stdout io.Writer, options Options, collection, name, path string, reviewedPosition *uint64,
+) error {
 	if name == "" && path == "-" {
 		return errors.New("a source on standard input needs --name")
 	}
@@ -70,12 +73,12 @@ func ApproveContract(ctx context.Context, stdin io.Reader, stdout io.Writer, opt
 	}
 	name = cmp.Or(name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
 	return options.runWithClient(ctx, func(ctx context.Context, ledger *client.Client) error {
-		approval, err := ledger.ApproveContract(ctx, collection, client.Contract{Name: name, Source: source})
+		approval, err := ledger.ApproveContract(ctx, collection, client.Contract{Name: name, Source: source, ReviewedPosition: reviewedPosition})
 		switch {
 		case err != nil:
 			return explainApprovalError(err)
 		case options.IsJSON:
-			return clientjson.WriteLine(stdout, clientjson.ConvertApproval(approval))
+			return clientjson.WriteLine(stdout, clientjson.DescribeApproval(ctx, ledger, collection, approval))
 		case len(approval.WaitingFor) > 0:
 			_, err = fmt.Fprintf(stdout, "approved %s at %s; waiting for %s\n", name, approval.Receipt.ID, strings.Join(approval.WaitingFor, ", "))
 		case approval.Contract.Version == 0:
@@ -83,8 +86,19 @@ func ApproveContract(ctx context.Context, stdin io.Reader, stdout io.Writer, opt
 		default:
 			_, err = fmt.Fprintf(stdout, "version %d of %s is installed since %s:%d\n", approval.Contract.Version, name, collection, approval.Contract.Position)
 		}
-		return err
+		return errors.Join(err, printProposalHints(ctx, stdout, ledger, collection, approval.Contract))
 	})
+}
+
+func printProposalHints(ctx context.Context, output io.Writer, ledger *client.Client, collection string, contracts ...client.Contract) error {
+	for _, contract := range contracts {
+		if hint := clientjson.ExplainProposals(ctx, ledger, collection, &contract); hint != "" {
+			if _, err := fmt.Fprintln(output, "hint:", hint); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func explainApprovalError(err error) error {
@@ -121,7 +135,7 @@ func ListContracts(ctx context.Context, stdout io.Writer, options Options, colle
 				fmt.Fprintf(table, "%s\t-\t%s\twaiting for %s\n", listed.Name, proposal.Digest, strings.Join(proposal.WaitingFor, ", "))
 			}
 		}
-		return table.Flush()
+		return errors.Join(table.Flush(), printProposalHints(ctx, stdout, ledger, collection, contracts...))
 	})
 }
 

@@ -1,7 +1,6 @@
 package clientcli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -32,11 +31,14 @@ const connectionAdvice = `Check that the orderers are running, for example with 
 // explainOutcome returns nil if the transaction applied.
 func explainOutcome(result client.Result, idempotencyKey string, operations []clientjson.Operation) error {
 	if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown {
+		if unknown.IsReadOnly() {
+			return &OutcomeError{ExitUnknown, fmt.Sprintf("%v\n%s\nNothing has changed; repeat the command.", unknown, clientjson.ExplainReason(unknown.Reason))}
+		}
 		return &OutcomeError{ExitUnknown, fmt.Sprintf("%v\n%s\nIt may have applied. To find out without applying it twice, repeat the command with --idempotency-key %q",
 			unknown, clientjson.ExplainReason(unknown.Reason), idempotencyKey)}
 	}
 	switch {
-	case errors.Is(result.Err, context.DeadlineExceeded):
+	case errors.Is(result.Err, client.ErrUnreachable):
 		return &OutcomeError{ExitNotSent, result.Err.Error() + "\n" + connectionAdvice}
 	case result.Err != nil:
 		return &OutcomeError{ExitNotSent, result.Err.Error()}

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 
+	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/ledger"
 )
@@ -134,19 +134,10 @@ func ReadValue(path string, stdin io.Reader) (string, error) {
 }
 
 func readInput(path string, input io.Reader, maxBytes int) ([]byte, error) {
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		input = file
+	if path == "-" {
+		return boundedfile.ReadStream(input, "standard input", maxBytes)
 	}
-	data, err := io.ReadAll(io.LimitReader(input, int64(maxBytes)+1))
-	if err == nil && len(data) > maxBytes {
-		err = fmt.Errorf("%s exceeds the limit of %d bytes", path, maxBytes)
-	}
-	return data, err
+	return boundedfile.Read(path, maxBytes)
 }
 
 func trimByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }

@@ -66,7 +66,7 @@ func explainQueryError(err error) error {
 		return err
 	case clientjson.ExplainReason(failure.Reason) != "":
 		return fmt.Errorf("%w\n%s", err, clientjson.ExplainReason(failure.Reason))
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, client.ErrUnreachable):
 		return fmt.Errorf("%w\n%s", err, connectionAdvice)
 	case errors.Is(err, client.ErrNoCredential):
 		return fmt.Errorf("%w\nA scoped profile reads a dependency with --via and its own collection.", err) //nolint:revive,staticcheck // The second line is advice.
@@ -160,12 +160,16 @@ func (q *QueryCommand) PrintOutcome(ctx context.Context, idempotencyKey string) 
 	}
 	if len(outcome.Executions) == 0 {
 		if q.options.IsJSON {
-			err = clientjson.WriteLine(q.stdout, map[string]any{"status": "not_found", "searched_position": outcome.Position, "time": outcome.Time})
+			err = clientjson.WriteLine(q.stdout, map[string]any{
+				"status": "not_found", "searched_position": outcome.Position, "searched_since": outcome.Since, "time": outcome.Time,
+			})
 		}
 		return errors.Join(err, &OutcomeError{ExitNotFound, fmt.Sprintf(
 			"not found: through %s:%d, no transaction of this profile with that idempotency key was applied or refused.\n"+
+				"That covers transactions first sent after %s; older outcomes may have expired.\n"+
 				"A copy that was signed after %s may still execute. Read-only transactions are not recorded.",
-			q.query.Collection, outcome.Position, outcome.Time.Add(-submissionLifetime).Format(timeLayout))})
+			q.query.Collection, outcome.Position, outcome.Since.Format(timeLayout),
+			outcome.Time.Add(-submissionLifetime).Format(timeLayout))})
 	}
 	var refusal error
 	isApplied := false

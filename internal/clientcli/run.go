@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 
 // ProfileVariable is the environment variable that names the default profile.
 const ProfileVariable = "CORDON_PROFILE"
+
+// commandGCPercent lets a small command finish without a garbage collection. A long one holds only a few pages.
+const commandGCPercent = 400
 
 // Options are the flags that all transaction commands share.
 type Options struct {
@@ -45,6 +49,9 @@ func (o *Options) openClient() (*client.Client, error) {
 	path, err := o.FindProfile()
 	if err != nil {
 		return nil, err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(commandGCPercent)
 	}
 	ledger, err := client.Open(path)
 	if err != nil {

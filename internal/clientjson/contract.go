@@ -17,11 +17,14 @@ type Approval struct {
 	ID         client.ID       `json:"id"`
 	WaitingFor []string        `json:"waiting_for"`
 	Contract   client.Contract `json:"contract"`
+	// Hint is the result of ExplainProposals.
+	Hint string `json:"hint,omitempty"`
 }
 
-// ConvertApproval returns the JSON form of approval.
-func ConvertApproval(approval *client.Approval) Approval {
-	return Approval{approval.Receipt.ID, append([]string{}, approval.WaitingFor...), approval.Contract}
+// DescribeApproval returns the JSON form of an approval in collection.
+func DescribeApproval(ctx context.Context, ledger *client.Client, collection string, approval *client.Approval) Approval {
+	hint := ExplainProposals(ctx, ledger, collection, &approval.Contract)
+	return Approval{approval.Receipt.ID, append([]string{}, approval.WaitingFor...), approval.Contract, hint}
 }
 
 // ContractWithSource is a contract's state and one of its sources.

@@ -19,6 +19,8 @@ const (
 	MaxOperationsBytes = 8 * ledger.MaxSubmissionBytes
 	// maxOperationCount is the ledger's limit, which bounds the memory of a decoded array too.
 	maxOperationCount = contract.MaxKeyReferences
+	// maxUncheckedBytes is the longest text that is decoded without checkDecodedSize, which takes a second pass.
+	maxUncheckedBytes = 4 << 10
 )
 
 var decodeOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true))
@@ -29,7 +31,13 @@ func DecodeOperations(text []byte) (operations []Operation, err error) {
 	if !utf8.Valid(text) {
 		return nil, errors.New(`the text is not UTF-8; give binary data as "value_base64"`)
 	}
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(bytes.TrimPrefix(text, []byte("\ufeff"))))
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	if len(text) > maxUncheckedBytes {
+		if err := checkDecodedSize(text); err != nil {
+			return nil, err
+		}
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
 	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
 		return nil, errors.New(`the text is not a JSON array such as [{"op":"get","key":"k"}]`)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -46,6 +47,18 @@ func SaveNodeConfig(path string, config *wire.NodeConfig) error {
 	versioned := proto.CloneOf(config)
 	versioned.FormatVersion = FormatVersion
 	if err := writeFile(path, versioned); err != nil {
+		return fmt.Errorf("save node configuration %s: %w", path, err)
+	}
+	return nil
+}
+
+// RewriteNodeConfig durably replaces the configuration at path, and keeps the file's owner and mode.
+func RewriteNodeConfig(path string, config *wire.NodeConfig) error {
+	content, err := encodeMessage(config)
+	if err == nil {
+		err = durable.RewriteFile(path, content)
+	}
+	if err != nil {
 		return fmt.Errorf("save node configuration %s: %w", path, err)
 	}
 	return nil

@@ -69,14 +69,19 @@ func redactDecodeError(err error) error {
 	return errors.New(cause)
 }
 
+func encodeMessage(message proto.Message) ([]byte, error) {
+	content, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(message)
+	return append(content, '\n'), err
+}
+
 // writeFile replaces path atomically, with mode 0600.
 func writeFile(path string, message proto.Message) error {
-	content, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(message)
+	content, err := encodeMessage(message)
 	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return durable.ReplaceFile(path, append(content, '\n'), 0o600)
+	return durable.ReplaceFile(path, content, 0o600)
 }

@@ -9,17 +9,38 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// Block is a header with its batches in position order.
+// Block is a header with its content, as far as voters hold it.
 type Block struct {
-	Header  *ledger.Header
-	Batches []*ledger.Batch
+	Header *ledger.Header
+	// Batches holds the batches outside the remote sections, in position order.
+	Batches       []*ledger.Batch
+	RemoteDigests ledger.RemoteDigests
 	// Certificate is a finalization or a notarization, or nil if neither is known.
 	Certificate *wire.Votes
+
+	// Availability certifies the batches of the remote sections. It is set only in a proposed block.
+	Availability []byte
+	// InlineBatches is the part of Batches that the leader sends with its proposal.
+	InlineBatches []*ledger.Batch
 }
 
 // Encode returns the wire form of the block.
 func (b *Block) Encode() *wire.Block {
-	return &wire.Block{Header: b.Header.Encoded, Batches: ledger.EncodeBatches(b.Batches), Certificate: b.Certificate}
+	return &wire.Block{
+		Header: b.Header.Encoded, Batches: ledger.EncodeBatches(b.Batches), RemoteDigests: b.RemoteDigests,
+		Certificate: b.Certificate,
+	}
+}
+
+func (b *Block) containsBatch(digest ledger.Hash) bool {
+	for _, section := range b.RemoteDigests {
+		for remote := range ledger.SplitDigests(section) {
+			if remote == digest {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(b.Batches, func(batch *ledger.Batch) bool { return batch.Digest == digest })
 }
 
 func (b *Block) endsEpoch() bool { return b.Header.EndsEpoch() }
@@ -42,6 +63,8 @@ type Application interface {
 	CheckBlock(block *Block, parent *ledger.Header, receivedAt time.Time) error
 	// FindBatch returns a pending batch, or nil.
 	FindBatch(digest ledger.Hash) *ledger.Batch
+	// FindUncheckedBatch also returns a batch that is still being checked.
+	FindUncheckedBatch(digest ledger.Hash) *ledger.Batch
 	// HandleCommit receives each block once, in order, after Storage.SaveCommit.
 	// The replica does nothing more after a block that ends the epoch.
 	HandleCommit(block *Block)
@@ -65,8 +88,9 @@ type Storage interface {
 	DeleteBlock(block *Block)
 	// Sync calls then, on the event loop, once all earlier writes are durable.
 	Sync(then func())
-	// LoadCommitted returns a committed block with its certificate, or nil if the node is failing.
-	LoadCommitted(height uint64) *wire.Block
+	// ReadCommitted calls done, now or later, with the committed blocks from firstHeight and their certificates. They end
+	// at lastHeight, once isFull holds, or before a block that is not stored. isFull may run off the event loop.
+	ReadCommitted(firstHeight, lastHeight uint64, isFull func(blockCount, byteCount int) bool, done func([]*wire.Block))
 }
 
 // Snapshot is what Storage held when the node started.

@@ -3,10 +3,10 @@ package consensus
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -19,7 +19,7 @@ type Archive struct {
 	proof *wire.Blocks
 	// lagging holds the neighbors that are not known to have ended the epoch.
 	lagging []ledger.NodeID
-	period  time.Duration
+	backoff timing.Backoff
 	timer   node.Timer
 }
 
@@ -27,20 +27,20 @@ type Archive struct {
 func NewArchive(env node.Env, config Config, storage Storage, endHeight uint64, proof *wire.Blocks) *Archive {
 	a := &Archive{participant: newParticipant(env, config, storage), endHeight: endHeight, proof: proof}
 	a.lagging, a.timer = a.listNeighbors(), env.NewTimer(a.announceEnd)
+	a.backoff = timing.Backoff{Initial: minRelayTimeout, Max: maxGossipBackoff * gossipPeriod}
 	return a
 }
 
 // Start begins to announce the end.
 func (a *Archive) Start() {
-	a.period = minRelayTimeout
-	node.StartTimer(a.timer, a.period)
+	a.backoff.Reset()
+	node.StartTimer(a.timer, a.backoff.GetNextDelay())
 }
 
 func (a *Archive) announceEnd() {
 	if connected := slices.DeleteFunc(slices.Clone(a.lagging), a.env.IsLinkDown); len(connected) > 0 {
 		a.sendStatus(&wire.Status{Request: 1}, connected...)
-		a.period = min(2*a.period, maxGossipBackoff*gossipPeriod)
-		a.timer.Reset(a.period)
+		a.timer.Reset(a.backoff.GetNextDelay())
 	}
 }
 
@@ -65,8 +65,8 @@ func (a *Archive) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	case *wire.Message_Status:
 		a.handleStatus(from, body.Status)
 	case *wire.Message_BlockRequest:
-		a.throttleRequest(from, func() int {
-			return a.sendBlocks(from, body.BlockRequest.GetFirstHeight(), a.endHeight, a.proof.Blocks[1:])
+		a.selectThrottle(body.BlockRequest.GetFirstHeight(), a.endHeight).ServeAsync(from, func(finish func(int)) {
+			a.sendBlocks(from, body.BlockRequest.GetFirstHeight(), a.endHeight, a.proof.Blocks[1:], finish)
 		})
 	}
 	return nil

@@ -45,6 +45,9 @@ func (r *Replica) findLinkedHeader(hash []byte) *ledger.Header {
 	return nil
 }
 
+// ListUncommitted returns the blocks after the committed one through tip, in ascending height.
+func (r *Replica) ListUncommitted(tip *ledger.Header) []*Block { return r.listChain(tip.Hash[:]) }
+
 // listChain returns the known blocks that lead to the one with the given hash, in ascending height.
 func (r *Replica) listChain(hash []byte) []*Block {
 	var chain []*Block
@@ -72,6 +75,7 @@ func (r *Replica) isCertificateUseful(ballot Ballot) bool {
 // acceptCertificate applies a verified certificate.
 func (r *Replica) acceptCertificate(certificate *wire.Votes) {
 	r.isAdvanceDue = true
+	r.sendCertificateInsteadOfVote(certificate)
 	round := getRound(certificate)
 	if certificate.Kind == kindComplain {
 		if round.Term >= r.rules.Term {
@@ -81,13 +85,18 @@ func (r *Replica) acceptCertificate(certificate *wire.Votes) {
 		return
 	}
 	r.attachCertificate(certificate)
-	if certificate.Kind == kindFinalize && round.IsAfter(getRound(r.finalization)) {
-		r.finalization = certificate
-	}
+	r.observeFinalization(certificate)
 	if r.rules.ObserveNotarization(round) {
 		r.notarization = certificate
 		r.closeNotarizeVote(round)
 		r.enterTerm(round.Term)
+	}
+}
+
+// observeFinalization keeps certificate, which may be nil, if it is the highest finalization so far.
+func (r *Replica) observeFinalization(certificate *wire.Votes) {
+	if certificate.GetKind() == kindFinalize && getRound(certificate).IsAfter(getRound(r.finalization)) {
+		r.finalization = certificate
 	}
 }
 
@@ -159,6 +168,7 @@ func (r *Replica) commit(tip *entry) {
 	r.closeFinalizeVotes()
 	r.scheduleGossip()
 	for _, block := range chain {
+		r.speed.turnaround.noteCommit(block, r.Speeds.GetRoundTrip(), r.env.Now())
 		r.application.HandleCommit(block)
 		r.noteRecoveryBatches(block)
 	}

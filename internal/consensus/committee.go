@@ -54,6 +54,11 @@ func (c *Committee) GetCluster(company ledger.CompanyID) ledger.ClusterID {
 
 func (c *Committee) countSeats() int { return len(c.collection.Committee) }
 
+// maxAllToAllVoterCount is the size up to which two fewer hops per vote are worth more than the messages that relays save.
+const maxAllToAllVoterCount = 8
+
+func (c *Committee) usesRelays() bool { return len(c.Voters) > maxAllToAllVoterCount }
+
 func (c *Committee) getClusterSize() int { return 3*c.faults + 1 }
 
 func (c *Committee) getVoter(seat, index int) ledger.NodeID {
@@ -106,4 +111,15 @@ func (c *Committee) IsQuorum(set VoterSet) bool {
 		}
 	}
 	return clusterCount >= 2*len(set)/3+1
+}
+
+// ContainsQuorum reports whether the voters among ids are a quorum.
+func (c *Committee) ContainsQuorum(ids []ledger.NodeID) bool {
+	set := c.NewVoterSet()
+	for _, id := range ids {
+		if seat, isVoter := c.FindSeat(id); isVoter {
+			set.Add(seat, id.Index())
+		}
+	}
+	return c.IsQuorum(set)
 }

@@ -7,6 +7,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -26,8 +27,9 @@ type fetchingState struct {
 	// source is the peer whose response is awaited, or zero.
 	source ledger.NodeID
 	// nextHeight follows the last block of the last response.
-	nextHeight                 uint64
-	requestCount, failureCount int
+	nextHeight   uint64
+	failureCount int
+	rotation     peers.Rotation
 }
 
 func (r *Replica) initializeFetching() {
@@ -78,7 +80,7 @@ func (r *Replica) scheduleFetch() {
 	// The delay starts again if what it waited for has arrived.
 	if !f.timer.IsRunning() || f.source == 0 && !f.target.IsAfter(getHeaderRound(r.committed)) {
 		f.target = target
-		f.timer.Reset(max(fetchDelay, r.timeouts.latency))
+		f.timer.Reset(max(fetchDelay, r.timeouts.latency.GetSmoothed()))
 	}
 }
 
@@ -110,12 +112,10 @@ func (r *Replica) requestBlocks(target *wire.Votes) {
 	if clusterPeerCount := r.committee.getClusterSize() - 1; f.failureCount <= r.committee.faults && clusterPeerCount > 0 {
 		candidates = r.peers[:clusterPeerCount]
 	}
-	for range candidates {
-		f.requestCount++
-		if f.source = candidates[f.requestCount%len(candidates)]; !r.env.IsLinkDown(f.source) {
-			break
-		}
-	}
+	f.source = f.rotation.SelectNext(candidates, func(peer ledger.NodeID) bool {
+		// A slow peer may be the only holder, so it is skipped only until the others have failed.
+		return r.env.IsLinkDown(peer) || f.failureCount == 0 && r.Speeds.IsSlow(peer)
+	})
 	if f.source != 0 {
 		request := &wire.BlockRequest{FirstHeight: max(f.nextHeight, r.committed.Height+1), TipHash: target.BlockHash}
 		r.send(&wire.Message{Body: &wire.Message_BlockRequest{BlockRequest: request}}, f.source)
@@ -123,8 +123,8 @@ func (r *Replica) requestBlocks(target *wire.Votes) {
 	}
 }
 
-// handleBlockRequest returns the cost of its response in bytes.
-func (r *Replica) handleBlockRequest(from ledger.NodeID, request *wire.BlockRequest) (byteCount int) {
+// handleBlockRequest calls finish with the cost of its response in bytes.
+func (r *Replica) handleBlockRequest(from ledger.NodeID, request *wire.BlockRequest, finish func(int)) {
 	tipHash := request.TipHash
 	if tip := r.findEntry(tipHash); tip == nil || !tip.isSaved {
 		tipHash = r.notarization.GetBlockHash()
@@ -136,7 +136,7 @@ func (r *Replica) handleBlockRequest(from ledger.NodeID, request *wire.BlockRequ
 		}
 		tail = append(tail, block.Encode())
 	}
-	return r.sendBlocks(from, request.FirstHeight, r.committed.Height, tail)
+	r.sendBlocks(from, request.FirstHeight, r.committed.Height, tail, finish)
 }
 
 func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
@@ -201,13 +201,17 @@ func (r *Replica) addFetchedBlock(block *wire.Block) (uint64, error) {
 	if e := r.findEntry(header.Hash[:]); e == nil || e.missingCount > 0 {
 		batches, err := r.Directory.ParseBatches(r.Collection, block.Batches)
 		if err == nil {
-			err = header.CheckBatches(batches)
+			err = header.CheckBatches(r.Self.Cluster().Shard, batches)
 		}
 		if err != nil {
 			return 0, err
 		}
+		remoteDigests, err := header.ParseRemoteDigests(r.Self.Cluster().Shard, block.RemoteDigests)
+		if err != nil {
+			return 0, err
+		}
 		if e == nil {
-			r.addEntry(&entry{Block: &Block{Header: header, Batches: batches}})
+			r.addEntry(&entry{Block: &Block{Header: header, Batches: batches, RemoteDigests: remoteDigests}})
 		} else {
 			e.Batches, e.missingCount = batches, 0
 		}

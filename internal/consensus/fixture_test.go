@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -83,8 +85,15 @@ func (f *fixture) buildBatch(byteCount int) *ledger.Batch {
 }
 
 func (f *fixture) buildBlock(term uint64, parent *ledger.Header, batches ...*ledger.Batch) *consensus.Block {
-	fields := &wire.Header{Term: term, TimestampNs: parent.TimestampNs + 1, Sections: []*wire.SectionSummary{ledger.SummarizeSection(batches), {}}}
-	return &consensus.Block{Header: f.directory.NewHeader(parent, fields), Batches: batches}
+	fields := &wire.Header{Term: term, TimestampNs: parent.TimestampNs + 1}
+	for section := range 2 {
+		fields.Sections = append(fields.Sections, ledger.SummarizeSection(ledger.SelectSection(batches, section)))
+	}
+	block := &consensus.Block{Header: f.directory.NewHeader(parent, fields), Batches: batches}
+	if len(f.collection.Committee) > 1 {
+		block.InlineBatches = batches
+	}
+	return block
 }
 
 func (f *fixture) buildProposal(block *consensus.Block, parentCertificate *wire.Votes) *wire.Message {
@@ -105,10 +114,14 @@ type testVoter struct {
 	env     node.Env
 	pending []*ledger.Batch
 	// received is the batch that its origin sent directly, as in a private collection.
-	received  *ledger.Batch
+	received *ledger.Batch
+	// unchecked is such a batch whose check has not finished.
+	unchecked *ledger.Batch
 	committed []*consensus.Block
 	epochEnd  *wire.Blocks
 	syncDelay time.Duration
+	// verdict is the result of every check of a block.
+	verdict error
 	// record is the last one written, and durableRecord the last one synced.
 	record, durableRecord *wire.VotingRecord
 	// isDurable is true for the synced blocks.
@@ -141,14 +154,16 @@ func (v *testVoter) HandleCommit(block *consensus.Block) {
 	v.Advance()
 }
 
-func (v *testVoter) CheckBlock(*consensus.Block, *ledger.Header, time.Time) error { return nil }
+func (v *testVoter) CheckBlock(*consensus.Block, *ledger.Header, time.Time) error { return v.verdict }
 func (v *testVoter) FindBatch(ledger.Hash) *ledger.Batch                          { return v.received }
-func (v *testVoter) HandleNewTerm()                                               {}
-func (v *testVoter) SaveCertificate(*consensus.Block)                             {}
-func (v *testVoter) SaveCommit(*consensus.Block)                                  {}
-func (v *testVoter) SaveEpochEnd(_ uint32, proof *wire.Blocks)                    { v.epochEnd = proof }
-func (v *testVoter) DeleteBlock(*consensus.Block)                                 {}
-func (v *testVoter) LoadCommitted(height uint64) *wire.Block                      { return v.committed[height-1].Encode() }
+func (v *testVoter) FindUncheckedBatch(ledger.Hash) *ledger.Batch {
+	return cmp.Or(v.unchecked, v.received)
+}
+func (v *testVoter) HandleNewTerm()                            {}
+func (v *testVoter) SaveCertificate(*consensus.Block)          {}
+func (v *testVoter) SaveCommit(*consensus.Block)               {}
+func (v *testVoter) SaveEpochEnd(_ uint32, proof *wire.Blocks) { v.epochEnd = proof }
+func (v *testVoter) DeleteBlock(*consensus.Block)              {}
 
 func (v *testVoter) SaveRecord(record *wire.VotingRecord) {
 	v.record = proto.CloneOf(record)
@@ -200,6 +215,8 @@ func (w *world) newVoter(env node.Env, id ledger.NodeID, snapshot consensus.Snap
 	v := &testVoter{fixture: w.fixture, env: env, syncDelay: time.Millisecond, isDurable: map[ledger.Hash]bool{}}
 	snapshot.Committed = w.getGenesis()
 	config := consensus.Config{Self: id, Directory: w.directory, Collection: w.collection, Committee: w.committee, Signer: w.signers[id]}
+	config.Speeds = peers.NewSpeedTable(nil, w.directory.OrdererFaults)
+	config.CatchUpThrottle = peers.NewThrottle(env)
 	v.Replica = consensus.NewReplica(env, config, v, v, snapshot)
 	return v
 }
@@ -233,4 +250,12 @@ func (w *world) commitBatch(leader *testVoter, batch *ledger.Batch) time.Duratio
 		w.t.Fatalf("height %d is not committed everywhere after one minute", height)
 	}
 	return w.GetElapsed() - start
+}
+
+func (v *testVoter) ReadCommitted(firstHeight, lastHeight uint64, isFull func(int, int) bool, done func([]*wire.Block)) {
+	read := &wire.Blocks{}
+	for height := firstHeight; height <= lastHeight && !isFull(len(read.Blocks), read.SizeVT()); height++ {
+		read.Blocks = append(read.Blocks, v.committed[height-1].Encode())
+	}
+	done(read.Blocks)
 }

@@ -33,7 +33,7 @@ func recordMessages(t *testing.T, f *fixture, target ledger.NodeID) (messages []
 	}
 	w.waitUntilQuiescent()
 	source := w.getLeader(1)
-	blocks := &wire.Blocks{Blocks: []*wire.Block{source.LoadCommitted(1), source.LoadCommitted(2), source.LoadCommitted(3)}}
+	blocks := &wire.Blocks{Blocks: []*wire.Block{source.committed[0].Encode(), source.committed[1].Encode(), source.committed[2].Encode()}}
 	hash := source.committed[2].Header.Hash
 	for _, message := range []*wire.Message{
 		{Body: &wire.Message_Blocks{Blocks: blocks}},

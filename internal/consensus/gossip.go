@@ -70,6 +70,13 @@ func (r *Replica) resumeGossip(peer ledger.NodeID) {
 	r.requestJoinStatus(peer)
 }
 
+// requestCertificates asks the neighbors at once. They may have decided a vote, and no longer repeat their own.
+func (r *Replica) requestCertificates() {
+	status := r.buildStatus()
+	status.Request = 1
+	r.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, r.listNeighbors()...)
+}
+
 func (r *Replica) handleGossipTimeout() {
 	if !r.joining.hasQuorum {
 		r.requestJoinStatus(r.peers...)

@@ -1,12 +1,10 @@
 package consensus
 
 import (
-	"encoding/binary"
-	"fmt"
-	"io"
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/catchup"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/wire"
@@ -21,13 +19,14 @@ const (
 
 // joiningState keeps a replica that has just started from voting on stale knowledge.
 type joiningState struct {
-	nonce     uint64
-	answered  VoterSet
+	nonce   uint64
+	answers *catchup.Tracker
+	// hasQuorum means that the replica needs no further answer.
 	hasQuorum bool
-	// target is the finalized height that the quorum revealed.
-	target     uint64
-	isCaughtUp bool
-	isVoting   bool
+	// catchUpHeight was the committed height when the answers set isCaughtUp.
+	catchUpHeight uint64
+	isCaughtUp    bool
+	isVoting      bool
 	// hasKey means that the committee has this orderer's key.
 	hasKey bool
 
@@ -52,26 +51,16 @@ func (r *Replica) IsVoting() bool { return r.joining.isVoting }
 // IsCaughtUp reports whether the replica has reached what a quorum had committed when it started.
 func (r *Replica) IsCaughtUp() bool { return r.joining.isCaughtUp }
 
+// GetCatchUpHeight returns the height at which the replica caught up, or zero if it never had to.
+func (r *Replica) GetCatchUpHeight() uint64 { return r.joining.catchUpHeight }
+
 // IsRecovering reports whether the replica needs a recovery batch ordered.
 func (r *Replica) IsRecovering() bool { return r.joining.isRecovering }
 
-func readNonce(env node.Env, size int) []byte {
-	nonce := make([]byte, size)
-	if _, err := io.ReadFull(env.Random(), nonce); err != nil {
-		env.Fail(fmt.Errorf("read a random nonce: %w", err))
-	}
-	return nonce
-}
-
-func (r *Replica) startJoining() {
-	// The nonce is even, and so differs from the request number of ordinary gossip.
-	r.joining.nonce = binary.BigEndian.Uint64(readNonce(r.env, 8))<<2 | 2
-	r.joining.answered = r.committee.NewVoterSet()
-	if !r.joining.isRecovering {
-		r.joining.answered.Add(r.seat, r.Self.Index())
-	}
-	r.requestJoinStatus(r.peers...)
-	r.scheduleGossip()
+func (r *Replica) initializeJoining() {
+	j := &r.joining
+	j.nonce, j.answers = catchup.DrawRequestNonce(r.env), catchup.NewTracker(r.committee.Voters, r.committee.ContainsQuorum)
+	j.answers.RecordAnswer(r.Self, catchup.Answer{Height: r.finalization.GetHeight(), IsRecovering: j.isRecovering})
 }
 
 func (r *Replica) requestJoinStatus(peers ...ledger.NodeID) {
@@ -80,16 +69,18 @@ func (r *Replica) requestJoinStatus(peers ...ledger.NodeID) {
 	}
 	status := r.buildStatus()
 	status.Request = r.joining.nonce
-	r.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, slices.DeleteFunc(slices.Clone(peers), func(peer ledger.NodeID) bool {
-		seat, _ := r.committee.FindSeat(peer)
-		return r.joining.answered.contains(seat, peer.Index())
-	})...)
+	pending := slices.DeleteFunc(r.joining.answers.ListPending(r.finalization.GetHeight()), func(voter ledger.NodeID) bool {
+		return !slices.Contains(peers, voter)
+	})
+	r.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, pending...)
 }
 
+// noteJoinStatus must follow the handling of the status's certificates. The height of an
+// answer is the highest finalized one, since the replica can fetch only what is certified.
 func (r *Replica) noteJoinStatus(from ledger.NodeID, status *wire.Status) {
-	if status.AnswerTo == r.joining.nonce && !status.Recovering && !status.Ended {
-		seat, _ := r.committee.FindSeat(from)
-		r.joining.answered.Add(seat, from.Index())
+	if status.AnswerTo == r.joining.nonce {
+		answer := catchup.Answer{Height: r.finalization.GetHeight(), IsRecovering: status.Recovering || status.Ended}
+		r.joining.answers.RecordAnswer(from, answer)
 	}
 }
 
@@ -98,10 +89,10 @@ func (r *Replica) advanceJoining() {
 	if r.IsVoting() {
 		return
 	}
-	if !j.hasQuorum && r.committee.IsQuorum(j.answered) {
-		j.hasQuorum, j.target = true, r.finalization.GetHeight()
+	j.hasQuorum = j.hasQuorum || j.answers.HasQuorum()
+	if !j.isCaughtUp && j.answers.IsCaughtUp(r.committed.Height) {
+		j.isCaughtUp, j.catchUpHeight = true, r.committed.Height
 	}
-	j.isCaughtUp = j.hasQuorum && r.committed.Height >= j.target
 	if j.isRecovering && j.rejoinTerm != 0 && r.rules.Term >= j.rejoinTerm {
 		j.isRecovering, j.isRejoinUnsynced = false, true
 		r.saveRecord(func() {
@@ -113,7 +104,8 @@ func (r *Replica) advanceJoining() {
 		return
 	}
 	r.sendReport()
-	if r.rules.Voted.Term == r.rules.Term && r.rules.Voted.IsAfter(r.rules.Notarized) {
+	// A saved block lacks the certificates for its check. If it needs this vote, the next term replaces it.
+	if r.rules.Voted.Term == r.rules.Term && r.rules.Voted.IsAfter(r.rules.Notarized) && !r.isVoteUnchecked {
 		r.castVote(Ballot{kindNotarize, r.rules.Voted, r.votedHash})
 	}
 }
@@ -124,15 +116,15 @@ func (r *Replica) advanceJoining() {
 // started, so its forgotten votes are all in that block's term or earlier ones.
 // It votes again from the next term, which the commit makes the voters ask for.
 func (r *Replica) BuildRecoveryBatch() []byte {
-	return r.joining.recoveryBatches.BuildBatch(r.env, r.Self)
+	return r.joining.recoveryBatches.BuildBatch(r.env, r.Config, r.committed.Height)
 }
 
 // RecoveryBatches remembers the latest recovery batches that an orderer has built since it started.
 type RecoveryBatches struct{ digests []ledger.Hash }
 
-// BuildBatch returns a batch of origin with a fresh nonce.
-func (b *RecoveryBatches) BuildBatch(env node.Env, origin ledger.NodeID) []byte {
-	encoded := wire.Encode(&wire.Batch{Origin: uint32(origin), RecoveryNonce: readNonce(env, 16)})
+// BuildBatch returns a batch of config.Self with a fresh nonce.
+func (b *RecoveryBatches) BuildBatch(env node.Env, config Config, baseHeight uint64) []byte {
+	encoded := ledger.EncodeRecoveryBatch(config.Signer, config.Collection.ID, config.Self, baseHeight, catchup.ReadNonce(env, 16))
 	const maxDigests = 64
 	b.digests = append(b.digests[max(0, len(b.digests)-maxDigests):], ledger.ComputeBatchDigest(encoded))
 	return encoded

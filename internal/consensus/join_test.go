@@ -85,3 +85,44 @@ func TestRestartedVoterDoesNotVoteTwiceInRound(t *testing.T) {
 		t.Error("the restarted voter has not joined, or has voted for a second block")
 	}
 }
+
+// After a power loss only one voter's disk has the finalization of block 1, and no disk has its commit.
+// That voter commits the block, so a voter that counts its answer must commit it too.
+func TestCatchUpReachesBlockThatSourceCommittedFromRestoredFinalization(t *testing.T) {
+	f := newFixture(1)
+	block := f.buildBlock(1, f.getGenesis())
+	notarization, finalization := f.certifyBlock(kindNotarize, block), f.certifyBlock(kindFinalize, block)
+	for name, source := range map[string]struct{ recordCertificate, blockCertificate *wire.Votes }{
+		"finalization in the voting record": {finalization, notarization},
+		"finalization of a saved block":     {notarization, finalization},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, f)
+			ids := w.committee.Voters
+			for _, id := range ids {
+				w.FindHost(id).Crash()
+			}
+			// Without votes, the committee cannot finalize the block again.
+			w.OnDeliver = func(_, _ *simnet.Host, message *wire.Message) bool { return message.GetVotes() == nil }
+			startVoter := func(id ledger.NodeID, recordCertificate, blockCertificate *wire.Votes) {
+				w.AddHost(id, func(env node.Env) (node.Machine, error) {
+					w.voters[id] = w.newVoter(env, id, consensus.Snapshot{
+						Record: &wire.VotingRecord{Term: consensus.FirstTerm, Notarization: recordCertificate},
+						Blocks: []*consensus.Block{{Header: block.Header, Certificate: blockCertificate}},
+					})
+					return w.voters[id], nil
+				})
+			}
+			// The fourth voter stays down, so every quorum includes the first.
+			startVoter(ids[0], source.recordCertificate, source.blockCertificate)
+			startVoter(ids[1], notarization, notarization)
+			startVoter(ids[2], notarization, notarization)
+			w.RunFor(time.Second)
+			for _, id := range ids[:3] {
+				if v := w.voters[id]; !v.IsCaughtUp() || v.GetCatchUpHeight() != 1 {
+					t.Errorf("%s: IsCaughtUp is %t at height %d, expected true at height 1", id, v.IsCaughtUp(), v.GetCatchUpHeight())
+				}
+			}
+		})
+	}
+}

@@ -95,12 +95,8 @@ func (r *Replica) propose() {
 	}
 	r.rotateRelays(isOpening)
 	message := &wire.Proposal{Header: block.Header.Encoded, ParentCertificate: r.notarization, Relays: slices.Clone(r.voting.relays)}
-	for _, batch := range block.Batches {
-		message.BatchDigests = append(message.BatchDigests, batch.Digest[:]...)
-	}
-	if r.committee.countSeats() > 1 {
-		message.Batches = ledger.EncodeBatches(block.Batches)
-	}
+	message.BatchDigests, message.Batches = ledger.JoinDigests(block.Batches), ledger.EncodeBatches(block.InlineBatches)
+	message.RemoteDigests, message.Availability = block.RemoteDigests, block.Availability
 	if isOpening {
 		message.Reports = r.leading.reports
 	}
@@ -126,7 +122,7 @@ func (r *Replica) repeatProposal(t *tally) {
 // returns the size of its response.
 func (r *Replica) handleBatchRequest(from ledger.NodeID, request *wire.BatchRequest) (byteCount int) {
 	block, original := r.leading.block, r.leading.message
-	digests, err := parseDigests(request.BatchDigests)
+	digests, err := ledger.ParseDigests(request.BatchDigests)
 	if err != nil || block == nil || string(block.Header.Hash[:]) != string(request.BlockHash) {
 		return 0
 	}
@@ -136,6 +132,7 @@ func (r *Replica) handleBatchRequest(from ledger.NodeID, request *wire.BatchRequ
 	}
 	message := &wire.Proposal{
 		Header: original.Header, BatchDigests: original.BatchDigests,
+		RemoteDigests: original.RemoteDigests, Availability: original.Availability,
 		ParentCertificate: original.ParentCertificate, Reports: original.Reports, Relays: original.Relays,
 	}
 	for _, batch := range block.Batches {

@@ -6,6 +6,7 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -16,6 +17,10 @@ type Config struct {
 	Collection *ledger.Collection
 	Committee  *Committee
 	Signer     crypto.Signer
+	// Speeds compares the other orderers of Self's cluster. Call Replica.Advance after it has changed.
+	Speeds *peers.SpeedTable
+	// CatchUpThrottle is shared by the orderer's collections, which a returning peer fetches all at once.
+	CatchUpThrottle *peers.Throttle
 }
 
 // participant is what a Replica and an Archive have in common.
@@ -27,12 +32,15 @@ type participant struct {
 	seat      int
 	// peers are the other voters, this cluster's first.
 	peers []ledger.NodeID
-	// throttles has an element for each peer that has requested data.
-	throttles map[ledger.NodeID]*throttle
+	// throttle takes the requests for recent blocks, which must not wait for the catch-up of other collections.
+	throttle, catchUpThrottle *peers.Throttle
 }
 
 func newParticipant(env node.Env, config Config, storage Storage) participant {
-	p := participant{Config: config, env: env, storage: storage, committee: config.Committee, throttles: map[ledger.NodeID]*throttle{}}
+	p := participant{
+		Config: config, env: env, storage: storage, committee: config.Committee,
+		throttle: peers.NewThrottle(env), catchUpThrottle: config.CatchUpThrottle.ShareRate(),
+	}
 	p.seat, _ = p.committee.FindSeat(p.Self)
 	for offset := range len(p.committee.Voters) {
 		size := p.committee.getClusterSize()
@@ -57,20 +65,40 @@ func (p *participant) send(message *wire.Message, to ...ledger.NodeID) {
 	p.env.Send(message, to...)
 }
 
-// sendBlocks answers a request from firstHeight with the epoch's blocks through committedHeight, and
-// then with tail, which holds their successors. It returns the cost of its response in bytes.
-func (p *participant) sendBlocks(to ledger.NodeID, firstHeight, committedHeight uint64, tail []*wire.Block) (byteCount int) {
-	var blocks []*wire.Block
-	height, lastHeight := max(firstHeight, p.committee.Genesis.Height+1), committedHeight+uint64(len(tail))
-	for ; height <= lastHeight && len(blocks) < maxFetchedBlocks && byteCount < maxFetchedBytes; height++ {
-		var block *wire.Block
-		if height > committedHeight {
-			block = tail[height-committedHeight-1]
-		} else if block = p.storage.LoadCommitted(height); block == nil {
-			return 0
-		}
-		blocks, byteCount = append(blocks, block), byteCount+block.SizeVT()
+// selectThrottle returns the throttle for a request of the blocks from firstHeight.
+func (p *participant) selectThrottle(firstHeight, committedHeight uint64) *peers.Throttle {
+	if committedHeight-min(firstHeight, committedHeight) < peers.MaxLiveBlocks {
+		return p.throttle
 	}
-	p.send(&wire.Message{Body: &wire.Message_Blocks{Blocks: &wire.Blocks{Blocks: blocks}}}, to)
-	return byteCount + len(blocks)*blockReadCostBytes
+	return p.catchUpThrottle
+}
+
+// sendBlocks answers a request from firstHeight with the epoch's blocks through committedHeight, and
+// then with tail, which holds their successors. It calls finish with the cost of its response in bytes.
+func (p *participant) sendBlocks(to ledger.NodeID, firstHeight, committedHeight uint64, tail []*wire.Block, finish func(int)) {
+	firstHeight = max(firstHeight, p.committee.Genesis.Height+1)
+	sendWithTail := func(blocks []*wire.Block) {
+		response := &wire.Blocks{Blocks: blocks}
+		for index, block := range tail {
+			isNext := committedHeight+1+uint64(index) == firstHeight+uint64(len(response.Blocks))
+			if isNext && !isResponseFull(len(response.Blocks), response.SizeVT()) {
+				response.Blocks = append(response.Blocks, block)
+			}
+		}
+		p.send(&wire.Message{Body: &wire.Message_Blocks{Blocks: response}}, to)
+		finish(response.SizeVT() + len(response.Blocks)*peers.BlockReadCostBytes)
+	}
+	if firstHeight > committedHeight {
+		sendWithTail(nil)
+		return
+	}
+	// A voter of another member may be far away, and gets more blocks per round trip.
+	isNearby := to.Cluster() == p.Self.Cluster()
+	p.storage.ReadCommitted(firstHeight, committedHeight, func(blockCount, byteCount int) bool {
+		return isResponseFull(blockCount, byteCount) || isNearby && peers.IsCatchUpStepFull(blockCount, byteCount)
+	}, sendWithTail)
+}
+
+func isResponseFull(blockCount, byteCount int) bool {
+	return blockCount >= maxFetchedBlocks || byteCount >= maxFetchedBytes
 }

@@ -13,6 +13,9 @@ import (
 // maxUnsavedEntries bounds the proposals that wait for data, a parent or a certificate.
 const maxUnsavedEntries = 8
 
+// maxAvailabilityBytes has room for the summaries and the certificates of a full block.
+const maxAvailabilityBytes = 9 << 20
+
 // proposal is what a voter knows about a block beyond its content.
 type proposal struct {
 	digests           []ledger.Hash
@@ -22,18 +25,6 @@ type proposal struct {
 	receivedAt    time.Time
 	// isRejected stops this voter's vote, but a certificate still links the block.
 	isRejected bool
-}
-
-func parseDigests(concatenated []byte) ([]ledger.Hash, error) {
-	const size = len(ledger.Hash{})
-	if len(concatenated)%size != 0 || len(concatenated)/size > ledger.MaxBatchesPerBlock {
-		return nil, fmt.Errorf("%d bytes are not a list of batch digests", len(concatenated))
-	}
-	digests := make([]ledger.Hash, 0, len(concatenated)/size)
-	for digest := range slices.Chunk(concatenated, size) {
-		digests = append(digests, ledger.Hash(digest))
-	}
-	return digests, nil
 }
 
 func (r *Replica) handleProposal(from ledger.NodeID, message *wire.Proposal) error {
@@ -80,7 +71,7 @@ func countBytes(items [][]byte) (byteCount int) {
 
 // addProposal returns the new entry, or nil if the proposal is not for the current term.
 func (r *Replica) addProposal(header *ledger.Header, message *wire.Proposal) (*entry, error) {
-	digests, err := parseDigests(message.BatchDigests)
+	digests, err := ledger.ParseDigests(message.BatchDigests)
 	if err != nil {
 		return nil, err
 	}
@@ -107,8 +98,15 @@ func (r *Replica) addProposal(header *ledger.Header, message *wire.Proposal) (*e
 		return nil, err
 	}
 	e := &entry{Block: &Block{Header: header, Batches: make([]*ledger.Batch, len(digests))}, proposal: p, missingCount: len(digests)}
+	if len(message.Availability) > maxAvailabilityBytes {
+		return nil, fmt.Errorf("availability certificates of %d bytes exceed %d", len(message.Availability), maxAvailabilityBytes)
+	}
+	e.Availability = slices.Clone(message.Availability)
+	if e.RemoteDigests, err = header.ParseRemoteDigests(r.Self.Cluster().Shard, message.RemoteDigests); err != nil {
+		return nil, err
+	}
 	if len(digests) == 0 {
-		if err := header.CheckBatches(nil); err != nil {
+		if err := header.CheckBatches(r.Self.Cluster().Shard, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -133,7 +131,12 @@ func (r *Replica) addEntry(e *entry) {
 
 // resolveBatches completes e from the batches that their origins sent directly.
 func (r *Replica) resolveBatches(e *entry) {
-	if e.missingCount > 0 {
+	switch {
+	case e.missingCount == 0:
+	case e.Certificate != nil:
+		// The slowest voter would otherwise fetch the block while its batches wait for their checks.
+		r.fillBatches(e, r.application.FindUncheckedBatch)
+	default:
 		r.fillBatches(e, r.application.FindBatch)
 	}
 }
@@ -153,7 +156,7 @@ func (r *Replica) fillBatches(e *entry, findBatch func(ledger.Hash) *ledger.Batc
 	if byteCount > e.Header.CountBytes() {
 		err = fmt.Errorf("batches of block %d are larger than its header states", e.Header.Height)
 	} else if e.missingCount == 0 {
-		err = e.Header.CheckBatches(e.Batches)
+		err = e.Header.CheckBatches(r.Self.Cluster().Shard, e.Batches)
 	}
 	if err != nil {
 		// The header may yet be certified with other batches, which a fetch supplies.
@@ -196,44 +199,18 @@ func (r *Replica) verifyReportSignatures(term uint64, reports ...*wire.Report) e
 	return r.committee.verifySignatures(r.Directory.Suite, term, signatures, func(index int) []byte { return FrameReport(r.Collection.ID, reports[index]) })
 }
 
-// voteToNotarize votes for the first proposal that the rules and the application allow.
-func (r *Replica) voteToNotarize() {
-	for _, e := range r.entries {
-		if e.proposal == nil || e.proposal.isRejected || e.missingCount > 0 || !e.getRound().IsAfter(r.rules.Notarized) {
-			continue
-		}
-		parent := r.findLinkedHeader(e.Header.ParentHash)
-		if parent == nil || !r.rules.CanNotarize(e.getRound(), getHeaderRound(parent), e.proposal.highestReport) {
-			continue
-		}
-		if err := r.checkProposal(e, parent); err != nil {
-			if !errors.Is(err, ErrDeferred) {
-				e.proposal.isRejected = true
-				r.env.Logger().Warn("refused to vote for a block", "collection", r.Collection.Name,
-					"leader", r.Directory.FormatNodeName(r.GetLeader()), "cause", err)
-				r.Complain()
-			}
-			return
-		}
-		r.saveEntry(e)
-		r.rules.RecordNotarizeVote(e.getRound())
-		r.votedHash = e.Header.Hash
-		r.castVote(Ballot{kindNotarize, e.getRound(), e.Header.Hash})
-		return
-	}
-}
-
-func (r *Replica) checkProposal(e *entry, parent *ledger.Header) error {
+// checkProposedHeader makes the checks that do not involve the application.
+func (r *Replica) checkProposedHeader(e *entry, parent *ledger.Header) error {
 	if r.GetLeader() == r.Self {
 		return nil
 	}
 	if err := r.Directory.CheckExtends(e.Header, parent); err != nil {
 		return err
 	}
-	if HasEpochEnd(r.listChain(parent.Hash[:])) && (e.Header.Term == parent.Term || len(e.Batches) > 0 || e.Header.Change != nil) {
+	if HasEpochEnd(r.listChain(parent.Hash[:])) && (e.Header.Term == parent.Term || e.Header.CountBytes() > 0 || e.Header.Change != nil) {
 		return fmt.Errorf("block %d follows the end of the epoch, and is not the empty first block of a term", e.Header.Height)
 	}
-	return r.application.CheckBlock(e.Block, parent, e.proposal.receivedAt)
+	return nil
 }
 
 // voteToFinalize votes for each linked block of this term that is not known to be final.

@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -16,6 +17,8 @@ type Replica struct {
 
 	rules     Rules
 	votedHash ledger.Hash
+	// isVoteUnchecked means that the application has not accepted the block with votedHash.
+	isVoteUnchecked bool
 	// The highest certificate of each kind, or nil. notarization is the
 	// certificate of rules.Notarized, and may be a finalization.
 	notarization, finalization, complaint *wire.Votes
@@ -30,10 +33,14 @@ type Replica struct {
 	gossip   gossipState
 	joining  joiningState
 	timeouts timeouts
+	speed    leaderSpeedState
 
 	progressTimer node.Timer
 	// complainedAt is zero until the replica complains in this term.
 	complainedAt time.Time
+	// ownComplaint is the last complaint that the replica sent, or nil.
+	ownComplaint       *wire.Votes
+	receivedComplaints map[ledger.NodeID]receivedComplaint
 	// responsiveTerm is the highest term whose leader has been heard from in it,
 	// or has complained about the term before.
 	responsiveTerm uint64
@@ -48,20 +55,23 @@ func NewReplica(env node.Env, config Config, storage Storage, application Applic
 	r := &Replica{
 		participant: newParticipant(env, config, storage), application: application,
 		committed: snapshot.Committed, finalization: snapshot.Finalization,
-		timeouts: newTimeouts(),
+		timeouts: newTimeouts(), receivedComplaints: map[ledger.NodeID]receivedComplaint{},
 	}
 	r.restore(snapshot)
 	r.progressTimer = r.newTimer(r.handleProgressTimeout)
+	r.initializeJoining()
 	r.initializeVoting()
 	r.initializeFetching()
 	r.initializeGossip()
+	r.initializeLeaderSpeed()
 	return r
 }
 
 func (r *Replica) restore(snapshot Snapshot) {
 	record := snapshot.Record
 	r.joining.isRecovering = record == nil || record.Recovering
-	r.joining.hasQuorum, r.joining.hasKey = snapshot.IsCaughtUp, r.holdsCommitteeKey()
+	r.joining.hasQuorum, r.joining.isCaughtUp = snapshot.IsCaughtUp, snapshot.IsCaughtUp
+	r.joining.hasKey = r.holdsCommitteeKey()
 	if GetEpoch(record.GetTerm()) != r.committee.Epoch {
 		record = nil // The orderer has signed nothing in this epoch.
 	}
@@ -72,7 +82,11 @@ func (r *Replica) restore(snapshot Snapshot) {
 	}
 	r.rules.ObserveNotarization(getHeaderRound(r.committee.Genesis))
 	r.votedHash, _ = ledger.ParseHash(record.GetVotedHash())
+	r.isVoteUnchecked = record.GetVoteUnchecked()
 	r.notarization, r.complaint = record.GetNotarization(), record.GetComplaint()
+	// The record or a saved block can hold a finalization above the committed block. The
+	// replica commits with it, so its answers must carry it as the proof of their height.
+	r.observeFinalization(r.notarization)
 	if r.rules.ObserveNotarization(getRound(r.finalization)) {
 		r.notarization = r.finalization
 	}
@@ -82,6 +96,7 @@ func (r *Replica) restore(snapshot Snapshot) {
 			continue
 		}
 		r.entries = append(r.entries, &entry{Block: block, isSaved: true})
+		r.observeFinalization(block.Certificate)
 		if r.rules.ObserveNotarization(getRound(block.Certificate)) {
 			r.notarization = block.Certificate
 		}
@@ -93,7 +108,8 @@ func (r *Replica) restore(snapshot Snapshot) {
 
 // Start asks the committee for its state. The replica votes once a quorum has answered.
 func (r *Replica) Start() {
-	r.startJoining()
+	r.requestJoinStatus(r.peers...)
+	r.scheduleGossip()
 	r.Advance()
 }
 
@@ -115,11 +131,12 @@ func (r *Replica) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	case *wire.Message_Status:
 		return r.handleStatus(from, body.Status)
 	case *wire.Message_BlockRequest:
-		r.throttleRequest(from, func() int { return r.handleBlockRequest(from, body.BlockRequest) })
+		throttle := r.selectThrottle(body.BlockRequest.GetFirstHeight(), r.committed.Height)
+		throttle.ServeAsync(from, func(finish func(int)) { r.handleBlockRequest(from, body.BlockRequest, finish) })
 	case *wire.Message_Blocks:
 		return r.handleBlocks(from, body.Blocks)
 	case *wire.Message_BatchRequest:
-		r.throttleRequest(from, func() int { return r.handleBatchRequest(from, body.BatchRequest) })
+		r.throttle.ServeRequest(from, func() int { return r.handleBatchRequest(from, body.BatchRequest) })
 	default:
 		return fmt.Errorf("unexpected %T", message.Body)
 	}
@@ -135,6 +152,27 @@ func (r *Replica) HandleLinkUp(peer ledger.NodeID) {
 	if peer == r.GetLeader() {
 		r.sendReport()
 	}
+	if r.IsVoting() {
+		r.repeatUndecided(peer)
+	}
+}
+
+// repeatUndecided sends peer what its next commit or term needs. After a partition, links
+// reconnect one by one, and the timers that would repeat these messages have backed off.
+func (r *Replica) repeatUndecided(peer ledger.NodeID) {
+	for _, certificate := range r.selectCertificates(progress{}) {
+		r.sendVotes(certificate, peer)
+	}
+	if block, proposal := r.leading.block, r.leading.message; block != nil && block.Header.Height > r.committed.Height {
+		r.throttle.ServeRequest(peer, func() int {
+			r.send(&wire.Message{Body: &wire.Message_Proposal{Proposal: proposal}}, peer)
+			return proposal.SizeVT()
+		})
+	}
+	r.sendOpenVotes(peer)
+	if r.ownComplaint.GetTerm() == r.rules.Term && timing.GetRemaining(complaintLifetime, r.complainedAt, r.env.Now()) > 0 {
+		r.sendVotes(r.ownComplaint, peer)
+	}
 }
 
 // HandleLinkDown stops waiting for peer as a leader or a relay.
@@ -142,8 +180,8 @@ func (r *Replica) HandleLinkDown(peer ledger.NodeID) {
 	if peer == r.GetLeader() && r.isAwaitingCommit() {
 		r.Complain()
 	}
-	if seat, isVoter := r.committee.FindSeat(peer); isVoter && peer == r.getRelay(seat) {
-		r.broadcastOpenVotes()
+	if seat, isVoter := r.committee.FindSeat(peer); isVoter && r.committee.usesRelays() && peer == r.getRelay(seat) {
+		r.sendOpenVotes(r.peers...)
 	}
 	r.Advance()
 }
@@ -166,6 +204,7 @@ func (r *Replica) Advance() {
 			r.propose()
 			r.voteToFinalize()
 			r.voteToNotarize()
+			r.checkLeaderSpeed()
 		}
 	}
 	r.isAdvancing = false
@@ -224,13 +263,14 @@ func (r *Replica) saveRecord(then func()) {
 		return
 	}
 	r.storage.SaveRecord(&wire.VotingRecord{
-		Term:         r.rules.Term,
-		VotedTerm:    r.rules.Voted.Term,
-		VotedHeight:  r.rules.Voted.Height,
-		VotedHash:    r.votedHash[:],
-		Notarization: r.notarization,
-		Complaint:    r.complaint,
-		Recovering:   r.joining.isRecovering,
+		Term:          r.rules.Term,
+		VotedTerm:     r.rules.Voted.Term,
+		VotedHeight:   r.rules.Voted.Height,
+		VotedHash:     r.votedHash[:],
+		VoteUnchecked: r.isVoteUnchecked,
+		Notarization:  r.notarization,
+		Complaint:     r.complaint,
+		Recovering:    r.joining.isRecovering,
 	})
 	r.storage.Sync(r.skipAfterEnd(then))
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestMessageCountOfNormalBlock(t *testing.T) {
-	for clusterCount, expected := range map[int]int{1: 15, 2: 35, 8: 239} {
+	for clusterCount, expected := range map[int]int{1: 27, 2: 119, 3: 59, 8: 239} {
 		w := newWorld(t, newFixture(clusterCount))
 		// With equal delays no voter sees a certificate before it has voted, which would save its vote.
 		w.DefaultConditions = simnet.Conditions{MinDelay: time.Millisecond, MaxDelay: time.Millisecond}

@@ -4,11 +4,14 @@ import (
 	"flag"
 	"fmt"
 	"testing"
+
+	"pinegate.example/cordon/internal/require"
 )
 
 var useLargeBounds = flag.Bool("large-model", false, "model check with larger bounds, which takes minutes")
 
 func TestNoConflictingBlocksAreFinalized(t *testing.T) {
+	require.SkipIfShort(t)
 	clusterCounts := []int{1, 2, 4}
 	configurations := []bounds{
 		{termCount: 4, maxHeight: 3, blockCount: 5},
@@ -39,6 +42,7 @@ func TestNoConflictingBlocksAreFinalized(t *testing.T) {
 }
 
 func TestEachRuleIsNeededForSafety(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, weakness := range []weakness{
 		fewerVotersPerCluster, fewerClusters, secondVoteInRound, secondOpeningOfTerm,
 		noReportCheck, finalizeInEarlierTerm, rejoinInSameTerm, complaintBeforeTermSync,

@@ -90,7 +90,9 @@ func (r *Replica) handleVotes(from ledger.NodeID, votes *wire.Votes) error {
 	if r.committee.IsQuorum(signers) {
 		return r.handleCertificate(votes)
 	}
-	if votes.Direct && ballot.Kind != kindComplain {
+	if ballot.Kind == kindComplain {
+		r.noteComplaint(from, ballot.Term)
+	} else if votes.Direct {
 		r.noteDirectVote(from)
 	}
 	if !r.isBallotOpen(ballot) {

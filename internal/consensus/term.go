@@ -5,6 +5,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -31,13 +32,14 @@ func (r *Replica) Complain() {
 	}
 	now := r.env.Now()
 	ballot := Ballot{Kind: kindComplain, Round: Round{Term: r.rules.Term}}
-	if age := now.Sub(r.complainedAt); age >= 0 && age < minRelayTimeout {
+	if timing.GetRemaining(minRelayTimeout, r.complainedAt, now) > 0 {
 		return
 	}
 	r.complainedAt = now
 	r.saveRecord(func() {
 		signature := r.sign(ballot.Frame(r.Collection.ID))
-		r.broadcastVote(ballot, signature)
+		r.ownComplaint = buildDirectVote(ballot, signature)
+		r.sendVotes(r.ownComplaint, r.peers...)
 		r.addVotes(ballot, []*wire.Signature{signature}, false)
 		r.Advance()
 	})
@@ -45,6 +47,7 @@ func (r *Replica) Complain() {
 
 // enterTerm moves to a term that a quorum has asked for, reported in or voted in.
 func (r *Replica) enterTerm(term uint64) {
+	hadCommit := r.committed.Term == r.rules.Term
 	if !r.rules.EnterTerm(term) {
 		return
 	}
@@ -55,9 +58,11 @@ func (r *Replica) enterTerm(term uint64) {
 	r.voting.finalize.close()
 	r.resetRelays()
 	r.timeouts.startTerm()
+	r.speed.startTerm(r.env.Now(), hadCommit)
 	r.progressTimer.Stop()
 	r.scheduleGossip()
 	r.sendReport()
+	r.joinComplaints()
 	r.application.HandleNewTerm()
 }
 
@@ -99,7 +104,9 @@ func (r *Replica) isLeaderSilent() bool {
 // noteLeaderActivity gives a leader that is no longer silent the full timeout, once per term.
 func (r *Replica) noteLeaderActivity(from ledger.NodeID, message *wire.Message) {
 	term := r.rules.Term
-	if from == r.GetLeader() && r.isLeaderSilent() {
+	// A leader that is catching up sends these two as well, and cannot lead.
+	isParticipating := message.GetStatus() == nil && message.GetBlockRequest() == nil
+	if from == r.GetLeader() && isParticipating && r.isLeaderSilent() {
 		r.responsiveTerm = term
 		r.progressTimer.Stop()
 	}
@@ -126,7 +133,7 @@ func (r *Replica) handleProgressTimeout() {
 	// A replica that knows of a later commit is behind; the leader is not at fault.
 	if !getRound(r.finalization).IsAfter(getHeaderRound(r.committed)) || r.env.IsLinkDown(r.GetLeader()) {
 		r.Complain()
-		r.broadcastOpenVotes()
+		r.sendOpenVotes(r.peers...)
 		r.sendReport()
 	}
 	if r.isAwaitingCommit() {

@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"pinegate.example/cordon/internal/timing"
+)
 
 const (
 	minRelayTimeout  = 100 * time.Millisecond
@@ -10,7 +14,7 @@ const (
 
 // timeouts derives the timeouts from the observed time between a vote and its certificate.
 type timeouts struct {
-	latency time.Duration
+	latency timing.LatencyEstimator
 	// ceiling keeps a faulty leader from teaching voters to tolerate it: within a
 	// term, the leader timeout at most doubles from its lowest value.
 	ceiling time.Duration
@@ -20,14 +24,14 @@ func newTimeouts() timeouts { return timeouts{ceiling: 2 * minLeaderTimeout} }
 
 // addSample counts at most the relay timeout, so that one stall does not lengthen the next.
 func (t *timeouts) addSample(sample time.Duration) {
-	t.latency += (min(max(sample, 0), t.getRelayTimeout(), maxLatencySample) - t.latency) / 8
+	t.latency.AddSample(min(sample, t.getRelayTimeout(), maxLatencySample))
 	t.ceiling = min(t.ceiling, 2*t.getLeaderTimeout())
 }
 
 func (t *timeouts) startTerm() { t.ceiling = 2 * t.getLeaderTimeout() }
 
 func (t *timeouts) getLeaderTimeout() time.Duration {
-	return min(max(minLeaderTimeout, 10*t.latency), t.ceiling)
+	return min(max(minLeaderTimeout, 10*t.latency.GetSmoothed()), t.ceiling)
 }
 
 func (t *timeouts) getRelayTimeout() time.Duration {

@@ -1,12 +1,11 @@
 package consensus
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -15,11 +14,13 @@ type votingState struct {
 	tallies []*tally
 	// relays holds, by seat, the index of the relay that the leader named last.
 	relays []uint32
-	// directVoters are the voters that timed out on their current relay.
+	// directVoters are the voters that have bypassed their current relay.
 	directVoters VoterSet
+	bypass       bypassState
 
 	lastFinalizeRound  Round
 	notarize, finalize openVote
+	reserved           *reservedVote
 }
 
 // openVote is the last vote of one kind, while it has no certificate.
@@ -37,34 +38,52 @@ func (v *openVote) close() {
 	v.timer.Stop()
 }
 
+func (s *votingState) getLastVote(kind wire.VoteKind) *openVote {
+	if kind == kindNotarize {
+		return &s.notarize
+	}
+	return &s.finalize
+}
+
 func (r *Replica) initializeVoting() {
 	r.voting.notarize.timer = r.newTimer(func() { r.handleVoteTimeout(&r.voting.notarize) })
 	r.voting.finalize.timer = r.newTimer(func() { r.handleVoteTimeout(&r.voting.finalize) })
+	r.voting.bypass.period = timing.Backoff{Initial: minBypassPeriod, Max: maxBypassPeriod}
 	r.resetRelays()
 }
 
-// castVote makes the voting record durable, and then sends the vote to the cluster's relay.
-func (r *Replica) castVote(ballot Ballot) {
+// castVote makes the voting record durable, and then sends the vote.
+func (r *Replica) castVote(ballot Ballot) { r.syncVote(func() { r.sendVote(ballot) }) }
+
+// syncVote is saveRecord for a vote. It times the sync, and advances the replica afterwards.
+func (r *Replica) syncVote(then func()) {
+	startedAt := r.env.Now()
 	r.saveRecord(func() {
-		if ballot.Term != r.rules.Term || !r.isCertificateUseful(ballot) {
-			return
-		}
-		vote := &r.voting.finalize
-		if ballot.Kind == kindNotarize {
-			vote = &r.voting.notarize
-			vote.close()
-		}
-		vote.ballot, vote.signature, vote.sentAt = ballot, r.sign(ballot.Frame(r.Collection.ID)), r.env.Now()
-		node.StartTimer(vote.timer, r.timeouts.getRelayTimeout())
-		relay := r.getRelay(r.seat)
-		if relay != r.Self && r.env.IsLinkDown(relay) {
-			r.broadcastVote(ballot, vote.signature)
-		} else if relay != r.Self {
-			r.sendVotes(ballot.BuildVotes(vote.signature), relay)
-		}
-		r.addVotes(ballot, []*wire.Signature{vote.signature}, relay == r.Self)
+		r.speed.turnaround.syncLatencies.AddSample(max(r.env.Now().Sub(startedAt), 0))
+		then()
 		r.Advance()
 	})
+}
+
+// sendVote signs a vote whose record is durable, and sends it to the cluster's relay or to every voter.
+func (r *Replica) sendVote(ballot Ballot) {
+	if ballot.Term != r.rules.Term || !r.isCertificateUseful(ballot) {
+		return
+	}
+	vote := r.voting.getLastVote(ballot.Kind)
+	if ballot.Kind == kindNotarize {
+		vote.close()
+	}
+	vote.ballot, vote.signature, vote.sentAt = ballot, r.sign(ballot.Frame(r.Collection.ID)), r.env.Now()
+	node.StartTimer(vote.timer, r.timeouts.getRelayTimeout())
+	relay := r.getRelay(r.seat)
+	isRelayed := r.committee.usesRelays() && (relay == r.Self || !r.shouldBypassRelay(relay, ballot.Round))
+	if !isRelayed {
+		r.sendVotes(buildDirectVote(ballot, vote.signature), r.peers...)
+	} else if relay != r.Self {
+		r.sendVotes(ballot.BuildVotes(vote.signature), relay)
+	}
+	r.addVotes(ballot, []*wire.Signature{vote.signature}, isRelayed && relay == r.Self)
 }
 
 func (r *Replica) sendVotes(votes *wire.Votes, to ...ledger.NodeID) {
@@ -73,16 +92,33 @@ func (r *Replica) sendVotes(votes *wire.Votes, to ...ledger.NodeID) {
 	}
 }
 
-func (r *Replica) broadcastVote(ballot Ballot, signature *wire.Signature) {
+// buildDirectVote returns a vote that its receivers do not relay.
+func buildDirectVote(ballot Ballot, signature *wire.Signature) *wire.Votes {
 	votes := ballot.BuildVotes(signature)
 	votes.Direct = true
-	r.sendVotes(votes, r.peers...)
+	return votes
 }
 
-func (r *Replica) broadcastOpenVotes() {
+// sendCertificateInsteadOfVote runs before a certificate is accepted, after which this replica does not vote on its
+// ballot. Without relays the other voters may need that vote, if a faulty voter has sent its own only here.
+func (r *Replica) sendCertificateInsteadOfVote(certificate *wire.Votes) {
+	if r.committee.usesRelays() || !r.IsVoting() || certificate.Kind == kindComplain || certificate.Term != r.rules.Term {
+		return
+	}
+	highest := r.rules.Notarized
+	if certificate.Kind == kindFinalize {
+		highest = getRound(r.finalization)
+	}
+	round := getRound(certificate)
+	if round.IsAfter(highest) && round.IsAfter(r.voting.getLastVote(certificate.Kind).ballot.Round) {
+		r.sendVotes(certificate, r.peers...)
+	}
+}
+
+func (r *Replica) sendOpenVotes(to ...ledger.NodeID) {
 	for _, vote := range []*openVote{&r.voting.notarize, &r.voting.finalize} {
 		if vote.signature != nil {
-			r.broadcastVote(vote.ballot, vote.signature)
+			r.sendVotes(buildDirectVote(vote.ballot, vote.signature), to...)
 		}
 	}
 }
@@ -92,9 +128,14 @@ func (r *Replica) broadcastOpenVotes() {
 const maxVoteTimeouts = 3
 
 func (r *Replica) handleVoteTimeout(vote *openVote) {
-	r.broadcastVote(vote.ballot, vote.signature)
+	r.sendVotes(buildDirectVote(vote.ballot, vote.signature), r.peers...)
+	if vote.ballot.Kind == kindNotarize && vote.timeoutCount == 0 {
+		// The record may precede the block's check, and a restart would then not repeat this vote.
+		r.saveRecord(func() {})
+	}
 	// The other voters may lack the notarization that this vote follows.
 	r.scheduleGossip()
+	r.requestCertificates()
 	if t := r.findTally(vote.ballot); t != nil && vote.ballot.Kind == kindNotarize && vote.timeoutCount > 0 {
 		r.repeatProposal(t)
 	}
@@ -122,67 +163,5 @@ func (r *Replica) closeFinalizeVotes() {
 		vote.timer.Reset(r.timeouts.getRelayTimeout())
 	} else {
 		vote.close()
-	}
-}
-
-func (r *Replica) getRelay(seat int) ledger.NodeID {
-	return r.committee.getVoter(seat, int(r.voting.relays[seat]))
-}
-
-func (r *Replica) listOtherRelays() []ledger.NodeID {
-	var relays []ledger.NodeID
-	for seat := range r.voting.relays {
-		if seat != r.seat {
-			relays = append(relays, r.getRelay(seat))
-		}
-	}
-	return relays
-}
-
-// resetRelays selects, in every cluster, the orderer with the leader's index.
-func (r *Replica) resetRelays() {
-	r.voting.relays = slices.Repeat([]uint32{uint32(r.GetLeader().Index())}, r.committee.countSeats())
-	r.voting.directVoters = r.committee.NewVoterSet()
-}
-
-func (r *Replica) setRelays(relays []uint32) error {
-	if len(relays) != r.committee.countSeats() || int(slices.Max(relays)) >= r.committee.getClusterSize() {
-		return fmt.Errorf("proposal does not name a relay for each of %d seats", r.committee.countSeats())
-	}
-	copy(r.voting.relays, relays)
-	return nil
-}
-
-func (r *Replica) noteDirectVote(voter ledger.NodeID) {
-	seat, _ := r.committee.FindSeat(voter)
-	r.voting.directVoters.Add(seat, voter.Index())
-}
-
-// rotateRelays replaces each other cluster's relay if it is disconnected, if f+1
-// voters of that cluster timed out on it, or if it has not reported for the term
-// that this proposal opens. It prefers voters that have just been heard from,
-// since a silent one stays connected. The leader is its own cluster's relay.
-func (r *Replica) rotateRelays(isOpening bool) {
-	size := r.committee.getClusterSize()
-	for seat := range r.voting.relays {
-		if seat == r.seat {
-			continue
-		}
-		var responsive VoterSet
-		firstOffset := 0
-		if r.voting.directVoters.countSeat(seat) > r.committee.faults {
-			responsive, firstOffset = r.voting.directVoters, 1
-		} else if isOpening && r.leading.reporters.countSeat(seat) > 0 {
-			responsive = r.leading.reporters
-		}
-		for offset := firstOffset; offset < size; offset++ {
-			index := (int(r.voting.relays[seat]) + offset) % size
-			if (responsive == nil || responsive.contains(seat, index)) && !r.env.IsLinkDown(r.committee.getVoter(seat, index)) {
-				if offset > 0 {
-					r.voting.relays[seat], r.voting.directVoters[seat] = uint32(index), 0
-				}
-				break
-			}
-		}
 	}
 }

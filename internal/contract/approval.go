@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -36,7 +37,7 @@ type Effect struct {
 }
 
 // Approve executes a transaction with an Approval. env.Registry is unchanged.
-func (t *Transaction) Approve(env *Environment) Effect {
+func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	// The copy keeps the registry from retaining the submission.
 	r, name, source := env.Registry, strings.Clone(t.Approval.Contract), t.Approval.Source
 	env.UsedSteps = 0
@@ -48,6 +49,9 @@ func (t *Transaction) Approve(env *Environment) Effect {
 	}
 	refuse := func(format string, arguments ...any) Effect {
 		return Effect{Result: buildRefusal(wire.Reason_REASON_CONTRACT_INVALID, fmt.Sprintf(format, arguments...))}
+	}
+	if err := script.CheckSourceText(name+".star", source); err != nil && !env.IsFormat1 {
+		return refuse("%v", err)
 	}
 	for _, prefix := range program.ProtectedPrefixes {
 		if other := r.findOverlap(name, []byte(prefix)); other != "" {
@@ -61,9 +65,21 @@ func (t *Transaction) Approve(env *Environment) Effect {
 		contracts = slices.Insert(contracts, index, &wire.ContractEntry{Name: name})
 	}
 	digest := sha256.Sum256(source)
-	entry := addApproval(contracts[index], &wire.PendingApproval{Company: env.Caller.Company, SourceDigest: digest[:]})
+	approval := &wire.PendingApproval{Company: env.Caller.Company, SourceDigest: digest[:]}
+	entry := addApproval(contracts[index], approval)
+	if !env.IsFormat1 {
+		approval.Position, approval.AddedPrefixes = env.Position, r.listAddedPrefixes(name, program)
+		approval.Tentative = t.Approval.Tentative && len(approval.AddedPrefixes) > 0 && len(r.collection.Committee) > 1
+		writePosition := r.findLastWrite(contracts[index], approval, earlier)
+		if reviewed := t.Approval.ReviewedPosition; reviewed != nil && !isReviewCurrent(contracts[index], approval, *reviewed, writePosition) {
+			return Effect{Result: buildOutdatedReviewRefusal(*reviewed)}
+		}
+		dropOutdatedApprovals(entry, approval, writePosition)
+	}
 	isUnanimous := len(entry.Approvals) == len(r.collection.Committee) &&
-		!slices.ContainsFunc(entry.Approvals, func(a *wire.PendingApproval) bool { return !bytes.Equal(a.SourceDigest, digest[:]) })
+		!slices.ContainsFunc(entry.Approvals, func(a *wire.PendingApproval) bool {
+			return a.Tentative || !bytes.Equal(a.SourceDigest, digest[:])
+		})
 	if isUnanimous {
 		addVersion(entry, digest[:], env)
 	}
@@ -73,7 +89,7 @@ func (t *Transaction) Approve(env *Environment) Effect {
 
 	next := new(*r)
 	next.manifest = &wire.ContractManifest{Contracts: contracts}
-	next.encodedManifest = wire.Encode(next.manifest)
+	next.encodedManifest, next.proposed = wire.Encode(next.manifest), indexProposedPrefixes(next.manifest)
 	switch {
 	case len(contracts) > MaxContractCount:
 		return refuse("the collection already has %d contracts", MaxContractCount)
@@ -112,10 +128,15 @@ func addApproval(entry *wire.ContractEntry, approval *wire.PendingApproval) *wir
 func addVersion(entry *wire.ContractEntry, digest []byte, env *Environment) {
 	version := &wire.ContractVersion{
 		Number: GetInstalledVersion(entry).GetNumber() + 1, SourceDigest: digest, Position: env.Position, TimestampNs: env.TimestampNs,
+		LogTimeOffsetNs: env.LogTimeOffsetNs,
 	}
 	versions := append(slices.Clone(entry.Versions), version)
-	for len(versions) > 1 && env.TimestampNs-versions[1].TimestampNs > int64(VersionRetention) {
+	for len(versions) > 1 && getLogTimeNs(version)-getLogTimeNs(versions[1]) > int64(VersionRetention) {
 		versions = versions[1:]
 	}
 	entry.Versions, entry.Approvals = versions, nil
+}
+
+func getLogTimeNs(version *wire.ContractVersion) int64 {
+	return version.TimestampNs + version.LogTimeOffsetNs
 }

@@ -59,7 +59,7 @@ func (t *Transaction) declareCall(call *wire.Call) error {
 	}
 	t.hasCall = true
 	for index, name := range call.Keys {
-		key := Key{Collection: getKeyCollection(call, index), Name: name, IsWritten: call.Written[index]}
+		key := Key{Collection: getKeyCollection(call, index), Name: name, IsWritten: call.Written[index], NeedsData: true}
 		if key.IsWritten && key.Collection != 0 {
 			return errors.New("call writes a key of another collection")
 		}
@@ -137,7 +137,7 @@ func ComputeEventCharge(event *wire.Event) int {
 }
 
 func (env *Environment) getBudget() script.Budget {
-	return script.Budget{Steps: env.Steps - env.UsedSteps}
+	return script.Budget{Steps: env.Steps - env.UsedSteps, AllowsLossyJSON: env.IsFormat1}
 }
 
 func (env *Environment) setBudget(remaining script.Budget) {
@@ -152,7 +152,10 @@ func (env *Environment) convertFailure(failure *script.Error, reason wire.Reason
 	if failure.Kind == script.KindRefusal && reason == wire.Reason_REASON_CONTRACT_FAILED {
 		reason = wire.Reason_REASON_CONTRACT_REFUSED
 	}
-	return buildRefusal(reason, failure.Message)
+	if env.IsFormat1 {
+		return buildRefusal(reason, failure.Message)
+	}
+	return buildRefusal(reason, failure.StableMessage)
 }
 
 func buildStepShortage() *wire.Result {

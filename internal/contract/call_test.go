@@ -43,7 +43,7 @@ func (c *testChain) approve(company uint32, name, source string) *wire.Result {
 	c.env.Position++
 	c.env.Caller.Company = company
 	body := &wire.Transaction{IdempotencyKey: []byte("k"), Approval: &wire.Approval{Contract: name, Source: []byte(source)}}
-	effect := require.Value(Parse(wire.Encode(body))).Approve(&c.env)
+	effect := require.Value(Parse(wire.Encode(body))).Approve(&c.env, EarlierWrites{})
 	if effect.Registry != nil {
 		c.env.Registry = effect.Registry
 	}
@@ -264,7 +264,7 @@ func FuzzCallsAndApprovals(f *testing.F) {
 		switch {
 		case err != nil || transaction.Query != nil:
 		case transaction.Approval != nil:
-			transaction.Approve(&c.env)
+			transaction.Approve(&c.env, EarlierWrites{})
 		case transaction.Inspection != nil:
 			require.Value(transaction.Inspect(&c.env, c.loadRecord))
 		default:

@@ -24,8 +24,12 @@ type Write struct {
 
 // Environment is what a transaction sees besides its records.
 type Environment struct {
+	// IsFormat1 selects the results of a block of format 1.
+	IsFormat1   bool
 	Position    uint64
 	TimestampNs int64
+	// LogTimeOffsetNs is the block's log time minus TimestampNs.
+	LogTimeOffsetNs int64
 	// Caller is the credential that signed. Only a metered transaction uses it.
 	Caller   *wire.Credential
 	Registry *Registry
@@ -35,14 +39,16 @@ type Environment struct {
 	// UsedSteps is an output.
 	UsedSteps int
 
-	// callRecords is scratch space.
+	// The other fields are scratch space.
 	callRecords callRecords
+	records     []*wire.Value
+	writes      []Write
 }
 
 // Execute runs the operations. values holds the record of each of Keys, where nil
 // means never written. An applied transaction returns one Write per key that it
 // wrote, in the order of Keys. The outputs may alias each other, values and
-// Encoded, and must not be modified.
+// Encoded, and must not be modified. The list of writes is valid until the next use of env.
 func (t *Transaction) Execute(env *Environment, values []*wire.Value) (*wire.Result, []Write) {
 	env.UsedSteps = 0
 	if t.hasCall {
@@ -50,8 +56,8 @@ func (t *Transaction) Execute(env *Environment, values []*wire.Value) (*wire.Res
 			return refusal, nil
 		}
 	}
-	var buffer [8]*wire.Value
-	state := execution{Environment: env, keys: t.Keys, records: append(buffer[:0], values...), references: t.references}
+	env.records = append(env.records[:0], values...)
+	state := execution{Environment: env, keys: t.Keys, records: env.records, references: t.references}
 	result := &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}
 	for index, operation := range t.operations {
 		refusal := state.runOperation(operation, result)
@@ -63,13 +69,12 @@ func (t *Transaction) Execute(env *Environment, values []*wire.Value) (*wire.Res
 			return refusal, nil
 		}
 	}
-	writes, writtenBytes := collectWrites(values, state.records)
-	if writtenBytes > MaxWrittenBytes {
+	if env.collectWrites(values) > MaxWrittenBytes {
 		refusal := buildRefusal(wire.Reason_REASON_RESULT_TOO_LARGE, "")
 		refusal.OperationIndex = uint32(len(t.operations) - 1)
 		return refusal, nil
 	}
-	return result, writes
+	return result, env.writes
 }
 
 func buildRefusal(reason wire.Reason, message string) *wire.Result {
@@ -81,18 +86,16 @@ func IsRecorded(result *wire.Result) bool {
 	return result.Verdict != wire.Verdict_VERDICT_NOT_EXECUTED && result.Reason != wire.Reason_REASON_CONTRACT_UPGRADED
 }
 
-func collectWrites(before, after []*wire.Value) (writes []Write, byteCount int) {
-	for index, record := range after {
-		if record == before[index] {
-			continue
+// collectWrites sets e.writes to the records that differ from before, and returns their size.
+func (e *Environment) collectWrites(before []*wire.Value) (byteCount int) {
+	e.writes = e.writes[:0]
+	for index, record := range e.records {
+		if record != before[index] {
+			e.writes = append(e.writes, Write{KeyIndex: index, Value: record})
+			byteCount += len(record.Data)
 		}
-		if writes == nil {
-			writes = make([]Write, 0, len(after)-index)
-		}
-		writes = append(writes, Write{KeyIndex: index, Value: record})
-		byteCount += len(record.Data)
 	}
-	return writes, byteCount
+	return byteCount
 }
 
 // execution is the private copy of the records that the operations modify.
@@ -103,6 +106,7 @@ type execution struct {
 	// references holds the key indexes of the operations that have not run.
 	references    []uint16
 	returnedBytes int
+	freeIntegers  []integerRecord
 	// protector names the contract that protects a key that a built-in operation wrote.
 	protector string
 }
@@ -219,8 +223,22 @@ func (e *execution) readInteger(key uint16) (value int64, isInteger bool) {
 	return value, err == nil
 }
 
+// integerRecord is a written integer with the memory of its data.
+type integerRecord struct {
+	wire.Value
+	digits [maxIntegerBytes]byte
+}
+
+const maxIntegersPerAllocation = 32
+
 func (e *execution) writeInteger(key uint16, value int64) {
-	e.writeRecord(key, strconv.AppendInt(make([]byte, 0, maxIntegerBytes), value, 10))
+	if len(e.freeIntegers) == 0 {
+		e.freeIntegers = make([]integerRecord, min(len(e.keys), maxIntegersPerAllocation))
+	}
+	record := &e.freeIntegers[0]
+	e.freeIntegers = e.freeIntegers[1:]
+	record.Exists, record.Data, record.Position = true, strconv.AppendInt(record.digits[:0], value, 10), e.Position
+	e.setRecord(key, &record.Value)
 }
 
 func (e *execution) addInteger(key uint16, amount, minimum, maximum int64) wire.Reason {

@@ -1,11 +1,9 @@
 package contract
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -14,8 +12,19 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// maxNestedFieldCount bounds the memory of decoding. The largest operation, a call, has 9 fields with its first key.
+const maxNestedFieldCount = 9*MaxKeyReferences + 1
+
 // Parse decodes a transaction and checks it against the limits. The result aliases encoded.
 func Parse(encoded []byte) (*Transaction, error) {
+	if wire.ExceedsFieldLimit((*wire.Transaction)(nil), encoded, maxNestedFieldCount) {
+		return nil, fmt.Errorf("transaction is malformed, or has more than %d operations or keys", MaxKeyReferences)
+	}
+	return parseTransaction(encoded, encoded)
+}
+
+// parseTransaction decodes knownFields, which is encoded without the fields that its format ignores.
+func parseTransaction(encoded, knownFields []byte) (*Transaction, error) {
 	if len(encoded) > ledger.MaxSubmissionBytes {
 		return nil, fmt.Errorf("transaction of %d bytes exceeds %d", len(encoded), ledger.MaxSubmissionBytes)
 	}
@@ -23,24 +32,22 @@ func Parse(encoded []byte) (*Transaction, error) {
 	if HasMoreFields(encoded, maxFieldCount) {
 		return nil, fmt.Errorf("transaction has more than %d operations", MaxKeyReferences)
 	}
-	var body wire.Transaction
-	if err := body.UnmarshalVTUnsafe(encoded); err != nil {
+	transaction := &Transaction{Encoded: encoded}
+	body := wire.Transaction{Operations: transaction.inline.operations[:0]}
+	if err := body.UnmarshalVTUnsafe(knownFields); err != nil {
 		return nil, errors.New("transaction is not a valid Transaction message")
 	}
 	if size := len(body.IdempotencyKey); size < 1 || size > ledger.MaxIdempotencyKeyBytes {
 		return nil, fmt.Errorf("idempotency key of %d bytes is outside 1..%d", size, ledger.MaxIdempotencyKeyBytes)
 	}
-	capacity := len(body.Operations) + 1
-	transaction := &Transaction{
-		Encoded:        encoded,
-		IdempotencyKey: body.IdempotencyKey,
-		Digest:         ComputeDigest(encoded),
-		Keys:           make([]Key, 0, min(capacity, ledger.MaxKeysPerTransaction)),
-		Approval:       body.Approval,
-		Inspection:     body.Inspection,
-		Query:          body.Query,
-		operations:     body.Operations,
-		references:     make([]uint16, 0, capacity),
+	transaction.IdempotencyKey, transaction.Digest = body.IdempotencyKey, ComputeDigest(encoded)
+	transaction.Approval, transaction.Inspection, transaction.Query = body.Approval, body.Inspection, body.Query
+	transaction.operations = body.Operations
+	transaction.Keys, transaction.references = transaction.inline.keys[:0], transaction.inline.references[:0]
+	capacity := min(countKeyReferences(body.Operations), MaxKeyReferences)
+	if capacity > len(transaction.inline.keys) {
+		transaction.Keys = make([]Key, 0, min(capacity, ledger.MaxKeysPerTransaction))
+		transaction.references = make([]uint16, 0, capacity)
 	}
 	if body.Revocation != nil {
 		var err error
@@ -51,12 +58,24 @@ func Parse(encoded []byte) (*Transaction, error) {
 	if err := transaction.checkKind(); err != nil {
 		return nil, err
 	}
+	if capacity > maxLinearSearchKeys {
+		transaction.keyIndexes = new(keyTable)
+	}
 	for index, operation := range body.Operations {
 		if err := transaction.declareOperation(operation); err != nil {
 			return nil, fmt.Errorf("operation %d: %w", index, err)
 		}
 	}
+	transaction.keyIndexes = nil
 	return transaction, nil
+}
+
+func countKeyReferences(operations []*wire.Operation) (count int) {
+	for _, operation := range operations {
+		count += max(1, len(operation.GetCall().GetKeys())) +
+			len(operation.GetTransfer().GetDestinations()) + len(operation.GetCopy().GetDestinations())
+	}
+	return count
 }
 
 // checkKind validates everything but the operations.
@@ -131,7 +150,10 @@ func (t *Transaction) declareOperation(operation *wire.Operation) error {
 		if condition < wire.Condition_CONDITION_EXISTS || condition > wire.Condition_CONDITION_UNCHANGED_SINCE {
 			return errors.New("unknown condition")
 		}
-		return errors.Join(checkValue(kind.Require.GetValue()), t.declareRead(kind.Require.GetCollection(), kind.Require.GetKey()))
+		return errors.Join(checkValue(kind.Require.GetValue()), t.declareKey(Key{
+			Collection: ledger.CollectionID(kind.Require.GetCollection()), Name: kind.Require.GetKey(),
+			NeedsData: condition == wire.Condition_CONDITION_EQUALS,
+		}))
 	case *wire.Operation_Copy:
 		return errors.Join(t.declareRead(kind.Copy.GetCollection(), kind.Copy.GetSource()), declareDestinations(kind.Copy.GetDestinations(), t.declareOverwrite))
 	case *wire.Operation_Call:
@@ -149,11 +171,11 @@ func checkValue(value []byte) error {
 }
 
 func (t *Transaction) declareRead(collection uint64, name []byte) error {
-	return t.declareKey(Key{Collection: ledger.CollectionID(collection), Name: name})
+	return t.declareKey(Key{Collection: ledger.CollectionID(collection), Name: name, NeedsData: true})
 }
 
 func (t *Transaction) declareWrite(name []byte) error {
-	return t.declareKey(Key{Name: name, IsWritten: true})
+	return t.declareKey(Key{Name: name, IsWritten: true, NeedsData: true})
 }
 
 func (t *Transaction) declareOverwrite(name []byte) error {
@@ -179,16 +201,16 @@ func (t *Transaction) declareKey(key Key) error {
 	if len(t.references) == MaxKeyReferences {
 		return fmt.Errorf("operations name more than %d keys, repeats included", MaxKeyReferences)
 	}
-	index := slices.IndexFunc(t.Keys, func(other Key) bool {
-		return other.Collection == key.Collection && bytes.Equal(other.Name, key.Name)
-	})
-	if index < 0 {
-		if index = len(t.Keys); index == ledger.MaxKeysPerTransaction {
+	index := t.assignKeyIndex(&key)
+	if index == len(t.Keys) {
+		if index == ledger.MaxKeysPerTransaction {
 			return fmt.Errorf("transaction has more than %d distinct keys", ledger.MaxKeysPerTransaction)
 		}
+		key.ShardHash = ledger.ComputeShardHash(key.Name)
 		t.Keys = append(t.Keys, key)
 	}
 	t.Keys[index].IsWritten = t.Keys[index].IsWritten || key.IsWritten
+	t.Keys[index].NeedsData = t.Keys[index].NeedsData || key.NeedsData && !t.Keys[index].IsOverwritten
 	t.references = append(t.references, uint16(index))
 	return nil
 }

@@ -40,6 +40,11 @@ func Compile(name string, source []byte, budget *script.Budget) (*script.Program
 	return script.Compile(name+".star", source, budget)
 }
 
+// CompileInstalled compiles a source that a block of any format has installed.
+func CompileInstalled(name string, source []byte) (*script.Program, *script.Error) {
+	return Compile(name, source, &script.Budget{Steps: script.MaxSteps, AllowsLossyJSON: true})
+}
+
 // Registry is the contracts of one collection at one position.
 type Registry struct {
 	directory  *ledger.Directory
@@ -50,6 +55,7 @@ type Registry struct {
 	installed       map[string]installedContract
 	// prefixes is sorted, and none is a prefix of another.
 	prefixes []protectedPrefix
+	proposed proposedPrefixes
 }
 
 type installedContract struct {
@@ -79,6 +85,7 @@ func (r *Registry) Reload(load LoadFunc) (*Registry, error) {
 		return nil, fmt.Errorf("contract manifest of %d bytes does not decode", len(encoded))
 	}
 	loaded.encodedManifest, loaded.installed = bytes.Clone(encoded), make(map[string]installedContract)
+	loaded.proposed = indexProposedPrefixes(loaded.manifest)
 	for _, entry := range loaded.manifest.Contracts {
 		version := GetInstalledVersion(entry)
 		if version == nil {
@@ -90,7 +97,7 @@ func (r *Registry) Reload(load LoadFunc) (*Registry, error) {
 			if err != nil {
 				return nil, err
 			}
-			program, failure := Compile(entry.Name, source, &script.Budget{Steps: script.MaxSteps})
+			program, failure := CompileInstalled(entry.Name, source)
 			if digest := sha256.Sum256(source); failure != nil || !bytes.Equal(digest[:], version.SourceDigest) {
 				return nil, fmt.Errorf("the source of the contract installed at position %d is damaged or does not compile", version.Position)
 			}
@@ -164,6 +171,9 @@ func (t *Transaction) Inspect(env *Environment, load LoadFunc) (_ *wire.Result, 
 		}
 		env.UsedSteps = sourceReadSteps
 		value.Data, value.Exists, err = load(buildSourceKey(t.Inspection.SourceDigest))
+	} else if !env.IsFormat1 {
+		// Concatenated encodings decode as one message.
+		value.Data = wire.AppendEncoded(slices.Clip(value.Data), &wire.ContractManifest{LogTimeNs: env.TimestampNs + env.LogTimeOffsetNs})
 	}
 	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{value}}, err
 }

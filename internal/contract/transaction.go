@@ -14,6 +14,8 @@ const (
 	MaxKeyReferences = 1024
 	// MaxWrittenBytes bounds the values that one transaction leaves in its records.
 	MaxWrittenBytes = 2 << 20
+	// MaxLoadedBytes bounds the values of the keys with NeedsData.
+	MaxLoadedBytes = 16 << 20
 	// maxFieldCount bounds the fields of a Transaction message.
 	maxFieldCount = MaxKeyReferences + 1
 )
@@ -23,11 +25,14 @@ type Key struct {
 	// Collection is zero for the transaction's own collection.
 	Collection ledger.CollectionID
 	Name       []byte
+	ShardHash  ledger.ShardHash
 	// IsWritten is set if the transaction may write the record.
 	IsWritten bool
 	// IsOverwritten is set if the first operation on the record replaces it, so
 	// that Execute does not use its earlier value.
 	IsOverwritten bool
+	// NeedsData is set if an operation uses more of the record than its existence and its position.
+	NeedsData bool
 }
 
 // Transaction is a well-formed transaction. Its byte slices alias Encoded.
@@ -47,6 +52,15 @@ type Transaction struct {
 	// references holds the index in Keys of each key that the operations name, in order.
 	references []uint16
 	hasCall    bool
+	// keyIndexes is set only while a transaction with many keys is parsed.
+	keyIndexes *keyTable
+
+	// inline backs the slices of a transaction with one operation on at most two keys.
+	inline struct {
+		keys       [2]Key
+		operations [1]*wire.Operation
+		references [2]uint16
+	}
 }
 
 // ComputeDigest returns the digest of an encoded transaction, well-formed or not.
@@ -80,9 +94,9 @@ func (t *Transaction) Locate(shardCount int) (homeShard int, isCrossShard bool) 
 		return ledger.ComputeShard(t.IdempotencyKey, shardCount), t.ConcernsAllShards() && shardCount > 1
 	}
 	homeIndex := max(t.findFirstWrite(), 0)
-	homeShard = ledger.ComputeShard(t.Keys[homeIndex].Name, shardCount)
-	for index, key := range t.Keys {
-		if index != homeIndex && ledger.ComputeShard(key.Name, shardCount) != homeShard {
+	homeShard = t.Keys[homeIndex].ShardHash.GetShard(shardCount)
+	for index := range t.Keys {
+		if t.Keys[index].ShardHash.GetShard(shardCount) != homeShard {
 			return homeShard, true
 		}
 	}

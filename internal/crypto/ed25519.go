@@ -19,7 +19,7 @@ const (
 	// Below minBatchSize, a batch is no faster than single verification.
 	minBatchSize = 3
 	// One invalid signature makes the library verify its whole batch singly; maxBatchSize bounds that cost.
-	maxBatchSize = 256
+	maxBatchSize = 1024
 )
 
 var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}

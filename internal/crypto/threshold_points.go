@@ -40,11 +40,11 @@ func mapMessageToCurve(message []byte) (gnark.G1Affine, error) {
 	if err != nil {
 		return sum, err
 	}
-	for index := range elements {
-		point := gnark.MapToCurve1(&elements[index])
-		hash_to_curve.G1Isogeny(&point.X, &point.Y)
-		sum.Add(&sum, &point)
-	}
+	// The points are added on the isogenous curve, which saves one isogeny. Only the doubling formula depends on the
+	// curve, and two hashes give the same point with a probability of about 2^-380.
+	first, second := gnark.MapToCurve1(&elements[0]), gnark.MapToCurve1(&elements[1])
+	sum.Add(&first, &second)
+	hash_to_curve.G1Isogeny(&sum.X, &sum.Y)
 	return sum, nil
 }
 

@@ -12,6 +12,7 @@ import (
 //
 // gnark-crypto's multiplication is not constant-time, but each of its two scalars is uniform and
 // independent of the share. Only circl's constant-time field arithmetic touches the share itself.
+// A shorter mask is faster but loses that independence. See journal/share-signing.md.
 type shareSigner struct {
 	share circl.Scalar
 }
@@ -25,14 +26,19 @@ func (librarySuite) NewShareSigner(share []byte) (Signer, error) {
 	return signer, nil
 }
 
-func (s *shareSigner) Sign(message []byte) []byte {
-	var mask, inverse, masked circl.Scalar
+// splitShare returns two fresh uniform scalars whose product is the share.
+func (s *shareSigner) splitShare() (inverse, masked circl.Scalar) {
+	var mask circl.Scalar
 	for mask.IsZero() == 1 {
 		_ = mask.Random(rand.Reader) // crypto/rand is documented never to return an error.
 	}
 	inverse.Inv(&mask)
 	masked.Mul(&s.share, &mask)
+	return inverse, masked
+}
 
+func (s *shareSigner) Sign(message []byte) []byte {
+	inverse, masked := s.splitShare()
 	hashed, _ := mapMessageToCurve(message) // It fails only for a longer hashDomain.
 	var point gnark.G1Jac
 	point.ClearCofactor(point.FromAffine(&hashed))

@@ -1,9 +1,12 @@
 package daemon
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"golang.org/x/sys/unix"
 
 	"pinegate.example/cordon/internal/ledger"
 )
@@ -20,11 +23,21 @@ const minBallastBytes = 8 << 20
 type hardware struct {
 	coreCount   int
 	memoryBytes int64
+	// dataLimitBytes is RLIMIT_DATA, which applies to each process, or 0 if there is none.
+	dataLimitBytes int64
 }
 
 func detectHardware() hardware {
 	// The runtime's default accounts for CPU affinity and cgroup limits.
-	return hardware{coreCount: runtime.GOMAXPROCS(0), memoryBytes: detectMemoryBytes()}
+	return hardware{coreCount: runtime.GOMAXPROCS(0), memoryBytes: detectMemoryBytes(), dataLimitBytes: detectDataLimitBytes()}
+}
+
+func detectDataLimitBytes() int64 {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_DATA, &limit) != nil || limit.Cur >= math.MaxInt64 {
+		return 0
+	}
+	return int64(limit.Cur)
 }
 
 // budget is one node's share of its machine.
@@ -34,9 +47,8 @@ type budget struct {
 	// to its live size. A node's live heap is small, and would be collected constantly.
 	ballastBytes     int64
 	memoryLimitBytes int64
-	// cacheBytes is an executor's block cache. Without cgo it is on the Go heap, and costs twice as much.
-	// A larger one only fills with blocks that are read once, and displaces the page cache.
-	cacheBytes int64
+	// storeBytes bounds an executor's memtables and caches. They are on the Go heap, and cost twice as much.
+	storeBytes int64
 	// hugeHeapBytes is the part of the heap that is faulted in at the start, as huge pages. See journal/full-topology.md.
 	hugeHeapBytes int64
 }
@@ -44,6 +56,9 @@ type budget struct {
 func computeBudget(role ledger.Role, machine hardware, nodeCount int) budget {
 	nodeCount = max(nodeCount, 1)
 	memoryShare := machine.memoryBytes / int64(nodeCount)
+	if limit := machine.dataLimitBytes; limit > 0 {
+		machine.memoryBytes, memoryShare = min(machine.memoryBytes, limit), min(memoryShare, limit)
+	}
 	isOversubscribed := nodeCount >= oversubscribedNodesPerCore*machine.coreCount
 	// Load is uneven, so a node may use twice its share of the cores. With a store
 	// it needs a second processor, or each blocking system call would stall its event loop.
@@ -60,7 +75,7 @@ func computeBudget(role ledger.Role, machine hardware, nodeCount int) budget {
 		ballastBytes:   ballastBytes,
 		// A limit near the share would make a busy node on a shared machine collect constantly.
 		memoryLimitBytes: machine.memoryBytes / 4 * 3,
-		cacheBytes:       min(max(memoryShare/6, 16<<20), 192<<20),
+		storeBytes:       max(memoryShare/6, 16<<20),
 	}
 	if nodeCount == 1 {
 		b.hugeHeapBytes = min(machine.memoryBytes/16, 256<<20)
@@ -68,6 +83,8 @@ func computeBudget(role ledger.Role, machine hardware, nodeCount int) budget {
 	if nodeCount == 1 && role == ledger.RoleExecutor {
 		// Jobs keep every core busy, and with them the event loop would wait for the runtime's monitor thread.
 		b.processorCount, b.hugeHeapBytes = 2*machine.coreCount, min(machine.memoryBytes/8, 1<<30)
+		// That memory is resident anyway, and a block is late whenever two executors of a cluster collect at once.
+		b.ballastBytes = max(b.ballastBytes, b.hugeHeapBytes*5/8)
 	}
 	return b
 }

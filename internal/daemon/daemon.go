@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
@@ -38,6 +39,8 @@ type daemon struct {
 	newMachine MachineFactory
 	lockFile   *os.File
 	budget     budget
+	// repairedAt is when this process last discarded a part of its store.
+	repairedAt time.Time
 }
 
 // Run runs a node until ctx is done, and then returns nil, or until the node
@@ -112,7 +115,7 @@ func (d *daemon) runWithRecovery(ctx context.Context) error {
 		if !errors.Is(err, kv.ErrCorrupt) {
 			return err
 		}
-		if err := d.quarantineStore(err); err != nil || ctx.Err() != nil {
+		if err := d.repairStore(err); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -121,6 +124,11 @@ func (d *daemon) runWithRecovery(ctx context.Context) error {
 func (d *daemon) runWithStore(ctx context.Context) error {
 	backups := &backupServer{directory: filepath.Join(d.config.DataDirectory, "backup"), owner: d.describeOwner()}
 	err := os.RemoveAll(backups.directory)
+	if err == nil && ledger.NodeID(d.config.Node).Role() == ledger.RoleExecutor {
+		if err = d.convertRecords(ctx); ctx.Err() != nil {
+			return nil
+		}
+	}
 	if err == nil {
 		backups.store, err = d.openStore()
 	}

@@ -39,6 +39,8 @@ const (
 	failedSyncFault        = "failed-sync"
 	// deletedBinaryFault is a corruptCompactionFault after the deletion of the node's binary.
 	deletedBinaryFault = "deleted-binary"
+	// immediateScrub is no fault.
+	immediateScrub = "immediate-scrub"
 )
 
 var (
@@ -53,7 +55,9 @@ func TestMain(m *testing.M) {
 		m.Run()
 		return
 	}
-	if os.Getenv(faultVariable) != noFault {
+	if os.Getenv(faultVariable) == immediateScrub {
+		daemon.ScrubImmediately()
+	} else if os.Getenv(faultVariable) != noFault {
 		options.NewMachine = newFaultyMachine
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)

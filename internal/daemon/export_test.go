@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"log/slog"
+	"time"
 
 	"pinegate.example/cordon/internal/wire"
 )
@@ -12,3 +13,6 @@ func ReportFatalStorageError(config *wire.NodeConfig, cause error) {
 	lockFile, _ := acquireLock(config.DataDirectory)
 	(&daemon{configuration: configuration{config: config}, logger: slog.Default(), lockFile: lockFile}).handleFatalStorageError(cause)
 }
+
+// ScrubImmediately shortens the pauses of every later scrub.
+func ScrubImmediately() { defaultScrubSchedule = scrubSchedule{time.Millisecond, time.Millisecond} }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -32,7 +33,13 @@ func (d *daemon) installIncoming(store kv.Store) error {
 		if err == nil && ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer {
 			err = orderer.InitializeCollections(store, []ledger.CollectionID{collection.ID})
 		} else if err == nil && len(entries) > 0 {
-			err = installGenesis(records.NewStore(store), collection.ID, path)
+			err = d.installGenesis(records.NewStore(store), collection, path)
+		}
+		if errors.Is(err, records.ErrInvalidArtifact) {
+			// The files stay until the genesis is installed, so that an operator can repair them if no peer has it.
+			d.logger.Error("ignoring imported records; fetching them from the cluster's other executors",
+				"collection", collection.Name, "cause", err)
+			continue
 		}
 		if err == nil {
 			err = errors.Join(os.RemoveAll(path), durable.SyncPath(d.config.DataDirectory))
@@ -44,12 +51,12 @@ func (d *daemon) installIncoming(store kv.Store) error {
 	return nil
 }
 
-func installGenesis(store *records.Store, collection ledger.CollectionID, path string) error {
+func (d *daemon) installGenesis(store *records.Store, collection *ledger.Collection, path string) error {
 	// A crash may have left part of the artifact after it was installed.
-	if _, isInstalled, err := store.GetGenesisRoot(uint64(collection)); err != nil || isInstalled {
+	if _, isInstalled, err := store.GetGenesisRoot(uint64(collection.ID)); err != nil || isInstalled {
 		return err
 	}
-	artifact, err := records.OpenGenesisArtifact(path)
+	artifact, err := keyring.OpenGenesis(d.config, collection, path)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"pinegate.example/cordon/internal/audit"
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
@@ -48,11 +50,20 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 			stopMachine()
 			next <- loaded
 		}()
+		var scrub errgroup.Group
 		err := host.Run(machineContext, d.config, d.directory, d.logger, func(env node.Env) (node.Machine, error) {
-			return d.newMachine(env, d.config, d.directory, store)
+			machine, err := d.newMachine(env, d.config, d.directory, store)
+			if err == nil && store != nil {
+				scrub.Go(func() error {
+					defer stopMachine()
+					return defaultScrubSchedule.scrubStore(machineContext, store, machine)
+				})
+			}
+			return machine, err
 		}, host.WithAdminHandlers(adminHandlers), host.WithOperatorHandlers(operatorHandlers))
 		stopMachine()
-		if d.configuration = <-next; err != nil {
+		d.configuration = <-next
+		if err := errors.Join(err, scrub.Wait()); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
@@ -46,14 +45,11 @@ func Restore(configPath, archivePath string) error {
 		return fmt.Errorf("the data directory must be empty, and no mount point; move it aside first: %w", err)
 	}
 	// The store gets its name only when it is complete and has no votes.
-	stagingDirectory := dataDirectory + ".restoring"
-	if err := errors.Join(os.RemoveAll(stagingDirectory), os.Mkdir(stagingDirectory, 0o700)); err != nil {
-		return err
+	err = durable.ReplaceDirectory(dataDirectory, func(stagingPath string) error { return c.extractStore(archive, stagingPath) })
+	if err != nil {
+		return fmt.Errorf("restore %s: %w", archivePath, err)
 	}
-	if err := c.extractStore(archive, stagingDirectory); err != nil {
-		return errors.Join(fmt.Errorf("restore %s: %w", archivePath, err), os.RemoveAll(stagingDirectory))
-	}
-	return errors.Join(os.Rename(stagingDirectory, dataDirectory), durable.SyncPath(filepath.Dir(dataDirectory)))
+	return nil
 }
 
 func (c configuration) extractStore(archive fs.FS, directory string) error {
@@ -72,7 +68,7 @@ func (c configuration) extractStore(archive fs.FS, directory string) error {
 			err = errors.Join(err, recordStore.SetRecovering(uint64(collection.ID), true))
 		}
 	}
-	return errors.Join(err, store.Close(), durable.SyncTree(directory))
+	return errors.Join(err, store.Close())
 }
 
 func selectStoreOptions(nodeConfig *wire.NodeConfig) pebblekv.Options {

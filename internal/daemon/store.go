@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,26 +13,48 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/migrate"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/records"
 )
 
 const (
 	quarantineInfix = ".corrupt-"
 	// maxQuarantineCount keeps a failing disk from filling up with corrupt stores.
 	maxQuarantineCount = 8
+	minRepairInterval  = time.Hour
 )
 
 func (d *daemon) openStore() (*pebblekv.Store, error) {
 	options := selectStoreOptions(d.config)
-	if ledger.NodeID(d.config.Node).Role() == ledger.RoleExecutor {
-		options.CacheBytes = d.budget.cacheBytes
-	}
+	options.FileMemoryBytes = d.budget.storeBytes
 	options.Logger, options.OnFatal = d.logger, d.handleFatalStorageError
 	return pebblekv.Open(d.config.DataDirectory, options)
 }
+
+// convertRecords converts an executor's store of format 1. It opens the store without compactions,
+// which would only rewrite entries that are about to be deleted, and stop the store at a damaged one.
+func (d *daemon) convertRecords(ctx context.Context) error {
+	options := pebblekv.RecordOptions()
+	options.Logger, options.OnFatal, options.DisablesCompactions = d.logger, d.handleFatalStorageError, true
+	store, err := pebblekv.Open(d.config.DataDirectory, options)
+	if err != nil {
+		return err
+	}
+	preserveStore := func() (string, error) {
+		path := filepath.Join(d.config.DataDirectory, "unconverted-"+formatTime(time.Now()))
+		if err := store.WriteBackup(path); err != nil {
+			return "", err
+		}
+		return path, durable.SyncTree(path)
+	}
+	err = migrate.ConvertRecords(ctx, store, migrate.Options{Limits: records.ComputeLimits(d.budget.storeBytes), Logger: d.logger, PreserveStore: preserveStore})
+	return errors.Join(err, store.Close())
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format("20060102T150405.000000Z") }
 
 // handleFatalStorageError does not return. The store cannot be closed any more,
 // so continuing after corruption takes a new process image, which keeps the
@@ -65,6 +88,38 @@ func findOwnExecutable() (string, error) {
 	return os.Executable()
 }
 
+// repairStore discards only the damaged part of an executor's store if it can, and otherwise all of it.
+// Damage that soon follows a repair is too widespread to be repaired file by file.
+func (d *daemon) repairStore(cause error) error {
+	file, found := records.FindDamagedFile(cause)
+	if !found || time.Since(d.repairedAt) < minRepairInterval {
+		return d.quarantineStore(cause)
+	}
+	d.repairedAt = time.Now()
+	destination, err := d.discardFile(file)
+	if err != nil {
+		return d.quarantineStore(errors.Join(cause, err))
+	}
+	d.logger.Error("store is corrupt; continuing without the damaged part", "cause", cause, "copied_to", destination)
+	return nil
+}
+
+// discardFile first keeps a copy of the store, which consists mostly of hard links.
+func (d *daemon) discardFile(file records.DamagedFile) (destination string, err error) {
+	if _, destination, err = chooseQuarantinePath(d.config.DataDirectory); err != nil {
+		return "", err
+	}
+	store, err := d.openStore()
+	if err != nil {
+		return "", err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	if err := errors.Join(store.WriteBackup(destination), durable.SyncTree(destination)); err != nil {
+		return "", errors.Join(err, os.RemoveAll(destination))
+	}
+	return destination, file.Discard(store)
+}
+
 // quarantineStore replaces the data directory, which is corrupt because of cause, with an empty one.
 func (d *daemon) quarantineStore(cause error) error {
 	destination, err := moveDirectoryAside(d.config.DataDirectory)
@@ -75,13 +130,14 @@ func (d *daemon) quarantineStore(cause error) error {
 	return nil
 }
 
-func moveDirectoryAside(directory string) (destination string, err error) {
-	if directory, err = filepath.EvalSymlinks(directory); err != nil {
-		return "", err
+// chooseQuarantinePath returns the data directory without symbolic links, and an unused name beside it.
+func chooseQuarantinePath(dataDirectory string) (directory, destination string, err error) {
+	if directory, err = filepath.EvalSymlinks(dataDirectory); err != nil {
+		return "", "", err
 	}
 	siblings, err := os.ReadDir(filepath.Dir(directory))
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	quarantineCount := 0
 	for _, sibling := range siblings {
@@ -90,9 +146,16 @@ func moveDirectoryAside(directory string) (destination string, err error) {
 		}
 	}
 	if quarantineCount >= maxQuarantineCount {
-		return "", fmt.Errorf("%d corrupt stores %s%s* exist already", quarantineCount, directory, quarantineInfix)
+		return "", "", fmt.Errorf("%d corrupt stores %s%s* exist already", quarantineCount, directory, quarantineInfix)
 	}
-	destination = directory + quarantineInfix + time.Now().UTC().Format("20060102T150405.000000Z")
+	return directory, directory + quarantineInfix + formatTime(time.Now()), nil
+}
+
+func moveDirectoryAside(dataDirectory string) (string, error) {
+	directory, destination, err := chooseQuarantinePath(dataDirectory)
+	if err != nil {
+		return "", err
+	}
 	if err := os.Rename(directory, destination); err != nil {
 		return "", err
 	}

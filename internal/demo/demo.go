@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"pinegate.example/cordon/client"
@@ -23,7 +21,7 @@ const stepTimeout = time.Minute
 // Run runs the demo, with this program as the node executable.
 // However it ends, it leaves no process and no file.
 func Run(ctx context.Context, output io.Writer) (err error) {
-	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGPIPE)
+	ctx, stop := console.CancelOnHangup(ctx)
 	defer stop()
 	directory, err := os.MkdirTemp("", "cordon-demo-")
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/demo"
+	"pinegate.example/cordon/internal/require"
 )
 
 // TestMain lets the test binary serve as the node executable.
@@ -33,6 +34,7 @@ func runDemo(ctx context.Context, t *testing.T, output io.Writer) error {
 }
 
 func TestStoryIsVerified(t *testing.T) {
+	require.SkipIfShort(t)
 	var output strings.Builder
 	if err := runDemo(t.Context(), t, &output); err != nil {
 		t.Fatalf("%v\n%s", err, output.String())
@@ -50,6 +52,7 @@ func (w interruptingWriter) Write(text []byte) (int, error) {
 }
 
 func TestInterruptEndsTheStory(t *testing.T) {
+	require.SkipIfShort(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	if err := runDemo(ctx, t, interruptingWriter{cancel}); fmt.Sprint(err) != "interrupted in step 2" {

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/executor/apply"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -53,9 +55,10 @@ func (w *world) checkWritten(key []byte, isExpected bool) {
 }
 
 func TestReplyBudgetBoundsBundle(t *testing.T) {
+	require.SkipIfShort(t)
 	w := newWorld(t, getLargeFixture(), 1, maker)
 	var requests []*request
-	for range 2 * replyBudgetBytes / ledger.MaxValueBytes {
+	for range 2 * apply.ReplyBudgetBytes / ledger.MaxValueBytes {
 		requests = append(requests, w.all.newRequest(newGet(0, formatDocumentKey(0))))
 	}
 	if blockCount := w.retryUntilApplied(requests, func(int, bool) {}); blockCount != 3 {
@@ -64,17 +67,19 @@ func TestReplyBudgetBoundsBundle(t *testing.T) {
 }
 
 func TestLoadBudgetIsAgreedAcrossShardsAndCompanies(t *testing.T) {
+	require.SkipIfShort(t)
 	w := newWorld(t, getLargeFixture(), 1, maker, supplier)
 	// One executor loses the pushed values, so the answers from storage must end at the same key.
 	w.network.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
 		return to.GetID() != getExecutorID(1, 0) || message.GetExecutor() == nil || w.network.GetElapsed() > time.Second
 	}
 	var requests []*request
-	for index, document := range w.findIndexes(0, loadBudgetBytes/ledger.MaxValueBytes+8) {
-		condition := &wire.Require{Key: formatDocumentKey(document), Condition: wire.Condition_CONDITION_EXISTS}
-		requests = append(requests, w.all.newRequest(
-			newAdd(formatKeyOnShard(w, 1, index), 1), newAdd(formatKeyOnShard(w, 0, index), 1),
-			&wire.Operation{Kind: &wire.Operation_Require{Require: condition}}))
+	for index, document := range w.findIndexes(0, apply.LoadBudgetBytes/ledger.MaxValueBytes+8) {
+		first, second := newAdd(formatKeyOnShard(w, 1, index), 1), newAdd(formatKeyOnShard(w, 0, index), 1)
+		// The second transaction is refused, but makes the section load the document's value.
+		requests = append(requests, w.all.sealDraft(w.all.newDraft(maker,
+			w.all.newTransaction(first, second, newRequireExists(formatDocumentKey(document))),
+			w.all.newTransaction(first, newAdd(formatDocumentKey(document), 1)))))
 	}
 	blockCount := w.retryUntilApplied(requests, func(index int, isApplied bool) {
 		w.checkWritten(formatKeyOnShard(w, 0, index), isApplied)
@@ -86,9 +91,10 @@ func TestLoadBudgetIsAgreedAcrossShardsAndCompanies(t *testing.T) {
 }
 
 func TestWriteBudgetBoundsShardSection(t *testing.T) {
+	require.SkipIfShort(t)
 	w := newWorld(t, getLargeFixture(), 1, maker)
 	var requests []*request
-	for index := range writeBudgetBytes / ledger.MaxValueBytes * 3 / 4 {
+	for index := range apply.WriteBudgetBytes / ledger.MaxValueBytes * 3 / 4 {
 		requests = append(requests, w.all.newRequest(newCopy(0, formatDocumentKey(w.findIndexes(0, 1)[0]), formatKeyOnShard(w, 0, index))))
 	}
 	blockCount := w.retryUntilApplied(requests, func(index int, isApplied bool) { w.checkWritten(formatKeyOnShard(w, 0, index), isApplied) })

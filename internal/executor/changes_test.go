@@ -2,7 +2,6 @@ package executor
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/crypto/seal"
+	"pinegate.example/cordon/internal/executor/statedigest"
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/fastcrypto"
@@ -52,6 +53,8 @@ func TestAddedDependencyMatchesSerialModel(t *testing.T) {
 	read.Minimums = []*wire.MinimumPosition{{Collection: all}}
 	write := log.newDraft(maker, log.newTransaction(newAdd(formatBalanceKey(2), 1)))
 	w.commitRandomBlocks(20)
+	// A random block may have deleted the source of the read.
+	w.commitBlock(w.all, w.all.newRequest(newPut(formatBalanceKey(0), []byte(initialBalance))))
 	w.commitBlock(log, log.sealDraft(read), log.sealDraft(write))
 	log.change = &wire.Change{Collection: uint64(log.collection.ID), AddedDependency: all}
 	laterRead, retry := log.sealDraft(read), log.sealDraft(write)
@@ -94,7 +97,9 @@ var getRotatedFixture = sync.OnceValue(func() *fixture {
 	f := newFixture(fastcrypto.NewSuite(), 2, 16<<10, 0)
 	for _, config := range f.Nodes {
 		secret := &wire.CollectionSecret{Collection: uint64(f.Parameters.ComputeCollectionID("maker")), KeyEpoch: 2, Secret: rotatedSecret}
-		config.CollectionSecrets = append(config.CollectionSecrets, secret)
+		if id := ledger.NodeID(config.Node); id.Role() == ledger.RoleExecutor {
+			config.CollectionSecrets = append(config.CollectionSecrets, require.Value(keyring.Deal(secret, id, f.Parameters.ExecutorCount())))
+		}
 	}
 	return f
 })
@@ -102,7 +107,7 @@ var getRotatedFixture = sync.OnceValue(func() *fixture {
 // rotateKey makes the next block of "maker" start key epoch 2, and returns a session with that key.
 func (w *world) rotateKey() *submission.Session {
 	log, key := w.private, submission.PublicKey{Epoch: 2, Bytes: require.Value(seal.NewCollectionKey(rotatedSecret)).GetPublicKey()}
-	log.change = &wire.Change{Collection: uint64(log.collection.ID), KeyEpoch: key.Epoch, PublicKey: key.Bytes}
+	log.change = &wire.Change{Collection: uint64(log.collection.ID), KeyEpoch: key.Epoch, PublicKey: key.Bytes, FormatVersion: ledger.CurrentFormat.Encode()}
 	return require.Value(submission.NewSessionWithKey(rand.NewChaCha8([32]byte{1}), w.GetMember(maker).Directory, log.collection, key))
 }
 
@@ -124,7 +129,7 @@ func TestKeyRotationMatchesSerialModel(t *testing.T) {
 	empty := getExecutorID(0, 0)
 	checkpoint := w.channels[slices.IndexFunc(w.channels, func(c *channel) bool { return c.log == log })].checkpoint
 	record, _, err := records.NewStore(w.stores[empty]).GetBlock(uint64(log.collection.ID), checkpoint.Height)
-	digest := sha256.Sum256(require.Value(record, err))
+	digest := require.Value(statedigest.Compute(require.Value(record, err)))
 	if mac := require.Value(seal.NewCollectionKey(rotatedSecret)).ComputeMAC(stateMACLabel, digest[:]); !bytes.Equal(mac[:], checkpoint.StateMAC) {
 		t.Errorf("the MAC of the checkpoint at block %d is not under the new key", checkpoint.Height)
 	}

@@ -13,6 +13,7 @@ import (
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/kv/kvtest"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/stream"
@@ -52,6 +53,8 @@ type world struct {
 	stores       map[ledger.NodeID]*memorykv.Store
 	// oldConfigs replaces the fixture's configuration at an executor's next start.
 	oldConfigs map[ledger.NodeID]*wire.NodeConfig
+	// writeObservers holds the functions that precede each write and sync of an executor, from its next start on.
+	writeObservers map[ledger.NodeID]func()
 }
 
 func newWorld(t reporter, f *fixture, seed uint64, companies ...ledger.CompanyID) *world {
@@ -94,6 +97,9 @@ func (w *world) addCluster(cluster ledger.ClusterID) {
 		w.network.AddHost(id, func(env node.Env) (node.Machine, error) {
 			if config := w.oldConfigs[id]; config != nil {
 				return New(env, config, require.Value(ledger.NewDirectory(config.Directory, w.suite)), w.stores[id])
+			}
+			if beforeWrite := w.writeObservers[id]; beforeWrite != nil {
+				return New(env, w.findConfig(id), directory, &kvtest.ObservedStore{Store: w.stores[id], BeforeWrite: beforeWrite})
 			}
 			return New(env, w.findConfig(id), directory, w.stores[id])
 		})

@@ -9,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -97,6 +98,7 @@ func TestStateTransferInstallsAMissedUpgrade(t *testing.T) {
 }
 
 func TestBlockStepsAreBounded(t *testing.T) {
+	require.SkipIfShort(t)
 	const callCount = 64
 	w := newWorld(t, getFixture(), 1, maker)
 	w.commitBlock(w.private, w.private.newApproval(maker, 1))
@@ -130,7 +132,7 @@ func TestBlockStepsAreBounded(t *testing.T) {
 		applied       = wire.Reason_REASON_UNSPECIFIED
 		failed        = wire.Reason_REASON_CONTRACT_FAILED
 		exhausted     = wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED
-		fullCallCount = sectionSteps / script.MaxSteps
+		fullCallCount = plan.SectionSteps / script.MaxSteps
 	)
 	for _, c := range []struct {
 		name             string

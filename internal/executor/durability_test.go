@@ -1,19 +1,24 @@
 package executor
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // readDurableHeight returns the height of the shared collection that would survive a power loss.
 func (w *world) readDurableHeight(id ledger.NodeID) uint64 {
 	store := w.stores[id].Clone()
 	store.Crash(0)
-	return require.Value((&worker{store: records.NewStore(store), collection: w.all.collection}).loadProgress(records.GenesisRoot{})).height
+	var stored wire.ExecutorProgress
+	encoded, _, err := records.NewStore(store).GetProgress(uint64(w.all.collection.ID))
+	require.NoError(w.t, cmp.Or(err, stored.UnmarshalVT(encoded)))
+	return stored.Height
 }
 
 // A process can stop between storing a checkpoint's block and the sync. Its successor signs that checkpoint.

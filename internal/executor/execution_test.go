@@ -9,7 +9,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/submission"
@@ -17,6 +19,7 @@ import (
 )
 
 func TestSlicesMatchSerialExecution(t *testing.T) {
+	require.SkipIfShort(t)
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t, getFixture(), rapid.Uint64().Draw(t, "seed"), maker, supplier)
 		drawIndex := func(count int) int { return rapid.IntRange(0, count-1).Draw(t, "index") }
@@ -78,7 +81,7 @@ func TestUndecryptableSubmissionOnlyConsumesPositions(t *testing.T) {
 	w := newWorld(t, getFixture(), 1, maker)
 	key := formatBalanceKey(0)
 	damaged, valid := w.all.newRequest(newAdd(key, 5)), w.all.newRequest(newAdd(key, 1))
-	damaged.Encoded[len(damaged.Encoded)-1] ^= 1
+	require.Value(ledger.ParseSubmission(w.all.collection, damaged.Encoded)).Body.Ciphertext[0] ^= 1
 	w.commitBlock(w.all, damaged, valid)
 	w.waitUntilIdle()
 	receipts := w.collectReceipts(w.all)
@@ -123,8 +126,8 @@ func TestWrongValuesFromOneExecutorPerShardAreIgnored(t *testing.T) {
 
 func TestLostValuesAreRequestedAgain(t *testing.T) {
 	w := newWorld(t, getFixture(), 1, maker)
-	w.network.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
-		return message.GetExecutor() == nil || to.GetID().Cluster().Shard != 0
+	w.network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
+		return message.GetExecutor() == nil || to.GetID().Cluster().Shard != 0 || from.GetID().Cluster().Shard == 0
 	}
 	w.commitRandomBlocks(20)
 	w.network.RunFor(time.Second)
@@ -165,17 +168,22 @@ func TestInvalidPeerMessagesAreHarmless(t *testing.T) {
 	w := newWorld(t, getCheckpointFixture(), 1, maker)
 	w.commitRandomBlocks(10)
 	w.waitUntilIdle()
+	encodeList := func(space plan.Space, clientKeyIndex int32) []byte {
+		list := plan.LoadList{Keys: []plan.Key{{Space: space}}, ListClientKeys: func() [][]plan.KeyUse { return [][]plan.KeyUse{{{Index: clientKeyIndex}}} }}
+		return list.Encode(func(int) bool { return true })
+	}
 	bodies := []*wire.ExecutorMessage{
 		{},
 		{Body: &wire.ExecutorMessage_SliceValues{SliceValues: &wire.SliceValues{Height: 6, Values: []byte{0xff}}}},
-		{Body: &wire.ExecutorMessage_SliceRequest{SliceRequest: &wire.SliceRequest{Keys: []*wire.DeclaredKey{{Space: math.MaxUint32}}}}},
-		{Body: &wire.ExecutorMessage_SliceRequest{SliceRequest: &wire.SliceRequest{DependencyPositions: []uint64{0}, Keys: []*wire.DeclaredKey{{Space: 2}, {Space: 3}}}}},
+		{Body: &wire.ExecutorMessage_SliceRequest{SliceRequest: &wire.SliceRequest{LoadList: encodeList(math.MaxUint32, 0)}}},
+		{Body: &wire.ExecutorMessage_SliceRequest{SliceRequest: &wire.SliceRequest{DependencyPositions: []uint64{0}, LoadList: encodeList(3, 0)}}},
+		{Body: &wire.ExecutorMessage_SliceRequest{SliceRequest: &wire.SliceRequest{LoadList: encodeList(0, 1)}}},
 		{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: &wire.RecordRequest{Height: math.MaxUint64}}},
 		{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: &wire.RecordRequest{Height: 2, Offset: math.MaxUint64}}},
 		{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: &wire.RecordRequest{Height: 2}}},
 		{Body: &wire.ExecutorMessage_RecordPage{RecordPage: &wire.RecordPage{}}},
-		{Body: &wire.ExecutorMessage_GenesisRequest{GenesisRequest: &wire.GenesisRequest{Part: math.MaxUint32}}},
-		{Body: &wire.ExecutorMessage_GenesisPart{GenesisPart: &wire.GenesisPart{}}},
+		{Body: &wire.ExecutorMessage_PartRequest{PartRequest: &wire.PartRequest{Part: math.MaxUint32}}},
+		{Body: &wire.ExecutorMessage_StatePart{StatePart: &wire.StatePart{}}},
 	}
 	for _, sender := range []ledger.NodeID{getExecutorID(0, 1), getExecutorID(1, 1)} {
 		for _, collection := range []ledger.CollectionID{w.all.collection.ID, w.private.collection.ID, 2} {
@@ -190,6 +198,7 @@ func TestInvalidPeerMessagesAreHarmless(t *testing.T) {
 }
 
 func TestRandomFaultsKeepSerialResults(t *testing.T) {
+	require.SkipIfShort(t)
 	for seed := range uint64(30) {
 		w := newWorld(t, getCheckpointFixture(), seed, maker)
 		random := w.network.GetRandom()

@@ -3,9 +3,12 @@ package executor
 import (
 	"fmt"
 
-	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/executor/release"
+	"pinegate.example/cordon/internal/executor/sessionkeys"
+	"pinegate.example/cordon/internal/executor/statesync"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
@@ -13,8 +16,10 @@ import (
 
 // Executor is the node.Machine of an executor.
 type Executor struct {
+	store         *records.Store
 	pipelines     []*pipeline
 	pipelinesByID map[ledger.CollectionID]*pipeline
+	sessions      *sessionkeys.Exchange
 }
 
 // worker is the immutable context of one collection's jobs. It is safe for concurrent use.
@@ -23,10 +28,8 @@ type worker struct {
 	collection *ledger.Collection
 	cluster    ledger.ClusterID
 	store      *records.Store
-	keys       keyring
-	signer     crypto.Signer
-	// shareGeneration is the generation of signer's share.
-	shareGeneration uint32
+	keys       epochKeys
+	releases   *release.Builder
 }
 
 // New returns an executor that resumes from the progress records in store.
@@ -39,22 +42,36 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	if err != nil {
 		return nil, fmt.Errorf("release share: %w", err)
 	}
-	// A restarted process can read unsynced state, which no checkpoint share may cover.
-	if err := store.Sync(); err != nil {
-		return nil, fmt.Errorf("sync store: %w", err)
-	}
 	keyrings, err := loadKeyrings(config, directory)
 	if err != nil {
 		return nil, err
 	}
-	recordStore := records.NewStore(store)
-	e := &Executor{pipelinesByID: make(map[ledger.CollectionID]*pipeline)}
+	recordStore := records.NewStoreWithLimits(store, computeStoreLimits(directory.Parameters, self, store.GetFileMemoryBytes()))
+	e := &Executor{store: recordStore, pipelinesByID: make(map[ledger.CollectionID]*pipeline)}
+	e.sessions = sessionkeys.New(env, self, directory.ExecutorCount())
+	transfers := statesync.NewService(env, directory, self, recordStore, func() {
+		for _, p := range e.pipelines {
+			p.advance()
+		}
+	})
+	shared := sharedServices{
+		sessions: e.sessions, transfers: transfers, maintainer: &maintainer{env: env, store: recordStore},
+		quotas: newFirewallQuotas(directory.Parameters), siblingThrottle: peers.NewThrottle(env),
+	}
 	for _, collection := range directory.Collections {
+		// A restarted process can read unsynced state, which no checkpoint share may cover.
+		if err := recordStore.Sync(uint64(collection.ID)); err != nil {
+			return nil, fmt.Errorf("open collection %q: %w", collection.Name, err)
+		}
 		p, err := newPipeline(env, self, &worker{
 			directory: directory, collection: collection, cluster: self.Cluster(), store: recordStore,
-			keys: keyrings[collection.ID], signer: signer,
-			shareGeneration: ledger.FindEncodedClusterKeys(config.Directory, self.Cluster()).GetShareGeneration(),
-		})
+			keys: keyrings[collection.ID],
+			releases: &release.Builder{
+				Directory: directory, Collection: collection, Cluster: self.Cluster(), Store: recordStore,
+				Keys: keyrings[collection.ID], Signer: signer,
+				ShareGeneration: ledger.FindEncodedClusterKeys(config.Directory, self.Cluster()).GetShareGeneration(),
+			},
+		}, shared)
 		if err != nil {
 			return nil, fmt.Errorf("collection %q: %w", collection.Name, err)
 		}
@@ -73,14 +90,17 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 // Start implements node.Machine.
 func (e *Executor) Start() {
 	for _, p := range e.pipelines {
-		p.outbox.start()
-		p.recovery.requestHeights()
+		p.outbox.Start()
+		p.readiness.RequestHeights()
 		p.advance()
 	}
 }
 
 // HandleMessage implements node.Machine.
 func (e *Executor) HandleMessage(from ledger.NodeID, message *wire.Message) {
+	if e.sessions.HandleMessage(from, message) {
+		return
+	}
 	if p := e.pipelinesByID[ledger.CollectionID(message.GetCollection())]; p != nil {
 		p.handleMessage(from, message)
 	}
@@ -89,20 +109,20 @@ func (e *Executor) HandleMessage(from ledger.NodeID, message *wire.Message) {
 // HandleLinkUp implements node.Machine.
 func (e *Executor) HandleLinkUp(peer ledger.NodeID) {
 	for _, p := range e.pipelines {
-		p.outbox.senders.HandleLinkUp(peer)
-		p.exchange.handleLinkUp(peer)
+		p.outbox.HandleLinkUp(peer)
+		p.exchange.HandleLinkUp(peer)
 	}
 }
 
 // HandleLinkDown implements node.Machine.
 func (e *Executor) HandleLinkDown(peer ledger.NodeID) {
 	for _, p := range e.pipelines {
-		p.source.handleLinkDown(peer)
+		p.replica.HandleLinkDown(peer)
 	}
 }
 
 // GetStatus implements node.Machine. The executor is ready once every collection
-// has its genesis, runs no state transfer, and has caught up with the filters
+// has its genesis and history, runs no state transfer, and has caught up with the filters
 // and, after a start with an empty disk, with its peers.
 func (e *Executor) GetStatus() node.Status {
 	status := node.Status{Ready: true}

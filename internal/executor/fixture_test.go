@@ -42,7 +42,7 @@ var (
 	// getCheckpointFixture has a checkpoint every few blocks, and several genesis chunks per shard.
 	getCheckpointFixture = sync.OnceValue(func() *fixture { return newFixture(fastcrypto.NewSuite(), 2, 16<<10, 24) })
 	// getLargeFixture has enough large documents to exceed the load budget.
-	getLargeFixture = sync.OnceValue(func() *fixture { return newFixture(fastcrypto.NewSuite(), 2, 1<<30, 200) })
+	getLargeFixture = sync.OnceValue(func() *fixture { return newFixture(fastcrypto.NewSuite(), 2, 1<<30, 240) })
 )
 
 func formatBalanceKey(index int) []byte  { return fmt.Appendf(nil, "balance/{%d}", index) }
@@ -120,6 +120,10 @@ func newGet(collection ledger.CollectionID, key []byte) *wire.Operation {
 
 func newPut(key, value []byte) *wire.Operation {
 	return &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Key: key, Value: value}}}
+}
+
+func newDelete(key []byte) *wire.Operation {
+	return &wire.Operation{Kind: &wire.Operation_Delete{Delete: &wire.Delete{Key: key}}}
 }
 
 func newAdd(key []byte, amount int64) *wire.Operation {

@@ -33,3 +33,20 @@ func TestForgedHeaderWithAddedDependencyIsDropped(t *testing.T) {
 	w.commitRandomBlocks(4)
 	w.checkAgainstModel()
 }
+
+func TestEventLoopVerifiesNoCopyAfterAnInvalidOne(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker)
+	target := getExecutorID(0, 0)
+	w.all.appendBlock(nil)
+	forged := w.buildDelivery(target.Cluster(), w.all.header, nil)
+	forged.GetDelivery().Attestations[0].Signature[0] ^= 1
+	for copyCount := 1; copyCount <= 2; copyCount++ {
+		w.network.FindHost(target).GetMachine().HandleMessage(target.Cluster().Filter(1, 0), forged)
+		reportedAtOnce := len(w.network.Misbehaviors)
+		w.network.RunFor(100 * time.Millisecond)
+		if reported := len(w.network.Misbehaviors); reportedAtOnce != 1 || reported != copyCount {
+			t.Errorf("after copy %d there are %d reports at once and %d later, expected 1 and %d",
+				copyCount, reportedAtOnce, reported, copyCount)
+		}
+	}
+}

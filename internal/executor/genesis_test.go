@@ -1,8 +1,8 @@
 package executor
 
 import (
-	"errors"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -18,19 +18,28 @@ func TestChunkListOfAnotherShardIsInvalid(t *testing.T) {
 	w.stores[id] = memorykv.New()
 	w.network.FindHost(id).Restart()
 	list := require.Value(records.NewStore(w.stores[getExecutorID(1, 0)]).GetChunkList(uint64(collection)))
-	worker := w.network.FindHost(id).GetMachine().(*Executor).pipelinesByID[collection].worker
-	if _, _, err := worker.openGenesis(list); !errors.Is(err, records.ErrInvalidChunk) {
-		t.Errorf("error is %v, expected %v", err, records.ErrInvalidChunk)
+	faultyPeer := getExecutorID(0, 1)
+	w.network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+		if part := message.GetExecutor().GetStatePart(); from.GetID() == faultyPeer && part != nil && part.Part == 0 {
+			part.Data = list
+		}
+		return true
+	}
+	w.checkAgainstModel()
+	if !w.hasReported(faultyPeer) || w.hasReported(getExecutorID(0, 2)) {
+		t.Errorf("reports are %v, expected only %s", w.network.Misbehaviors, faultyPeer)
 	}
 }
 
 func TestGenesisComesFromEveryPeerThatAnswers(t *testing.T) {
+	require.SkipIfShort(t)
+	const minPartCount = 8
 	empty, firstPeer, secondPeer := getExecutorID(0, 0), getExecutorID(0, 1), getExecutorID(0, 2)
 	for _, silentPeer := range []ledger.NodeID{empty, firstPeer, secondPeer} {
 		w := newWorld(t, getLargeFixture(), 1, maker)
 		partCounts := map[ledger.NodeID]int{}
 		w.network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
-			if part := message.GetExecutor().GetGenesisPart(); part != nil {
+			if part := message.GetExecutor().GetStatePart(); part != nil {
 				partCounts[from.GetID()]++
 				return from.GetID() != silentPeer
 			}
@@ -40,8 +49,66 @@ func TestGenesisComesFromEveryPeerThatAnswers(t *testing.T) {
 		w.network.FindHost(empty).Restart()
 		w.waitUntilIdle()
 		require.NoError(t, records.NewStore(w.stores[empty]).VerifyGenesis(uint64(w.all.collection.ID)))
-		if min(partCounts[firstPeer], partCounts[secondPeer]) < maxOpenParts {
-			t.Errorf("with %s silent, the peers sent %v parts, expected at least %d each", silentPeer, partCounts, maxOpenParts)
+		if min(partCounts[firstPeer], partCounts[secondPeer]) < minPartCount {
+			t.Errorf("with %s silent, the peers sent %v parts, expected at least %d each", silentPeer, partCounts, minPartCount)
 		}
 	}
+}
+
+func TestServingPeersStaysWithinBudget(t *testing.T) {
+	const maxBytesPerSecond, maxAnswerBytes = 64 << 20, 2 << 20
+	for _, jobDelay := range []time.Duration{0, 30 * time.Millisecond} {
+		w := newWorld(t, getLargeFixture(), 1, maker)
+		server, greedyPeer := getExecutorID(0, 0), w.network.FindHost(getExecutorID(0, 1))
+		w.network.MaxJobDelay = jobDelay
+		byteCount, answerCounts := 0, map[uint64]int{}
+		w.network.OnSend = func(_ *simnet.Host, _ ledger.NodeID, message *wire.Message) {
+			if part := message.GetExecutor().GetStatePart(); part != nil {
+				byteCount += len(part.Data)
+				answerCounts[message.Collection]++
+			}
+		}
+		for range 1000 {
+			for part, log := range []*testLog{w.private, w.all, w.all} {
+				request := &wire.ExecutorMessage{Body: &wire.ExecutorMessage_PartRequest{PartRequest: &wire.PartRequest{Part: uint32(part)}}}
+				greedyPeer.GetEnv().Send(&wire.Message{Collection: uint64(log.collection.ID), Body: &wire.Message_Executor{Executor: request}}, server)
+			}
+			w.network.RunFor(time.Millisecond)
+		}
+		allCount, privateCount := answerCounts[uint64(w.all.collection.ID)], answerCounts[uint64(w.private.collection.ID)]
+		// Slow jobs halve the rate. A transfer that became much slower than that might never catch up.
+		expectedBytes := maxBytesPerSecond
+		if jobDelay > 0 {
+			// A chunk then takes 31 ms, and the empty answer between two chunks 15 ms.
+			expectedBytes = maxBytesPerSecond / 2 * 31 / (31 + 15)
+		}
+		if byteCount > expectedBytes+maxAnswerBytes || byteCount < expectedBytes*3/4 {
+			t.Errorf("jobDelay %v: the server sent %d bytes in one second, expected about %d", jobDelay, byteCount, expectedBytes)
+		}
+		if allCount == 0 || max(allCount-privateCount, privateCount-allCount) > 2 {
+			t.Errorf("jobDelay %v: the collections got %d and %d answers, expected equal turns", jobDelay, allCount, privateCount)
+		}
+	}
+}
+
+func TestLostGenesisTableIsFetchedWithoutBlocks(t *testing.T) {
+	w := newWorld(t, getCheckpointFixture(), 1, maker)
+	id := getExecutorID(0, 0)
+	w.commitRandomBlocks(60)
+	w.waitUntilIdle()
+	w.network.FindHost(id).Crash()
+	directory := w.stores[id].GetFiles()
+	require.NoError(t, directory.Remove(require.Value(directory.List("genesis"))[0]))
+	file, _ := records.FindDamagedFile(records.NewStore(w.stores[id]).Sync(uint64(w.all.collection.ID)))
+	require.NoError(t, file.Discard(w.stores[id]))
+	w.network.OnSend = func(_ *simnet.Host, _ ledger.NodeID, message *wire.Message) {
+		if message.GetExecutor().GetRecordRequest() != nil {
+			t.Error("the executor asked for block records")
+		}
+	}
+	w.network.FindHost(id).Restart()
+	w.waitUntilIdle()
+	w.network.FindHost(getExecutorID(0, 1)).Crash()
+	w.commitRandomBlocks(10)
+	w.checkAgainstModel()
 }

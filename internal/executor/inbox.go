@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/executor/prepare"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/stream"
@@ -34,12 +36,13 @@ type pendingBlock struct {
 	// copies is in order of arrival. Only the first is verified at a time.
 	copies []deliveryCopy
 	// preparation is set while the first copy is being prepared.
-	preparation *preparation
+	preparation *prepare.Block
+	isPlanning  bool
 	// block is set, and copies is empty, once a copy was valid.
-	block     *block
+	block     *plan.Block
 	byteCount int
-	// stageStart is when the block entered its current stage.
-	stageStart time.Time
+	// The first copy arrived at arrivalTime, and the block entered its current stage at stageStart.
+	arrivalTime, stageStart time.Time
 }
 
 // filterState is what the inbox knows about one filter of the last row.
@@ -54,6 +57,7 @@ type inbox struct {
 	env      node.Env
 	worker   *worker
 	receiver *stream.Receiver
+	streamed *stream.BatchReceiver
 	filters  []filterState
 
 	checkpoint ledger.Checkpoint
@@ -70,7 +74,7 @@ type inbox struct {
 	isAnnouncementExpired bool
 }
 
-func newInbox(env node.Env, w *worker, filters []ledger.NodeID, stored progress) *inbox {
+func newInbox(env node.Env, w *worker, filters []ledger.NodeID, stored progress, batchQuotas []*stream.Quota) *inbox {
 	i := &inbox{
 		env: env, worker: w, filters: make([]filterState, len(filters)),
 		pending: make(map[uint64]*pendingBlock), baseHeight: stored.height, next: stored.height + 1, generation: stored.generation,
@@ -78,6 +82,7 @@ func newInbox(env node.Env, w *worker, filters []ledger.NodeID, stored progress)
 	i.receiver = stream.NewReceiver(env, w.collection.ID, filters, func(ledger.NodeID) *wire.Ack {
 		return &wire.Ack{Next: i.getAckedNext(), CheckpointHeight: i.checkpoint.Height}
 	})
+	i.streamed = stream.NewBatchReceiver(env, w.directory.Parameters, w.collection, batchQuotas)
 	i.announcementTimer = env.NewTimer(func() { i.isAnnouncementExpired = true })
 	return i
 }
@@ -90,6 +95,10 @@ func (i *inbox) addCopy(filter ledger.NodeID, delivery *wire.Delivery) bool {
 	header, err := i.worker.directory.ParseHeader(i.worker.collection, delivery.GetHeader())
 	if err != nil {
 		i.env.ReportMisbehavior(filter, err)
+		return false
+	}
+	complete := i.completeDelivery(filter, header.Height, delivery)
+	if complete == nil {
 		return false
 	}
 	state := &i.filters[filter.Index()]
@@ -110,13 +119,14 @@ func (i *inbox) addCopy(filter ledger.NodeID, delivery *wire.Delivery) bool {
 	}
 	pending := i.pending[header.Height]
 	if pending == nil {
-		pending = &pendingBlock{stageStart: i.env.Now()}
+		now := i.env.Now()
+		pending = &pendingBlock{arrivalTime: now, stageStart: now}
 		i.pending[header.Height] = pending
 	}
 	if pending.block != nil || slices.ContainsFunc(pending.copies, func(c deliveryCopy) bool { return c.filter == filter }) {
 		return false
 	}
-	delivery = pending.copyDelivery(delivery)
+	delivery = pending.copyDelivery(delivery, complete)
 	byteCount := copyChargeBytes + delivery.SizeVT()
 	pending.copies = append(pending.copies, deliveryCopy{filter, header, delivery, byteCount})
 	state.bufferedBytes += byteCount
@@ -129,18 +139,30 @@ func (i *inbox) isOutdated(header *ledger.Header) bool {
 	return generation < i.generation || header.Height > i.checkpoint.Height && generation < i.checkpoint.Generation
 }
 
-// copyDelivery returns a copy that does not retain the frame, whose size the filter
-// chose. Honest filters send equal batches, so their copies share them.
-func (p *pendingBlock) copyDelivery(delivery *wire.Delivery) *wire.Delivery {
+// copyDelivery returns a copy of complete, which is received with its streamed batches in place. The copy does not retain
+// the frame, whose size the filter chose. It shares the streamed batches, and equal ones of another filter's copy.
+func (p *pendingBlock) copyDelivery(received, complete *wire.Delivery) *wire.Delivery {
 	if len(p.copies) > 0 {
 		first := p.copies[0].delivery
-		if slices.EqualFunc(delivery.ShardBatches, first.ShardBatches, bytes.Equal) && slices.EqualFunc(delivery.CrossBatches, first.CrossBatches, bytes.Equal) {
-			copied := ledger.CopyDelivery(&wire.Delivery{Header: delivery.Header, Attestations: delivery.Attestations})
+		if slices.EqualFunc(complete.ShardBatches, first.ShardBatches, bytes.Equal) &&
+			slices.EqualFunc(complete.CrossBatches, first.CrossBatches, bytes.Equal) {
+			copied := ledger.CopyDelivery(&wire.Delivery{Header: received.Header, Attestations: received.Attestations})
 			copied.ShardBatches, copied.CrossBatches = first.ShardBatches, first.CrossBatches
 			return copied
 		}
 	}
-	return ledger.CopyDelivery(delivery)
+	copied := ledger.CopyDelivery(received)
+	fillOmittedBatches(copied.ShardBatches, complete.ShardBatches)
+	fillOmittedBatches(copied.CrossBatches, complete.CrossBatches)
+	return copied
+}
+
+func fillOmittedBatches(batches, complete [][]byte) {
+	for index, batch := range batches {
+		if len(batch) == 0 {
+			batches[index] = complete[index]
+		}
+	}
 }
 
 func (i *inbox) dropCopies(pending *pendingBlock, count int) {
@@ -152,7 +174,7 @@ func (i *inbox) dropCopies(pending *pendingBlock, count int) {
 
 // finishPreparation records the result of preparing the first copy of a height.
 // prepared is nil if that copy was invalid.
-func (i *inbox) finishPreparation(height uint64, prepared *block) {
+func (i *inbox) finishPreparation(height uint64, prepared *plan.Block) {
 	pending := i.pending[height]
 	if pending == nil {
 		return // A state transfer covers the height.
@@ -178,15 +200,27 @@ func (i *inbox) finishStage(height uint64, stage node.Stage) {
 	}
 }
 
+// getArrivalTime returns when the block at height arrived, or the present time if it has been dropped.
+func (i *inbox) getArrivalTime(height uint64) time.Time {
+	if pending := i.pending[height]; pending != nil {
+		return pending.arrivalTime
+	}
+	return i.env.Now()
+}
+
 func (i *inbox) advanceNext() {
 	for pending := i.pending[i.next]; pending != nil && pending.block != nil; pending = i.pending[i.next] {
-		if i.isOutdated(pending.block.header) {
+		if i.isOutdated(pending.block.Header) {
 			// It arrived before the block that raised the generation. The honest filters repeat theirs.
 			i.dropBlock(i.next)
 			return
 		}
-		i.next, i.generation = i.next+1, i.worker.getGeneration(pending.block.header)
+		i.next, i.generation = i.next+1, i.worker.getGeneration(pending.block.Header)
 		i.receiver.NoteProgress(pending.byteCount)
+	}
+	// The other executors may never get an outdated block, and would then never help to decrypt it.
+	if pending := i.pending[i.next]; pending != nil && pending.preparation.AwaitsSessions() && i.isOutdated(pending.copies[0].header) {
+		i.dropBlock(i.next)
 	}
 }
 
@@ -207,6 +241,7 @@ func (i *inbox) dropThrough(height uint64) {
 
 func (i *inbox) dropBlock(height uint64) {
 	if pending := i.pending[height]; pending != nil {
+		pending.preparation.Cancel()
 		i.dropCopies(pending, len(pending.copies))
 		delete(i.pending, height)
 	}

@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/query"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/submission"
@@ -81,11 +82,31 @@ func (l *testLog) newDraft(company ledger.CompanyID, transactions ...*contract.T
 	}
 }
 
+// listReservations leaves room for the current values of the records that transactions may return.
+func (l *testLog) listReservations(transactions []*contract.Transaction) (reservations []int) {
+	for _, transaction := range transactions {
+		byteCount := 4 << 10
+		if _, recordCount := transaction.CountReturnedValues(); recordCount > 0 {
+			for _, key := range transaction.Keys {
+				byteCount += len(l.state[string(key.Name)].GetData())
+			}
+		}
+		if transaction.Query != nil {
+			byteCount = 2 * query.PageWork
+		}
+		reservations = append(reservations, min(byteCount, ledger.MaxReservedBytes/len(transactions)))
+	}
+	return reservations
+}
+
 func (l *testLog) sealDraft(draft *submission.Draft) *request {
 	return l.sealDraftAs(l.identities[draft.Cluster.Company], draft)
 }
 
 func (l *testLog) sealDraftAs(identity *submission.Identity, draft *submission.Draft) *request {
+	if draft.ResultBytes == nil {
+		draft.ResultBytes = l.listReservations(draft.Transactions)
+	}
 	return &request{Sealed: require.Value(identity.Seal(l.session, draft)), draft: draft}
 }
 
@@ -101,14 +122,18 @@ func (l *testLog) getSection(r *request) int {
 	return r.Cluster.Shard
 }
 
+func (l *testLog) buildBatch(r *request) *ledger.Batch {
+	return require.Value(l.Parameters.ParseBatch(l.collection, wire.Encode(&wire.Batch{
+		Origin: uint32(r.Cluster.Orderer(0)), CrossShard: r.draft.IsCrossShard, Submissions: [][]byte{r.Encoded},
+	})))
+}
+
 // appendBlock orders requests, and returns the batches of the new l.header.
 func (l *testLog) appendBlock(requests []*request) (batches []*ledger.Batch) {
 	requests = slices.Clone(requests)
 	slices.SortStableFunc(requests, func(a, b *request) int { return l.getSection(a) - l.getSection(b) })
 	for _, r := range requests {
-		batches = append(batches, require.Value(l.Parameters.ParseBatch(l.collection, wire.Encode(&wire.Batch{
-			Origin: uint32(r.Cluster.Orderer(0)), CrossShard: r.draft.IsCrossShard, Submissions: [][]byte{r.Encoded},
-		}))))
+		batches = append(batches, l.buildBatch(r))
 	}
 	fields := &wire.Header{TimestampNs: simnet.StartTime.Add(l.elapsedTime).UnixNano() + int64(l.header.Height)}
 	for section := range l.Parameters.ShardCount + 1 {
@@ -188,7 +213,7 @@ func (l *testLog) executeSerially(draft *submission.Draft, keyEpoch uint32, tran
 		Caller: &wire.Credential{Company: uint32(draft.Cluster.Company)},
 	}
 	if transaction.Approval != nil {
-		effect := transaction.Approve(env)
+		effect := transaction.Approve(env, contract.EarlierWrites{})
 		outcome.Result, l.registry = effect.Result, effect.Registry
 		return outcome
 	}

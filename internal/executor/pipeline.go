@@ -1,13 +1,20 @@
 package executor
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/executor/apply"
+	"pinegate.example/cordon/internal/executor/exchange"
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/executor/prepare"
+	"pinegate.example/cordon/internal/executor/release"
+	"pinegate.example/cordon/internal/executor/sessionkeys"
+	"pinegate.example/cordon/internal/executor/statesync"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -22,6 +29,21 @@ const (
 // logPoint is the end of a block.
 type logPoint struct{ height, position uint64 }
 
+// executedPoint is the end of an executed block, with the number of releases through it.
+type executedPoint struct {
+	logPoint
+	sequence uint64
+}
+
+// sharedServices is the event-loop state that all collections of an executor share.
+type sharedServices struct {
+	sessions        *sessionkeys.Exchange
+	transfers       *statesync.Service
+	maintainer      *maintainer
+	quotas          firewallQuotas
+	siblingThrottle *peers.Throttle
+}
+
 // pipeline is the event-loop state of one collection. Every event ends in advance.
 type pipeline struct {
 	env     node.Env
@@ -31,55 +53,65 @@ type pipeline struct {
 	supersets  map[ledger.CollectionID]*pipeline
 	dependents []*pipeline
 
-	inbox    *inbox
-	outbox   *outbox
-	exchange *exchange
-	server   *server
-	source   *source
-	recovery *recovery
+	inbox     *inbox
+	outbox    *release.Outbox
+	preparer  *prepare.Stage
+	exchange  *exchange.Exchange
+	replica   *statesync.Replica
+	readiness *statesync.Readiness
+	sharedServices
 
 	hasGenesis bool
-	// progress is the last stored block, and executed the last one whose versions are readable.
+	// progress is the last stored block, and executed the last executed one.
 	progress progress
-	executed logPoint
-	// contracts is as of the last block that this process executed.
-	contracts contractState
-	// revocations belongs to the job for which isExecuting is true.
-	revocations revocationSet
-	// unstored holds the blocks after progress and through executed. A job is storing the first.
+	executed executedPoint
+	// storedCheckpointHeight is the last stable checkpoint that dropReleasedBundles found stored.
+	storedCheckpointHeight uint64
+	// applied belongs to the job for which isExecuting is true.
+	applied *apply.State
+	// unstored holds the blocks after progress and through executed. See storage_queue.go.
 	unstored []*blockRun
 	// run is the next block once its shard section is executed.
 	run *blockRun
 	// isExecuting is true while a job may execute the next block.
 	isExecuting      bool
-	preparationCount int
+	planningJobCount int
+	// failedRevision is what runRepeatableJob reported for the last job that executed the next block.
+	failedRevision uint64
 
-	// At most one transfer is set.
-	genesisTransfer *genesisTransfer
-	recordTransfer  *recordTransfer
-	stallTimer      node.Timer
-	isStalled       bool
+	stallTimer node.Timer
+	isStalled  bool
 }
 
-func newPipeline(env node.Env, self ledger.NodeID, w *worker) (*pipeline, error) {
-	p := &pipeline{env: env, worker: w, filters: w.directory.ListOuterNeighbors(self)}
+func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServices) (*pipeline, error) {
+	p := &pipeline{env: env, worker: w, filters: w.directory.ListOuterNeighbors(self), sharedServices: shared}
+	w.registerKeys(p.sessions)
 	var err error
-	if p.recovery, err = newRecovery(p, self); err != nil {
+	if p.readiness, err = p.transfers.NewReadiness(w.collection, p.advance); err != nil {
 		return nil, err
 	}
-	root, hasGenesis, err := w.loadGenesisRoot()
+	p.replica = p.transfers.NewReplica(w.collection, w.isGenesisRoot, &recordSink{worker: w})
+	root, hasGenesis, err := p.replica.LoadGenesisRoot()
 	if err != nil {
 		return nil, err
 	}
-	if p.hasGenesis = hasGenesis; hasGenesis {
-		if p.progress, err = w.loadProgress(root); err != nil {
-			return nil, err
-		}
+	p.hasGenesis = hasGenesis
+	if p.progress, err = w.loadProgress(root); err != nil {
+		return nil, err
 	}
-	p.executed = p.progress.logPoint
-	p.inbox = newInbox(env, w, p.filters, p.progress)
-	p.outbox = newOutbox(env, w, p.filters, p.progress.sequence, p.listStoredEnds)
-	p.exchange, p.server, p.source = newExchange(p), newServer(p), newSource(p, self)
+	if err := w.store.RemoveReceivedSnapshots(uint64(w.collection.ID), p.progress.height); err != nil {
+		return nil, err
+	}
+	p.executed = executedPoint{p.progress.logPoint, p.progress.sequence}
+	p.applied = apply.NewState(w.directory, w.collection, w.cluster, w.store)
+	p.preparer = prepare.NewStage(env, prepare.Config{
+		Directory: w.directory, Collection: w.collection, Cluster: w.cluster, Store: w.store, Keys: sessionSource{w, p.sessions},
+	}, p.handlePreparationProgress)
+	p.exchange = exchange.New(
+		env, w.directory.Parameters, w.collection, w.cluster, exchangeStorage{p}, p.siblingThrottle, p.executed.height)
+	p.inbox = newInbox(env, w, p.filters, p.progress, p.quotas.batches)
+	p.outbox = release.NewOutbox(
+		env, w.releases, p.filters, p.progress.sequence, p.listStoredEnds, p.quotas.bodies, sessionSource{w, p.sessions}.resolveCommitted)
 	p.stallTimer = env.NewTimer(func() {
 		p.isStalled = true
 		p.advance()
@@ -102,37 +134,35 @@ func (p *pipeline) handleMessage(from ledger.NodeID, message *wire.Message) {
 		if p.inbox.addCopy(from, body.Delivery) {
 			p.advance()
 		}
+	case *wire.Message_StreamedBatch:
+		if batch := p.inbox.addStreamedBatch(from, body.StreamedBatch); batch != nil {
+			p.preparer.AddBatch(batch)
+		}
 	case *wire.Message_Probe:
 		p.inbox.handleProbe(from, body.Probe)
 		p.advance()
 	case *wire.Message_Ack:
-		p.outbox.handleAck(from, body.Ack)
+		p.outbox.HandleAck(from, body.Ack)
 	}
 }
 
 func (p *pipeline) handlePeerMessage(from ledger.NodeID, message *wire.ExecutorMessage) {
 	switch body := message.Body.(type) {
 	case *wire.ExecutorMessage_SliceValues:
-		p.exchange.handleValues(from, body.SliceValues)
-	case *wire.ExecutorMessage_RecordPage:
-		if p.recordTransfer != nil {
-			p.recordTransfer.handlePage(from, body.RecordPage)
+		if p.exchange.HandleValues(from, body.SliceValues) && !p.isExecuting {
+			p.advance()
 		}
-	case *wire.ExecutorMessage_GenesisPart:
-		if p.genesisTransfer != nil {
-			p.genesisTransfer.handlePart(from, body.GenesisPart)
-		}
+	case *wire.ExecutorMessage_SliceRequest:
+		p.exchange.HandleRequest(from, body.SliceRequest)
 	case *wire.ExecutorMessage_HeightRequest:
-		p.recovery.handleRequest(from)
+		p.readiness.AnswerRequest(from, body.HeightRequest, p.progress.height, p.inbox.checkpoint.Proof)
 	case *wire.ExecutorMessage_HeightReport:
-		p.recovery.handleReport(from, body.HeightReport)
+		p.handleHeightReport(from, body.HeightReport)
 	default:
-		p.server.handleRequest(from, message)
+		p.replica.HandleMessage(from, message)
+		// A transfer writes to the store without advancing the pipeline.
+		p.maintainer.startIfNeeded()
 	}
-}
-
-func (p *pipeline) sendToPeers(message *wire.ExecutorMessage, peers ...ledger.NodeID) {
-	p.env.Send(&wire.Message{Collection: uint64(p.worker.collection.ID), Body: &wire.Message_Executor{Executor: message}}, peers...)
 }
 
 // runJob runs work off the event loop, then done, and stops the node if work fails.
@@ -153,77 +183,96 @@ func (p *pipeline) fail(cause error) {
 
 // advance starts whatever work is possible.
 func (p *pipeline) advance() {
-	if !p.hasGenesis && p.genesisTransfer == nil {
+	if !p.hasGenesis && !p.replica.IsFetching() {
 		p.startGenesisTransfer()
 	}
 	p.followCheckpoint()
-	if p.canExecute() {
+	if p.canExecute() && !p.awaitsHistory() {
 		p.startExecution()
 	}
+	p.advanceUnstoredBlocks()
 	p.startPreparations()
-	p.recovery.advance()
+	p.replica.AdvanceBackgroundWork(p.progress.schedule, p.progress.logCost)
+	if p.hasWholeHistory() {
+		p.readiness.Advance(p.progress.height)
+	}
+	p.dropReleasedBundles()
+	p.maintainer.startIfNeeded()
 }
 
 func (p *pipeline) canExecute() bool {
-	return p.hasGenesis && p.recordTransfer == nil && !p.isExecuting && len(p.unstored) < maxUnstoredBlocks
+	return p.hasGenesis && !p.replica.IsFetching() && !p.isExecuting && len(p.unstored) < maxUnstoredBlocks
 }
 
 // followCheckpoint starts a state transfer if execution cannot reach the stable checkpoint.
 func (p *pipeline) followCheckpoint() {
 	checkpoint := p.inbox.checkpoint
 	switch {
-	case checkpoint.Height == 0, !p.worker.keys.hasEpoch(checkpoint.KeyEpoch):
+	case checkpoint.Height == 0, !p.worker.keys.HasEpoch(checkpoint.KeyEpoch):
 	case checkpoint.Height == p.progress.height:
-		if !bytes.Equal(p.worker.computeStateMAC(checkpoint.KeyEpoch, p.progress.digest), checkpoint.StateMAC) {
-			p.fail(errDiverged)
+		if !p.worker.isCheckpointDigest(checkpoint, p.progress.digest) {
+			p.fail(statesync.ErrDiverged)
 		}
-	case checkpoint.Height <= p.executed.height || !p.canExecute():
+	case checkpoint.Height <= p.executed.height:
+	case p.isStorageWaiting():
+		p.startRecordTransfer(checkpoint)
+	case !p.canExecute():
 	case !p.isStalled && !p.inbox.hasGap():
 		node.StartTimer(p.stallTimer, stallTimeout)
 	case len(p.unstored) == 0:
-		p.run = nil
-		p.dropBlocksThrough(checkpoint.Height)
 		p.startRecordTransfer(checkpoint)
 	}
 }
 
 func (p *pipeline) dropBlocksThrough(height uint64) {
 	p.stallTimer.Stop()
-	p.isStalled = false
-	p.exchange.dropThrough(p.inbox.baseHeight, height)
+	p.isStalled, p.failedRevision = false, 0
+	p.exchange.DropThrough(height)
 	p.inbox.dropThrough(height)
 }
 
 // startExecution starts the next step of the next block, if its inputs are present.
 func (p *pipeline) startExecution() {
-	run, parent := p.run, p.getParent()
-	var step func() error
-	if run != nil {
-		incoming, missing := p.exchange.collectValues(run.block)
-		if missing != 0 {
-			return
-		}
-		p.inbox.finishStage(parent.height+1, node.StageExchange)
-		step = func() error { return run.runCrossSection(incoming, parent) }
-	} else {
-		next := p.getNextBlock()
-		if next == nil {
-			return
-		}
-		if dependency, _ := p.findUnmetDependency(next); dependency != nil {
-			if !slices.Contains(dependency.dependents, p) {
-				dependency.dependents = append(dependency.dependents, p)
-			}
-			return
-		}
-		p.inbox.finishStage(parent.height+1, node.StageQueue)
-		step = func() (err error) {
-			run, err = p.worker.runShardSection(next, parent)
-			return err
-		}
+	if p.run == nil {
+		p.startShardSection()
+	} else if p.exchange.FindMissingShards() == 0 {
+		p.startCrossSection(p.run)
 	}
+}
+
+func (p *pipeline) startShardSection() {
+	next := p.getNextBlock()
+	if next == nil {
+		return
+	}
+	if dependency, _ := p.findUnmetDependency(next); dependency != nil {
+		if !slices.Contains(dependency.dependents, p) {
+			dependency.dependents = append(dependency.dependents, p)
+		}
+		return
+	}
+	parent := p.getParent()
+	p.inbox.finishStage(parent.height+1, node.StageQueue)
 	p.isExecuting = true
-	p.runJob(step, func() {
+	var run *blockRun
+	p.runRepeatableJob(func() (err error) {
+		run, err = p.worker.runShardSection(next, parent)
+		return err
+	}, func(failedRevision uint64) {
+		p.isExecuting, p.failedRevision = false, failedRevision
+		if failedRevision == 0 {
+			p.finishStep(run)
+		} else {
+			p.advance()
+		}
+	})
+}
+
+func (p *pipeline) startCrossSection(run *blockRun) {
+	incoming, parent, queued := p.exchange.CollectValues(), p.getParent(), run.queued
+	p.inbox.finishStage(parent.height+1, node.StageExchange)
+	p.isExecuting = true
+	p.runJob(func() error { return run.completeBlock(incoming, parent, queued) }, func() {
 		p.isExecuting = false
 		p.finishStep(run)
 	})
@@ -231,10 +280,14 @@ func (p *pipeline) startExecution() {
 
 // getParent returns the state on which the next block executes.
 func (p *pipeline) getParent() parentState {
-	return parentState{logPoint: p.executed, stored: p.progress, contracts: p.contracts, revocations: &p.revocations}
+	parent := parentState{executedPoint: p.executed, stored: p.progress, applied: p.applied}
+	for _, run := range p.unstored {
+		parent.unstored = append(parent.unstored, run.Run)
+	}
+	return parent
 }
 
-func (p *pipeline) getNextBlock() *block {
+func (p *pipeline) getNextBlock() *plan.Block {
 	if pending := p.inbox.pending[p.executed.height+1]; pending != nil {
 		return pending.block
 	}
@@ -242,18 +295,19 @@ func (p *pipeline) getNextBlock() *block {
 }
 
 // findUnmetDependency returns a collection that b reads at a position that it has not reached.
-func (p *pipeline) findUnmetDependency(b *block) (dependency *pipeline, position uint64) {
-	for _, index := range b.dependencies {
-		dependency, position = p.supersets[b.header.Dependencies[index]], b.header.DependencyPositions[index]
-		if !dependency.hasReached(position) || b.followsDependency && dependency.progress.position < position {
+func (p *pipeline) findUnmetDependency(b *plan.Block) (dependency *pipeline, position uint64) {
+	for _, index := range b.Dependencies {
+		dependency, position = p.supersets[b.Header.Dependencies[index]], b.Header.DependencyPositions[index]
+		if !dependency.hasReached(position) {
 			return dependency, position
 		}
 	}
 	return nil, 0
 }
 
+// hasReached reports whether the store has the collection through position.
 func (p *pipeline) hasReached(position uint64) bool {
-	return p.hasGenesis && p.executed.position >= position
+	return p.hasGenesis && p.progress.position >= position
 }
 
 func (p *pipeline) finishStep(run *blockRun) {
@@ -261,60 +315,32 @@ func (p *pipeline) finishStep(run *blockRun) {
 	if p.run != nil {
 		stage = node.StageCrossSection
 	}
-	p.inbox.finishStage(run.block.header.Height, stage)
+	p.inbox.finishStage(run.Block.Header.Height, stage)
 	if !run.isExecuted {
 		p.run = run
-		p.exchange.startRound(run)
+		p.exchange.StartRound(run.Block, run.Outgoing)
+		p.startEarlySealing(run)
 		p.advance()
 		return
 	}
 	p.run = nil
-	header := run.block.header
-	p.contracts = contractState{run.environment.Registry, header.Height}
+	header := run.Block.Header
+	arrivalTime := p.inbox.getArrivalTime(header.Height)
 	p.dropBlocksThrough(header.Height)
-	if run.stored != nil {
-		p.publishStoredBlock(run.stored)
-	} else {
-		run.executedAt = p.env.Now()
-		if p.unstored = append(p.unstored, run); len(p.unstored) == 1 {
-			p.storeFirstBlock()
-		}
-	}
-	p.setExecuted(logPoint{header.Height, header.GetLastPosition()})
-}
-
-// storeFirstBlock stores and signs the unstored blocks in order, while later ones execute.
-func (p *pipeline) storeFirstBlock() {
-	run, parent := p.unstored[0], p.progress
-	p.runJob(func() error { return run.storeBlock(parent) }, func() {
-		p.env.RecordLatency(node.StageStorage, p.env.Now().Sub(run.executedAt))
-		p.publishStoredBlock(run.stored)
-		if p.unstored = slices.Delete(p.unstored, 0, 1); len(p.unstored) > 0 {
-			p.storeFirstBlock()
-		}
-		p.resumeDependents()
-	})
-}
-
-func (p *pipeline) publishStoredBlock(stored *storedBlock) {
-	p.progress = stored.progress
-	p.outbox.addReleases(stored.releases)
+	p.executed = executedPoint{logPoint{header.Height, header.GetLastPosition()}, run.sequence}
+	p.queueExecutedBlock(run, arrivalTime)
 }
 
 // setProgress publishes the state that a transfer stored.
 func (p *pipeline) setProgress(reached progress) {
+	p.executed = executedPoint{reached.logPoint, reached.sequence}
+	p.publishProgress(reached)
+}
+
+// publishProgress advances the collections that wait for this one's stored versions, and then this one.
+func (p *pipeline) publishProgress(reached progress) {
 	p.progress = reached
-	p.setExecuted(reached.logPoint)
-}
-
-// setExecuted publishes readable versions, and resumes the collections that waited for them.
-func (p *pipeline) setExecuted(reached logPoint) {
-	p.executed = reached
-	p.resumeDependents()
-}
-
-// resumeDependents advances the collections that wait for this one, and then this one.
-func (p *pipeline) resumeDependents() {
+	p.exchange.SetStoredHeight(reached.height)
 	dependents := p.dependents
 	p.dependents = nil
 	for _, dependent := range dependents {
@@ -324,33 +350,51 @@ func (p *pipeline) resumeDependents() {
 }
 
 func (p *pipeline) isReady() bool {
-	return p.hasGenesis && p.recordTransfer == nil && !p.recovery.isActive && p.inbox.isCaughtUp(p.progress.height)
+	return p.hasWholeHistory() && !p.replica.IsFetching() && p.readiness.IsReady() && p.inbox.isCaughtUp(p.progress.height)
 }
 
 // describeWait returns CollectionStatus.WaitingFor.
 func (p *pipeline) describeWait() string {
-	next := p.getNextBlock()
+	next, gap := p.getNextBlock(), p.getHistoryGap()
 	switch {
 	case !p.hasGenesis:
-		return "the genesis from " + p.source.describePeer()
-	case p.recordTransfer != nil:
-		return fmt.Sprintf("block records %d to %d from %s", p.progress.height+1, p.inbox.baseHeight, p.source.describePeer())
+		return "the genesis from " + p.replica.DescribeSource()
+	case p.replica.IsFetching():
+		return fmt.Sprintf("the state of blocks %d to %d from %s", p.progress.height+1, p.inbox.baseHeight, p.replica.DescribeSource())
+	case gap != nil:
+		return fmt.Sprintf("the history of blocks %d to %d from the cluster's other executors", gap.Base.Height+1, gap.Last.Height)
+	case p.isStorageWaiting() && p.unstored[0].queued.isSigned:
+		return fmt.Sprintf("its snapshot of block %d", p.progress.schedule.GetPending().GetHeight())
+	case p.isStorageWaiting(), p.failedRevision != 0:
+		return "the history of a dependency"
 	case p.isExecuting || len(p.unstored) > 0:
 	case p.run != nil:
-		_, missing := p.exchange.collectValues(next)
-		return fmt.Sprintf("the values of shards %v for block %d", missing.listShards(), next.header.Height)
+		missing := p.exchange.FindMissingShards()
+		return fmt.Sprintf("the values of shards %v for block %d", missing.ListShards(), next.Header.Height)
 	case next != nil:
 		if dependency, position := p.findUnmetDependency(next); dependency != nil {
 			return fmt.Sprintf("dependency %s to reach position %d", dependency.worker.collection.Name, position)
 		}
-	case !p.worker.keys.hasEpoch(p.inbox.checkpoint.KeyEpoch):
+	case p.awaitsSessions(p.executed.height + 1):
+		return fmt.Sprintf("the cluster's other executors to help decrypt block %d", p.executed.height+1)
+	case !p.worker.keys.HasEpoch(p.inbox.checkpoint.KeyEpoch):
 		return fmt.Sprintf("the update with key epoch %d", p.inbox.checkpoint.KeyEpoch)
 	case p.inbox.unsupportedHeight > p.progress.height:
 		return fmt.Sprintf("the update that block %d needs, according to a filter", p.inbox.unsupportedHeight)
 	case !p.inbox.isCaughtUp(p.progress.height):
 		return fmt.Sprintf("a filter to deliver or rule out block %d", p.progress.height+1)
-	case p.recovery.isActive:
+	case !p.readiness.IsReady():
 		return "the heights of the cluster's other executors"
 	}
 	return ""
+}
+
+func (p *pipeline) listStoredEnds() release.StoredEnds {
+	ends := make(release.StoredEnds, len(p.supersets))
+	for id, dependency := range p.supersets {
+		if dependency.hasGenesis {
+			ends[id] = dependency.progress.position + 1
+		}
+	}
+	return ends
 }

@@ -4,37 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/executor/prepare"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
 func TestBlocksOfSeveralPartsMatchSerialExecution(t *testing.T) {
+	require.SkipIfShort(t)
 	w := newWorld(t, getFixture(), 1, maker, supplier)
 	for _, log := range []*testLog{w.all, w.private, w.all, w.private} {
-		w.commitBlock(log, log.drawRequests(4*maxPartSubmissions, w.network.GetRandom().IntN)...)
+		w.commitBlock(log, log.drawRequests(4*prepare.MaxPartSubmissions, w.network.GetRandom().IntN)...)
 	}
 	w.checkAgainstModel()
-}
-
-func TestPartsDivideNoSubmission(t *testing.T) {
-	var cross []transaction
-	for index := range 2 * maxPartSubmissions {
-		entry := &sectionSubmission{}
-		for range 1 + index%3 {
-			cross = append(cross, transaction{submission: entry})
-		}
-	}
-	parts, sourceCount, crossEnd := splitIntoParts(make([]sectionSubmission, maxPartSubmissions+1), cross), 0, 0
-	for _, part := range parts {
-		if !startsSubmission(cross, crossEnd) {
-			t.Errorf("a part starts at transaction %d, inside a submission", crossEnd)
-		}
-		sourceCount, crossEnd = sourceCount+len(part.sources), crossEnd+len(part.cross)
-	}
-	if len(parts) != 4 || sourceCount != maxPartSubmissions+1 || crossEnd != len(cross) {
-		t.Errorf("%d parts hold %d submissions and %d of %d cross-shard transactions", len(parts), sourceCount, crossEnd, len(cross))
-	}
 }
 
 func TestRetryReturnsDependencyVectorOfFirstExecution(t *testing.T) {
@@ -75,7 +58,7 @@ func TestTransferStartsAfterExecutedBlocksAreStored(t *testing.T) {
 	}
 	for range 12 {
 		var requests []*request
-		for range maxInlineAnswers + 1 {
+		for range 17 {
 			requests = append(requests, w.all.newRequest(newAdd(formatKeyOnShard(w, 0, 0), 1)))
 		}
 		w.commitBlock(w.all, requests...)
@@ -88,8 +71,8 @@ func TestTransferStartsAfterExecutedBlocksAreStored(t *testing.T) {
 		t.Fatal("the first block was not queued for storing")
 	}
 	executor.HandleMessage(filter, probe)
-	if p.inbox.checkpoint.Height < 2 || p.recordTransfer != nil {
-		t.Fatalf("checkpoint height is %d, and transfer %v runs while a block is unstored", p.inbox.checkpoint.Height, p.recordTransfer)
+	if p.inbox.checkpoint.Height < 2 || p.replica.IsFetching() {
+		t.Fatalf("checkpoint height is %d, and transfer %v runs while a block is unstored", p.inbox.checkpoint.Height, p.replica.IsFetching())
 	}
 	w.network.OnDeliver = nil
 	w.checkAgainstModel()

@@ -1,110 +1,91 @@
 package executor
 
-import "pinegate.example/cordon/internal/node"
+import (
+	"slices"
+
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/executor/prepare"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+)
 
 // Limits of the blocks that are prepared ahead of execution.
 const (
-	maxPreparedBlocks  = 64
-	maxPreparedBytes   = 8 << 20
-	maxPreparationJobs = 4
+	maxPreparedBlocks = 64
+	maxPreparedBytes  = 8 << 20
+	maxPlanningJobs   = 2
+	// The first urgentBlockCount blocks are prepared for latency, and a longer backlog for throughput.
+	urgentBlockCount = 2
 )
 
-// preparation is the progress of one copy's jobs. The first job opens the block, and
-// completes it if it has one part. Otherwise each part gets a job, and a last job plans.
-type preparation struct {
-	candidate deliveryCopy
-	// block and parts are set once the first job has found several parts.
-	block                       *block
-	parts                       []blockPart
-	startedCount, finishedCount int
-	isPlanning                  bool
-}
-
-// startPreparations starts the jobs of the lowest heights first.
+// startPreparations passes the first copy of each height to the prepare stage, and plans the blocks that it has finished.
 func (p *pipeline) startPreparations() {
 	base, byteCount := p.inbox.baseHeight, 0
-	for height := base + 1; height <= base+maxPreparedBlocks && byteCount < maxPreparedBytes; height++ {
+	for height := base + 1; height <= base+maxPreparedBlocks && byteCount < maxPreparedBytes; {
 		pending := p.inbox.pending[height]
-		if pending == nil || p.preparationCount >= maxPreparationJobs {
+		switch {
+		case pending == nil:
 			return
+		case pending.block != nil || pending.isPlanning:
+		case pending.preparation == nil:
+			first := pending.copies[0]
+			pending.preparation = p.preparer.AddBlock(first.header, first.delivery, height <= base+urgentBlockCount)
+			pending.byteCount = first.byteCount
+			p.inbox.advanceNext()
+			continue
+		case pending.preparation.GetError() != nil:
+			p.env.ReportMisbehavior(pending.copies[0].filter, pending.preparation.GetError())
+			p.inbox.finishPreparation(height, nil)
+			continue
+		case pending.preparation.IsReady() && p.planningJobCount < maxPlanningJobs:
+			pending.isPlanning = true
+			p.startPlanning(pending.copies[0].header, pending.preparation)
 		}
-		switch s := pending.preparation; {
-		case pending.block != nil:
-		case s == nil:
-			pending.preparation, pending.byteCount = &preparation{candidate: pending.copies[0]}, pending.copies[0].byteCount
-			p.startBlockJob(pending.preparation)
-		case s.block == nil || s.isPlanning:
-		case s.finishedCount == len(s.parts):
-			s.isPlanning = true
-			p.startBlockJob(s)
-		default:
-			for s.startedCount < len(s.parts) && p.preparationCount < maxPreparationJobs {
-				p.startPartJob(s)
-			}
-		}
-		byteCount += pending.byteCount
+		height, byteCount = height+1, byteCount+pending.byteCount
 	}
 }
 
-func (p *pipeline) startPartJob(s *preparation) {
-	b, part, partCount := s.block, &s.parts[s.startedCount], len(s.parts)
-	s.startedCount++
-	p.preparationCount++
-	p.runJob(func() error {
-		p.worker.admitPart(b, part)
-		return p.worker.prefetchPart(b, part, partCount)
-	}, func() {
-		s.finishedCount++
-		p.preparationCount--
-		p.advance()
-	})
+func (p *pipeline) handlePreparationProgress() {
+	p.inbox.advanceNext()
+	p.advance()
 }
 
-// startBlockJob starts the first or the last job of a preparation. If the block is
-// then complete and can run at once, the same job executes it, which saves a handoff.
-func (p *pipeline) startBlockJob(s *preparation) {
-	w, header, parent := p.worker, s.candidate.header, p.getParent()
-	isNext := p.canExecute() && header.Height == parent.height+1
+func (p *pipeline) awaitsSessions(height uint64) bool {
+	pending := p.inbox.pending[height]
+	return pending != nil && pending.preparation.AwaitsSessions()
+}
+
+// startPlanning plans a prepared block. If the block can run at once, the same job executes it, which saves a handoff.
+func (p *pipeline) startPlanning(header *ledger.Header, prepared *prepare.Block) {
+	parent := p.getParent()
+	isNext := p.canExecute() && !p.awaitsHistory() && header.Height == parent.height+1 && !p.inbox.isOutdated(header)
 	p.isExecuting = p.isExecuting || isNext
-	p.preparationCount++
+	p.planningJobCount++
 	var unmetDependencies []int
 	for index, position := range header.DependencyPositions {
 		if isNext && !p.supersets[header.Dependencies[index]].hasReached(position) {
 			unmetDependencies = append(unmetDependencies, index)
 		}
 	}
-	b, parts, isFirstJob := s.block, s.parts, s.block == nil
-	var invalid error
+	isUnmet := func(index int) bool { return slices.Contains(unmetDependencies, index) }
+	var b *plan.Block
 	var run *blockRun
-	p.runJob(func() (err error) {
-		if isFirstJob {
-			if b, parts, invalid = w.openBlock(header, s.candidate.delivery); len(parts) != 1 {
-				return nil
-			}
-			w.admitPart(b, &parts[0])
+	p.runRepeatableJob(func() (err error) {
+		b = prepared.Plan()
+		if !isNext || slices.ContainsFunc(b.Dependencies, isUnmet) {
+			return prepared.PrefetchRemainder()
 		}
-		w.planBlock(b, parts)
-		if isNext && !b.followsDependency && !b.readsAnyDependency(unmetDependencies) {
-			run, err = w.runShardSection(b, parent)
-		} else if isFirstJob {
-			err = w.prefetchPart(b, &parts[0], 1)
-		}
+		run, err = p.worker.runShardSection(b, parent)
 		return err
-	}, func() {
-		p.preparationCount--
-		p.isExecuting = p.isExecuting && !isNext
-		switch {
-		case isFirstJob && len(parts) > 1:
-			s.block, s.parts = b, parts
-			p.advance()
-			return
-		case invalid != nil:
-			p.env.ReportMisbehavior(s.candidate.filter, invalid)
-		case !isNext:
-			p.exchange.requestOverdueValues(b)
+	}, func(failedRevision uint64) {
+		p.planningJobCount--
+		if isNext {
+			p.isExecuting, p.failedRevision = false, failedRevision
+		} else {
+			p.exchange.RequestOverdueValues(b)
 		}
 		p.inbox.finishPreparation(header.Height, b)
-		if run != nil {
+		if run != nil && failedRevision == 0 {
 			p.finishStep(run)
 		} else {
 			p.inbox.finishStage(header.Height, node.StagePreparation)

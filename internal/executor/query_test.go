@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/executor/prepare"
+	"pinegate.example/cordon/internal/executor/release"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/query"
 	"pinegate.example/cordon/internal/require"
-	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -48,7 +49,8 @@ func (w *world) requireFullPages(log *testLog, r *request) {
 }
 
 func TestOmittedPagesAreComputedAgain(t *testing.T) {
-	w := newWorld(t, getCheckpointFixture(), 1, maker)
+	require.SkipIfShort(t)
+	w := newWorld(t, getLargeFixture(), 1, maker)
 	lagging, silent := w.network.FindHost(getExecutorID(0, 0)), w.network.FindHost(getExecutorID(0, 1))
 	lagging.Crash()
 	w.commitRandomBlocks(20)
@@ -66,28 +68,11 @@ func TestOmittedPagesAreComputedAgain(t *testing.T) {
 	w.commitRandomBlocks(100)
 	w.waitUntilIdle()
 
-	// The filters lose all shares. One of the two executors that can send them again never
-	// executed the queries, and gets the collection that they read only later.
-	silent.Pause()
-	for _, c := range w.channels {
-		if c.cluster.Shard == 0 {
-			c.next, c.signers, c.releases = 1, map[uint64]map[ledger.NodeID]bool{}, map[uint64]*wire.Release{}
-		}
-	}
-	w.network.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
-		return to != lagging || message.Collection != uint64(w.all.collection.ID)
-	}
+	// The filters lose all shares. One executor must send them again, and another executes the queries only now.
+	silent.Crash()
+	w.loseShares()
 	lagging.Restart()
 	w.network.FindHost(getExecutorID(0, 2)).Restart()
-	w.network.RunFor(10 * time.Second)
-	if height := w.getStatus(lagging.GetID(), "maker").Height; height < 20 || len(w.collectReceipts(w.private)[requests[w.private]]) > 0 {
-		t.Fatalf("at height %d without the dependency; expected the query's record, and no receipt", height)
-	}
-	w.network.OnDeliver = nil
-	lagging.Restart()
-	w.commitRandomBlocks(10)
-	w.network.RunFor(10 * time.Second)
-	silent.Crash()
 	w.waitUntilIdle()
 	for log, r := range requests {
 		w.requireFullPages(log, r)
@@ -96,6 +81,7 @@ func TestOmittedPagesAreComputedAgain(t *testing.T) {
 
 // A dependency's versions are readable before its block record, which a feed needs, is stored.
 func TestFeedOfDependencyWaitsForBlockRecords(t *testing.T) {
+	require.SkipIfShort(t)
 	w := newWorld(t, getCheckpointFixture(), 1, maker)
 	w.network.MaxJobDelay = 20 * time.Millisecond
 	key := formatBalanceKey(w.findIndexes(0, 1)[0])
@@ -116,9 +102,9 @@ func TestPageThatDiffersIsNeitherSentNorFatal(t *testing.T) {
 	w.commitBlock(w.all, w.all.newQueryRequest())
 	w.waitUntilIdle()
 	changed := getExecutorID(0, 0)
-	var batch records.Batch
-	batch.PutRecord(uint64(w.all.collection.ID), records.NamespaceUser, []byte("document/"), 1, []byte("new"))
-	require.NoError(t, records.NewStore(w.stores[changed]).Apply(&batch))
+	require.NoError(t, records.NewStore(w.stores[changed]).Update(uint64(w.all.collection.ID), func(batch *records.Batch) {
+		batch.PutWrites(0, []*wire.RecordWrite{{Key: []byte("document/"), Position: 1, Data: []byte("new")}})
+	}))
 	c := w.channels[slices.IndexFunc(w.channels, func(c *channel) bool { return c.log == w.all })]
 	c.next, c.signers, c.releases = 1, map[uint64]map[ledger.NodeID]bool{}, map[uint64]*wire.Release{}
 	for _, index := range []int{0, 1} {
@@ -139,8 +125,15 @@ func TestOmittedPageWaitsForItsDependency(t *testing.T) {
 	w.waitUntilIdle()
 	p := w.network.FindHost(getExecutorID(0, 0)).GetMachine().(*Executor).pipelinesByID[w.private.collection.ID]
 	position := w.all.header.GetLastPosition()
-	for end, expected := range map[uint64]error{position: errDependencyBehind, position + 1: nil} {
-		if _, err := p.worker.loadReleases(1, 2, storedEnds{w.all.collection.ID: end}); !errors.Is(err, expected) {
+	var sessions release.StoredSessions
+	_, err := p.worker.releases.LoadReleases(1, 2, nil, sessions)
+	missing, lacksSessions := errors.AsType[*release.MissingSessionsError](err)
+	if !lacksSessions {
+		t.Fatalf("without sessions, the error is %v", err)
+	}
+	sessionSource{p.worker, p.sessions}.resolveCommitted(missing.Header, missing.Encapsulations, func(open prepare.OpenFunc) { sessions = release.StoredSessions{Height: 1, Open: open} })
+	for end, expected := range map[uint64]error{position: release.ErrDependencyBehind, position + 1: nil} {
+		if _, err := p.worker.releases.LoadReleases(1, 2, release.StoredEnds{w.all.collection.ID: end}, sessions); !errors.Is(err, expected) {
 			t.Errorf("with the dependency stored before position %d, the error is %v, expected %v", end, err, expected)
 		}
 	}

@@ -3,10 +3,13 @@ package executor
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/executor/statesync"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/storage/records"
@@ -26,6 +29,7 @@ func (w *world) commitLargeBlocks(count int) {
 }
 
 func TestShardReplaysAfterPowerLossWithoutTimeoutPerBlock(t *testing.T) {
+	require.SkipIfShort(t)
 	w := newWorld(t, getFixture(), 1, maker)
 	w.commitRandomBlocks(200)
 	w.waitUntilIdle()
@@ -47,29 +51,41 @@ func TestShardReplaysAfterPowerLossWithoutTimeoutPerBlock(t *testing.T) {
 }
 
 func TestEmptyExecutorRecoversDespiteLyingPeer(t *testing.T) {
+	require.SkipIfShort(t)
 	corruptByte := func(data []byte) { data[len(data)/2] ^= 1 }
-	cases := map[string]func(page *wire.RecordPage, part *wire.GenesisPart){
-		"chunk list": func(_ *wire.RecordPage, part *wire.GenesisPart) {
-			if part != nil && part.Part == chunkListPart {
+	cases := map[string]func(page *wire.RecordPage, part *wire.StatePart){
+		"chunk list": func(_ *wire.RecordPage, part *wire.StatePart) {
+			if part != nil && part.Part == 0 {
 				corruptByte(part.Data)
 			}
 		},
-		"chunk": func(_ *wire.RecordPage, part *wire.GenesisPart) {
+		"chunk": func(_ *wire.RecordPage, part *wire.StatePart) {
 			if part.GetPart() == 2 {
 				corruptByte(part.Data)
 			}
 		},
-		"first record": func(page *wire.RecordPage, _ *wire.GenesisPart) {
+		"first record": func(page *wire.RecordPage, _ *wire.StatePart) {
 			if page != nil {
 				corruptByte(page.Fragments[0])
 			}
 		},
-		"later record": func(page *wire.RecordPage, _ *wire.GenesisPart) {
+		"later record": func(page *wire.RecordPage, _ *wire.StatePart) {
 			if len(page.GetFragments()) > 3 {
 				corruptByte(page.Fragments[3])
 			}
 		},
-		"short page": func(page *wire.RecordPage, _ *wire.GenesisPart) {
+		// The next two keep the page's size, so only the hash chain shows them.
+		"swapped records": func(page *wire.RecordPage, _ *wire.StatePart) {
+			if len(page.GetFragments()) > 3 {
+				slices.Reverse(page.Fragments[1:3])
+			}
+		},
+		"omitted record": func(page *wire.RecordPage, _ *wire.StatePart) {
+			if fragments := page.GetFragments(); len(fragments) > 3 {
+				page.Fragments = slices.Concat(fragments[:2], fragments[3:], fragments[2:3])
+			}
+		},
+		"short page": func(page *wire.RecordPage, _ *wire.StatePart) {
 			if page != nil {
 				page.Fragments, page.Truncated = [][]byte{page.Fragments[0][:1]}, true
 			}
@@ -84,7 +100,7 @@ func TestEmptyExecutorRecoversDespiteLyingPeer(t *testing.T) {
 			w.waitUntilIdle()
 			w.network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
 				if from.GetID() == faultyPeer {
-					corrupt(message.GetExecutor().GetRecordPage(), message.GetExecutor().GetGenesisPart())
+					corrupt(message.GetExecutor().GetRecordPage(), message.GetExecutor().GetStatePart())
 				}
 				return true
 			}
@@ -102,7 +118,7 @@ func TestEmptyExecutorRecoversDespiteLyingPeer(t *testing.T) {
 	}
 }
 
-func TestRecoveredExecutorSignsReleasesThatItNeverExecuted(t *testing.T) {
+func TestRecoveredExecutorSignsReleasesThatItMissed(t *testing.T) {
 	w := newWorld(t, getCheckpointFixture(), 1, maker)
 	lagging, silent := w.network.FindHost(getExecutorID(0, 0)), w.network.FindHost(getExecutorID(0, 1))
 	lagging.Crash()
@@ -110,11 +126,7 @@ func TestRecoveredExecutorSignsReleasesThatItNeverExecuted(t *testing.T) {
 	w.waitUntilIdle()
 	// The filters lose all shares, and only one executor that signed them remains.
 	silent.Pause()
-	for _, c := range w.channels {
-		if c.cluster.Shard == 0 {
-			c.next, c.signers, c.releases = 1, map[uint64]map[ledger.NodeID]bool{}, map[uint64]*wire.Release{}
-		}
-	}
+	w.loseShares()
 	lagging.Restart()
 	w.network.FindHost(getExecutorID(0, 2)).Restart()
 	w.commitRandomBlocks(10)
@@ -139,6 +151,7 @@ func TestStalledExecutorIsOvertakenByCheckpoint(t *testing.T) {
 }
 
 func TestCrashDuringTransferLeavesUsableState(t *testing.T) {
+	require.SkipIfShort(t)
 	w := newWorld(t, getCheckpointFixture(), 1, maker)
 	host := w.network.FindHost(getExecutorID(0, 0))
 	host.Crash()
@@ -178,15 +191,13 @@ func TestDivergedStateStopsExecutor(t *testing.T) {
 	w.network.FindHost(id).Crash()
 	w.commitRandomBlocks(60)
 	w.waitUntilIdle()
-	var batch records.Batch
-	batch.PutProgress(uint64(w.all.collection.ID), progress{digest: ledger.Hash{1}}.encode())
-	if err := records.NewStore(w.stores[id]).Apply(&batch); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, records.NewStore(w.stores[id]).Update(uint64(w.all.collection.ID), func(batch *records.Batch) {
+		batch.PutProgress(progress{digest: ledger.Hash{1}}.encode())
+	}))
 	w.network.FindHost(id).Restart()
 	w.network.RunFor(time.Second)
-	if err := w.network.CheckFailures(); !errors.Is(err, errDiverged) {
-		t.Errorf("failure is %v, expected %v", err, errDiverged)
+	if err := w.network.CheckFailures(); !errors.Is(err, statesync.ErrDiverged) {
+		t.Errorf("failure is %v, expected %v", err, statesync.ErrDiverged)
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
+	"pinegate.example/cordon/internal/executor/apply"
+	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
@@ -17,11 +19,11 @@ import (
 )
 
 const (
-	// The loop counts of calls: below freeSteps, about 15,000 steps, and beyond script.MaxSteps.
+	// The loop counts of calls: below apply.FreeSteps, about 15,000 steps, and beyond script.MaxSteps.
 	cheapLoopCount, mediumLoopCount, endlessLoopCount = 0, 200, -1
-	// endlessCharge is the debt of a call that reaches script.MaxSteps, and burstCallCount of them reach maxDebtSteps.
-	endlessCharge  = script.MaxSteps - freeSteps
-	burstCallCount = (maxDebtSteps + endlessCharge - 1) / endlessCharge
+	// endlessCharge is the debt of a call that reaches script.MaxSteps, and burstCallCount of them reach apply.MaxDebtSteps.
+	endlessCharge  = script.MaxSteps - apply.FreeSteps
+	burstCallCount = (apply.MaxDebtSteps + endlessCharge - 1) / endlessCharge
 
 	reasonApplied   = wire.Reason_REASON_UNSPECIFIED
 	reasonFailed    = wire.Reason_REASON_CONTRACT_FAILED
@@ -98,6 +100,7 @@ func (w *debtWorld) exhaustSteps(client *submission.Identity) {
 
 // A call that fails has used script.MaxSteps, so the failures count the client's steps.
 func TestClientStepsAreBoundedOverTime(t *testing.T) {
+	require.SkipIfShort(t)
 	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
 		const blockCount, blockInterval = 9, 250 * time.Millisecond
 		heavy, light, failedCount := w.issueClient(), w.issueClient(), 0
@@ -114,7 +117,7 @@ func TestClientStepsAreBoundedOverTime(t *testing.T) {
 			}
 			w.private.elapsedTime += blockInterval
 		}
-		allowedSteps := maxDebtSteps + int((blockCount-1)*blockInterval/stepDuration)
+		allowedSteps := apply.MaxDebtSteps + int((blockCount-1)*blockInterval/apply.StepDuration)
 		if expected := (allowedSteps + endlessCharge - 1) / endlessCharge; failedCount != expected {
 			t.Errorf("%d calls reached the step limit, expected %d", failedCount, expected)
 		}
@@ -123,6 +126,7 @@ func TestClientStepsAreBoundedOverTime(t *testing.T) {
 
 // Idle time earns no credit, and a call sees the debt of earlier ones in its block, in every slice.
 func TestClientStepsAreBoundedWithinABlock(t *testing.T) {
+	require.SkipIfShort(t)
 	runInBothSections(t, getFixture(), func(_ *testing.T, w *debtWorld) {
 		client := w.issueClient()
 		w.requireReasons(w.commitCalls(w.newCall(client, mediumLoopCount, false)), reasonApplied)
@@ -142,10 +146,10 @@ func TestLargeSectionChargesOnlyExpensiveCalls(t *testing.T) {
 		heavy, light := w.issueClient(), w.issueClient()
 		w.exhaustSteps(heavy)
 		requests := []*request{w.newCall(heavy, mediumLoopCount, false), w.newCall(heavy, mediumLoopCount, true), w.newCall(light, mediumLoopCount, true)}
-		for range maxSmallSectionCount {
+		for range plan.MaxSmallSectionCount {
 			requests = append(requests, w.newCall(heavy, cheapLoopCount, false))
 		}
-		w.requireReasons(w.commitCalls(requests...), append([]wire.Reason{reasonExhausted, reasonExhausted}, slices.Repeat([]wire.Reason{reasonApplied}, 1+maxSmallSectionCount)...)...)
+		w.requireReasons(w.commitCalls(requests...), append([]wire.Reason{reasonExhausted, reasonExhausted}, slices.Repeat([]wire.Reason{reasonApplied}, 1+plan.MaxSmallSectionCount)...)...)
 	})
 }
 
@@ -162,6 +166,7 @@ func TestForgedCallsAddNoDebt(t *testing.T) {
 }
 
 func TestStepDebtSurvivesRestartAndStateTransfer(t *testing.T) {
+	require.SkipIfShort(t)
 	runInBothSections(t, getCheckpointFixture(), func(_ *testing.T, w *debtWorld) {
 		client := w.issueClient()
 		w.exhaustSteps(client)
@@ -184,14 +189,14 @@ func TestStepDebtSurvivesRestartAndStateTransfer(t *testing.T) {
 func TestChargedCallsMatchSerialExecution(t *testing.T) {
 	w, random := newWorld(t, getFixture(), 1, maker, supplier), rand.New(rand.NewPCG(3, 4))
 	w.commitBlock(w.all, w.all.newApproval(maker, 1), w.all.newApproval(supplier, 1))
-	for _, callCount := range []int{8, 8, 8, 2 * maxSmallSectionCount} {
+	for _, callCount := range []int{8, 8, 8, 2 * plan.MaxSmallSectionCount} {
 		var requests []*request
 		for range callCount {
 			first := formatKeyOnShard(w, random.IntN(w.Parameters.ShardCount), random.IntN(3))
 			second := formatKeyOnShard(w, random.IntN(w.Parameters.ShardCount), 3+random.IntN(3))
 			loopCount := []int{cheapLoopCount, mediumLoopCount}[random.IntN(2)]
 			draft := w.all.newDraft([]ledger.CompanyID{maker, supplier}[random.IntN(2)], w.all.newTransaction(newSumCall(1, loopCount, first, second)))
-			draft.IsExpensive = loopCount == mediumLoopCount && callCount > maxSmallSectionCount
+			draft.IsExpensive = loopCount == mediumLoopCount && callCount > plan.MaxSmallSectionCount
 			if requests = append(requests, w.all.sealDraft(draft)); random.IntN(4) == 0 {
 				requests = append(requests, w.all.sealDraft(draft), w.all.newRequest(newPut(first, []byte("5")), newPut(second, []byte("7"))))
 			}

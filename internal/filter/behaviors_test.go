@@ -47,6 +47,7 @@ var namedBehaviors = []struct {
 	{"unknown-fields", addUnknownFields},
 	{"extra-messages", addControlMessages},
 	{"flooding", floodSequences},
+	{"omitted-bodies", omitBodies},
 }
 
 func sendNothing(*world, *wire.Message, func(*wire.Message)) {}
@@ -91,8 +92,18 @@ func corruptPayload(_ *world, message *wire.Message, send func(*wire.Message)) {
 	if release := message.GetRelease(); release != nil {
 		release.Body = append(release.Body, secret...)
 	}
+	if streamed := message.GetStreamedBatch(); streamed != nil {
+		streamed.Batch = appendSecretField(streamed.Batch)
+	}
 	if delivery := message.GetDelivery(); delivery != nil {
 		delivery.ShardBatches[0] = appendSecretField(delivery.ShardBatches[0])
+	}
+	send(message)
+}
+
+func omitBodies(_ *world, message *wire.Message, send func(*wire.Message)) {
+	if release := message.GetRelease(); release != nil {
+		release.Body = nil
 	}
 	send(message)
 }

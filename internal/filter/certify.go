@@ -11,10 +11,13 @@ import (
 )
 
 // certifiedRelease is a release whose every byte is covered by a valid threshold signature.
+// Its body may be missing.
 type certifiedRelease struct {
 	statement       *ledger.Statement
 	body, signature []byte
 }
+
+func (c *certifiedRelease) lacksBody() bool { return isBodyMissing(c.statement, c.body) }
 
 func (c *certifiedRelease) buildMessage() *wire.Message {
 	return &wire.Message{Collection: c.statement.Collection, Body: &wire.Message_Release{
@@ -35,10 +38,6 @@ type certifier struct {
 	quorum int
 	// neighborCount is the size of the inner tier.
 	neighborCount int
-	// isRowTrusted lets an outer row accept what the whole inner row sent. It saves one
-	// pairing per release, and is off on a machine of its own: verifying in every row
-	// keeps the firewall closed even if a whole row is faulty. See journal/agreement.md.
-	isRowTrusted bool
 }
 
 // batchResult is the outcome of certifyBatch.
@@ -60,7 +59,7 @@ func (c certifier) certifyBatch(quorums [][]*releaseCopy) batchResult {
 		if result.certified[index] = c.certifyUnanimous(copies); result.certified[index] != nil {
 			continue
 		}
-		if release := c.assembleRelease(copies[:c.quorum], result.faults); release != nil {
+		if release := c.assembleRelease(copies, result.faults); release != nil {
 			result.certified[index] = release
 			indexes = append(indexes, index)
 			messages = append(messages, ledger.FrameStatement(release.statement.Encoded))
@@ -79,45 +78,57 @@ func (c certifier) certifyBatch(quorums [][]*releaseCopy) batchResult {
 	return result
 }
 
-// certifyUnanimous returns the release that every inner neighbor sent, or nil. It needs
-// no pairing and no hash of the body: a row includes an honest filter, which has
-// certified these bytes, and the executors include g+1 honest ones, whose shares
-// fix the polynomial.
+func (c certifier) hasEveryShare(copies []*releaseCopy) bool {
+	return c.isCombining && len(copies) == c.neighborCount
+}
+
+// certifyUnanimous returns the release that every executor sent, or nil. It needs no pairing and no
+// hash of the body: the executors include g+1 honest ones, whose shares fix the polynomial. The
+// other rows always verify, so that one honest row suffices even if another is entirely faulty.
 func (c certifier) certifyUnanimous(copies []*releaseCopy) *certifiedRelease {
-	if len(copies) < c.neighborCount || !c.isCombining && !c.isRowTrusted {
+	if !c.hasEveryShare(copies) {
 		return nil
 	}
-	release := &certifiedRelease{copies[0].statement, copies[0].body, copies[0].signature}
 	signatures := make([][]byte, len(copies))
 	for index, each := range copies {
-		if !bytes.Equal(each.body, release.body) {
-			return nil
-		}
-		if !c.isCombining && !bytes.Equal(each.signature, release.signature) {
+		if !bytes.Equal(each.body, copies[0].body) {
 			return nil
 		}
 		signatures[index] = each.signature
 	}
-	if c.isCombining {
-		if release.signature = c.getKey(copies[0]).CombineUnanimous(signatures); release.signature == nil {
-			return nil
-		}
+	signature := c.getKey(copies[0]).CombineUnanimous(signatures)
+	if signature == nil {
+		return nil
 	}
-	return release
+	return &certifiedRelease{copies[0].statement, copies[0].body, signature}
 }
 
-// assembleRelease returns a release with a matching body and an unverified signature, or nil.
-func (c certifier) assembleRelease(copies []*releaseCopy, faults map[int]error) *certifiedRelease {
-	var release *certifiedRelease
+// selectBody returns the first body in copies that matches their statement, or nil if all
+// are missing. isValid is false if there are bodies and none matches.
+func selectBody(copies []*releaseCopy, faults map[int]error) (body []byte, isValid bool) {
+	isValid = true
 	for _, candidate := range copies {
+		if isBodyMissing(candidate.statement, candidate.body) {
+			continue
+		}
 		err := candidate.statement.CheckBody(candidate.body)
 		if err == nil {
-			release = &certifiedRelease{candidate.statement, candidate.body, candidate.signature}
-			break
+			return candidate.body, true
 		}
-		faults[candidate.sender] = err
+		faults[candidate.sender], isValid = err, false
 	}
-	if release == nil || !c.isCombining {
+	return nil, isValid
+}
+
+// assembleRelease returns a release with a matching or missing body and an unverified signature, or nil.
+func (c certifier) assembleRelease(copies []*releaseCopy, faults map[int]error) *certifiedRelease {
+	body, isValid := selectBody(copies, faults)
+	if !isValid {
+		return nil
+	}
+	copies = copies[:c.quorum]
+	release := &certifiedRelease{copies[0].statement, body, copies[0].signature}
+	if !c.isCombining {
 		return release
 	}
 	shares := make([]crypto.Share, len(copies))

@@ -9,7 +9,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// collection joins one collection's two directions. The stable checkpoint is all that they share.
+// collection joins one collection's two directions. They share only the stable checkpoint and the deadlines.
 type collection struct {
 	filter     *Filter
 	descriptor *ledger.Collection
@@ -23,11 +23,13 @@ type collection struct {
 
 func newCollection(f *Filter, descriptor *ledger.Collection) *collection {
 	outbox := &outbox{Env: f.env, ticker: f.ticker}
-	return &collection{
-		filter: f, descriptor: descriptor, outbox: outbox,
-		deliveries: newDeliveryRelay(f, descriptor, outbox),
-		releases:   newReleaseRelay(f, descriptor.ID, outbox),
-	}
+	c := &collection{filter: f, descriptor: descriptor, outbox: outbox}
+	c.deliveries = newDeliveryRelay(f, descriptor, outbox, func(height uint64) {
+		f.anomalies.expected.addMessage(0)
+		c.releases.noteDeliveredBlock(height)
+	})
+	c.releases = newReleaseRelay(f, descriptor.ID, outbox, c.deliveries.findDeadline)
+	return c
 }
 
 // handleOuterMessage returns an error only for misbehavior.
@@ -35,10 +37,12 @@ func (c *collection) handleOuterMessage(from ledger.NodeID, message *wire.Messag
 	switch body := message.Body.(type) {
 	case *wire.Message_Delivery:
 		return c.deliveries.handleDelivery(from, body.Delivery)
+	case *wire.Message_StreamedBatch:
+		return c.deliveries.handleStreamedBatch(from, body.StreamedBatch)
 	case *wire.Message_Probe:
 		return c.handleOuterProbe(from, body.Probe)
 	case *wire.Message_Ack:
-		c.releases.senders.HandleAck(from, body.Ack)
+		c.releases.handleAck(from, body.Ack)
 		return nil
 	default:
 		return fmt.Errorf("unexpected %T from an outer neighbor", body)
@@ -74,6 +78,7 @@ func (c *collection) handleOuterProbe(from ledger.NodeID, probe *wire.Probe) err
 		c.deliveries.setCheckpoint(checkpoint)
 		c.releases.setCheckpoint(checkpoint)
 	}
+	c.deliveries.sources.noteProbe()
 	var laterCheckpoint *wire.StableCheckpoint
 	if !bytes.Equal(probe.GetCheckpoint().GetStatement(), checkpoint.Proof.GetStatement()) {
 		laterCheckpoint = checkpoint.Proof
@@ -94,7 +99,7 @@ func (c *collection) handleOuterProbe(from ledger.NodeID, probe *wire.Probe) err
 func (c *collection) getStatus() node.CollectionStatus {
 	status := node.CollectionStatus{
 		Name:             c.descriptor.Name,
-		Height:           c.deliveries.cache.getEnd() - 1,
+		Height:           c.deliveries.cache.GetEnd() - 1,
 		Position:         c.deliveries.lastPosition,
 		CheckpointHeight: c.checkpoint.Height,
 	}

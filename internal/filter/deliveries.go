@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
+	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/stream"
@@ -14,153 +13,149 @@ import (
 )
 
 // deliveryRelay passes one collection's committed blocks inward.
-//
-// A block is committed if its attestations verify, or if agreementCount outer neighbors
-// sent its header, since one of them is honest. In that case the block goes on with all
-// of their attestations, unverified: they include that neighbor's f+1 valid ones.
 type deliveryRelay struct {
 	env        node.Env
+	policy     deadline.Policy
+	onAccepted func(height uint64)
 	directory  *ledger.Directory
 	descriptor *ledger.Collection
 	cluster    ledger.ClusterID
 	receiver   *stream.Receiver
-	senders    stream.Senders
+	senders    *stream.BlockSenders
+	sources    *sourceSelector
+	streamed   *stream.BatchReceiver
 
 	// cache holds the blocks after the stable checkpoint, by height.
-	cache              messageCache
+	cache              stream.Cache[cachedBlock]
+	account            *stream.Account
 	checkpointLogBytes uint64
+	lastHeader         *ledger.Header
 	lastPosition       uint64
 	// generation is the highest in a block or checkpoint. Retired keys could attest a later block with a lower one.
 	generation uint32
-
-	agreementCount int
-	last           *receivedBlock
-	grace          *grace
-	graceTimer     node.Timer
+	// hasRefusedBlock is true if a block has exceeded the window or the quota since the last checkpoint.
+	hasRefusedBlock bool
 }
 
-// receivedBlock is the last block that was next in order when it arrived.
-type receivedBlock struct {
-	header *ledger.Header
-	// held is set until the block is accepted. Its sections match header.
-	held     *wire.Delivery
-	senders  []ledger.NodeID
-	graceEnd time.Time
+type cachedBlock struct {
+	*stream.Block
+	deadline deadline.Deadline
 }
 
-func newDeliveryRelay(f *Filter, descriptor *ledger.Collection, outbox *outbox) *deliveryRelay {
+func newDeliveryRelay(f *Filter, descriptor *ledger.Collection, outbox *outbox, onAccepted func(height uint64)) *deliveryRelay {
 	r := &deliveryRelay{
-		env: f.env, directory: f.directory, descriptor: descriptor, cluster: f.cluster, cache: messageCache{first: 1},
-		agreementCount: len(f.outer), grace: &f.verifier.grace,
+		directory: f.directory, descriptor: descriptor, cluster: f.cluster, env: f.env, policy: f.policy, onAccepted: onAccepted,
+		cache: stream.NewCache[cachedBlock](1), account: f.quotas.blocks.NewAccount(nil),
+		streamed: stream.NewBatchReceiver(f.env, f.directory.Parameters, descriptor, f.quotas.receivedBatches),
 	}
-	if f.outer[0].Role() == ledger.RoleOrderer {
-		r.agreementCount = f.directory.OrdererFaults + 1
-	}
-	r.graceTimer = f.env.NewTimer(r.handleGraceTimeout)
-	r.senders = stream.NewSenders(f.env, descriptor.ID, f.inner, r.cache.loadMessage)
-	r.receiver = stream.NewReceiver(outbox, descriptor.ID, f.outer, func(ledger.NodeID) *wire.Ack {
-		return &wire.Ack{Next: r.cache.getEnd(), CheckpointHeight: r.cache.first - 1}
+	r.senders = stream.NewBlockSenders(f.env, f.directory.Parameters, descriptor.ID, f.inner, f.quotas.sentBatches,
+		func(height uint64) *stream.Block { return r.cache.Find(height).Block })
+	r.receiver = stream.NewReceiver(outbox, descriptor.ID, f.outer, func(sender ledger.NodeID) *wire.Ack {
+		return &wire.Ack{Next: r.cache.GetEnd(), CheckpointHeight: r.cache.GetFirst() - 1, OmitBatches: !r.sources.isSource(sender)}
+	})
+	r.sources = newSourceSelector(f, descriptor.ID, r.cache.GetEnd, func(sender ledger.NodeID) {
+		r.receiver.SendAck(sender, func(ack *wire.Ack) { ack.Repeat = true })
 	})
 	return r
 }
 
+// handleStreamedBatch passes on the first copy of a batch that is not committed yet.
+func (r *deliveryRelay) handleStreamedBatch(from ledger.NodeID, streamed *wire.StreamedBatch) error {
+	if !r.sources.isSource(from) {
+		return nil
+	}
+	batch, err := r.streamed.AddBatch(from, streamed)
+	if batch != nil {
+		r.senders.StreamBatch(batch)
+	}
+	return err
+}
+
 // handleDelivery takes the next block, and drops any other without verifying it.
 func (r *deliveryRelay) handleDelivery(from ledger.NodeID, encoded *wire.Delivery) error {
-	if r.last != nil && bytes.Equal(encoded.GetHeader(), r.last.header.Encoded) && r.addSender(from, encoded.Attestations) {
-		return nil
-	}
-	header, err := r.directory.ParseHeader(r.descriptor, encoded.GetHeader())
-	if err != nil || header.Height < r.cache.getEnd() {
+	header, err := r.parseHeader(encoded.GetHeader())
+	if err != nil {
 		return err
 	}
-	r.verifyHeldBlock()
-	if header.Height != r.cache.getEnd() || !r.directory.IsInWindow(header, r.checkpointLogBytes) {
+	r.sources.noteDelivery(from, header.Height)
+	if header.Height < r.cache.GetEnd() {
 		return nil
 	}
+	byteCount := int(header.Sections[r.cluster.Shard].ByteCount + header.Sections[r.directory.ShardCount].ByteCount)
+	if !r.directory.IsInWindow(header, r.checkpointLogBytes) || !r.account.HasRoomFor(byteCount) {
+		r.hasRefusedBlock = true
+		return nil
+	}
+	var block *stream.Block
+	if header.Height == r.cache.GetEnd() {
+		if block, err = r.streamed.AssembleBlock(encoded); err != nil {
+			return err
+		}
+	}
+	if block == nil {
+		r.sources.noteMiss(from, header.Height)
+		return nil
+	}
+	return r.acceptBlock(header, block)
+}
+
+// parseHeader saves the decoding of the further copies of a header.
+func (r *deliveryRelay) parseHeader(encoded []byte) (*ledger.Header, error) {
+	if r.lastHeader != nil && bytes.Equal(encoded, r.lastHeader.Encoded) {
+		return r.lastHeader, nil
+	}
+	return r.directory.ParseHeader(r.descriptor, encoded)
+}
+
+// acceptBlock verifies the next block, and passes it inward.
+func (r *deliveryRelay) acceptBlock(header *ledger.Header, block *stream.Block) error {
 	if header.GetGeneration(r.cluster.Company) < r.generation {
 		return fmt.Errorf("block %d has a lower generation than an earlier block", header.Height)
 	}
-	err = errors.Join(
-		r.directory.CheckBlockAttesters(r.cluster, header, encoded.Attestations),
-		header.CheckEncodedSection(r.cluster.Shard, encoded.ShardBatches),
-		header.CheckEncodedSection(r.directory.ShardCount, encoded.CrossBatches),
+	attestations, err := r.directory.VerifyBlockAttestations(r.cluster, header, block.Attestations)
+	err = errors.Join(err,
+		header.CheckSectionDigests(r.cluster.Shard, stream.ListDigests(block.ShardBatches)),
+		header.CheckSectionDigests(r.directory.ShardCount, stream.ListDigests(block.CrossBatches)),
 	)
 	if err != nil {
 		return err
 	}
-	period := r.grace.getPeriod()
-	r.last = &receivedBlock{header: header, held: ledger.CopyDelivery(encoded), senders: []ledger.NodeID{from}, graceEnd: r.env.Now().Add(period)}
-	if period == 0 || r.agreementCount == 1 || r.grace.blockMissCount >= maxMissCount {
-		r.verifyHeldBlock()
-	} else {
-		r.graceTimer.Reset(period)
+	block.Header, block.Attestations = header.Encoded, ledger.CopySignatures(attestations)
+	r.streamed.MarkCommitted(block)
+	r.cache.Append(cachedBlock{block, r.policy.ScheduleBlock(r.describeBlock(header))})
+	r.account.AddBytes(block.CountBatchBytes())
+	r.lastHeader, r.lastPosition, r.generation = header, header.GetLastPosition(), header.GetGeneration(r.cluster.Company)
+	r.senders.SetRange(r.cache.GetFirst(), r.cache.GetEnd())
+	r.receiver.NoteProgress(block.CountBatchBytes())
+	if r.sources.noteAcceptedBlock() {
+		r.receiver.SendAcks()
 	}
+	r.onAccepted(header.Height)
 	return nil
 }
 
-// addSender counts a further copy of the last block, and reports whether nothing else is to be done with it.
-func (r *deliveryRelay) addSender(from ledger.NodeID, attestations []*wire.Signature) bool {
-	block := r.last
-	if slices.Contains(block.senders, from) {
-		return true
+// describeBlock returns the public sizes of a block that the filter accepts now.
+func (r *deliveryRelay) describeBlock(header *ledger.Header) deadline.Block {
+	own, cross := header.Sections[r.cluster.Shard], header.Sections[r.directory.ShardCount]
+	return deadline.Block{
+		Collection: r.descriptor.ID, AcceptedAt: r.env.Now().Round(0),
+		TransactionCount: int(own.TransactionCount + cross.TransactionCount),
+		ByteCount:        int(own.ByteCount + cross.ByteCount), ReservedBytes: int(own.ReservedBytes + cross.ReservedBytes),
+		HasCrossSection: cross.TransactionCount > 0, IsCheckpoint: r.directory.IsCheckpoint(header),
 	}
-	if block.held != nil {
-		if r.directory.CheckBlockAttesters(r.cluster, block.header, attestations) != nil {
-			return false
-		}
-		merged := ledger.MergeAttestations(block.held.Attestations, attestations)
-		if merged == nil {
-			return false
-		}
-		block.held.Attestations = merged
-	}
-	if block.senders = append(block.senders, from); len(block.senders) == r.agreementCount {
-		if block.held != nil || r.env.Now().Before(block.graceEnd) {
-			r.grace.blockMissCount = 0
-		}
-		r.acceptHeldBlock()
-	}
-	return true
 }
 
-func (r *deliveryRelay) handleGraceTimeout() {
-	r.grace.blockMissCount = min(r.grace.blockMissCount+1, maxMissCount)
-	r.verifyHeldBlock()
-}
-
-// verifyHeldBlock accepts or drops the held block, if there is one, by its attestations.
-func (r *deliveryRelay) verifyHeldBlock() {
-	block := r.last
-	if block == nil || block.held == nil {
-		return
-	}
-	var err error
-	if block.held.Attestations, err = r.directory.VerifyBlockAttestations(r.cluster, block.header, block.held.Attestations); err != nil {
-		r.last = nil
-		r.graceTimer.Stop()
-		r.env.ReportMisbehavior(block.senders[0], err)
-		return
-	}
-	r.acceptHeldBlock()
-}
-
-func (r *deliveryRelay) acceptHeldBlock() {
-	header, delivery := r.last.header, r.last.held
-	r.last.held = nil
-	r.graceTimer.Stop()
-	// A checkpoint may have covered the block meanwhile.
-	if delivery == nil || header.Height != r.cache.getEnd() {
-		return
-	}
-	message := &wire.Message{Collection: header.Collection, Body: &wire.Message_Delivery{Delivery: delivery}}
-	r.cache.messages = append(r.cache.messages, message)
-	r.lastPosition, r.generation = header.GetLastPosition(), max(r.generation, header.GetGeneration(r.cluster.Company))
-	r.senders.SetRange(r.cache.first, r.cache.getEnd())
-	r.receiver.NoteProgress(message.SizeVT())
+func (r *deliveryRelay) findDeadline(height uint64) (found deadline.Deadline, isDelivered bool) {
+	cached := r.cache.Find(height)
+	return cached.deadline, cached.Block != nil
 }
 
 func (r *deliveryRelay) setCheckpoint(checkpoint ledger.Checkpoint) {
 	r.checkpointLogBytes, r.generation = checkpoint.LogBytes, max(r.generation, checkpoint.Generation)
-	r.cache.dropThrough(checkpoint.Height)
+	r.cache.DropBefore(checkpoint.Height+1, func(block cachedBlock) { r.account.AddBytes(-block.CountBatchBytes()) })
 	r.senders.SetCheckpoint(checkpoint)
+	if r.hasRefusedBlock {
+		r.hasRefusedBlock = false
+		r.sources.requestRepeats()
+	}
 }

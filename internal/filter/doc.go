@@ -8,13 +8,18 @@
 //     releases. An inner neighbor can influence only its timing.
 //   - Outward messages leave only at fixed ticks of the local clock, in the
 //     directory's order of collections, which coarsens that influence.
+//   - A release leaves no earlier than a deadline after its block, which hides most of the rest.
+//     The package deadline chooses those times.
+//   - A block goes inward only with all of its batches cached until the stable checkpoint.
 //   - The stable checkpoint comes only from the outer side, and bounds both caches.
 //   - Shares of different generations are never combined, and a share of a
 //     generation that the filter does not accept is dropped without a report.
-//   - Buffers are per collection and sender, so no collection waits for another's.
-//   - No timeout separates an honest neighbor's copy from its release, except the
-//     grace period of a shared machine that is short of CPU. See docs/firewall.md.
+//   - Memory is bounded over all collections, and no collection waits for another's.
+//     See quotas.go and docs/firewall.md.
+//   - No release waits for a particular neighbor.
 //
-// A delivery passes through deliveries.go. A release passes through pending.go,
-// verifier.go, grace.go, certify.go, releases.go and tick.go.
+// A block passes through deliveries.go, with the help of sources.go.
+// A release passes through pending.go,
+// verifier.go, certify.go, releases.go, departures.go, bodies.go and tick.go.
+// body_fetcher.go restores evicted bodies, and anomalies.go reports unusual neighbors.
 package filter

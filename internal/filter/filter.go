@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/wire"
@@ -15,10 +16,14 @@ import (
 type Filter struct {
 	env          node.Env
 	directory    *ledger.Directory
+	id           ledger.NodeID
 	cluster      ledger.ClusterID
 	outer, inner []ledger.NodeID
 	ticker       *ticker
+	policy       deadline.Policy
+	anomalies    *anomalyDetector
 	verifier     *verifier
+	quotas       quotas
 	// collections is in the directory's order.
 	collections     []*collection
 	collectionsByID map[ledger.CollectionID]*collection
@@ -26,11 +31,14 @@ type Filter struct {
 
 // New returns the filter that config names.
 func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory) (*Filter, error) {
-	return NewWithTickPeriod(env, config, directory, TickPeriod)
+	policy := deadline.NewScheduler(ledger.NodeID(config.GetNode()).Row(), directory.FilterFaults, deadline.BitsPerSecond)
+	return NewWithPolicy(env, config, directory, TickPeriod, policy)
 }
 
-// NewWithTickPeriod is New with another positive tick period, for measuring the timing channel.
-func NewWithTickPeriod(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, tickPeriod time.Duration) (*Filter, error) {
+// NewWithPolicy is New with another positive tick period and release policy, for measuring the timing channel.
+func NewWithPolicy(
+	env node.Env, config *wire.NodeConfig, directory *ledger.Directory, tickPeriod time.Duration, policy deadline.Policy,
+) (*Filter, error) {
 	id := ledger.NodeID(config.GetNode())
 	if id.Role() != ledger.RoleFilter || !directory.IsNode(id) {
 		return nil, fmt.Errorf("node %s is not a filter of this topology", id)
@@ -40,23 +48,21 @@ func NewWithTickPeriod(env node.Env, config *wire.NodeConfig, directory *ledger.
 		return nil, fmt.Errorf("release key of %s: %w", id, err)
 	}
 	f := &Filter{
-		env: env, directory: directory, cluster: id.Cluster(),
+		env: env, directory: directory, id: id, cluster: id.Cluster(),
 		outer: directory.ListOuterNeighbors(id), inner: directory.ListInnerNeighbors(id),
 		collectionsByID: map[ledger.CollectionID]*collection{},
 	}
-	isMachineShared := config.NodesOnMachine > 1
-	certifier := certifier{key: key, quorum: 1, neighborCount: len(f.inner), isRowTrusted: isMachineShared}
+	certifier := certifier{key: key, quorum: 1, neighborCount: len(f.inner)}
 	if id.Row() == directory.FilterFaults {
 		certifier.isCombining, certifier.quorum = true, directory.ExecutorFaults+1
 		if err := certifier.loadGenerations(directory.Suite, ledger.FindEncodedClusterKeys(config.Directory, id.Cluster())); err != nil {
 			return nil, fmt.Errorf("previous share keys of %s: %w", id, err)
 		}
 	}
-	f.ticker = &ticker{
-		env: env, timer: env.NewTimer(f.handleTick),
-		period: tickPeriod, offset: time.Duration(directory.FilterFaults-id.Row()) * rowOffset,
-	}
-	f.verifier = newVerifier(env, f.ticker, certifier, f.inner, isMachineShared)
+	f.ticker = &ticker{env: env, timer: env.NewPreciseTimer(f.handleTick), period: tickPeriod}
+	f.verifier = newVerifier(env, certifier, f.inner)
+	f.policy, f.anomalies = policy, newAnomalyDetector(env, directory, f.inner)
+	f.quotas = newQuotas(directory.Parameters, len(f.outer), len(f.inner))
 	for _, descriptor := range directory.Collections {
 		if descriptor.HasMember(f.cluster.Company) {
 			added := newCollection(f, descriptor)
@@ -71,7 +77,9 @@ func NewWithTickPeriod(env node.Env, config *wire.NodeConfig, directory *ledger.
 func (f *Filter) Start() {
 	for _, c := range f.collections {
 		c.deliveries.senders.Start()
-		c.releases.senders.Start()
+		for _, sender := range c.releases.senders {
+			sender.Restart()
+		}
 	}
 }
 
@@ -84,6 +92,7 @@ func (f *Filter) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	case slices.Contains(f.outer, from):
 		err = c.handleOuterMessage(from, message)
 	case slices.Contains(f.inner, from):
+		f.anomalies.noteMessage(from, message.SizeVT())
 		err = c.handleInnerMessage(from, message)
 	default:
 		err = errors.New("sender is not in an adjacent tier")
@@ -97,7 +106,9 @@ func (f *Filter) HandleMessage(from ledger.NodeID, message *wire.Message) {
 func (f *Filter) HandleLinkUp(peer ledger.NodeID) {
 	for _, c := range f.collections {
 		c.deliveries.senders.HandleLinkUp(peer)
-		c.releases.senders.HandleLinkUp(peer)
+		if slices.Contains(f.outer, peer) {
+			c.releases.senders[peer.Index()].Restart()
+		}
 	}
 }
 
@@ -106,7 +117,10 @@ func (f *Filter) HandleLinkDown(ledger.NodeID) {}
 
 // GetStatus reports ready once an outer neighbor has probed every collection.
 func (f *Filter) GetStatus() node.Status {
-	status := node.Status{Ready: true}
+	status := node.Status{Ready: true, Anomalies: f.anomalies.listAnomalies(), TimingChannel: f.anomalies.describeTimingChannel()}
+	for _, peer := range f.inner {
+		status.ObservedPeers = append(status.ObservedPeers, f.directory.FormatNodeName(peer))
+	}
 	for _, c := range f.collections {
 		status.Ready = status.Ready && c.isProbed
 		status.Collections = append(status.Collections, c.getStatus())

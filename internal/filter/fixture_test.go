@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/stream"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -30,6 +31,8 @@ type fixtureSpec struct {
 	suite                        crypto.Suite
 	filterFaults, executorFaults int
 	checkpointBytes              uint64
+	// ciphertextBytes is the size of each block's one submission, if that exceeds 80.
+	ciphertextBytes int
 	// By collection.
 	blockCounts, bodySizes [2]int
 }
@@ -38,8 +41,9 @@ type fixtureSpec struct {
 type collectionLog struct {
 	id      ledger.CollectionID
 	headers []*ledger.Header
-	// deliveries is by height-1; the others are by sequence-1.
+	// deliveries and blocks are by height-1; the others are by sequence-1.
 	deliveries []*wire.Message
+	blocks     []*stream.Block
 	releases   []*wire.Message
 	heights    []uint64
 	// shares is by executor first.
@@ -84,7 +88,7 @@ func newFixture(spec fixtureSpec) *fixture {
 		f.shareSigners = append(f.shareSigners, require.Value(spec.suite.NewShareSigner(share)))
 	}
 	for index, collection := range f.directory.Collections {
-		f.logs = append(f.logs, f.buildLog(collection, spec.blockCounts[index], spec.bodySizes[index]))
+		f.logs = append(f.logs, f.buildLog(collection, spec.blockCounts[index], spec.bodySizes[index], max(spec.ciphertextBytes, 80)))
 	}
 	return f
 }
@@ -96,12 +100,12 @@ func (f *fixture) attestMessage(message []byte) []*wire.Signature {
 	}
 }
 
-func (f *fixture) buildLog(collection *ledger.Collection, blockCount, bodySize int) *collectionLog {
+func (f *fixture) buildLog(collection *ledger.Collection, blockCount, bodySize, ciphertextBytes int) *collectionLog {
 	log := &collectionLog{id: collection.ID, shares: make([][]*wire.Message, len(f.shareSigners))}
 	header := ledger.NewGenesisHeader(collection)
 	for index := range blockCount {
 		envelope := wire.Encode(&wire.Envelope{Collection: uint64(collection.ID), Company: 1, TransactionCount: 1})
-		submission := wire.Encode(&wire.Submission{Envelope: envelope, Ciphertext: fmt.Appendf(nil, "%80d", index)})
+		submission := wire.Encode(&wire.Submission{Envelope: envelope, Ciphertext: fmt.Appendf(nil, "%*d", ciphertextBytes, index)})
 		batch := wire.Encode(&wire.Batch{Origin: uint32(testCluster.Orderer(0)), Submissions: [][]byte{submission}})
 		batches := require.Value(f.directory.ParseBatches(collection, [][]byte{batch}))
 		header = f.directory.NewHeader(header, &wire.Header{
@@ -110,6 +114,7 @@ func (f *fixture) buildLog(collection *ledger.Collection, blockCount, bodySize i
 		})
 		delivery := ledger.Delivery{Header: header, ShardBatches: batches, Attestations: f.attestMessage(ledger.FrameBlockAttestation(header.Hash))}
 		log.headers, log.deliveries = append(log.headers, header), append(log.deliveries, delivery.BuildMessage())
+		log.blocks = append(log.blocks, stream.NewBlock(&delivery))
 
 		body := bytes.Repeat([]byte{byte(index)}, bodySize)
 		digest := ledger.ComputeBodyDigest(body)

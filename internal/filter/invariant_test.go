@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/stream"
@@ -48,23 +49,20 @@ func TestEachReleaseIsVerifiedOnceWithoutUnanimity(t *testing.T) {
 	}
 }
 
-// On machines of their own only the last row relies on unanimity.
+// Only the last row relies on unanimity.
 func TestHonestClusterNeedsFewPairings(t *testing.T) {
 	for filterFaults := range 3 {
-		for _, isShared := range []bool{false, true} {
-			w := newWorld(t, getStandardFixture(filterFaults), 1, nil)
-			w.loadMachine(isShared)
-			w.requireCompletion(noTimeoutBound)
-			w.requireQuiescence()
-			releaseCount := len(w.logs[0].releases) + len(w.logs[1].releases)
-			for id, counts := range w.counts {
-				isExpected := counts.signatureCount == releaseCount
-				if isShared || id.Row() == filterFaults {
-					isExpected = counts.signatureCount <= releaseCount/2
-				}
-				if !isExpected || counts.singleCount > 0 {
-					t.Errorf("h=%d, shared=%t: %s verified %d releases as %+v", filterFaults, isShared, id, releaseCount, counts)
-				}
+		w := newWorld(t, getStandardFixture(filterFaults), 1, nil)
+		w.requireCompletion(noTimeoutBound)
+		w.requireQuiescence()
+		releaseCount := len(w.logs[0].releases) + len(w.logs[1].releases)
+		for id, counts := range w.counts {
+			isExpected := counts.signatureCount == releaseCount
+			if id.Row() == filterFaults {
+				isExpected = counts.signatureCount <= releaseCount/2
+			}
+			if !isExpected || counts.singleCount > 0 {
+				t.Errorf("h=%d: %s verified %d releases as %+v", filterFaults, id, releaseCount, counts)
 			}
 		}
 	}
@@ -72,6 +70,7 @@ func TestHonestClusterNeedsFewPairings(t *testing.T) {
 
 // The world checks the invariant on every message. This test adds that the faults cost no timeout.
 func TestInvariantWithFaultyFilterAtEveryLocation(t *testing.T) {
+	require.SkipIfShort(t)
 	for filterFaults := range 3 {
 		f := getStandardFixture(filterFaults)
 		for locationIndex, location := range listFilters(f) {
@@ -149,6 +148,7 @@ func TestOutwardMessagesIgnoreInnerControlTraffic(t *testing.T) {
 }
 
 func TestExecution11RunaheadInTwoCollectionsDoesNotDeadlock(t *testing.T) {
+	require.SkipIfShort(t)
 	spec := newStandardSpec(1)
 	spec.checkpointBytes = ledger.DefaultCheckpointBytes
 	// The first collection fills a window by entries, and the second by bytes.
@@ -158,7 +158,7 @@ func TestExecution11RunaheadInTwoCollectionsDoesNotDeadlock(t *testing.T) {
 	w.setHeightLimit(testCluster.Executor(2), 0, 0)
 	w.RunFor(50 * time.Millisecond)
 	collections := w.getFilter(testCluster.Filter(1, 0)).collections
-	entryCount, bodyBytes := len(collections[0].releases.pending.entries), collections[1].releases.pending.bodyBytes[2]
+	entryCount, bodyBytes := len(collections[0].releases.pending.entries), collections[1].releases.pending.accounts[2].GetUsedBytes()
 	if entryCount != stream.WindowEntries || bodyBytes < stream.WindowBytes*29/30 {
 		t.Fatalf("the filter holds %d entries and %d bytes, expected two full windows", entryCount, bodyBytes)
 	}
@@ -190,7 +190,7 @@ func TestExecution14InvalidSignaturesWithValidSum(t *testing.T) {
 			w.sendAs(faulty, target, message)
 		}
 		w.RunFor(50 * time.Millisecond)
-		next := w.getFilter(target).collections[0].releases.cache.getEnd()
+		next := w.getFilter(target).collections[0].releases.cache.GetEnd()
 		if sizes := w.counts[target].batchSizes; !slices.Equal(sizes, []int{3}) || next != 2 || len(w.Misbehaviors) != 1 {
 			t.Fatalf("%s: batch sizes are %v, the next release is %d, reports are %v", faulty, sizes, next, w.Misbehaviors)
 		}
@@ -229,6 +229,7 @@ func TestGSharesYieldNoRelease(t *testing.T) {
 }
 
 func TestRandomFaultsKeepInvariantAndConverge(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, filterFaults := range []int{0, 1, 2, ledger.MaxFaultBound} {
 		spec := newStandardSpec(filterFaults)
 		spec.suite, spec.blockCounts = fastcrypto.NewSuite(), [2]int{60, 30}
@@ -236,23 +237,19 @@ func TestRandomFaultsKeepInvariantAndConverge(t *testing.T) {
 		for seed := range uint64(30 / max(1, filterFaults)) {
 			t.Run(fmt.Sprintf("h=%d/seed=%d", filterFaults, seed), func(t *testing.T) {
 				t.Parallel()
-				runRandomFaults(t, f, seed, false)
-				runRandomFaults(t, f, seed, true)
+				runRandomFaults(t, f, seed)
 			})
 		}
 	}
 }
 
-func runRandomFaults(t *testing.T, f *fixture, seed uint64, hasGracePeriod bool) {
+func runRandomFaults(t *testing.T, f *fixture, seed uint64) {
 	filters, behaviors := listFilters(f), map[ledger.NodeID]behavior{}
 	behaviors[testCluster.Executor(int(seed%3))] = namedBehaviors[int(seed)%len(namedBehaviors)].apply
 	for index := range f.directory.FilterFaults {
 		behaviors[filters[(int(seed)+5*index)%len(filters)]] = namedBehaviors[(int(seed)/2+index)%len(namedBehaviors)].apply
 	}
 	w := newWorld(t, f, seed, behaviors)
-	if hasGracePeriod {
-		w.loadMachine(true)
-	}
 	w.DefaultConditions = simnet.Conditions{MaxDelay: 20 * time.Millisecond, LossProbability: 0.05, DuplicateProbability: 0.05, ReorderProbability: 0.05}
 	random, hosts := w.GetRandom(), w.ListHosts()
 	for range 20 {

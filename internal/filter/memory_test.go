@@ -76,7 +76,7 @@ func TestCachesStopAtWindowWithoutStableCheckpoint(t *testing.T) {
 	}
 	w.requireQuiescence()
 	c, last := w.getFilter(target).collections[0], log.checkpoints[ledger.WindowCheckpoints-1]
-	if blockCount, releaseCount := len(c.deliveries.cache.messages), len(c.releases.cache.messages); blockCount != int(last.Height) || releaseCount != int(last.Sequence) {
+	if blockCount, releaseCount := c.deliveries.cache.CountEntries(), c.releases.cache.CountEntries(); blockCount != int(last.Height) || releaseCount != int(last.Sequence) {
 		t.Fatalf("the filter holds %d blocks and %d releases, expected %d and %d", blockCount, releaseCount, last.Height, last.Sequence)
 	}
 	w.isCheckpointDelayed = false

@@ -16,7 +16,8 @@ type releaseCopy struct {
 	// sender is the neighbor's index in its tier.
 	sender    int
 	statement *ledger.Statement
-	body      []byte
+	// body is empty if the sender omitted it, or its quota had no room.
+	body []byte
 	// signature is a share in the last row, and a threshold signature in the others.
 	signature []byte
 	// isPreviousGeneration is true for a share that the sender attributes to certifier.previousKey.
@@ -29,19 +30,24 @@ type pendingRelease struct {
 	copies      []*releaseCopy
 	isVerifying bool
 	certified   *certifiedRelease
-	// graceEnd is zero unless the entry has waited for the copies after its quorum.
-	graceEnd time.Time
+	certifiedAt time.Time
+	// verifyAt is the time until which a verification that needs a pairing may wait.
+	verifyAt time.Time
+	// receivedBytes is the size of the largest body that arrived, which counts toward its sender's window.
+	receivedBytes int
+	// senderMask has a bit for each neighbor whose copy has arrived, needed or not.
+	senderMask uint32
 }
 
 // pendingWindow holds the releases from sequence number first. Of each sender
-// it holds at most stream.WindowEntries copies, whose bodies exceed
-// stream.WindowBytes by at most two messages.
+// it holds at most stream.WindowEntries copies. A body past the sender's quota is dropped,
+// but never the statement and signature, so certification does not wait for memory.
 type pendingWindow struct {
 	first uint64
 	// entries[i] has sequence number first+i, and is nil until a copy arrives.
 	entries []*pendingRelease
-	// bodyBytes is indexed by sender.
-	bodyBytes []int
+	// accounts is indexed by sender, and is charged for the bodies.
+	accounts []*stream.Account
 }
 
 // getFirstEntry returns the entry with sequence number first, or nil.
@@ -59,26 +65,29 @@ func (w *pendingWindow) addCopy(sender int, statement *ledger.Statement, release
 		return nil
 	}
 	index := int(statement.Sequence - w.first)
-	// The first entry always fits, since all others wait for it.
-	if index > 0 && w.bodyBytes[sender] >= stream.WindowBytes {
-		return nil
-	}
 	for len(w.entries) <= index {
 		w.entries = append(w.entries, nil)
 	}
 	if w.entries[index] == nil {
-		w.entries[index] = &pendingRelease{copies: make([]*releaseCopy, len(w.bodyBytes))}
+		w.entries[index] = &pendingRelease{copies: make([]*releaseCopy, len(w.accounts))}
 	}
 	entry := w.entries[index]
-	if entry.certified != nil || entry.isVerifying && entry.copies[sender] != nil {
+	entry.senderMask |= 1 << sender
+	if entry.isComplete() || entry.isVerifying && entry.copies[sender] != nil {
 		return nil
 	}
-	added := &releaseCopy{sender, statement, entry.internBody(release.Body), bytes.Clone(release.Signature), isPreviousGeneration}
 	w.removeCopy(entry, sender)
-	entry.copies[sender] = added
-	w.bodyBytes[sender] += len(added.body)
+	added := &releaseCopy{sender, statement, nil, bytes.Clone(release.Signature), isPreviousGeneration}
+	if account := w.accounts[sender]; account.GetUsedBytes() < stream.WindowBytes && account.HasRoomFor(len(release.Body)) {
+		added.body = entry.internBody(release.Body)
+		account.AddBytes(len(added.body))
+	}
+	entry.copies[sender], entry.receivedBytes = added, max(entry.receivedBytes, len(release.Body))
 	return entry
 }
+
+// isComplete reports whether the entry needs no further copy.
+func (p *pendingRelease) isComplete() bool { return p.certified != nil && !p.certified.lacksBody() }
 
 // internBody returns an equal body that the entry already holds, or else a copy.
 func (p *pendingRelease) internBody(body []byte) []byte {
@@ -92,7 +101,7 @@ func (p *pendingRelease) internBody(body []byte) []byte {
 
 func (w *pendingWindow) removeCopy(entry *pendingRelease, sender int) {
 	if removed := entry.copies[sender]; removed != nil {
-		w.bodyBytes[sender] -= len(removed.body)
+		w.accounts[sender].AddBytes(-len(removed.body))
 		entry.copies[sender] = nil
 	}
 }

@@ -31,7 +31,7 @@ func TestRestartedFiltersResumeFromStableCheckpoint(t *testing.T) {
 		for _, id := range listFilters(w.fixture) {
 			c := w.getFilter(id).collections[0]
 			stable := w.logs[0].checkpoints[len(w.logs[0].checkpoints)-1]
-			if c.deliveries.cache.first != stable.Height+1 || c.releases.cache.first != stable.Sequence+1 || len(c.releases.pending.entries) > 0 {
+			if c.deliveries.cache.GetFirst() != stable.Height+1 || c.releases.cache.GetFirst() != stable.Sequence+1 || len(c.releases.pending.entries) > 0 {
 				t.Errorf("h=%d: %s has not dropped what checkpoint %d covers", filterFaults, id, stable.Height)
 			}
 		}

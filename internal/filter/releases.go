@@ -2,25 +2,46 @@ package filter
 
 import (
 	"fmt"
+	"math"
 
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/stream"
 	"pinegate.example/cordon/internal/wire"
 )
 
+// promptDeclineBlockCount is the number of unreleased blocks whose bodies a filter declines at once, as after
+// a restart. For fewer, its next acknowledgement suffices.
+const promptDeclineBlockCount = 16
+
+// deadlineFinder returns the deadline of a block after the stable checkpoint.
+type deadlineFinder func(height uint64) (found deadline.Deadline, isDelivered bool)
+
 // releaseRelay passes one collection's certified releases outward.
 type releaseRelay struct {
-	collection ledger.CollectionID
-	cluster    ledger.ClusterID
-	ticker     *ticker
-	verifier   *verifier
-	receiver   *stream.Receiver
-	senders    stream.Senders
+	collection   ledger.CollectionID
+	cluster      ledger.ClusterID
+	ticker       *ticker
+	verifier     *verifier
+	policy       deadline.Policy
+	anomalies    *anomalyDetector
+	findDeadline deadlineFinder
+	receiver     *stream.Receiver
+	// senders is indexed like the outer tier.
+	senders []*stream.ReleaseSender
 
 	// cache holds the releases after the stable checkpoint, and pending begins at its end.
-	cache   messageCache
+	cache   *releaseCache
 	pending pendingWindow
+	// firstBodyHeight never decreases. The filter declines the bodies of earlier blocks, and drops them even
+	// if they arrive, so that no inner neighbor chooses what the cache holds.
+	firstBodyHeight uint64
+	// announcedHeight is that of the last release, or a later firstBodyHeight that the inner neighbors were told at once.
+	announcedHeight uint64
+	// deliveredEnd follows the last block that the filter has accepted.
+	deliveredEnd  uint64
+	lastDeparture deadline.Departure
 
 	// windowLogBytes is the size of the window of blocks past the stable checkpoint.
 	windowLogBytes uint64
@@ -28,19 +49,60 @@ type releaseRelay struct {
 	stableLogBytes, releasedLogBytes uint64
 }
 
-func newReleaseRelay(f *Filter, collection ledger.CollectionID, outbox *outbox) *releaseRelay {
+func newReleaseRelay(f *Filter, collection ledger.CollectionID, outbox *outbox, findDeadline deadlineFinder) *releaseRelay {
 	r := &releaseRelay{
 		collection: collection, cluster: f.cluster, ticker: f.ticker, verifier: f.verifier,
-		cache:          messageCache{first: 1},
-		pending:        pendingWindow{first: 1, bodyBytes: make([]int, len(f.inner))},
+		policy: f.policy, anomalies: f.anomalies, findDeadline: findDeadline,
+		pending:        pendingWindow{first: 1},
 		windowLogBytes: ledger.WindowCheckpoints * f.directory.CheckpointBytes,
 	}
-	r.senders = stream.NewSenders(outbox, collection, f.outer, r.cache.loadMessage)
+	r.cache = newReleaseCache(f, r.resumeSenders, func(first uint64, count int) {
+		for _, peer := range f.inner {
+			r.receiver.SendAck(peer, func(ack *wire.Ack) { ack.RequestedSequence, ack.RequestedCount = first, uint32(count) })
+		}
+	})
+	for _, quota := range f.quotas.pendingBodies {
+		r.pending.accounts = append(r.pending.accounts, quota.NewAccount(nil))
+	}
+	for _, peer := range f.outer {
+		r.senders = append(r.senders, stream.NewReleaseSender(outbox, collection, peer, func(sequence, firstBodyHeight uint64) *wire.Message {
+			return r.cache.loadMessage(peer, sequence, firstBodyHeight)
+		}))
+	}
 	r.receiver = stream.NewReceiver(f.env, collection, f.inner, func(ledger.NodeID) *wire.Ack {
-		return &wire.Ack{Next: r.cache.getEnd()}
+		return &wire.Ack{Next: r.cache.GetEnd(), FirstBodyHeight: r.firstBodyHeight}
 	})
 	f.verifier.relays = append(f.verifier.relays, r)
 	return r
+}
+
+func (r *releaseRelay) resumeSenders() {
+	for _, sender := range r.senders {
+		sender.SetRange(r.cache.GetFirst(), r.cache.GetEnd())
+	}
+}
+
+func (r *releaseRelay) handleAck(from ledger.NodeID, ack *wire.Ack) {
+	r.senders[from.Index()].HandleAck(ack)
+	r.declineBodies()
+}
+
+// declineBodies declines the bodies of the delivered blocks that no responsive outer neighbor needs.
+// It runs only at outer messages, so that no inner neighbor chooses the moment.
+func (r *releaseRelay) declineBodies() {
+	lowest, isAnyKnown := uint64(math.MaxUint64), false
+	for _, sender := range r.senders {
+		if height, isKnown := sender.GetFirstBodyHeight(); isKnown {
+			lowest, isAnyKnown = min(lowest, height), true
+		}
+	}
+	if isAnyKnown {
+		r.firstBodyHeight = max(r.firstBodyHeight, min(lowest, r.deliveredEnd))
+	}
+	if r.firstBodyHeight == lowest && lowest >= r.announcedHeight+promptDeclineBlockCount {
+		r.announcedHeight = r.firstBodyHeight
+		r.receiver.SendAcks()
+	}
 }
 
 func (r *releaseRelay) handleRelease(from ledger.NodeID, release *wire.Release) error {
@@ -52,12 +114,20 @@ func (r *releaseRelay) handleRelease(from ledger.NodeID, release *wire.Release) 
 		return fmt.Errorf("signature of release %d has %d bytes, expected %d",
 			statement.Sequence, len(release.Signature), crypto.ThresholdSignatureSize)
 	}
+	if statement.Sequence < r.cache.GetEnd() {
+		r.cache.fetcher.handleAnswer(from, statement.Sequence, release.Body)
+		return nil
+	}
+	// A faulty neighbor must not be able to overtake a complete copy, and so force a request for the body.
+	if isBodyMissing(statement, release.Body) && statement.Height >= r.firstBodyHeight {
+		return nil
+	}
 	isPreviousGeneration, isAccepted := r.verifier.certifier.classifyGeneration(release.ShareGeneration)
 	if !isAccepted {
 		return nil
 	}
 	if entry := r.pending.addCopy(from.Index(), statement, release, isPreviousGeneration); entry != nil {
-		r.verifier.noteCopy(r, entry, from.Index())
+		r.verifier.noteCopy(r, entry, statement.Height)
 	}
 	return nil
 }
@@ -69,34 +139,20 @@ func (r *releaseRelay) isWindowFull() bool {
 	return r.releasedLogBytes >= r.stableLogBytes+r.windowLogBytes
 }
 
-// sendCertified sends outward the certified releases that are next in sequence.
-// It runs only at a tick, since a Probe shows the end of the cache.
-func (r *releaseRelay) sendCertified() {
-	for !r.isWindowFull() {
-		entry := r.pending.getFirstEntry()
-		if entry == nil || entry.certified == nil {
-			return
-		}
-		if statement := entry.certified.statement; statement.IsCheckpoint() {
-			r.releasedLogBytes = statement.LogBytes
-		}
-		message := entry.certified.buildMessage()
-		r.cache.messages = append(r.cache.messages, message)
-		r.pending.advanceTo(r.cache.getEnd())
-		r.senders.SetRange(r.cache.first, r.cache.getEnd())
-		r.receiver.NoteProgress(message.SizeVT())
-		r.verifier.scheduleRechecks(r)
-	}
+// noteDeliveredBlock also resumes a release that was certified before this filter had its block.
+func (r *releaseRelay) noteDeliveredBlock(height uint64) {
+	r.deliveredEnd = height + 1
+	r.declineBodies()
+	r.requestTick()
 }
 
 func (r *releaseRelay) setCheckpoint(checkpoint ledger.Checkpoint) {
 	r.stableLogBytes = checkpoint.LogBytes
 	r.cache.dropThrough(checkpoint.Sequence)
-	r.senders.SetRange(r.cache.first, r.cache.getEnd())
-	if r.pending.first < r.cache.getEnd() {
-		r.pending.advanceTo(r.cache.getEnd())
+	if r.pending.first < r.cache.GetEnd() {
+		r.pending.advanceTo(r.cache.GetEnd())
 		r.receiver.SendAcks()
 	}
-	r.ticker.requestTick()
+	r.requestTick()
 	r.verifier.noteChange(r)
 }

@@ -21,8 +21,6 @@ const recheckDelay = 250 * time.Millisecond
 type neighbor struct {
 	id        ledger.NodeID
 	isSuspect bool
-	// missCount is the number of releases verified without its copy since its last one that was in time.
-	missCount int
 
 	// recheckEntry, the first entry of recheckRelay, is set from the start of
 	// recheckTimer to the end of the recheck.

@@ -1,66 +1,86 @@
 package filter
 
 import (
+	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// TickPeriod separates the times at which a filter sends outward. A longer one
-// lowers the capacity of the timing channel, and each row adds up to one period
-// to a reply's latency. See journal/timing-channel.md.
-const TickPeriod = 4 * time.Millisecond
+// TickPeriod separates the times at which a filter sends outward the messages that accompany no release.
+// See journal/timing-channel.md.
+const TickPeriod = 2 * deadline.Resolution
 
-// rowOffset is the time from a row's tick to that of the next row outward. It
-// covers one hop and one verification, so that a release waits for a whole
-// period only once if the rows' clocks agree. Nothing requires that they do.
-const rowOffset = 2 * time.Millisecond
-
-// ticker fires at fixed times of the local clock. A request decides only
+// ticker fires at multiples of half its period on the local clock. A request decides only
 // whether a tick runs, never when, and an idle filter runs no timer.
 type ticker struct {
-	env            node.Env
-	timer          node.Timer
-	period, offset time.Duration
-	dueAt          time.Time
+	env    node.Env
+	timer  node.Timer
+	period time.Duration
+	dueAt  time.Time
 }
 
-func (t *ticker) requestTick() {
-	if !t.timer.IsRunning() {
-		now := t.env.Now()
-		phase := time.Duration(uint64(now.Add(-t.offset).UnixNano()) % uint64(t.period))
-		t.dueAt = now.Add(t.period - phase)
-		t.timer.Reset(t.period - phase)
+// getWallTime omits the monotonic reading, because ticks and deadlines are times of the wall clock.
+func (t *ticker) getWallTime() time.Time { return t.env.Now().Round(0) }
+
+// requestTickAt requests the first tick that is neither before earliest nor in the past, unless an earlier one is requested.
+func (t *ticker) requestTickAt(earliest time.Time) {
+	now := t.getWallTime()
+	dueAt := deadline.RoundUp(now.Add(max(earliest.Sub(now), 0)), max(t.period/2, 1))
+	if !t.timer.IsRunning() || dueAt.Before(t.dueAt) {
+		t.dueAt = dueAt
+		t.timer.Reset(dueAt.Sub(now))
 	}
 }
 
-// outbox is the Env of one collection's outward streams. It holds their
-// messages until the next tick. That includes answers to probes, whose round
+// outbox is the Env of one collection's outward streams. It holds their messages until the collection's
+// next release, or the next multiple of the tick period. That includes answers to probes, whose round
 // trip would otherwise measure the load that an inner neighbor generates.
 type outbox struct {
 	node.Env
 	ticker *ticker
 	held   []heldMessage
+	dueAt  time.Time
 }
 
 type heldMessage struct {
 	message *wire.Message
-	to      ledger.NodeID
+	to      []ledger.NodeID
 }
 
-// Send retains message, which the streams never modify after sending it.
+// Send retains message, which the streams never modify after sending it. Consecutive sends of
+// one message share its encoding.
 func (o *outbox) Send(message *wire.Message, to ...ledger.NodeID) {
-	for _, peer := range to {
-		o.held = append(o.held, heldMessage{message, peer})
+	last := len(o.held) - 1
+	if last >= 0 && o.held[last].message == message {
+		o.held[last].to = append(o.held[last].to, to...)
+		return
 	}
-	o.ticker.requestTick()
+	o.held = append(o.held, heldMessage{message, slices.Clone(to)})
+	if last < 0 {
+		o.dueAt = deadline.RoundUp(o.ticker.getWallTime().Add(1), o.ticker.period)
+		o.requestTick()
+	}
+}
+
+func (o *outbox) requestTick() {
+	if len(o.held) > 0 {
+		o.ticker.requestTickAt(o.dueAt)
+	}
+}
+
+// isDue is also true if the clock has stepped back.
+func (o *outbox) isDue(now time.Time) bool {
+	remaining := o.dueAt.Sub(now)
+	return remaining <= 0 || remaining > o.ticker.period
 }
 
 func (o *outbox) flushMessages() {
 	for _, each := range o.held {
-		o.Env.Send(each.message, each.to)
+		o.Env.Send(each.message, each.to...)
 	}
 	clear(o.held)
 	o.held = o.held[:0]
@@ -69,12 +89,16 @@ func (o *outbox) flushMessages() {
 // handleTick is the only function that sends outward. It takes the collections in the
 // directory's order, so that the order in which releases arrived does not show.
 func (f *Filter) handleTick() {
-	f.verifier.grace.addLatenessSample(f.env.Now().Sub(f.ticker.dueAt))
+	now := f.ticker.getWallTime()
 	for _, c := range f.collections {
-		c.releases.sendCertified()
-		c.outbox.flushMessages()
+		if hasReleased := c.releases.sendDueReleases(now); hasReleased || c.outbox.isDue(now) {
+			c.outbox.flushMessages()
+		}
 	}
-	// The sends above requested a tick that has nothing left to do.
+	// The sends above requested a tick that may have nothing left to do.
 	f.ticker.timer.Stop()
-	f.verifier.handleTick()
+	for _, c := range f.collections {
+		c.releases.requestTick()
+		c.outbox.requestTick()
+	}
 }

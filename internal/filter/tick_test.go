@@ -45,7 +45,8 @@ func TestArrivalOrderAndPhaseDoNotPassTick(t *testing.T) {
 			// The time of the answer must not depend on the time of the probe.
 			w.sendAs(testCluster.Orderer(0), testCluster.Filter(0, 0), &wire.Message{Collection: uint64(w.logs[0].id), Body: &wire.Message_Probe{Probe: &wire.Probe{}}})
 		}
-		w.RunFor(2 * TickPeriod)
+		// The blocks are a second old, so their releases wait for the coarsest grid.
+		w.RunFor(32 * TickPeriod)
 		return transcript
 	}
 	first, second := recordTranscript([]int{0, 1}, TickPeriod/10), recordTranscript([]int{1, 0}, TickPeriod*2/5)
@@ -54,15 +55,15 @@ func TestArrivalOrderAndPhaseDoNotPassTick(t *testing.T) {
 	}
 }
 
-func TestOneBatchStartsPerTick(t *testing.T) {
+func TestLateReleasesSharePairings(t *testing.T) {
 	const releaseCount = 12
 	w := newIdleWorld(t)
 	for index := range releaseCount {
-		w.RunFor(TickPeriod / 4 * 99 / 100)
+		w.RunFor(minPairingInterval / 4 * 99 / 100)
 		w.sendShares(0, index)
 	}
 	w.RunFor(2 * TickPeriod)
-	if sizes := w.counts[testCluster.Filter(0, 0)].batchSizes; !slices.Equal(sizes, []int{1, 3, 4, 4}) {
-		t.Errorf("batch sizes are %v, expected the first release alone and then one batch per tick", sizes)
+	if sizes := w.counts[testCluster.Filter(0, 0)].batchSizes; !slices.Equal(sizes, []int{1, 4, 4, 3}) {
+		t.Errorf("batch sizes are %v, expected the first release alone and then one batch per interval", sizes)
 	}
 }

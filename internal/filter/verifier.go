@@ -3,6 +3,7 @@ package filter
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
@@ -15,25 +16,34 @@ const (
 	maxBatchBodyBytes = 4 << 20
 )
 
-// verifier schedules the verification of all collections' releases. One batch
-// runs at a time and, unless it is full, at most one starts between two ticks.
-// A lone release is therefore verified at once, and under load each tick
-// verifies everything that is waiting.
+// A verification starts at the latest this fraction of the delay before the deadline, and minVerificationLead.
+const (
+	verificationLeadDivisor = 3
+	minVerificationLead     = 4 * time.Millisecond
+	minPairingInterval      = minVerificationLead / 2
+	// maxVerificationWait exceeds every delay. A longer wait means that the clock has stepped back.
+	maxVerificationWait = 250 * time.Millisecond
+)
+
+// verifier schedules the verification of all collections' releases. One batch runs at a time.
+//
+// Nothing is gained by certifying a release long before its deadline. A release that needs a pairing therefore waits
+// until some deadline is near. By then the last executor's share has often made the pairing unnecessary, and
+// otherwise all waiting releases share one.
 type verifier struct {
 	env       node.Env
-	ticker    *ticker
 	certifier certifier
-	grace     grace
 	// neighbors is the inner tier, by index.
 	neighbors []*neighbor
 	relays    []*releaseRelay
 	// queue holds, once each, the relays that may have a release to verify.
 	queue     []*releaseRelay
 	isRunning bool
-	// isWaitingForTick is true from the start of a batch that is not full until the next tick.
-	isWaitingForTick bool
-	// batchTimer has no delay. It lets the messages of one read share a batch.
+	// batchTimer runs until batchAt. Even without a delay, it lets the messages of one read share a batch.
 	batchTimer node.Timer
+	batchAt    time.Time
+	// nextPairingAt spaces the pairings of the last row, so that a backlog does not overtake the last executor's shares.
+	nextPairingAt time.Time
 }
 
 // batchItem is a release in the running batch.
@@ -42,10 +52,9 @@ type batchItem struct {
 	entry *pendingRelease
 }
 
-func newVerifier(env node.Env, ticker *ticker, certifier certifier, inner []ledger.NodeID, isMachineShared bool) *verifier {
-	v := &verifier{env: env, ticker: ticker, certifier: certifier}
+func newVerifier(env node.Env, certifier certifier, inner []ledger.NodeID) *verifier {
+	v := &verifier{env: env, certifier: certifier}
 	v.batchTimer = env.NewTimer(v.startBatch)
-	v.grace = grace{env: env, isMachineShared: isMachineShared, timer: env.NewTimer(v.scanRelays)}
 	for _, id := range inner {
 		added := &neighbor{id: id}
 		added.recheckTimer = env.NewTimer(func() { v.recheckSuspect(added) })
@@ -54,11 +63,21 @@ func newVerifier(env node.Env, ticker *ticker, certifier certifier, inner []ledg
 	return v
 }
 
-// noteCopy reacts to sender's new copy in entry. One that makes no work costs no scan of the window.
-func (v *verifier) noteCopy(relay *releaseRelay, entry *pendingRelease, sender int) {
-	v.neighbors[sender].missCount = 0
-	if v.selectCopies(entry) != nil {
-		v.noteChange(relay)
+// noteCopy reacts to a new copy in entry, which claims to be of the block at height.
+// One that makes no work costs no scan of the window.
+func (v *verifier) noteCopy(relay *releaseRelay, entry *pendingRelease, height uint64) {
+	now := v.env.Now()
+	verifyAt := now
+	if found, isDelivered := relay.findDeadline(height); isDelivered {
+		verifyAt = found.AcceptedAt.Add(found.Delay - max(found.Delay/verificationLeadDivisor, minVerificationLead))
+	}
+	// The earliest time counts, so that a false height cannot postpone the verification of an honest copy.
+	if entry.verifyAt.IsZero() || verifyAt.Before(entry.verifyAt) {
+		entry.verifyAt = verifyAt
+	}
+	if copies := v.selectCopies(entry); copies != nil {
+		v.enqueueRelay(relay)
+		v.scheduleBatch(v.getWaitingTime(entry, copies, now))
 	} else {
 		v.scheduleRechecks(relay)
 	}
@@ -67,14 +86,24 @@ func (v *verifier) noteCopy(relay *releaseRelay, entry *pendingRelease, sender i
 // noteChange looks for work in relay.
 func (v *verifier) noteChange(relay *releaseRelay) {
 	v.enqueueRelay(relay)
-	if !v.isRunning && !v.isWaitingForTick {
-		node.StartTimer(v.batchTimer, 0)
-	}
+	v.scheduleBatch(0)
 }
 
-func (v *verifier) handleTick() {
-	v.isWaitingForTick = false
-	v.startBatch()
+// getWaitingTime returns how much longer the verification of entry's quorum may wait.
+func (v *verifier) getWaitingTime(entry *pendingRelease, copies []*releaseCopy, now time.Time) time.Duration {
+	remaining := max(entry.verifyAt.Sub(now), v.nextPairingAt.Sub(now))
+	if v.certifier.hasEveryShare(copies) || remaining > maxVerificationWait {
+		return 0
+	}
+	return max(remaining, 0)
+}
+
+func (v *verifier) scheduleBatch(delay time.Duration) {
+	batchAt := v.env.Now().Add(delay)
+	if !v.isRunning && (!v.batchTimer.IsRunning() || batchAt.Before(v.batchAt)) {
+		v.batchAt = batchAt
+		v.batchTimer.Reset(delay)
+	}
 }
 
 func (v *verifier) enqueueRelay(relay *releaseRelay) {
@@ -94,62 +123,79 @@ func (v *verifier) scanRelays() {
 
 // selectCopies returns entry's quorum if that is ready for verification, or nil.
 func (v *verifier) selectCopies(entry *pendingRelease) []*releaseCopy {
-	if entry == nil || entry.certified != nil || entry.isVerifying {
+	if entry == nil || entry.isComplete() || entry.isVerifying {
 		return nil
 	}
 	copies := entry.findQuorum(v.certifier.quorum, v.isTrusted)
-	if copies == nil || v.grace.deferEntry(entry, v.neighbors) {
+	// A release that was certified without its body is verified again once a copy has one.
+	if entry.certified != nil && !slices.ContainsFunc(copies, func(each *releaseCopy) bool { return len(each.body) > 0 }) {
 		return nil
 	}
 	return copies
 }
 
 // findWork returns relay's earliest entry that is ready for verification, with its quorum.
-func (v *verifier) findWork(relay *releaseRelay) (*pendingRelease, []*releaseCopy) {
+// Unless isPairingDue, it takes only quorums that need no pairing.
+func (v *verifier) findWork(relay *releaseRelay, isPairingDue bool) (*pendingRelease, []*releaseCopy) {
 	for _, entry := range relay.pending.entries {
-		if copies := v.selectCopies(entry); copies != nil {
+		if copies := v.selectCopies(entry); copies != nil && (isPairingDue || v.certifier.hasEveryShare(copies)) {
 			return entry, copies
 		}
 	}
 	return nil, nil
 }
 
+// listRelaysWithPairings returns the queued relays with a quorum that needs a pairing, and the shortest time that one may wait.
+func (v *verifier) listRelaysWithPairings() (relays []*releaseRelay, waitingTime time.Duration) {
+	now, waitingTime := v.env.Now(), maxVerificationWait
+	for _, relay := range v.queue {
+		needsPairing := false
+		for _, entry := range relay.pending.entries {
+			if copies := v.selectCopies(entry); copies != nil && !v.certifier.hasEveryShare(copies) {
+				needsPairing, waitingTime = true, min(waitingTime, v.getWaitingTime(entry, copies, now))
+			}
+		}
+		if needsPairing {
+			relays = append(relays, relay)
+		}
+	}
+	return relays, waitingTime
+}
+
 // startBatch takes releases from the queued collections in turn, so that a
 // backlog in one delays the others by at most one batch.
 func (v *verifier) startBatch() {
-	if v.isRunning || v.isWaitingForTick {
+	if v.isRunning {
 		return
 	}
+	waitingRelays, waitingTime := v.listRelaysWithPairings()
 	var items []batchItem
 	var quorums [][]*releaseCopy
 	for bodyBytes := 0; len(v.queue) > 0 && len(items) < maxBatchReleases && bodyBytes < maxBatchBodyBytes; {
 		relay := v.queue[0]
 		v.queue = slices.Delete(v.queue, 0, 1)
-		if entry, copies := v.findWork(relay); entry != nil {
+		if entry, copies := v.findWork(relay, waitingTime == 0); entry != nil {
 			entry.isVerifying = true
-			v.countMisses(entry)
 			items, quorums = append(items, batchItem{relay, entry}), append(quorums, copies)
 			bodyBytes += len(copies[0].body)
 			v.queue = append(v.queue, relay)
 		}
 	}
-	if len(items) == 0 {
+	v.batchTimer.Stop()
+	v.isRunning = len(items) > 0
+	if v.certifier.isCombining && waitingTime == 0 && len(v.queue) == 0 {
+		v.nextPairingAt = v.env.Now().Add(minPairingInterval)
+	}
+	for _, relay := range waitingRelays {
+		v.enqueueRelay(relay)
+		v.scheduleBatch(waitingTime)
+	}
+	if !v.isRunning {
 		return
 	}
-	// With a grace period few releases need a pairing, so a larger batch would save nothing.
-	v.isRunning, v.isWaitingForTick = true, len(v.queue) == 0 && v.grace.getPeriod() == 0
-	v.ticker.requestTick()
 	var result batchResult
 	certifier := v.certifier
 	v.env.RunAsync(func() { result = certifier.certifyBatch(quorums) }, func() { v.finishBatch(items, result) })
-}
-
-func (v *verifier) countMisses(entry *pendingRelease) {
-	for index, each := range v.neighbors {
-		if entry.copies[index] == nil {
-			each.missCount = min(each.missCount+1, maxMissCount)
-		}
-	}
 }
 
 func (v *verifier) finishBatch(items []batchItem, result batchResult) {
@@ -160,6 +206,7 @@ func (v *verifier) finishBatch(items []batchItem, result batchResult) {
 	}
 	for index, item := range items {
 		item.entry.isVerifying, item.entry.certified = false, result.certified[index]
+		item.entry.certifiedAt = v.env.Now().Round(0)
 	}
 	for index, each := range v.neighbors {
 		if cause := result.faults[index]; cause != nil {
@@ -168,7 +215,7 @@ func (v *verifier) finishBatch(items []batchItem, result batchResult) {
 	}
 	for _, item := range items {
 		v.enqueueRelay(item.relay)
+		item.relay.requestTick()
 	}
-	v.ticker.requestTick()
 	v.startBatch()
 }

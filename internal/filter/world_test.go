@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/stream"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -27,11 +28,16 @@ type world struct {
 	wasFaulty map[ledger.NodeID]bool
 	links     map[linkKey]*linkRecord
 	// stableCounts is, by collection, the number of checkpoints that are stable or about to be.
-	stableCounts        [2]int
-	isCheckpointDelayed bool
-	// timerLateness delays the filters' timers. With isMachineShared, it gives them a grace period.
-	timerLateness   time.Duration
-	isMachineShared bool
+	stableCounts         [2]int
+	isCheckpointDelayed  bool
+	isTranscriptDisabled bool
+	lastGrowths          map[linkKey]streamGrowth
+}
+
+// streamGrowth is when an outward message first showed that a stream of releases had reached end.
+type streamGrowth struct {
+	end     uint64
+	elapsed time.Duration
 }
 
 // linkKey names an honest filter's messages of one collection to one outer neighbor.
@@ -45,13 +51,15 @@ type linkRecord struct {
 	sequences  []uint64
 	// maxAllowed is the highest sequence number that leaves no gap at the receiver.
 	maxAllowed uint64
+	// firstBodyHeight is the highest that the receiver has sent.
+	firstBodyHeight uint64
 }
 
 func newWorld(t testing.TB, f *fixture, seed uint64, behaviors map[ledger.NodeID]behavior) *world {
 	w := &world{
 		fixture: f, Network: simnet.New(seed, f.directory.Parameters), t: t, behaviors: behaviors,
 		peers: map[ledger.NodeID]*scriptedPeer{}, counts: map[ledger.NodeID]*countingSuite{},
-		wasFaulty: map[ledger.NodeID]bool{}, links: map[linkKey]*linkRecord{},
+		wasFaulty: map[ledger.NodeID]bool{}, links: map[linkKey]*linkRecord{}, lastGrowths: map[linkKey]streamGrowth{},
 	}
 	w.OnSend, w.OnDeliver = w.checkSend, w.noteDelivery
 	for _, id := range f.directory.ListCompanyNodes(testCluster.Company) {
@@ -70,11 +78,7 @@ func (w *world) prepareNode(id ledger.NodeID) simnet.BuildFunc {
 	w.counts[id] = &countingSuite{Suite: w.suite}
 	directory := require.Value(ledger.NewDirectory(w.encodedDirectory, w.counts[id]))
 	return func(env node.Env) (node.Machine, error) {
-		config := &wire.NodeConfig{Node: uint32(id)}
-		if w.isMachineShared {
-			config.NodesOnMachine = 2
-		}
-		return New(lateEnv{env, w}, config, directory)
+		return New(env, &wire.NodeConfig{Node: uint32(id)}, directory)
 	}
 }
 
@@ -102,11 +106,13 @@ func (w *world) checkSend(host *simnet.Host, to ledger.NodeID, message *wire.Mes
 		}
 		return
 	}
-	if offset := w.getFilter(from).ticker.offset; (w.GetElapsed()-offset)%TickPeriod != 0 {
+	if w.GetElapsed()%w.getPermittedPeriod(from, logIndex) != 0 {
 		w.t.Fatalf("%s sent %T outward at %v, between two ticks", from, message.Body, w.GetElapsed())
 	}
 	link := w.getLink(from, to, message.Collection)
-	link.transcript = append(link.transcript, wire.Encode(message))
+	if !w.isTranscriptDisabled {
+		link.transcript = append(link.transcript, wire.Encode(message))
+	}
 	expected := &wire.Message{Collection: message.Collection}
 	switch body := message.Body.(type) {
 	case *wire.Message_Release:
@@ -116,10 +122,13 @@ func (w *world) checkSend(host *simnet.Host, to ledger.NodeID, message *wire.Mes
 		}
 		link.sequences, link.maxAllowed = append(link.sequences, sequence), max(link.maxAllowed, sequence+1)
 		expected = log.releases[sequence-1]
+		if len(body.Release.Body) == 0 && log.heights[sequence-1] < link.firstBodyHeight {
+			expected = stream.OmitBody(expected)
+		}
 	case *wire.Message_Probe:
 		expected.Body = &wire.Message_Probe{Probe: &wire.Probe{First: body.Probe.First, End: body.Probe.End}}
 	case *wire.Message_Ack:
-		ack := &wire.Ack{Next: body.Ack.Next, Rewind: body.Ack.Rewind}
+		ack := &wire.Ack{Next: body.Ack.Next, Rewind: body.Ack.Rewind, OmitBatches: body.Ack.OmitBatches, Repeat: body.Ack.Repeat}
 		for _, stable := range log.checkpoints[:w.stableCounts[logIndex]] {
 			if stable.Height == body.Ack.CheckpointHeight {
 				if ack.CheckpointHeight = stable.Height; body.Ack.Checkpoint != nil {
@@ -134,22 +143,31 @@ func (w *world) checkSend(host *simnet.Host, to ledger.NodeID, message *wire.Mes
 	}
 }
 
-// isValidDelivery reports whether message is a block of log, byte for byte. With a
-// grace period it may have further attestations, as long as the valid ones are among them.
-func (w *world) isValidDelivery(log *collectionLog, message *wire.Message) bool {
-	expected := log.deliveries[getHeight(message)-1]
-	if w.isMachineShared {
-		message = cloneMessage(message)
-		delivery := message.GetDelivery()
-		delivery.Attestations, _ = w.directory.VerifyBlockAttestations(testCluster, log.headers[getHeight(message)-1], delivery.Attestations)
+// getPermittedPeriod returns half the tick period at the time at which a collection's stream of releases grows.
+func (w *world) getPermittedPeriod(filter ledger.NodeID, logIndex int) time.Duration {
+	cache := w.getFilter(filter).collections[logIndex].releases.cache
+	key := linkKey{from: filter, collection: uint64(w.logs[logIndex].id)}
+	if cache.GetEnd() != w.lastGrowths[key].end {
+		w.lastGrowths[key] = streamGrowth{cache.GetEnd(), w.GetElapsed()}
 	}
-	return isEqual(message, expected)
+	if w.lastGrowths[key].elapsed == w.GetElapsed() {
+		return TickPeriod / 2
+	}
+	return TickPeriod
+}
+
+// isValidDelivery reports whether message is a block of log, byte for byte, with or without its one batch.
+func (w *world) isValidDelivery(log *collectionLog, message *wire.Message) bool {
+	index := getHeight(message) - 1
+	omitting := cloneMessage(log.deliveries[index])
+	omitting.GetDelivery().ShardBatches[0], omitting.GetDelivery().OmittedDigests = nil, stream.ListDigests(log.blocks[index].ShardBatches)
+	return isEqual(message, log.deliveries[index]) || isEqual(message, omitting)
 }
 
 func (w *world) noteDelivery(from, to *simnet.Host, message *wire.Message) bool {
 	if ack := message.GetAck(); ack != nil {
 		link := w.getLink(to.GetID(), from.GetID(), message.Collection)
-		link.maxAllowed = max(link.maxAllowed, ack.Next)
+		link.maxAllowed, link.firstBodyHeight = max(link.maxAllowed, ack.Next), max(link.firstBodyHeight, ack.FirstBodyHeight)
 	}
 	if to.GetID().Role() == ledger.RoleOrderer && !w.isCheckpointDelayed {
 		w.Schedule(0, w.stabilizeCheckpoints)

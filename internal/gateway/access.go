@@ -22,7 +22,8 @@ import (
 const maxTokenFileBytes = 1 << 10
 
 // tokenPattern is the syntax of RFC 6750, and at least as long as the 128 bits of rand.Text.
-var tokenPattern = regexp.MustCompile(`^[A-Za-z0-9._~+/-]{26,512}=*$`)
+// It is compiled on use, since its repetition would add a millisecond to the start of every command.
+const tokenPattern = `^[A-Za-z0-9._~+/-]{26,512}=*$`
 
 // tokenDigest has a fixed length, so that a comparison does not show the token's.
 type tokenDigest [sha256.Size]byte
@@ -48,7 +49,7 @@ func loadOrCreateToken(path string) (tokenDigest, error) {
 		return tokenDigest{}, err
 	}
 	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
-	if !tokenPattern.MatchString(token) {
+	if !regexp.MustCompile(tokenPattern).MatchString(token) {
 		return tokenDigest{}, fmt.Errorf("%s does not hold one token of 26 to 512 letters, digits and ._~+/-; remove it to get a new token", path)
 	}
 	return sha256.Sum256([]byte(token)), nil

@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -21,6 +19,8 @@ type exchange struct {
 	collection string
 	parameters url.Values
 	body       []byte
+	// chargedBytes is what the request has acquired from bodyBytes.
+	chargedBytes int64
 	// idempotencyKey is empty until it has been validated.
 	idempotencyKey string
 }
@@ -29,10 +29,10 @@ func (e *exchange) runRoute(route *route) error {
 	if err := e.parseParameters(route.parameters); err != nil {
 		return err
 	}
+	defer func() { e.bodyBytes.Release(e.chargedBytes) }()
 	if err := e.readBody(route.maxBodyBytes); err != nil {
 		return err
 	}
-	defer e.bodyBytes.Release(int64(len(e.body)))
 	var cancel context.CancelFunc
 	e.ctx, cancel = context.WithTimeout(e.request.Context(), e.timeout)
 	defer cancel()
@@ -70,40 +70,4 @@ func (e *exchange) requireParameter(name string) (string, error) {
 		return value, nil
 	}
 	return "", newProblem(codeInvalidRequest, "the parameter %s is missing or empty", name)
-}
-
-// readBody sets e.body, and leaves its length acquired from e.bodyBytes.
-func (e *exchange) readBody(maxBytes int64) error {
-	reservedBytes := e.request.ContentLength
-	switch {
-	case reservedBytes == 0:
-		return nil
-	case reservedBytes > maxBytes:
-		return newBodyTooLargeProblem(maxBytes)
-	case e.request.Header.Get("Content-Encoding") != "" || strings.HasPrefix(e.request.Header.Get("Content-Type"), "multipart/"):
-		return newProblem(codeInvalidRequest, "the body must be the content itself, without a Content-Encoding or a multipart envelope")
-	case reservedBytes < 0:
-		reservedBytes = maxBytes
-	}
-	if !e.bodyBytes.TryAcquire(reservedBytes) {
-		ctx, cancel := context.WithTimeout(e.request.Context(), e.timeout)
-		defer cancel()
-		if e.bodyBytes.Acquire(ctx, reservedBytes) != nil {
-			return newProblem(codeOverloaded, "the bodies of the requests in progress have reached the limit of %d bytes", maxPendingBodyBytes)
-		}
-	}
-	defer func() { e.bodyBytes.Release(reservedBytes - int64(len(e.body))) }()
-	body, err := io.ReadAll(http.MaxBytesReader(e.writer, e.request.Body, reservedBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return newBodyTooLargeProblem(maxBytes)
-	}
-	if err != nil {
-		return newProblem(codeInvalidRequest, "the body is incomplete: %v", err)
-	}
-	e.body = body
-	return nil
-}
-
-func newBodyTooLargeProblem(maxBytes int64) error {
-	return newProblem(codeBodyTooLarge, "the body exceeds this path's limit of %d bytes", maxBytes)
 }

@@ -59,7 +59,7 @@ func TestExhaustedLimitsRejectAndRecover(t *testing.T) {
 		limit                *semaphore.Weighted
 		size                 int64
 	}{
-		{http.MethodPost, "transactions", "invalid", g.bodyBytes, maxPendingBodyBytes},
+		{http.MethodPost, "transactions", strings.Repeat("invalid", bodyChunkBytes), g.bodyBytes, maxPendingBodyBytes},
 		{http.MethodGet, "records?cursor=invalid", "", g.pageSlots, maxPageCount},
 	} {
 		for _, expectedStatus := range []int{http.StatusTooManyRequests, http.StatusBadRequest} {

@@ -6,6 +6,8 @@ info:
     One client of a Cordon ledger. Every answer comes from a receipt that the gateway has verified.
     A query parameter is percent-encoded bytes, in which + is a space. An unknown parameter is an error.
     Amounts and positions are 64-bit integers.
+    x-stream-content describes a response that the caller selects with Accept. It is not under content, where a
+    generated client would get the union of a page and a line as its type.
 servers:
   - url: http://127.0.0.1:8470
 security:
@@ -141,6 +143,7 @@ paths:
           description: One page or, if Accept is exactly application/x-ndjson, every item on a line of its own.
           content:
             application/json: {schema: {$ref: "#/components/schemas/RecordPage"}}
+          x-stream-content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/history:
@@ -159,6 +162,7 @@ paths:
           description: One page or, if Accept is exactly application/x-ndjson, every item on a line of its own.
           content:
             application/json: {schema: {$ref: "#/components/schemas/VersionPage"}}
+          x-stream-content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Version"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/changes:
@@ -219,7 +223,7 @@ paths:
       responses:
         "200":
           description: The contract.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Contract", required: [source, source_digest]}}}
+          content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Contract"}], required: [source, source_digest]}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/contracts/{name}/approval:
     put:
@@ -228,6 +232,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/collection"
         - $ref: "#/components/parameters/name"
+        - name: at
+          in: query
+          description: The position as of which the records that the source would protect were reviewed. The default is the latest.
+          schema: {type: string}
       requestBody:
         required: true
         description: The Starlark source, at most 128 KiB. Every member must approve the same bytes.
@@ -349,14 +357,15 @@ components:
         values: {type: array, items: {$ref: "#/components/schemas/Value"}, description: "What the operations returned, in order. A call's value is JSON text."}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         idempotency_key: {type: string, description: "Empty for an approval, and may be for an invalid request."}
-        receipt: {type: object, description: "With disclose, the file that `cordon receipt verify` checks."}
+        receipt: {type: object, additionalProperties: true, description: "With disclose, the file that `cordon receipt verify` checks."}
     Executions:
       type: object
       additionalProperties: false
-      required: [executions, searched_position, time]
+      required: [executions, searched_position, searched_since, time]
       properties:
-        executions: {type: array, items: {$ref: "#/components/schemas/Outcome"}, description: Empty if none is at or before searched_position.}
+        executions: {type: array, items: {$ref: "#/components/schemas/Outcome"}, description: Empty if none is between searched_since and searched_position.}
         searched_position: {$ref: "#/components/schemas/Position"}
+        searched_since: {type: string, format: date-time, description: The outcome of a transaction that was first sent before this time may have expired.}
         time: {type: string, format: date-time, description: A copy that was signed more than 61 s before this time can no longer execute.}
     ValueFields:
       type: object
@@ -418,21 +427,24 @@ components:
         values: {type: array, items: {$ref: "#/components/schemas/Value"}}
     PageFields:
       type: object
-      required: [position, items]
+      required: [position]
       properties:
         position: {$ref: "#/components/schemas/Position"}
         cursor: {type: string, description: "Absent after the last page. A page may be short, or empty, and still have one."}
     RecordPage:
       allOf: [{$ref: "#/components/schemas/PageFields"}]
       unevaluatedProperties: false
+      required: [items]
       properties: {items: {type: array, items: {$ref: "#/components/schemas/Record"}}}
     VersionPage:
       allOf: [{$ref: "#/components/schemas/PageFields"}]
       unevaluatedProperties: false
+      required: [items]
       properties: {items: {type: array, items: {$ref: "#/components/schemas/Version"}}}
     ChangePage:
       allOf: [{$ref: "#/components/schemas/PageFields"}]
       unevaluatedProperties: false
+      required: [items]
       properties: {items: {type: array, items: {$ref: "#/components/schemas/Change"}}}
     Contract:
       type: object
@@ -465,3 +477,4 @@ components:
         id: {type: string}
         waiting_for: {$ref: "#/components/schemas/Names", description: Empty if the source is installed.}
         contract: {$ref: "#/components/schemas/Contract"}
+        hint: {type: string, description: Advice if members have approved different sources.}

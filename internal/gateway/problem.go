@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -85,7 +84,7 @@ func convertError(err error) *problem {
 		}
 		return newProblem(code, "%v: %s", err, clientjson.ExplainReason(failure.Reason))
 	}
-	if errors.Is(err, context.DeadlineExceeded) {
+	if errors.Is(err, client.ErrUnreachable) {
 		return newProblem(codeUnavailable, "%v: check that the orderers are running", err)
 	}
 	return newProblem(codeUnavailable, "%v", err)

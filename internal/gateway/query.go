@@ -162,8 +162,9 @@ func (e *exchange) getOutcome() error {
 	return e.sendJSON(struct {
 		Executions []clientjson.Outcome `json:"executions"`
 		Position   uint64               `json:"searched_position"`
+		Since      time.Time            `json:"searched_since"`
 		Time       time.Time            `json:"time"`
-	}{executions, outcome.Position, outcome.Time})
+	}{executions, outcome.Position, outcome.Since, outcome.Time})
 }
 
 func (e *exchange) listCollections() error {

@@ -45,7 +45,7 @@ var routes = []route{
 	{http.MethodGet, collectionPath + "/feed", []string{"prefix", "after", "until", "via"}, 0, (*exchange).streamFeed},
 	{http.MethodGet, collectionPath + "/contracts", nil, 0, (*exchange).listContracts},
 	{http.MethodGet, collectionPath + "/contracts/{name}", []string{"digest"}, 0, (*exchange).getContract},
-	{http.MethodPut, collectionPath + "/contracts/{name}/approval", nil, script.MaxSourceBytes, (*exchange).approveContract},
+	{http.MethodPut, collectionPath + "/contracts/{name}/approval", []string{"at"}, script.MaxSourceBytes, (*exchange).approveContract},
 }
 
 func (g *gateway) buildMux() *http.ServeMux {

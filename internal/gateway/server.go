@@ -10,12 +10,14 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
@@ -26,7 +28,7 @@ const (
 	maxConnections = 4096
 	// maxHeaderBytes includes the URL, and holds the longest key, prefix and cursor when percent-encoded.
 	maxHeaderBytes = 64 << 10
-	// maxPendingBodyBytes bounds the bodies of all requests in progress.
+	// maxPendingBodyBytes bounds the bodies in progress that have at least bodyChunkBytes.
 	maxPendingBodyBytes = 256 << 20
 	// maxPageCount bounds the pages that are being read or sent, and maxStreamCount the open streams.
 	maxPageCount, maxStreamCount = 64, 256
@@ -64,6 +66,8 @@ type gateway struct {
 	// stopping ends when the shutdown begins.
 	stopping                          context.Context
 	bodyBytes, pageSlots, streamSlots *semaphore.Weighted
+	// headroomMutex lets one request at a time test the headroom of bodyBytes.
+	headroomMutex sync.Mutex
 }
 
 // Run serves until ctx ends, and then finishes the requests in progress. It prints its URL once it listens.
@@ -121,7 +125,7 @@ func (o *Options) resolveEndpoint() (*net.TCPAddr, *tls.Config, error) {
 	case o.CertificatePath == "":
 		return address, nil, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(o.CertificatePath, o.KeyPath)
+	certificate, err := boundedfile.LoadKeyPair(o.CertificatePath, o.KeyPath)
 	if err != nil {
 		return nil, nil, fmt.Errorf("load --tls-cert and --tls-key: %w", err)
 	}

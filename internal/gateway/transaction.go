@@ -136,6 +136,9 @@ func explainOutcome(result client.Result, outcome *transactionOutcome, remedy st
 		failure = convertError(result.Err)
 	default:
 		failure = newProblem(codeUnknownOutcome, "%v: %s. It may have applied; to find out without applying it twice, %s", result.Err, explanation, remedy)
+		if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown && unknown.IsReadOnly() {
+			failure = newProblem(codeUnknownOutcome, "%v: %s. Nothing has changed; repeat the request", result.Err, explanation)
+		}
 	}
 	failure.Outcome = outcome
 	return failure
@@ -146,9 +149,14 @@ func (e *exchange) buildNotSentOutcome(cause error) *transactionOutcome {
 }
 
 func (e *exchange) approveContract() error {
-	approval, err := e.ledger.ApproveContract(e.ctx, e.collection, client.Contract{Name: e.request.PathValue("name"), Source: e.body})
+	review, err := e.parseQuery("at")
+	if err != nil {
+		return err
+	}
+	approved := client.Contract{Name: e.request.PathValue("name"), Source: e.body, ReviewedPosition: review.At}
+	approval, err := e.ledger.ApproveContract(e.ctx, e.collection, approved)
 	if err == nil {
-		return e.sendJSON(clientjson.ConvertApproval(approval))
+		return e.sendJSON(clientjson.DescribeApproval(e.ctx, e.ledger, e.collection, approval))
 	}
 	result := client.Result{Err: err}
 	if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
@@ -11,11 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
-
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"pinegate.example/cordon/internal/deploy/genesis"
 	"pinegate.example/cordon/internal/ledger"
@@ -30,8 +24,6 @@ const (
 	valueColumn = "value"
 )
 
-var replacementCharacter = []byte("\uFFFD")
-
 // Options say how rows become records. Column names ignore letter case.
 type Options struct {
 	// KeyColumns are joined by "/" after KeyPrefix. Empty means the column "key".
@@ -43,6 +35,8 @@ type Options struct {
 	Format string
 	// Encoding applies to a file without a byte-order mark. Empty means UTF-8.
 	Encoding string
+	// HeaderLine is the line number of the header in each CSV file. Zero means that it is detected.
+	HeaderLine int
 }
 
 // visitFunc receives a record and the line on which its row starts. It must copy what it retains.
@@ -84,36 +78,21 @@ func (f *Files) LocateDuplicate(duplicateKey []byte) error {
 }
 
 func (f *Files) readFile(path string, visit visitFunc) error {
-	textEncoding := encoding.Nop
-	if f.Encoding != "" {
-		var err error
-		if textEncoding, err = htmlindex.Get(f.Encoding); err != nil {
-			return fmt.Errorf("unknown encoding %q; try utf-8, windows-1252 or shift_jis", f.Encoding)
-		}
-	}
-	// A decoder replaces invalid bytes with U+FFFD. UTF-8 needs none, and the row parsers validate it.
-	if textEncoding == unicode.UTF8 {
-		textEncoding = encoding.Nop
-	}
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	input := &countingReader{Reader: file, total: &f.ReadBytes}
-	text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(input, 256<<10), unicode.BOMOverride(textEncoding.NewDecoder())), maxRowBytes)
+	text, err := newTextReader(countingReader{file, &f.ReadBytes}, f.Encoding)
+	if err != nil {
+		return err
+	}
 	checkAndVisit := func(line int, key, value []byte) error {
-		input.rowBytes = 0
 		if len(key) > ledger.MaxKeyBytes || len(value) > ledger.MaxValueBytes {
-			return fmt.Errorf("line %d: a key of %d bytes or a value of %d bytes exceeds the limits of %d and %d", line, len(key), len(value), ledger.MaxKeyBytes, ledger.MaxValueBytes)
+			return fmt.Errorf("a key of %d bytes or a value of %d bytes exceeds the limits of %d and %d",
+				len(key), len(value), ledger.MaxKeyBytes, ledger.MaxValueBytes)
 		}
-		if textEncoding != encoding.Nop && (bytes.Contains(key, replacementCharacter) || bytes.Contains(value, replacementCharacter)) {
-			return fmt.Errorf("line %d: the text is not valid in --encoding %s", line, f.Encoding)
-		}
-		if err := visit(line, key, value); err != nil {
-			return fmt.Errorf("line %d: %w", line, err)
-		}
-		return nil
+		return visit(line, key, value)
 	}
 	switch cmp.Or(f.Format, strings.ToLower(strings.TrimPrefix(filepath.Ext(path), "."))) {
 	case "jsonl", "ndjson", "json":
@@ -145,21 +124,15 @@ func (o Options) appendKeyPart(key []byte, index int, part []byte) ([]byte, erro
 	return append(append(key, '/'), part...), nil
 }
 
-// countingReader also bounds the input between two rows, which an unclosed quote would make unbounded.
+// countingReader adds the number of bytes that it reads to total.
 type countingReader struct {
 	io.Reader
-	total    *atomic.Int64
-	rowBytes int
+	total *atomic.Int64
 }
 
 // Read implements io.Reader.
-func (r *countingReader) Read(buffer []byte) (int, error) {
-	// The limit allows for the buffers and for UTF-16.
-	if r.rowBytes > 8*maxRowBytes {
-		return 0, fmt.Errorf("no row ends within %d bytes; look for an unclosed quote", maxRowBytes)
-	}
+func (r countingReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
-	r.rowBytes += count
 	r.total.Add(int64(count))
 	return count, err
 }

@@ -1,12 +1,11 @@
 package importer
 
 import (
-	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -23,6 +22,8 @@ type jsonRow struct {
 	decoder jsontext.Decoder
 	input   bytes.Buffer
 	fields  []jsonField
+	// hasFieldValues and hasObjectValues record whether an earlier line's value was one field, or the whole object.
+	hasFieldValues, hasObjectValues bool
 }
 
 type jsonField struct {
@@ -30,25 +31,20 @@ type jsonField struct {
 	value jsontext.Value
 }
 
-func (o Options) readJSONLines(text *bufio.Reader, visit visitFunc) error {
+func (o Options) readJSONLines(text *textReader, visit visitFunc) error {
 	row := &jsonRow{Options: o}
 	var key, value []byte
-	for line, isLast := 1, false; !isLast; line++ {
-		content, err := text.ReadSlice('\n')
-		if isLast = errors.Is(err, io.EOF); err != nil && !isLast {
-			return fmt.Errorf("line %d is unreadable or exceeds %d bytes: %w", line, maxRowBytes, err)
+	return text.scanRows(1, splitLine, func(line int, content []byte) (err error) {
+		content = trimLine(content)
+		if len(content) == 0 {
+			return nil
 		}
-		if content = bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\uFEFF"))); len(content) == 0 {
-			continue
-		}
-		if key, value, err = row.convertLine(content, key[:0], value[:0]); err != nil {
-			return fmt.Errorf("line %d: %w", line, err)
-		}
-		if err := visit(line, key, value); err != nil {
+		key, value, err = row.convertLine(content, key[:0], value[:0])
+		if err != nil {
 			return err
 		}
-	}
-	return nil
+		return visit(line, key, value)
+	})
 }
 
 // parseLine fills fields. It drops the decoder's errors, which quote the input.
@@ -88,12 +84,18 @@ func unquoteValue(value jsontext.Value) []byte {
 	return text
 }
 
-// findField prefers the exact name to one in another letter case. It returns nil for null.
-func (r *jsonRow) findField(name string) jsontext.Value {
+// findIndex prefers the exact name to one in another letter case. It returns -1 if there is neither.
+func (r *jsonRow) findIndex(name string) int {
 	index := slices.IndexFunc(r.fields, func(field jsonField) bool { return string(field.name) == name })
 	if index < 0 {
 		index = slices.IndexFunc(r.fields, func(field jsonField) bool { return bytes.EqualFold(field.name, []byte(name)) })
 	}
+	return index
+}
+
+// findField returns nil for a field that is absent or null.
+func (r *jsonRow) findField(name string) jsontext.Value {
+	index := r.findIndex(name)
 	if index < 0 || r.fields[index].value.Kind() == 'n' {
 		return nil
 	}
@@ -129,16 +131,20 @@ func (r *jsonRow) convertLine(content, key, value []byte) (_, _ []byte, err erro
 			return nil, nil, err
 		}
 	}
-	name := r.ValueColumn
-	if name == "" && len(r.fields) == len(keyColumns)+1 {
-		name = valueColumn
+	name := cmp.Or(r.ValueColumn, valueColumn)
+	isFieldValue := r.ValueColumn != "" ||
+		len(r.fields) == len(keyColumns)+1 && (r.findIndex(name) >= 0 || r.findIndex(name+base64Suffix) >= 0)
+	r.hasFieldValues, r.hasObjectValues = r.hasFieldValues || isFieldValue, r.hasObjectValues || !isFieldValue
+	if r.hasFieldValues && r.hasObjectValues {
+		return nil, nil, fmt.Errorf("some lines have only the key and the field %q, and others do not, so the value "+
+			"could be that field or the whole object; give all lines the same fields, or pass --value", name)
 	}
-	if name != "" {
-		if field, found, err := r.readField(name); found {
-			return key, append(value, field...), err
-		} else if r.ValueColumn != "" {
-			return nil, nil, fmt.Errorf("field %q is missing or null", name)
+	if isFieldValue {
+		field, found, err := r.readField(name)
+		if !found {
+			return nil, nil, fmt.Errorf(`field %q is missing or null; write "" for an empty value, or delete the line`, name)
 		}
+		return key, append(value, field...), err
 	}
 	// Compacting keeps the spelling of strings and numbers.
 	row := jsontext.Value(append(value, content...))

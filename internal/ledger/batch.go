@@ -5,57 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"pinegate.example/cordon/internal/wire"
 )
-
-// SubmissionID routes replies. It is a prefix of the hash of the encoded submission.
-type SubmissionID [16]byte
-
-// ComputeSubmissionID returns the ID of an encoded submission.
-func ComputeSubmissionID(encoded []byte) SubmissionID {
-	hash := ComputeHash("submission", encoded)
-	return SubmissionID(hash[:len(SubmissionID{})])
-}
-
-// Submission is a submission with a well-formed envelope and an opaque body.
-type Submission struct {
-	Encoded  []byte
-	Body     wire.Submission
-	Envelope wire.Envelope
-}
-
-// GetReplyingCluster returns the cluster that answers the submission.
-func (s *Submission) GetReplyingCluster() ClusterID {
-	return ClusterID{CompanyID(s.Envelope.Company), int(s.Envelope.Shard)}
-}
-
-// ParseSubmission decodes a submission to collection and validates its envelope.
-func ParseSubmission(collection *Collection, encoded []byte) (*Submission, error) {
-	if len(encoded) > MaxSubmissionBytes {
-		return nil, fmt.Errorf("submission of %d bytes exceeds %d", len(encoded), MaxSubmissionBytes)
-	}
-	submission := &Submission{Encoded: encoded}
-	if err := submission.Body.UnmarshalVTUnsafe(encoded); err != nil {
-		return nil, fmt.Errorf("decode submission: %w", err)
-	}
-	// The limit has room for one minimum per dependency.
-	if limit := 64 + 24*collection.getMaxVectorLength(); len(submission.Body.Envelope) > limit {
-		return nil, fmt.Errorf("envelope of %d bytes exceeds %d", len(submission.Body.Envelope), limit)
-	}
-	envelope := &submission.Envelope
-	if err := envelope.UnmarshalVTUnsafe(submission.Body.Envelope); err != nil {
-		return nil, fmt.Errorf("decode envelope: %w", err)
-	}
-	if CollectionID(envelope.Collection) != collection.ID {
-		return nil, errors.New("envelope names another collection")
-	}
-	if envelope.TransactionCount < 1 || envelope.TransactionCount > MaxTransactionsPerSubmission {
-		return nil, fmt.Errorf("transaction count %d is outside 1..%d", envelope.TransactionCount, MaxTransactionsPerSubmission)
-	}
-	return submission, nil
-}
 
 // Minimum is a lower bound on one entry of a block's dependency vector.
 type Minimum struct {
@@ -65,15 +19,9 @@ type Minimum struct {
 
 // Batch is a well-formed batch.
 type Batch struct {
-	Encoded []byte
-	Digest  Hash
-	Origin  NodeID
-	// Section is the origin's shard, or the shard count for the cross section.
-	Section          int
-	Submissions      []*Submission
-	TransactionCount int
-	// Minimums holds the submissions' highest minimum for each collection, in ascending order of ID.
-	Minimums []Minimum
+	BatchSummary
+	Encoded     []byte
+	Submissions []*Submission
 	// IsRecovery marks the empty batch of an orderer that lost its votes.
 	IsRecovery bool
 }
@@ -83,26 +31,39 @@ func ComputeBatchDigest(encoded []byte) Hash { return ComputeHash("batch", encod
 
 // ParseBatch decodes and validates a batch of collection.
 func (p Parameters) ParseBatch(collection *Collection, encoded []byte) (*Batch, error) {
+	batch, err := p.ParseHashedBatch(collection, encoded, Hash{})
+	if err == nil {
+		batch.Digest = ComputeBatchDigest(encoded)
+	}
+	return batch, err
+}
+
+// maxSubmissionsPerAllocation bounds the memory that a malformed batch takes before its first invalid submission is found.
+const maxSubmissionsPerAllocation = 32
+
+// ParseHashedBatch is ParseBatch for a caller that has computed the digest of encoded.
+func (p Parameters) ParseHashedBatch(collection *Collection, encoded []byte, digest Hash) (*Batch, error) {
 	if len(encoded) > MaxBatchBytes {
 		return nil, fmt.Errorf("batch of %d bytes exceeds %d", len(encoded), MaxBatchBytes)
 	}
 	var body wire.Batch
-	if limit := MaxTransactionsPerBatch + 2; wire.ExceedsFieldLimit(&body, encoded, limit) {
+	if limit := MaxTransactionsPerBatch + 3; wire.ExceedsFieldLimit(&body, encoded, limit) {
 		return nil, fmt.Errorf("batch is malformed, or its field count exceeds %d", limit)
 	}
 	if err := body.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, fmt.Errorf("decode batch: %w", err)
 	}
 	batch := &Batch{
-		Encoded:     encoded,
-		Digest:      ComputeBatchDigest(encoded),
-		Origin:      NodeID(body.Origin),
+		Encoded: encoded,
+		BatchSummary: BatchSummary{
+			Digest: digest, Origin: NodeID(body.Origin), BaseHeight: body.BaseHeight, ByteCount: len(encoded),
+		},
 		Submissions: make([]*Submission, 0, len(body.Submissions)),
 		IsRecovery:  len(body.RecoveryNonce) > 0,
 	}
 	cluster := batch.Origin.Cluster()
-	if !collection.HasMember(cluster.Company) || batch.Origin.Role() != RoleOrderer || !p.IsNode(batch.Origin) {
-		return nil, fmt.Errorf("batch origin %s is not a member's orderer", batch.Origin)
+	if err := p.checkOrigin(collection, batch.Origin); err != nil {
+		return nil, err
 	}
 	if batch.IsRecovery != (len(body.Submissions) == 0) {
 		return nil, errors.New("batch must hold either submissions or a recovery nonce")
@@ -111,9 +72,14 @@ func (p Parameters) ParseBatch(collection *Collection, encoded []byte) (*Batch, 
 	if body.CrossShard {
 		batch.Section = p.ShardCount
 	}
-	for _, encodedSubmission := range body.Submissions {
-		submission, err := ParseSubmission(collection, encodedSubmission)
-		if err != nil {
+	var unused []Submission
+	for index, encodedSubmission := range body.Submissions {
+		if len(unused) == 0 {
+			unused = make([]Submission, min(len(body.Submissions)-index, maxSubmissionsPerAllocation))
+		}
+		submission := &unused[0]
+		unused = unused[1:]
+		if err := submission.decodeFields(collection, encodedSubmission); err != nil {
 			return nil, err
 		}
 		if submission.GetReplyingCluster() != cluster || submission.Envelope.CrossShard != body.CrossShard {
@@ -132,6 +98,7 @@ func (p Parameters) ParseBatch(collection *Collection, encoded []byte) (*Batch, 
 func (b *Batch) addSubmission(submission *Submission) {
 	b.Submissions = append(b.Submissions, submission)
 	b.TransactionCount += int(submission.Envelope.TransactionCount)
+	b.ReservedBytes = addReservedBytes(b.ReservedBytes, submission.Envelope.ResultBytes)
 	for _, minimum := range submission.Envelope.Minimums {
 		id := CollectionID(minimum.Collection)
 		index, found := slices.BinarySearchFunc(b.Minimums, id, func(m Minimum, id CollectionID) int { return cmp.Compare(m.Collection, id) })
@@ -145,21 +112,13 @@ func (b *Batch) addSubmission(submission *Submission) {
 // ParseBatches applies ParseBatch to a copy of each of encoded, so that a batch
 // does not retain a message whose size its sender chose.
 func (p Parameters) ParseBatches(collection *Collection, encoded [][]byte) ([]*Batch, error) {
-	return p.parseBatches(collection, encoded, bytes.Clone)
-}
-
-func (p Parameters) parseBatchesInPlace(collection *Collection, encoded [][]byte) ([]*Batch, error) {
-	return p.parseBatches(collection, encoded, slices.Clip)
-}
-
-func (p Parameters) parseBatches(collection *Collection, encoded [][]byte, retain func([]byte) []byte) ([]*Batch, error) {
 	if len(encoded) > MaxBatchesPerBlock {
 		return nil, fmt.Errorf("%d batches exceed %d", len(encoded), MaxBatchesPerBlock)
 	}
 	batches := make([]*Batch, len(encoded))
 	for index := range encoded {
 		var err error
-		if batches[index], err = p.ParseBatch(collection, retain(encoded[index])); err != nil {
+		if batches[index], err = p.ParseBatch(collection, bytes.Clone(encoded[index])); err != nil {
 			return nil, err
 		}
 	}
@@ -175,27 +134,47 @@ func EncodeBatches(batches []*Batch) [][]byte {
 	return encoded
 }
 
-// IsSatisfiedBy reports whether each entry of header's vector meets the batch's minimum.
-func (b *Batch) IsSatisfiedBy(header *Header) bool {
-	for _, minimum := range b.Minimums {
-		if index, found := header.FindDependency(minimum.Collection); found && header.DependencyPositions[index] < minimum.Position {
-			return false
-		}
-	}
-	return true
-}
-
 // SummarizeSection returns the header's commitment to a section's batches.
 func SummarizeSection(batches []*Batch) *wire.SectionSummary {
-	summary := &wire.SectionSummary{}
-	digests := make([]byte, 0, len(batches)*len(Hash{}))
+	var builder sectionBuilder
 	for _, batch := range batches {
-		summary.TransactionCount += uint32(batch.TransactionCount)
-		summary.ByteCount += uint32(len(batch.Encoded))
-		digests = append(digests, batch.Digest[:]...)
+		builder.addBatch(&batch.BatchSummary)
 	}
-	summary.Digest = computeSectionDigest(digests)
-	return summary
+	return builder.buildSummary()
+}
+
+// SummarizeSections returns the header's commitment to each section, and each section's
+// concatenated digests, for a block with the given batches in position order.
+func (p Parameters) SummarizeSections(batches []*BatchSummary) (sections []*wire.SectionSummary, digests [][]byte) {
+	sections, digests = make([]*wire.SectionSummary, p.ShardCount+1), make([][]byte, p.ShardCount+1)
+	builders := make([]sectionBuilder, len(sections))
+	for _, batch := range batches {
+		builders[batch.Section].addBatch(batch)
+	}
+	for section := range sections {
+		sections[section], digests[section] = builders[section].buildSummary(), builders[section].digests
+	}
+	return sections, digests
+}
+
+type sectionBuilder struct {
+	transactionCount, byteCount int
+	reservedBytes               uint32
+	digests                     []byte
+}
+
+func (b *sectionBuilder) addBatch(batch *BatchSummary) {
+	b.transactionCount += batch.TransactionCount
+	b.byteCount += batch.ByteCount
+	b.reservedBytes = addReservedBytes(b.reservedBytes, batch.ReservedBytes)
+	b.digests = append(b.digests, batch.Digest[:]...)
+}
+
+func (b *sectionBuilder) buildSummary() *wire.SectionSummary {
+	return &wire.SectionSummary{
+		TransactionCount: uint32(b.transactionCount), ByteCount: uint32(min(b.byteCount, math.MaxUint32)),
+		Digest: computeSectionDigest(b.digests), ReservedBytes: b.reservedBytes,
+	}
 }
 
 // computeSectionDigest takes the concatenated digests of a section's batches. An empty section has no digest.

@@ -95,10 +95,19 @@ func TestHeaderCommitsToBatchesAndPositions(t *testing.T) {
 	if header.GetSectionStart(2) != 5 || header.GetLastPosition() != 6 {
 		t.Errorf("the cross section holds positions %d..%d, expected 5..6", header.GetSectionStart(2), header.GetLastPosition())
 	}
-	checkError(t, header.CheckBatches(batches), "")
-	checkError(t, header.CheckBatches(batches[1:]), "section 0")
-	checkError(t, header.CheckBatches(append(slices.Clone(batches), batches[2])), "section 2")
-	checkError(t, header.CheckBatches([]*ledger.Batch{batches[1], batches[0], batches[2]}), "section order")
+	held := []*ledger.Batch{batches[0], batches[2]}
+	checkError(t, header.CheckBatches(0, held), "")
+	checkError(t, header.CheckBatches(1, batches[1:]), "")
+	checkError(t, header.CheckBatches(0, batches), "remote section 1")
+	checkError(t, header.CheckBatches(0, held[1:]), "section 0")
+	checkError(t, header.CheckBatches(0, append(slices.Clone(held), batches[2])), "section 2")
+	first, second := batches[0].Digest[:], batches[1].Digest[:]
+	for index, digests := range [][][]byte{{nil, second}, nil, {nil, first}, {first, second}, {nil, second, nil}} {
+		if _, err := header.ParseRemoteDigests(0, digests); (err == nil) != (index == 0) {
+			t.Errorf("remote digests %d: error is %v", index, err)
+		}
+	}
+	checkError(t, header.CheckBatches(0, []*ledger.Batch{batches[1], batches[0], batches[2]}), "section order")
 }
 
 func TestWindowHoldsTheNextCheckpoints(t *testing.T) {

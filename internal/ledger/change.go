@@ -36,6 +36,12 @@ func ParseChange(encoded []byte) (*Change, error) {
 	if kindCount != 1 || isRotation != (len(change.PublicKey) > 0) {
 		return nil, errors.New("change must have one of a dependency, a key epoch with a public key, and a seat")
 	}
+	if change.FormatVersion != 0 && !isRotation {
+		return nil, errors.New("change has a format version, but is not a key rotation")
+	}
+	if err := checkFormatVersion(change.FormatVersion); err != nil {
+		return nil, fmt.Errorf("change: %w", err)
+	}
 	return change, nil
 }
 
@@ -67,7 +73,7 @@ func (c *Change) ListApprovers(collection *Collection) []CompanyID {
 // IsApplicable reports whether a child of parent may carry the change. Once false, it stays false.
 func (c *Change) IsApplicable(parent *Header) bool {
 	if c.KeyEpoch != 0 {
-		return c.KeyEpoch > parent.KeyEpoch
+		return c.KeyEpoch > parent.KeyEpoch && c.GetFormat() >= parent.GetFormat()
 	}
 	if c.Seat != nil {
 		seat, isMember := parent.collection.FindSeat(CompanyID(c.Seat.Company))
@@ -80,10 +86,11 @@ func (c *Change) IsApplicable(parent *Header) bool {
 // setConfiguration sets the fields of a child of parent that follow from change, which may be nil.
 func setConfiguration(fields *wire.Header, parent *Header, change *Change) {
 	fields.AddedDependencies, fields.KeyEpoch, fields.SeatVersions = parent.AddedDependencies, parent.KeyEpoch, parent.SeatVersions
+	fields.FormatVersion = parent.FormatVersion
 	switch {
 	case change == nil:
 	case change.KeyEpoch != 0:
-		fields.KeyEpoch = change.KeyEpoch
+		fields.KeyEpoch, fields.FormatVersion = change.KeyEpoch, change.FormatVersion
 	case change.Seat != nil:
 		fields.SeatVersions = make([]*wire.SeatVersion, len(parent.collection.Seats))
 		for index, seat := range parent.collection.Seats {
@@ -108,6 +115,9 @@ func checkConfiguration(header, parent *Header) error {
 	}
 	var expected wire.Header
 	setConfiguration(&expected, parent, header.Change)
+	if header.FormatVersion != expected.FormatVersion {
+		return errors.New("its format does not follow from its parent's and its change")
+	}
 	if !slices.Equal(header.AddedDependencies, expected.AddedDependencies) || header.KeyEpoch != expected.KeyEpoch ||
 		!slices.EqualFunc(header.SeatVersions, expected.SeatVersions, isSameVersion) {
 		return errors.New("its configuration does not follow from its parent's and its change")

@@ -43,16 +43,16 @@ func TestChangeNeedsEveryMembersSignature(t *testing.T) {
 		{[]ledger.CompanyID{1, 1}, "invalid signature of supplier"},
 		{[]ledger.CompanyID{2, 2}, "invalid signature of maker"},
 	} {
-		header := f.buildEmptyChild(ledger.NewGenesisHeader(f.shared), 0, f.signChange(&wire.Change{KeyEpoch: 1, PublicKey: []byte{1}}, test.signers...))
+		header := f.buildEmptyChild(ledger.NewGenesisHeader(f.shared), 0, f.signChange(&wire.Change{KeyEpoch: 1, PublicKey: []byte{1}, FormatVersion: 2}, test.signers...))
 		checkError(t, f.VerifyChange(f.shared, header), test.expected)
 	}
-	header := f.buildEmptyChild(ledger.NewGenesisHeader(f.private), 1, f.signChange(&wire.Change{KeyEpoch: 1, PublicKey: []byte{1}}, 1))
+	header := f.buildEmptyChild(ledger.NewGenesisHeader(f.private), 1, f.signChange(&wire.Change{KeyEpoch: 1, PublicKey: []byte{1}, FormatVersion: 2}, 1))
 	checkError(t, f.VerifyChange(f.private, header), "another collection")
 }
 
 func TestConfigurationFollowsFromChanges(t *testing.T) {
 	f := getFixture()
-	addition, rotation := f.signChange(&wire.Change{AddedDependency: 9}), f.signChange(&wire.Change{KeyEpoch: 2, PublicKey: []byte{1}})
+	addition, rotation := f.signChange(&wire.Change{AddedDependency: 9}), f.signChange(&wire.Change{KeyEpoch: 2, PublicKey: []byte{1}, FormatVersion: 2})
 	parent := ledger.NewGenesisHeader(f.shared)
 	for _, change := range []*wire.SignedChange{addition, rotation, nil} {
 		header := require.Value(f.ParseHeader(f.shared, f.buildEmptyChild(parent, 1, change).Encoded))
@@ -81,13 +81,15 @@ func TestConfigurationFollowsFromChanges(t *testing.T) {
 		{"change must", func(h *wire.Header) { h.SignedChange = f.signChange(&wire.Change{}) }},
 		{"change must", func(h *wire.Header) { h.SignedChange = f.signChange(&wire.Change{KeyEpoch: 3}) }},
 	} {
-		fields := proto.CloneOf(&f.buildEmptyChild(parent, 1, nil).Header)
-		test.edit(fields)
-		header, err := f.ParseHeader(f.shared, wire.Encode(fields))
-		if err == nil {
-			err = f.CheckExtends(header, parent)
-		}
-		checkError(t, err, test.expected)
+		t.Run(test.expected, func(t *testing.T) {
+			fields := proto.CloneOf(&f.buildEmptyChild(parent, 1, nil).Header)
+			test.edit(fields)
+			header, err := f.ParseHeader(f.shared, wire.Encode(fields))
+			if err == nil {
+				err = f.CheckExtends(header, parent)
+			}
+			checkError(t, err, test.expected)
+		})
 	}
 }
 

@@ -41,6 +41,8 @@ type Collection struct {
 	GenesisMACs [][]byte
 	// GenesisHash is the parent hash of block 1.
 	GenesisHash Hash
+	// Format is the descriptor's, which applies to the genesis and to key epoch 0. See Header.GetFormat.
+	Format Format
 }
 
 // FindSeat returns the index in the committee of company's cluster.
@@ -86,6 +88,10 @@ func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor) (*Collection
 		PublicKey:   descriptor.PublicKey,
 		GenesisMACs: descriptor.GenesisMacs,
 		GenesisHash: ComputeHash("genesis", message),
+		Format:      decodeFormat(descriptor.FormatVersion),
+	}
+	if err := checkFormatVersion(descriptor.FormatVersion); err != nil {
+		return nil, fmt.Errorf("descriptor of %q: %w", descriptor.Name, err)
 	}
 	if len(descriptor.Committee) == 0 || len(descriptor.Committee) != len(signed.Signatures) ||
 		len(descriptor.GenesisMacs) != d.ShardCount {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -66,22 +65,6 @@ func (d *Directory) verifyAttestations(generation uint32, message []byte, attest
 	return valid[:len(first)], nil
 }
 
-// MergeAttestations returns the union of two lists that passed CheckBlockAttesters, with copies of
-// added's elements. It returns nil if they name two clusters, or two signatures of one orderer.
-func MergeAttestations(held, added []*wire.Signature) []*wire.Signature {
-	merged := slices.Clone(held)
-	for _, attestation := range added {
-		index, isHeld := slices.BinarySearchFunc(merged, attestation, func(a, b *wire.Signature) int { return cmp.Compare(a.Signer, b.Signer) })
-		if NodeID(attestation.Signer).Cluster() != NodeID(held[0].Signer).Cluster() || isHeld && !bytes.Equal(merged[index].Signature, attestation.Signature) {
-			return nil
-		}
-		if !isHeld {
-			merged = slices.Insert(merged, index, CopySignature(attestation))
-		}
-	}
-	return merged
-}
-
 // CopySignature drops unknown fields, and the reference into a message buffer.
 func CopySignature(signature *wire.Signature) *wire.Signature {
 	return &wire.Signature{Signer: signature.GetSigner(), Signature: bytes.Clone(signature.GetSignature())}
@@ -140,18 +123,33 @@ func (d *Directory) VerifyBlockAttestations(receiver ClusterID, header *Header, 
 // VerifyDelivery checks that encoded is receiver's part of the committed block
 // with the given header, which the caller parsed from encoded.Header. Parsing
 // comes first so that the caller can drop a duplicate cheaply. The result
-// points into encoded; see CopyDelivery.
-func (d *Directory) VerifyDelivery(collection *Collection, receiver ClusterID, header *Header, encoded *wire.Delivery) (*Delivery, error) {
+// points into encoded; see CopyDelivery. parsed may hold, in the order of the
+// delivery's batches, those that the caller has already parsed, and nil for the others.
+func (d *Directory) VerifyDelivery(
+	collection *Collection, receiver ClusterID, header *Header, encoded *wire.Delivery, parsed ...*Batch,
+) (*Delivery, error) {
 	attestations, err := d.VerifyBlockAttestations(receiver, header, encoded.Attestations)
 	if err != nil {
 		return nil, err
 	}
-	delivery := &Delivery{Header: header, Attestations: attestations}
-	if delivery.ShardBatches, err = d.parseBatchesInPlace(collection, encoded.ShardBatches); err != nil {
-		return nil, err
+	encodedBatches, shardBatchCount := slices.Concat(encoded.ShardBatches, encoded.CrossBatches), len(encoded.ShardBatches)
+	if len(encodedBatches) > MaxBatchesPerBlock {
+		return nil, fmt.Errorf("%d batches exceed %d", len(encodedBatches), MaxBatchesPerBlock)
 	}
-	if delivery.CrossBatches, err = d.parseBatchesInPlace(collection, encoded.CrossBatches); err != nil {
-		return nil, err
+	batches := make([]*Batch, len(encodedBatches))
+	copy(batches, parsed)
+	for index, encodedBatch := range encodedBatches {
+		if batches[index] != nil && bytes.Equal(batches[index].Encoded, encodedBatch) {
+			continue
+		}
+		batches[index], err = d.ParseBatch(collection, slices.Clip(encodedBatch))
+		if err != nil {
+			return nil, err
+		}
+	}
+	delivery := &Delivery{
+		Header: header, Attestations: attestations,
+		ShardBatches: slices.Clip(batches[:shardBatchCount]), CrossBatches: batches[shardBatchCount:],
 	}
 	err = errors.Join(header.CheckSection(receiver.Shard, delivery.ShardBatches), header.CheckSection(d.ShardCount, delivery.CrossBatches))
 	if err != nil {

@@ -37,6 +37,16 @@ type Company struct {
 // GetGeneration returns the number of orderers that the company has replaced.
 func (c *Company) GetGeneration() uint32 { return uint32(len(c.retiredKeys)) }
 
+// GetKeyGeneration returns the first generation in which orderer has its current key.
+func (c *Company) GetKeyGeneration(orderer NodeID) uint32 {
+	for index, key := range slices.Backward(c.retiredKeys) {
+		if key.orderer == orderer {
+			return uint32(index) + 1
+		}
+	}
+	return 0
+}
+
 type retiredKey struct {
 	orderer     NodeID
 	getVerifier lazyVerifier
@@ -177,16 +187,21 @@ func (d *Directory) GetReleaseVerifier(cluster ClusterID) (crypto.ThresholdVerif
 // VerifyOrdererSignatures checks that each of signatures is an orderer's attestation of message, with
 // its current key or one that was retired after generation. A Committee verifies votes.
 func (d *Directory) VerifyOrdererSignatures(generation uint32, message []byte, signatures []*wire.Signature) error {
+	return d.VerifyOrdererMessages(generation, signatures, func(int) []byte { return message })
+}
+
+// VerifyOrdererMessages is VerifyOrdererSignatures with a message of its own for each signature.
+func (d *Directory) VerifyOrdererMessages(generation uint32, signatures []*wire.Signature, getMessage func(index int) []byte) error {
 	items := make([]crypto.SignedMessage, len(signatures))
 	for index, signature := range signatures {
 		verifier, err := d.GetOrdererVerifier(NodeID(signature.GetSigner()))
 		if err != nil {
 			return err
 		}
-		items[index] = crypto.SignedMessage{Verifier: verifier, Message: message, Signature: signature.Signature}
+		items[index] = crypto.SignedMessage{Verifier: verifier, Message: getMessage(index), Signature: signature.Signature}
 	}
 	for index, isValid := range d.Suite.VerifyBatch(items) {
-		if !isValid && !d.verifyWithRetiredKey(generation, message, signatures[index]) {
+		if !isValid && !d.verifyWithRetiredKey(generation, items[index].Message, signatures[index]) {
 			return fmt.Errorf("invalid signature of %s", NodeID(signatures[index].Signer))
 		}
 	}

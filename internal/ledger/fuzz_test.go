@@ -25,7 +25,7 @@ func FuzzParseHeader(fuzz *testing.F) {
 	fuzz.Add(valid.Encoded)
 	fuzz.Fuzz(func(_ *testing.T, encoded []byte) {
 		if header, err := f.ParseHeader(f.private, encoded); err == nil {
-			_, _, _ = f.CheckExtends(header, genesis), header.CheckBatches(batches), f.IsCheckpoint(header)
+			_, _, _ = f.CheckExtends(header, genesis), header.CheckBatches(0, batches), f.IsCheckpoint(header)
 		}
 	})
 }

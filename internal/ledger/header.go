@@ -30,7 +30,7 @@ type Header struct {
 	collection *Collection
 }
 
-// NewHeader encodes fields, whose FirstPosition, LogBytes and configuration it derives from parent.
+// NewHeader encodes fields, whose FirstPosition, LogBytes, clock and configuration it derives from parent.
 // fields.SignedChange must be nil or well-formed.
 func (p Parameters) NewHeader(parent *Header, fields *wire.Header) *Header {
 	change, err := parseCarriedChange(fields)
@@ -38,6 +38,7 @@ func (p Parameters) NewHeader(parent *Header, fields *wire.Header) *Header {
 		panic(fmt.Sprintf("decode the change of a new header: %v", err))
 	}
 	setConfiguration(fields, parent, change)
+	fields.ClockEra, fields.LogTimeOffsetNs = deriveClock(parent, fields.TimestampNs)
 	fields.Collection = parent.Collection
 	fields.Height = parent.Height + 1
 	fields.ParentHash = parent.Hash[:]
@@ -55,6 +56,7 @@ func NewGenesisHeader(collection *Collection) *Header {
 	header := &Header{Hash: collection.GenesisHash, Dependencies: collection.Dependencies, collection: collection}
 	header.Collection = uint64(collection.ID)
 	header.FirstPosition = 1
+	header.FormatVersion = collection.Format.Encode()
 	header.DependencyHeights = make([]uint64, len(collection.Dependencies))
 	header.DependencyPositions = make([]uint64, len(collection.Dependencies))
 	return header
@@ -63,6 +65,9 @@ func NewGenesisHeader(collection *Collection) *Header {
 func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error) {
 	header := &Header{Encoded: encoded, Hash: ComputeHash("header", encoded), Dependencies: slices.Clip(collection.Dependencies), collection: collection}
 	if err := header.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, err
+	}
+	if err := checkFormatVersion(header.FormatVersion); err != nil {
 		return nil, err
 	}
 	for _, id := range header.AddedDependencies {
@@ -137,7 +142,7 @@ func (p Parameters) computeCharge(header *wire.Header) uint64 {
 	if header.SignedChange != nil {
 		return countSectionBytes(header) + p.CheckpointBytes
 	}
-	return countSectionBytes(header) + p.CheckpointBytes/MaxBlocksPerCheckpoint
+	return countSectionBytes(header) + (1+countReplyCharges(header))*(p.CheckpointBytes/MaxBlocksPerCheckpoint)
 }
 
 // IsCheckpoint reports whether executors sign a checkpoint after this block.
@@ -156,10 +161,11 @@ func (p Parameters) CheckExtends(header, parent *Header) error {
 	switch {
 	case header.Height != parent.Height+1 || Hash(header.ParentHash) != parent.Hash || header.Term < parent.Term:
 		return fmt.Errorf("block %d does not follow its parent", header.Height)
-	case header.TimestampNs <= parent.TimestampNs:
-		return fmt.Errorf("timestamp of block %d is not after its parent's", header.Height)
 	case header.FirstPosition != parent.GetLastPosition()+1 || header.LogBytes != parent.LogBytes+p.computeCharge(&header.Header):
 		return fmt.Errorf("first position or log size of block %d does not follow from its parent", header.Height)
+	}
+	if err := checkClock(header, parent); err != nil {
+		return err
 	}
 	if err := checkConfiguration(header, parent); err != nil {
 		return fmt.Errorf("block %d: %w", header.Height, err)
@@ -182,41 +188,48 @@ func (h *Header) IsClosedOver(named *Header) bool {
 	return true
 }
 
+// HasSection reports whether actual is the header's commitment to the given section.
+func (h *Header) HasSection(section int, actual *wire.SectionSummary) bool {
+	expected := h.Sections[section]
+	return actual.TransactionCount == expected.TransactionCount && actual.ByteCount == expected.ByteCount &&
+		bytes.Equal(actual.Digest, expected.Digest) && (actual.ReservedBytes == expected.ReservedBytes || h.GetFormat() == Format1)
+}
+
+// HasSectionDigests reports whether digests are exactly those of the given section's batches, concatenated.
+func (h *Header) HasSectionDigests(section int, digests []byte) bool {
+	return bytes.Equal(computeSectionDigest(digests), h.Sections[section].Digest)
+}
+
 // CheckSection verifies that batches are exactly the given section of the block.
 func (h *Header) CheckSection(section int, batches []*Batch) error {
-	actual, expected := SummarizeSection(batches), h.Sections[section]
-	if actual.TransactionCount != expected.TransactionCount || actual.ByteCount != expected.ByteCount ||
-		!bytes.Equal(actual.Digest, expected.Digest) ||
+	if !h.HasSection(section, SummarizeSection(batches)) ||
 		slices.ContainsFunc(batches, func(batch *Batch) bool { return batch.Section != section }) {
 		return fmt.Errorf("section %d of block %d does not match its header", section, h.Height)
 	}
 	return nil
 }
 
-// CheckEncodedSection is CheckSection for a node that does not decode the batches. If the
-// block is committed, its voters have done that.
-func (h *Header) CheckEncodedSection(section int, encoded [][]byte) error {
-	if len(encoded) > MaxBatchesPerBlock {
-		return fmt.Errorf("%d batches exceed %d", len(encoded), MaxBatchesPerBlock)
-	}
-	digests := make([]byte, 0, len(encoded)*len(Hash{}))
-	for _, batch := range encoded {
-		digest := ComputeBatchDigest(batch)
-		digests = append(digests, digest[:]...)
-	}
+// CheckSectionDigests is CheckSection for a node that does not decode the batches, and takes their
+// concatenated digests. If the block is committed, its voters have checked the rest.
+func (h *Header) CheckSectionDigests(section int, digests []byte) error {
 	if !bytes.Equal(computeSectionDigest(digests), h.Sections[section].Digest) {
 		return fmt.Errorf("section %d of block %d does not match its header", section, h.Height)
 	}
 	return nil
 }
 
-// CheckBatches verifies that batches are exactly the block's, in position order.
-func (h *Header) CheckBatches(batches []*Batch) error {
+// CheckBatches verifies that batches are exactly the block's outside its remote sections, in position order.
+func (h *Header) CheckBatches(votingShard int, batches []*Batch) error {
 	if !slices.IsSortedFunc(batches, func(a, b *Batch) int { return a.Section - b.Section }) {
 		return fmt.Errorf("batches of block %d are not in section order", h.Height)
 	}
 	for section := range h.Sections {
-		if err := h.CheckSection(section, SelectSection(batches, section)); err != nil {
+		selected := SelectSection(batches, section)
+		if h.IsRemoteSection(section, votingShard, len(h.Sections)-1) {
+			if len(selected) > 0 {
+				return fmt.Errorf("block %d has bodies in its remote section %d", h.Height, section)
+			}
+		} else if err := h.CheckSection(section, selected); err != nil {
 			return err
 		}
 	}

@@ -145,12 +145,21 @@ func (p Parameters) IsPathAllowed(a, b NodeID) bool {
 // ComputeShard returns the shard of key: the first 8 bytes of its SHA-256, as a
 // big-endian integer, modulo shardCount. If the first "{" of key is followed by
 // a non-empty tag and a "}", only that tag is hashed.
-func ComputeShard(key []byte, shardCount int) int {
+func ComputeShard(key []byte, shardCount int) int { return ComputeShardHash(key).GetShard(shardCount) }
+
+// ShardHash is the integer from which a key's shard follows.
+type ShardHash uint64
+
+// GetShard returns the key's shard.
+func (h ShardHash) GetShard(shardCount int) int { return int(uint64(h) % uint64(shardCount)) }
+
+// ComputeShardHash is the part of ComputeShard that does not depend on the shard count.
+func ComputeShardHash(key []byte) ShardHash {
 	if _, rest, isOpened := bytes.Cut(key, []byte("{")); isOpened {
 		if tag, _, isClosed := bytes.Cut(rest, []byte("}")); isClosed && len(tag) > 0 {
 			key = tag
 		}
 	}
 	digest := sha256.Sum256(key)
-	return int(binary.BigEndian.Uint64(digest[:]) % uint64(shardCount))
+	return ShardHash(binary.BigEndian.Uint64(digest[:]))
 }

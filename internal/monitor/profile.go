@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"embed"
 	"encoding/json"
@@ -16,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
@@ -84,18 +84,21 @@ func WriteProfile(directory string, authority []byte, identity *wire.TlsIdentity
 	return err
 }
 
+const maxJSONFileBytes = 64 << 20
+
 // LoadProfile returns the nodes of the directory that WriteProfile created.
 func LoadProfile(directory string) ([]Source, error) {
-	identity, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateName), filepath.Join(directory, keyName))
+	identity, err := boundedfile.LoadKeyPair(filepath.Join(directory, certificateName), filepath.Join(directory, keyName))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a directory from \"cordon operator issue\": %w", directory, err)
 	}
 	authority := x509.NewCertPool()
-	if content, err := os.ReadFile(filepath.Join(directory, authorityName)); err != nil || !authority.AppendCertsFromPEM(content) {
+	content, err := boundedfile.Read(filepath.Join(directory, authorityName), boundedfile.MaxPEMBytes)
+	if err != nil || !authority.AppendCertsFromPEM(content) {
 		return nil, errors.Join(fmt.Errorf("%s has no certificate in %s", directory, authorityName), err)
 	}
 	var groups []targetGroup
-	content, err := os.ReadFile(filepath.Join(directory, targetsName))
+	content, err = boundedfile.Read(filepath.Join(directory, targetsName), maxJSONFileBytes)
 	if err == nil {
 		err = json.Unmarshal(content, &groups)
 	}
@@ -118,7 +121,7 @@ func LoadProfile(directory string) ([]Source, error) {
 
 // LoadDirectory returns the collections and public keys in the directory of an orderers' operator host.
 func LoadDirectory(directory string) (*wire.Directory, error) {
-	content, err := os.ReadFile(filepath.Join(directory, directoryName))
+	content, err := boundedfile.Read(filepath.Join(directory, directoryName), maxJSONFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%s must come from \"cordon operator issue --tier orderers\": %w", directory, err)
 	}

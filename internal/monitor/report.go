@@ -13,6 +13,9 @@ import (
 // expiryNotice is how long before its expiry a certificate is a problem.
 const expiryNotice = 90 * 24 * time.Hour
 
+// maxClockOffset keeps any two orderers that are not reported within the error that voters accept.
+const maxClockOffset = ledger.MaxClockError / 2
+
 // Report is what a set of nodes says about itself.
 type Report struct {
 	NodeCount   int          `json:"node_count"`
@@ -42,8 +45,11 @@ type Kind string
 
 // The kinds, in the order of the report: causes before their effects.
 const (
+	KindExpired       Kind = "expired"
 	KindUnreachable   Kind = "unreachable"
 	KindMisbehaving   Kind = "misbehaving"
+	KindClockSkew     Kind = "clock skew"
+	KindAbnormal      Kind = "abnormal"
 	KindStalled       Kind = "stalled"
 	KindLinkDown      Kind = "link down"
 	KindNotReady      Kind = "not ready"
@@ -51,7 +57,10 @@ const (
 	KindExpiring      Kind = "expiring"
 )
 
-var kindOrder = []Kind{KindUnreachable, KindMisbehaving, KindStalled, KindLinkDown, KindNotReady, KindPendingChange, KindExpiring}
+var kindOrder = []Kind{
+	KindExpired, KindUnreachable, KindMisbehaving, KindAbnormal, KindClockSkew, KindStalled,
+	KindLinkDown, KindNotReady, KindPendingChange, KindExpiring,
+}
 
 // Problem is a finding about Subject, a node or a collection.
 type Problem struct {
@@ -119,14 +128,24 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 	if !o.last.Ready {
 		b.addProblem(KindNotReady, name, "")
 	}
-	if expiry := o.last.CertificateExpiry; expiry.Sub(now) < expiryNotice {
+	switch expiry := o.last.CertificateExpiry; {
+	case now.After(expiry):
+		b.addProblem(KindExpired, name, "its certificate expired at "+expiry.UTC().Format(time.RFC3339))
+	case expiry.Sub(now) < expiryNotice:
 		b.addProblem(KindExpiring, name, "its certificate is valid until "+expiry.Format(time.DateOnly))
+	}
+	// Filters and executors decide nothing by their clocks.
+	if o.Node.Role() == ledger.RoleOrderer && o.clockOffset.Abs() > maxClockOffset {
+		b.addProblem(KindClockSkew, name, "its clock is "+describeOffset(o.clockOffset)+" this machine's")
 	}
 	for _, peer := range o.last.Network.DownPeers {
 		b.addProblem(KindLinkDown, peer, "", name)
 	}
 	for _, report := range o.last.Misbehavior {
 		b.addProblem(KindMisbehaving, report.Peer, report.Cause, name)
+	}
+	for _, anomaly := range o.last.Anomalies {
+		b.addProblem(KindAbnormal, anomaly.Peer, anomaly.Detail, name)
 	}
 	// A node lists the same collections in the same order each time.
 	for index, last := range o.last.Collections[:min(len(o.first.Collections), len(o.last.Collections))] {
@@ -135,6 +154,10 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 		if list := b.progressByCollection[key]; len(list) == 0 || list[len(list)-1].nodeName != name {
 			b.progressByCollection[key] = append(list, progress{last, name, o.Node.Role(), rate})
 		}
+		if last.ClockSkewSeconds != 0 {
+			offset := (time.Duration(last.ClockSkewSeconds) * time.Second).Round(time.Minute)
+			b.addProblem(KindClockSkew, last.Name, "its block time is about "+describeOffset(offset)+" the reporter's clock", name)
+		}
 		if first.PendingChangeCount > 0 && last.PendingChangeCount > 0 {
 			b.addProblem(KindPendingChange, last.Name, "it waits for updated orderers, of this company or of another approver", name)
 		}
@@ -142,6 +165,13 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 			b.addProblem(KindStalled, last.Name, fmt.Sprintf("at block %d, waiting for %s", last.Height, last.WaitingFor), name)
 		}
 	}
+}
+
+func describeOffset(offset time.Duration) string {
+	if offset < 0 {
+		return offset.Abs().Round(time.Second).String() + " behind"
+	}
+	return offset.Round(time.Second).String() + " ahead of"
 }
 
 func summarizeCollection(key collectionKey, list []progress) Collection {

@@ -69,3 +69,19 @@ expiring     maker-s0-orderer1: its certificate is valid until 2030-03-31
 		t.Errorf("printed\n%s\nexpected\n%s", &text, expected)
 	}
 }
+
+func TestReportNamesClockSkewOfOrderersAndBlocks(t *testing.T) {
+	var observations []observation
+	for _, id := range []ledger.NodeID{cluster.Orderer(0), cluster.Orderer(1), cluster.Executor(0)} {
+		observations = append(observations, buildObservation(id, 7, 8, ""))
+	}
+	observations[0].clockOffset, observations[1].clockOffset, observations[2].clockOffset = -20*time.Second, time.Second, time.Hour
+	observations[1].last.Collections[0].ClockSkewSeconds = 3598
+	expected := []Problem{
+		{KindClockSkew, "maker", "its block time is about 1h0m0s ahead of the reporter's clock", []string{"maker-s0-orderer1"}},
+		{KindClockSkew, "maker-s0-orderer0", "its clock is 20s behind this machine's", nil},
+	}
+	if problems := buildReport(observations, now).Problems; !reflect.DeepEqual(problems, expected) {
+		t.Errorf("problems are %+v, expected %+v", problems, expected)
+	}
+}

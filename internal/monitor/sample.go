@@ -36,6 +36,8 @@ type observation struct {
 	Source
 	first, last *host.Status
 	elapsed     time.Duration
+	// clockOffset is how far the node's clock was ahead of the local one, within fetchTimeout.
+	clockOffset time.Duration
 	err         error
 }
 
@@ -71,5 +73,8 @@ func (s Source) observe(ctx context.Context, interval time.Duration) observation
 	}
 	o.last, o.err = fetchStatus()
 	o.elapsed = time.Since(startTime)
+	if o.err == nil && !o.last.Time.IsZero() {
+		o.clockOffset = time.Until(o.last.Time)
+	}
 	return o
 }

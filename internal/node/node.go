@@ -27,10 +27,50 @@ type Machine interface {
 	GetStatus() Status
 }
 
+// FileOwner is a Machine that keeps data in the files of its store.
+type FileOwner interface {
+	// NewScrubber, and the Scrubber, are used off the event loop.
+	NewScrubber() Scrubber
+}
+
+// Scrubber verifies stored files in steps.
+type Scrubber interface {
+	// VerifyNext reads about maxBytes, and reports whether every file has now been verified.
+	VerifyNext(maxBytes int64) (isPassFinished bool, err error)
+}
+
 // Status is what a node reports on its administration socket.
 type Status struct {
 	Ready       bool               `json:"ready"`
 	Collections []CollectionStatus `json:"collections"`
+	// Anomalies is set by filters.
+	Anomalies []Anomaly `json:"anomalies,omitempty"`
+	// ObservedPeers names the neighbors that a filter checks for anomalies.
+	ObservedPeers []string `json:"-"`
+	// TimingChannel is set by filters.
+	TimingChannel *TimingChannel `json:"timing_channel,omitempty"`
+}
+
+// TimingChannel is a filter's account of what the times of its releases can have carried since it started.
+type TimingChannel struct {
+	BitCount            uint64 `json:"bit_count"`
+	BudgetBitsPerSecond uint64 `json:"budget_bits_per_second"`
+}
+
+// AnomalyKind classifies an Anomaly.
+type AnomalyKind string
+
+// The kinds of anomaly.
+const (
+	AnomalyTraffic  AnomalyKind = "traffic"
+	AnomalyLateness AnomalyKind = "lateness"
+)
+
+// Anomaly is recent behavior of an inner neighbor that is unusual, but does not prove a fault.
+type Anomaly struct {
+	Peer   string      `json:"peer"`
+	Kind   AnomalyKind `json:"kind"`
+	Detail string      `json:"detail"`
 }
 
 // CollectionStatus is a node's progress in one collection.
@@ -46,6 +86,8 @@ type CollectionStatus struct {
 	// Orderers set Epoch, and count the changes that their company has approved and the log lacks.
 	Epoch              uint32 `json:"epoch,omitempty"`
 	PendingChangeCount int    `json:"pending_change_count,omitempty"`
+	// ClockSkewSeconds is how far the collection's timestamps are ahead of an orderer's clock, if that exceeds the limit.
+	ClockSkewSeconds int64 `json:"clock_skew_s,omitempty"`
 	// WaitingFor is empty unless the collection is blocked at this node.
 	WaitingFor string `json:"waiting_for,omitempty"`
 }
@@ -63,6 +105,9 @@ type Env interface {
 	IsLinkDown(peer ledger.NodeID) bool
 	// NewTimer returns a stopped timer that calls fire on the event loop.
 	NewTimer(fire func()) Timer
+	// NewPreciseTimer is NewTimer for a timer whose messages must leave at a time that does not
+	// depend on the node's input. The event loop pauses for under a millisecond when it fires.
+	NewPreciseTimer(fire func()) Timer
 	// RunAsync runs work off the event loop, then done on it. Jobs finish in
 	// any order. work must not use the Env or state that the loop modifies.
 	RunAsync(work, done func())

@@ -20,9 +20,12 @@ const (
 	StageShardSection Stage = "executor/shard_section"
 	// StageExchange is the wait for the other shards' values.
 	StageExchange Stage = "executor/exchange"
-	// StageCrossSection executes the slice and writes the block's versions.
+	// StageCrossSection executes the slice.
 	StageCrossSection Stage = "executor/cross_section"
-	// StageStorage seals the replies, stores the block record and signs its releases.
-	// For a small block, that is usually part of the previous stage.
+	// StageSigning seals and signs the replies. With few replies left to seal, that is part of the previous stage.
+	StageSigning Stage = "executor/signing"
+	// StageExecutorTotal runs from a block's arrival until its bundle is signed, and includes the stages above.
+	StageExecutorTotal Stage = "executor/total"
+	// StageStorage stores a block after its bundle was signed. For a small block without replies, that is usually part of an earlier stage.
 	StageStorage Stage = "executor/storage"
 )

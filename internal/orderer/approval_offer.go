@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -20,13 +21,13 @@ const (
 
 // approvalOffer sends the voters this company's approvals until the log has their changes.
 type approvalOffer struct {
-	log    *collectionLog
-	period time.Duration
-	timer  node.Timer
+	log     *collectionLog
+	backoff timing.Backoff
+	timer   node.Timer
 }
 
 func newApprovalOffer(log *collectionLog) *approvalOffer {
-	o := &approvalOffer{log: log}
+	o := &approvalOffer{log: log, backoff: timing.Backoff{Initial: minOfferPeriod, Max: maxOfferPeriod}}
 	o.timer = log.env.NewTimer(o.sendToVoters)
 	return o
 }
@@ -68,7 +69,7 @@ func (l *collectionLog) isChangePending(change *ledger.Change) bool {
 }
 
 func (o *approvalOffer) restart() {
-	o.period = minOfferPeriod
+	o.backoff.Reset()
 	o.sendToVoters()
 }
 
@@ -78,8 +79,7 @@ func (o *approvalOffer) sendToVoters() {
 		o.timer.Stop()
 		return
 	}
-	o.timer.Reset(o.period)
-	o.period = min(2*o.period, maxOfferPeriod)
+	o.timer.Reset(o.backoff.GetNextDelay())
 	log.send(message, log.listOtherVoters()...)
 	if log.voter != nil {
 		if err := log.voter.changes.handleOffer(log.self, message.GetApprovals()); err != nil {

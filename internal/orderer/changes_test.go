@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
@@ -33,7 +34,7 @@ func getCollectionID(name string) uint64 {
 }
 
 func buildRotation(keyEpoch uint32) *wire.Change {
-	return &wire.Change{Collection: getCollectionID(privateName), KeyEpoch: keyEpoch, PublicKey: []byte{1}}
+	return &wire.Change{Collection: getCollectionID(privateName), KeyEpoch: keyEpoch, PublicKey: []byte{1}, FormatVersion: ledger.CurrentFormat.Encode()}
 }
 
 func buildAddition(name string) *wire.Change {
@@ -89,26 +90,26 @@ func TestVoterVerifiesChange(t *testing.T) {
 	c := startCluster(t)
 	block := c.buildChangeBlock(privateName, nil, buildRotation(1))
 	c.checkVerdict(block, "")
-	block.Header.SignedChange.Signatures[0] = make([]byte, signatureBytes)
+	block.Header.SignedChange.Signatures[0] = make([]byte, crypto.SignatureSize)
 	c.checkVerdict(block, "invalid signature")
 }
 
 func TestVectorStaysHeldAndClosedWhileDependencyIsAdded(t *testing.T) {
 	c := startClusterWith(t, omitLargest(buildDirectory()))
-	c.deliverBlock(c.buildChangeBlock(sharedName, vector{largestName: 1}, buildAddition(sharedName), c.buildBatch(sharedName, 1, nil)))
-	c.checkVerdict(c.buildBlock(privateName, vector{sharedName: 1}), consensus.ErrDeferred.Error())
+	c.deliverBlock(c.buildChangeBlock(sharedName, namedHeights{largestName: 1}, buildAddition(sharedName), c.buildBatch(sharedName, 1, nil)))
+	c.checkVerdict(c.buildBlock(privateName, namedHeights{sharedName: 1}), consensus.ErrDeferred.Error())
 	c.appendBlock(largestName, nil, 1)
 	// The minimum has no effect before the vector has its collection.
 	batch := c.buildBatch(privateName, 1, c.setMinimum(largestName, 2))
-	c.checkVerdict(c.buildBlock(privateName, vector{sharedName: 1}, batch), "")
-	c.appendBlock(privateName, vector{sharedName: 1}, 1)
+	c.checkVerdict(c.buildBlock(privateName, namedHeights{sharedName: 1}, batch), "")
+	c.appendBlock(privateName, namedHeights{sharedName: 1}, 1)
 
-	addition, heights := buildAddition(privateName), vector{sharedName: 1, largestName: 1}
-	c.checkVerdict(c.buildChangeBlock(privateName, vector{sharedName: 1}, addition), "lower than that of the block")
+	addition, heights := buildAddition(privateName), namedHeights{sharedName: 1, largestName: 1}
+	c.checkVerdict(c.buildChangeBlock(privateName, namedHeights{sharedName: 1}, addition), "lower than that of the block")
 	c.checkVerdict(c.buildChangeBlock(privateName, heights, addition, batch), "minimum")
 	c.checkVerdict(c.buildChangeBlock(privateName, heights, addition), "")
 	unknown := c.buildChangeBlock(privateName, heights, addition)
-	delete(c.subject.logByID, ledger.CollectionID(addition.AddedDependency))
+	delete(c.subject.frontiers, ledger.CollectionID(addition.AddedDependency))
 	c.checkVerdict(unknown, consensus.ErrDeferred.Error())
 }
 

@@ -7,31 +7,38 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/wire"
 )
 
 func (c *testCluster) checkVerdict(block *consensus.Block, expected string) {
 	c.t.Helper()
-	checkError(c.t, c.subject.voter.CheckBlock(block, c.subject.history.committed, c.Now()), expected)
+	receivedAt := c.Now()
+	if len(block.Batches) > 0 {
+		_ = c.subject.voter.CheckBlock(block, c.subject.history.committed, receivedAt) // This starts the signature checks.
+		c.RunFor(c.MaxJobDelay)
+	}
+	checkError(c.t, c.subject.voter.CheckBlock(block, c.subject.history.committed, receivedAt), expected)
 }
 
 func TestVectorMustBeHeldAndClosed(t *testing.T) {
 	c := startCluster(t)
 	c.appendBlock(largestName, nil, 1)
 	c.appendBlock(largestName, nil, 1)
-	c.appendBlock(sharedName, vector{largestName: 2}, 1)
+	c.appendBlock(sharedName, namedHeights{largestName: 2}, 1)
 	for _, test := range []struct {
-		heights  vector
+		heights  namedHeights
 		expected string
 	}{
 		{nil, ""},
-		{vector{largestName: 1}, ""},
-		{vector{largestName: 2, sharedName: 1}, ""},
-		{vector{largestName: 1, sharedName: 1}, "lower than that of the block"},
-		{vector{largestName: 3}, consensus.ErrDeferred.Error()},
-		{vector{largestName: 2, sharedName: math.MaxUint64}, consensus.ErrDeferred.Error()},
+		{namedHeights{largestName: 1}, ""},
+		{namedHeights{largestName: 2, sharedName: 1}, ""},
+		{namedHeights{largestName: 1, sharedName: 1}, "lower than that of the block"},
+		{namedHeights{largestName: 3}, consensus.ErrDeferred.Error()},
+		{namedHeights{largestName: 2, sharedName: math.MaxUint64}, consensus.ErrDeferred.Error()},
 		// A deferral does not hide an error.
-		{vector{largestName: 0, sharedName: 1}, "lower than that of the block"},
+		{namedHeights{largestName: 0, sharedName: 1}, "lower than that of the block"},
 	} {
 		c.checkVerdict(c.buildBlock(privateName, test.heights), test.expected)
 	}
@@ -42,7 +49,7 @@ func TestVectorPositionMustEndItsBlock(t *testing.T) {
 	c.appendBlock(largestName, nil, 1)
 	index, _ := c.subject.collection.FindDependency(c.ComputeCollectionID(largestName))
 	for height := range uint64(2) {
-		block := c.buildBlock(privateName, vector{largestName: height})
+		block := c.buildBlock(privateName, namedHeights{largestName: height})
 		block.Header.DependencyPositions[index]++
 		c.checkVerdict(block, "does not end the named block")
 	}
@@ -53,18 +60,18 @@ func TestVectorMustMeetMinimums(t *testing.T) {
 	c.appendBlock(largestName, nil, 1)
 	batch := c.buildBatch(privateName, 1, c.setMinimum(largestName, 1))
 	c.checkVerdict(c.buildBlock(privateName, nil, batch), "minimum")
-	c.checkVerdict(c.buildBlock(privateName, vector{largestName: 1}, batch), "")
+	c.checkVerdict(c.buildBlock(privateName, namedHeights{largestName: 1}, batch), "")
 }
 
 func TestVectorMustBeFreshExceptInFirstBlockOfTerm(t *testing.T) {
 	c := startCluster(t)
 	c.appendBlock(privateName, nil, 1)
 	c.appendBlock(largestName, nil, 1)
-	c.RunFor(freshnessBound - time.Millisecond)
+	c.RunFor(vector.FreshnessBound - time.Millisecond)
 	c.checkVerdict(c.buildBlock(privateName, nil), "")
 	c.RunFor(time.Millisecond)
 	c.appendBlock(largestName, nil, 1)
-	c.checkVerdict(c.buildBlock(privateName, vector{largestName: 1}), "")
+	c.checkVerdict(c.buildBlock(privateName, namedHeights{largestName: 1}), "")
 	stale := c.buildBlock(privateName, nil)
 	c.checkVerdict(stale, "stale")
 	stale.Header.Term++
@@ -73,25 +80,25 @@ func TestVectorMustBeFreshExceptInFirstBlockOfTerm(t *testing.T) {
 
 func TestLeaderChoosesLatestClosedVector(t *testing.T) {
 	c := startCluster(t)
-	checkChoice := func(expected vector) {
+	checkChoice := func(expected namedHeights) {
 		t.Helper()
 		var chosen wire.Header
-		c.subject.dependencies.chooseVector(&chosen, c.subject.history.committed, nil)
+		c.subject.frontiers.ChooseVector(&chosen, c.subject.history.committed, nil)
 		if heights := c.buildBlock(privateName, expected).Header.DependencyHeights; !slices.Equal(chosen.DependencyHeights, heights) {
 			t.Errorf("vector is %v, expected %v", chosen.DependencyHeights, heights)
 		}
 	}
 	// The shared collection runs ahead of the blocks that this company holds of the largest one.
 	for height := range uint64(4) {
-		c.appendBlock(sharedName, vector{largestName: (height + 2) / 2}, 1)
+		c.appendBlock(sharedName, namedHeights{largestName: (height + 2) / 2}, 1)
 	}
 	checkChoice(nil)
 	c.appendBlock(largestName, nil, 1)
-	checkChoice(vector{largestName: 1, sharedName: 2})
+	checkChoice(namedHeights{largestName: 1, sharedName: 2})
 	c.appendBlock(largestName, nil, 1)
-	checkChoice(vector{largestName: 2, sharedName: 4})
-	c.appendBlock(privateName, vector{largestName: 3, sharedName: 4}, 1)
-	checkChoice(vector{largestName: 3, sharedName: 4})
+	checkChoice(namedHeights{largestName: 2, sharedName: 4})
+	c.appendBlock(privateName, namedHeights{largestName: 3, sharedName: 4}, 1)
+	checkChoice(namedHeights{largestName: 3, sharedName: 4})
 }
 
 func TestTimestampMustBeNearTheClock(t *testing.T) {
@@ -102,7 +109,7 @@ func TestTimestampMustBeNearTheClock(t *testing.T) {
 		block.Header.TimestampNs = timestampNs
 		c.checkVerdict(block, expected)
 	}
-	earliest, latest := c.Now().Add(-maxClockError).UnixNano(), c.Now().Add(maxClockError).UnixNano()
+	earliest, latest := c.Now().Add(-ledger.MaxClockError).UnixNano(), c.Now().Add(ledger.MaxClockError).UnixNano()
 	checkTimestamp(earliest, "")
 	checkTimestamp(latest, "")
 	for _, timestampNs := range []int64{earliest - 1, latest + 1, math.MinInt64, math.MaxInt64} {

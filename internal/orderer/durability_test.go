@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/delivery"
 	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/storage/votelog"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -13,13 +16,15 @@ import (
 func (c *testCluster) openDurableStore(id ledger.NodeID) *logStore {
 	store := c.stores[id.Index()].Clone()
 	store.Crash(0)
-	return &logStore{disk: newDisk(c.FindHost(id).GetEnv(), store), parameters: c.Parameters, collection: c.subject.collection}
+	o := &Orderer{env: c.FindHost(id).GetEnv(), directory: c.Directory, records: store}
+	o.disk = requireValue(votelog.Open(o.env, store))
+	return newLogStore(o, c.subject.collection)
 }
 
 func (c *testCluster) hasDurableBlock(id ledger.NodeID, height uint64, hash ledger.Hash) bool {
 	header := &ledger.Header{Hash: hash}
 	header.Height = height
-	_, err := c.openDurableStore(id).readBatches(header)
+	_, err := c.openDurableStore(id).readBlock(header, allSections)
 	return err == nil
 }
 
@@ -64,13 +69,13 @@ func TestDeliveryNeedsValidAttestationOfPeer(t *testing.T) {
 	c.checkAdmission(firstClient, nil, reasonNone)
 	c.RunFor(50 * time.Millisecond)
 	peer := c.subject.clusterPeers[0]
-	forged := &wire.Attestations{FirstHeight: 1, Signatures: [][]byte{make([]byte, signatureBytes)}}
+	forged := &wire.Attestations{FirstHeight: 1, Signatures: [][]byte{make([]byte, crypto.SignatureSize)}}
 	c.subject.HandleMessage(peer, &wire.Message{Collection: uint64(c.subject.collection.ID), Body: &wire.Message_Attestations{Attestations: forged}})
 	if c.checkPosition(0); c.subject.history.committed.Height != 1 {
 		t.Fatalf("committed height is %d, expected 1", c.subject.history.committed.Height)
 	}
 	c.requireMisbehavior(peer, "attestation of block 1")
 	c.OnDeliver = nil
-	c.RunFor(attestationTimeout)
+	c.RunFor(delivery.AttestationTimeout)
 	c.checkPosition(1)
 }

@@ -19,7 +19,10 @@ type pastEpoch struct {
 }
 
 func (l *collectionLog) buildConsensusConfig() consensus.Config {
-	return consensus.Config{Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer}
+	return consensus.Config{
+		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
+		Speeds: l.prober.Table, CatchUpThrottle: l.catchUpThrottle,
+	}
 }
 
 func (l *collectionLog) hasSeatIn(committee *consensus.Committee) bool {
@@ -33,8 +36,6 @@ func (l *collectionLog) findCommittee(height uint64) *consensus.Committee {
 	}
 	return l.pastEpochs[slices.IndexFunc(l.pastEpochs, func(epoch pastEpoch) bool { return height <= epoch.endHeight })].committee
 }
-
-func (l *collectionLog) hasSeatAt(height uint64) bool { return l.hasSeatIn(l.findCommittee(height)) }
 
 // loadEndedEpochs moves committee past the epochs that the store has seen end.
 func (l *collectionLog) loadEndedEpochs() error {
@@ -58,7 +59,7 @@ func (l *collectionLog) loadRole() error {
 			l.voter.stop()
 		}
 		l.voter = nil
-		return l.follower.recovery.load()
+		return l.followerRecovery.load()
 	}
 	if l.voter == nil {
 		l.voter = newVoter(l)
@@ -67,20 +68,19 @@ func (l *collectionLog) loadRole() error {
 }
 
 func (l *collectionLog) startRole() {
+	l.catchUp.startEpoch()
 	if l.voter != nil {
-		l.followers.Start()
+		l.deliverer.StartVoting()
 		l.voter.start()
 	} else {
-		l.follower.recovery.start()
+		l.followerRecovery.start()
 	}
 	l.offer.restart()
 }
 
 // enterNextEpoch runs once the block that ends the current epoch is committed.
 func (l *collectionLog) enterNextEpoch() {
-	if l.voter != nil {
-		l.isCaughtUp = l.voter.replica.IsCaughtUp()
-	}
+	l.catchUp.endEpoch()
 	ended := l.committee
 	err := l.loadEndedEpochs()
 	if err == nil && l.committee == ended {
@@ -97,12 +97,7 @@ func (l *collectionLog) enterNextEpoch() {
 	if archive := l.pastEpochs[len(l.pastEpochs)-1].archive; archive != nil {
 		archive.Start()
 	}
-	l.loadFollowers()
 	l.startRole()
-	if l.voter != nil {
-		l.voter.pool.handleNewTerm()
-	}
-	l.intake.outbox.resend()
 }
 
 // handleConsensusMessage drops a message of a later epoch. The voters of this one will announce its end.

@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/ledger/ledgertest"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -25,7 +26,7 @@ const (
 	privateName = "a"
 )
 
-const testCheckpointBytes = 4 << 20
+const testCheckpointBytes = 16 << 20
 
 var (
 	ownCluster   = ledger.ClusterID{Company: 1}
@@ -64,6 +65,8 @@ type testCluster struct {
 	// clientMessages holds what the orderers sent to clients.
 	clientMessages  []*wire.Message
 	submissionCount uint64
+	// lastSubmission is the last argument of submit.
+	lastSubmission []byte
 }
 
 func startCluster(t *testing.T) *testCluster {
@@ -114,7 +117,7 @@ func (c *testCluster) encodeSubmission(name string, byteCount int, edit func(*wi
 		edit(envelope)
 	}
 	c.submissionCount++
-	return wire.Encode(&wire.Submission{Envelope: wire.Encode(envelope), Counter: c.submissionCount, Ciphertext: make([]byte, byteCount)})
+	return ledgertest.BuildSubmission(c.Suite, envelope, c.submissionCount, make([]byte, byteCount))
 }
 
 func (c *testCluster) buildBatch(name string, byteCount int, edit func(*wire.Envelope)) *ledger.Batch {
@@ -124,7 +127,7 @@ func (c *testCluster) buildBatch(name string, byteCount int, edit func(*wire.Env
 
 // submit hands the subject a submission, and returns the reason for an immediate rejection.
 func (c *testCluster) submit(client ledger.NodeID, name string, encoded []byte) wire.RejectionReason {
-	c.clientMessages = nil
+	c.clientMessages, c.lastSubmission = nil, encoded
 	c.subject.HandleMessage(client, &wire.Message{Collection: uint64(c.ComputeCollectionID(name)), Body: &wire.Message_Submission{Submission: encoded}})
 	return c.getLastRejection()
 }
@@ -136,16 +139,16 @@ func (c *testCluster) getLastRejection() wire.RejectionReason {
 	return c.clientMessages[len(c.clientMessages)-1].GetRejection().GetReason()
 }
 
-// vector holds the dependency heights by collection name. Each appended block has one transaction, so they are the positions too.
-type vector map[string]uint64
+// namedHeights holds the dependency heights by collection name. Each appended block has one transaction, so they are the positions too.
+type namedHeights map[string]uint64
 
 // buildBlock returns a child of the subject's last block in the named collection.
-func (c *testCluster) buildBlock(name string, heights vector, batches ...*ledger.Batch) *consensus.Block {
+func (c *testCluster) buildBlock(name string, heights namedHeights, batches ...*ledger.Batch) *consensus.Block {
 	return c.buildChangeBlock(name, heights, nil, batches...)
 }
 
 // buildChangeBlock is buildBlock with a change, unless that is nil, which every member has signed.
-func (c *testCluster) buildChangeBlock(name string, heights vector, change *wire.Change, batches ...*ledger.Batch) *consensus.Block {
+func (c *testCluster) buildChangeBlock(name string, heights namedHeights, change *wire.Change, batches ...*ledger.Batch) *consensus.Block {
 	log := c.subject.findLog(name)
 	fields := &wire.Header{Term: consensus.FirstTerm, TimestampNs: c.Now().UnixNano(), Sections: []*wire.SectionSummary{ledger.SummarizeSection(batches), {}}}
 	dependencies := slices.Clone(log.history.committed.Dependencies)
@@ -167,7 +170,7 @@ func (c *testCluster) buildChangeBlock(name string, heights vector, change *wire
 }
 
 // appendBlock delivers a block with one transaction at every orderer, without a vote.
-func (c *testCluster) appendBlock(name string, heights vector, byteCount int) {
+func (c *testCluster) appendBlock(name string, heights namedHeights, byteCount int) {
 	c.deliverBlock(c.buildBlock(name, heights, c.buildBatch(name, byteCount, nil)))
 }
 

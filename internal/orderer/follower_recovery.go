@@ -2,10 +2,10 @@ package orderer
 
 import (
 	"slices"
-	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -23,19 +23,19 @@ type followerRecovery struct {
 	batches consensus.RecoveryBatches
 	// isNeeded is true until the record is written, and isUnsynced from then until it is durable.
 	isNeeded, isUnsynced bool
-	period               time.Duration
+	backoff              timing.Backoff
 	timer                node.Timer
 }
 
 func newFollowerRecovery(log *collectionLog) *followerRecovery {
-	r := &followerRecovery{log: log}
+	r := &followerRecovery{log: log, backoff: timing.Backoff{Initial: recoveryPeriod, Max: maxFollowerRecoveryPeriod}}
 	r.timer = log.env.NewTimer(r.submitBatch)
 	return r
 }
 
 // isRecoveringFollower withholds readiness, so that an operator replaces no further disk.
 func (l *collectionLog) isRecoveringFollower() bool {
-	return l.voter == nil && l.follower.recovery.isNeeded || l.follower.recovery.isUnsynced
+	return l.voter == nil && l.followerRecovery.isNeeded || l.followerRecovery.isUnsynced
 }
 
 func (r *followerRecovery) load() error {
@@ -47,7 +47,7 @@ func (r *followerRecovery) load() error {
 
 func (r *followerRecovery) start() {
 	if r.isNeeded {
-		r.period = recoveryPeriod
+		r.backoff.Reset()
 		r.timer.Reset(recoveryPeriod / 10)
 	}
 }
@@ -55,10 +55,9 @@ func (r *followerRecovery) start() {
 func (r *followerRecovery) submitBatch() {
 	switch log := r.log; {
 	case !r.isNeeded || log.voter != nil || log.isAwaitingUpdate:
-	case log.isCaughtUp:
-		log.sendRecoveryBatch(r.batches.BuildBatch(log.env, log.self))
-		r.timer.Reset(r.period)
-		r.period = min(2*r.period, maxFollowerRecoveryPeriod)
+	case log.catchUp.isCaughtUp():
+		log.sendRecoveryBatch(r.batches.BuildBatch(log.env, log.buildConsensusConfig(), log.history.committed.Height))
+		r.timer.Reset(r.backoff.GetNextDelay())
 	default:
 		r.start()
 	}

@@ -10,15 +10,25 @@ import (
 
 // The cache of recent blocks ends at either limit.
 const (
-	maxCachedBlocks = 64
+	maxCachedBlocks = 256
 	maxCachedBytes  = 2 * ledger.MaxBlockBytes
 )
 
 // committedBlock is a block of the history.
 type committedBlock struct {
-	header       *ledger.Header
-	batches      []*ledger.Batch
+	consensus.Block
+	// attestations is nil until the block is delivered.
 	attestations []*wire.Signature
+}
+
+func (b *committedBlock) countHeldBytes() (byteCount int) {
+	for _, batch := range b.Batches {
+		byteCount += batch.ByteCount
+	}
+	for _, digests := range b.RemoteDigests {
+		byteCount += len(digests)
+	}
+	return byteCount
 }
 
 // history is the committed chain of a collection. A block is delivered once it
@@ -30,7 +40,7 @@ type history struct {
 	committed, delivered *ledger.Header
 	// cache holds the blocks that end at committed.
 	cache       []*committedBlock
-	cachedBytes uint64
+	cachedBytes int
 }
 
 func loadHistory(store *logStore) (*history, error) {
@@ -43,6 +53,9 @@ func loadHistory(store *logStore) (*history, error) {
 	}
 	h := &history{store: store}
 	var err error
+	if store.firstHeight, err = store.readFirstHeight(); err != nil {
+		return nil, err
+	}
 	if h.committed, err = readLast(keyCommit); err != nil {
 		return nil, err
 	}
@@ -53,25 +66,25 @@ func loadHistory(store *logStore) (*history, error) {
 // appendCommitted adds a block that the store has just recorded as committed.
 func (h *history) appendCommitted(block *consensus.Block) {
 	h.committed = block.Header
-	h.cache = append(h.cache, &committedBlock{header: block.Header, batches: block.Batches})
-	h.cachedBytes += block.Header.CountBytes()
+	cached := &committedBlock{
+		Block: consensus.Block{Header: block.Header, Batches: block.Batches, RemoteDigests: block.RemoteDigests},
+	}
+	h.cache = append(h.cache, cached)
+	h.cachedBytes += cached.countHeldBytes()
 	for len(h.cache) > maxCachedBlocks || h.cachedBytes > maxCachedBytes {
-		h.cachedBytes -= h.cache[0].header.CountBytes()
+		h.cachedBytes -= h.cache[0].countHeldBytes()
 		h.cache[0] = nil
 		h.cache = h.cache[1:]
 	}
 }
 
-// markDelivered records the attestations of the next block, and returns its batches if they are cached.
-func (h *history) markDelivered(header *ledger.Header, attestations []*wire.Signature) []*ledger.Batch {
+// markDelivered records the attestations of the next block.
+func (h *history) markDelivered(header *ledger.Header, attestations []*wire.Signature) {
 	h.delivered = header
 	h.store.saveAttestations(header.Height, attestations)
-	block := h.findCached(header.Height)
-	if block == nil {
-		return nil
+	if block := h.findCached(header.Height); block != nil {
+		block.attestations = attestations
 	}
-	block.attestations = attestations
-	return block.batches
 }
 
 func (h *history) findCached(height uint64) *committedBlock {
@@ -82,16 +95,16 @@ func (h *history) findCached(height uint64) *committedBlock {
 }
 
 func (h *history) fail(height uint64, err error) {
-	h.store.disk.env.Fail(fmt.Errorf("read block %d of collection %s: %w", height, h.store.collection.Name, err))
+	h.store.env.Fail(fmt.Errorf("read block %d of collection %s: %w", height, h.store.collection.Name, err))
 }
 
-// getHeader returns the header at a committed height.
+// getHeader returns the header at a committed height, which is zero or at least store.firstHeight.
 func (h *history) getHeader(height uint64) *ledger.Header {
 	if height == h.delivered.Height {
 		return h.delivered
 	}
 	if block := h.findCached(height); block != nil {
-		return block.header
+		return block.Header
 	}
 	header, err := h.store.readHeader(height)
 	if err != nil {
@@ -101,25 +114,46 @@ func (h *history) getHeader(height uint64) *ledger.Header {
 	return header
 }
 
-// buildDelivery returns the message that carries a delivered block to a cluster of the given shard.
-func (h *history) buildDelivery(height uint64, shard int) *wire.Message {
-	block := h.findCached(height)
-	if block == nil {
-		block = &committedBlock{header: h.getHeader(height)}
-		var err error
-		if block.batches, err = h.store.readBatches(block.header); err == nil {
-			block.attestations, err = h.store.readAttestations(height)
-		}
-		if err != nil {
-			h.fail(height, err)
-			return nil
-		}
+// loadBlock returns a committed block, or nil if it cannot be read. The result may omit the bodies of other shards than shard.
+func (h *history) loadBlock(height uint64, shard int) *committedBlock {
+	if block := h.findCached(height); block != nil {
+		return block
 	}
-	delivery := ledger.Delivery{
-		Header:       block.header,
+	block, err := h.store.readBlock(h.getHeader(height), shard)
+	var attestations []*wire.Signature
+	if err == nil && height <= h.delivered.Height {
+		attestations, err = h.store.readAttestations(height)
+	}
+	if err != nil {
+		h.fail(height, err)
+		return nil
+	}
+	return &committedBlock{*block, attestations}
+}
+
+// loadBatches returns the batches of loadBlock's result.
+func (h *history) loadBatches(height uint64, shard int) []*ledger.Batch {
+	if block := h.loadBlock(height, shard); block != nil {
+		return block.Batches
+	}
+	return nil
+}
+
+func (h *history) selectDelivery(block *committedBlock, shard int) *ledger.Delivery {
+	return &ledger.Delivery{
+		Header:       block.Header,
 		Attestations: block.attestations,
-		ShardBatches: ledger.SelectSection(block.batches, shard),
-		CrossBatches: ledger.SelectSection(block.batches, h.store.parameters.ShardCount),
+		ShardBatches: ledger.SelectSection(block.Batches, shard),
+		CrossBatches: ledger.SelectSection(block.Batches, h.store.parameters.ShardCount),
 	}
-	return delivery.BuildMessage()
+}
+
+// buildDelivery returns the message that carries block to the orderers of the given shard, or nil if block is nil.
+func (h *history) buildDelivery(block *committedBlock, shard int) *wire.Message {
+	if block == nil {
+		return nil
+	}
+	message := h.selectDelivery(block, shard).BuildMessage()
+	message.GetDelivery().ShardDigests = block.RemoteDigests.GetSection(shard)
+	return message
 }

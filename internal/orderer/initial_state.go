@@ -33,7 +33,7 @@ func InitializeCollections(store kv.Store, ids []ledger.CollectionID) error {
 }
 
 // DiscardVotes deletes the voting records of a restored store, which lacks the votes that were cast
-// after its backup. It also deletes the stable checkpoints, so that checkpointQuery fetches the
+// after its backup. It also deletes the stable checkpoints, so that catchUp fetches the
 // current ones. The orderer then recovers as after a lost disk, but keeps its blocks.
 func DiscardVotes(store kv.Store) error {
 	var batch kv.Batch

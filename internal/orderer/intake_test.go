@@ -5,13 +5,24 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/orderer/checkpoint"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
+const (
+	reasonNone       = wire.RejectionReason_REJECTION_REASON_UNSPECIFIED
+	reasonOverloaded = wire.RejectionReason_REJECTION_REASON_OVERLOADED
+	// The documented quotas.
+	outboxQuotaBytes        = 8 << 20
+	clientQuotaTransactions = 16384
+)
+
 func TestInvalidSubmissionIsRejectedAndNotOrdered(t *testing.T) {
 	c := startCluster(t)
-	oldestExpiry := c.Now().Add(-maxClockError).Unix()
+	oldestExpiry := c.Now().Add(-ledger.MaxClockError).Unix()
 	c.checkAdmission(firstClient, func(e *wire.Envelope) { e.TransactionCount = 0 }, wire.RejectionReason_REJECTION_REASON_MALFORMED)
 	c.checkAdmission(firstClient, c.setMinimum(privateName, 1), wire.RejectionReason_REJECTION_REASON_MALFORMED)
 	c.checkAdmission(firstClient, func(e *wire.Envelope) { e.Shard = 1 }, wire.RejectionReason_REJECTION_REASON_WRONG_CLUSTER)
@@ -35,40 +46,43 @@ func TestSubmissionWaitsForItsMinimum(t *testing.T) {
 	c := startCluster(t)
 	c.checkAdmission(firstClient, c.setMinimum(largestName, 1), reasonNone)
 	c.checkAdmission(secondClient, c.setMinimum(largestName, 2), reasonNone)
-	c.RunFor(minimumTimeout / 2)
+	c.RunFor(admission.MinimumTimeout / 2)
 	c.checkPosition(0)
 	c.appendBlock(largestName, nil, 1)
-	c.RunFor(minimumTimeout / 4)
+	c.RunFor(admission.MinimumTimeout / 4)
 	c.checkPosition(1)
 	if reason := c.getLastRejection(); reason != reasonNone {
 		t.Errorf("rejection with %s before the timeout", reason)
 	}
-	c.RunFor(minimumTimeout)
+	c.RunFor(admission.MinimumTimeout)
 	if reason := c.getLastRejection(); reason != wire.RejectionReason_REJECTION_REASON_MINIMUM_NOT_REACHED {
 		t.Errorf("rejection reason after the timeout is %s", reason)
 	}
-	if usage := c.subject.replies.waiters.usageByClient[secondClient]; usage.count != 0 || c.subject.voter.replica.GetTerm() != 1 {
-		t.Errorf("the rejected submission left usage %v, or ended the term", usage)
+	if c.subject.intake.IsAwaited(ledger.ComputeSubmissionID(c.lastSubmission)) || c.subject.voter.replica.GetTerm() != 1 {
+		t.Error("the rejected submission is still awaited, or ended the term")
 	}
 }
 
-func TestClientQuotaRejectsOnlyThatClientUntilItExpires(t *testing.T) {
+func TestClientQuotaRejectsOnlyThatClientUntilExecutorsPassItsBlocks(t *testing.T) {
 	c := startCluster(t)
-	for range clientQuota.count / ledger.MaxTransactionsPerSubmission {
+	for range clientQuotaTransactions / ledger.MaxTransactionsPerSubmission {
 		c.checkAdmission(firstClient, setMaxTransactionCount, reasonNone)
 	}
 	c.checkAdmission(firstClient, nil, reasonOverloaded)
 	c.checkAdmission(secondClient, nil, reasonNone)
-	c.RunFor(waiterTimeout + time.Second)
-	if w := c.subject.replies.waiters; len(w.queue)+len(w.waitersByID)+len(w.usageByClient)+w.totalUsage.count != 0 {
-		t.Errorf("waiters hold state after the timeout: %+v", w)
+	answered := c.lastSubmission
+	c.RunFor(time.Minute)
+	c.checkAdmission(firstClient, nil, reasonOverloaded)
+	c.sendRelease(0, c.buildRelease(answered))
+	if c.RunFor(time.Minute); c.subject.intake.HasWaiters() {
+		t.Error("submissions that the executors have passed are still awaited")
 	}
 	c.checkAdmission(firstClient, nil, reasonNone)
 }
 
 func TestConnectionsOfOneClientShareItsQuota(t *testing.T) {
 	c := startCluster(t)
-	for number := range uint32(clientQuota.count / ledger.MaxTransactionsPerSubmission) {
+	for number := range uint32(clientQuotaTransactions / ledger.MaxTransactionsPerSubmission) {
 		c.checkAdmission(firstClient.WithConnection(number), setMaxTransactionCount, reasonNone)
 	}
 	c.checkAdmission(firstClient.WithConnection(1000), nil, reasonOverloaded)
@@ -91,17 +105,18 @@ func TestFillingOutboxRejectsHeavyClientAndThenEveryClient(t *testing.T) {
 		}
 		c.RunFor(time.Millisecond)
 	}
-	for range outboxQuota.bytes >> 20 {
+	for range outboxQuotaBytes >> 20 {
 		submitMebibyte(firstClient)
 	}
 	c.checkAdmission(firstClient, nil, reasonOverloaded)
-	for index := range uint32(outboxQuota.bytes >> 21) {
+	for index := range uint32(outboxQuotaBytes >> 21) {
 		submitMebibyte(ledger.NewClientID(1, 100+index))
 	}
 	c.checkAdmission(secondClient, nil, reasonOverloaded)
 }
 
 func TestStalledWindowRejectsEveryClient(t *testing.T) {
+	require.SkipIfShort(t)
 	c := startCluster(t)
 	for range ledger.WindowCheckpoints * testCheckpointBytes >> 20 {
 		c.appendBlock(privateName, nil, 1<<20)
@@ -109,63 +124,91 @@ func TestStalledWindowRejectsEveryClient(t *testing.T) {
 	c.checkAdmission(firstClient, nil, reasonNone)
 	c.appendBlock(privateName, nil, 1)
 	c.checkAdmission(secondClient, nil, reasonNone)
-	c.RunFor(stallTimeout)
+	c.RunFor(checkpoint.StallTimeout)
 	c.checkAdmission(secondClient, nil, reasonOverloaded)
 }
 
-// startBacklog orders more than maxBacklogTransactions of firstClient, to which no executor replies.
+// startBacklog orders 5.5 full submissions of firstClient, to which no executor replies.
 func (c *testCluster) startBacklog() {
-	for range maxBacklogTransactions/ledger.MaxTransactionsPerSubmission + 1 {
+	for range 5 {
 		c.checkAdmission(firstClient, setMaxTransactionCount, reasonNone)
 	}
-	c.RunFor(maxBacklogAge / 2)
+	c.RunFor(admission.MaxBacklogAge / 2)
 	c.checkAdmission(firstClient, func(e *wire.Envelope) { e.TransactionCount = ledger.MaxTransactionsPerSubmission / 2 }, reasonNone)
-	c.RunFor(maxBacklogAge)
+	c.RunFor(admission.MaxBacklogAge)
 	c.checkAdmission(firstClient, nil, reasonOverloaded)
 }
 
-func TestBacklogRejectsOnlyClientsWithAtLeastTheAverage(t *testing.T) {
-	c := startCluster(t)
-	c.startBacklog()
-	for range maxBacklogTransactions/ledger.MaxTransactionsPerSubmission + 2 {
-		c.checkAdmission(secondClient, setMaxTransactionCount, reasonNone)
+// countAdmitted submits from each of clientCount new clients in turn, until a whole round is rejected.
+func (c *testCluster) countAdmitted(clientCount uint32, byteCount int) (admittedCount int) {
+	for previousCount := -1; admittedCount > previousCount; {
+		previousCount = admittedCount
+		for number := range clientCount {
+			client := ledger.NewClientID(1, 100+number)
+			if c.submit(client, privateName, c.encodeSubmission(privateName, byteCount, nil)) == reasonNone {
+				admittedCount++
+			}
+		}
 	}
-	c.checkAdmission(secondClient, nil, reasonOverloaded)
-	c.checkAdmission(firstClient, nil, reasonNone)
+	return admittedCount
 }
 
-func TestBacklogLeavesEveryClientTheMinimumShare(t *testing.T) {
-	c := startCluster(t)
-	c.startBacklog()
-	for w := c.subject.replies.waiters; len(w.queue) > 0; {
-		w.remove(w.queue[0])
+func TestLightClientsAreAdmittedButCannotMultiplyTheBacklog(t *testing.T) {
+	const backlogCount, byteCount = 300, 4 << 10
+	for _, clientCount := range []uint32{1, 10, 1000} {
+		c := startCluster(t)
+		for range backlogCount {
+			c.submit(firstClient, privateName, c.encodeSubmission(privateName, byteCount, nil))
+		}
+		c.RunFor(2 * admission.MaxBacklogAge)
+		if count := c.countAdmitted(clientCount, byteCount); count < backlogCount/4 || count > backlogCount {
+			t.Errorf("%d clients added %d submissions to a backlog of %d", clientCount, count, backlogCount)
+		}
 	}
-	for range minFairShare.count {
-		c.checkAdmission(secondClient, nil, reasonNone)
-	}
-	c.checkAdmission(secondClient, nil, reasonOverloaded)
 }
 
-func TestBacklogEndsWithBundleOrTimeout(t *testing.T) {
+func TestFloodAtAnotherOrdererLeavesThisOneItsShare(t *testing.T) {
+	const floodCount = 2000
+	c := startCluster(t)
+	other := c.orderers[(c.subject.self.Index()+1)%len(c.orderers)].findLog(privateName)
+	for range floodCount {
+		other.intake.HandleSubmission(firstClient, c.encodeSubmission(privateName, 100, nil))
+	}
+	c.RunFor(2 * admission.MaxBacklogAge)
+	if count := c.countAdmitted(1, 1); count != floodCount/8 {
+		t.Errorf("%d submissions were admitted, expected %d", count, floodCount/8)
+	}
+}
+
+func TestBacklogEndsOnlyWithRelease(t *testing.T) {
 	c := startCluster(t)
 	c.startBacklog()
-	c.RunFor(backlogTimeout)
-	c.checkAdmission(firstClient, nil, reasonNone)
-
-	c = startCluster(t)
-	c.startBacklog()
+	c.RunFor(time.Minute)
+	c.checkAdmission(firstClient, nil, reasonOverloaded)
 	c.sendRelease(0, c.buildRelease(c.encodeSubmission(privateName, 1, nil)))
 	c.checkAdmission(firstClient, nil, reasonNone)
 }
 
-func TestBacklogIgnoresFewTransactionsAndOtherClusters(t *testing.T) {
-	var b backlog
-	header := &ledger.Header{Header: wire.Header{Height: 1, Sections: []*wire.SectionSummary{{}, {}}}}
-	b.addBlock(ownCluster, header, []*ledger.Batch{
-		{Origin: ownCluster.Orderer(0), TransactionCount: maxBacklogTransactions},
-		{Origin: ledger.ClusterID{Company: 2}.Orderer(0), TransactionCount: maxBacklogTransactions},
-	}, simnet.StartTime)
-	if b.isOverloaded(simnet.StartTime.Add(2 * maxBacklogAge)) {
-		t.Errorf("overloaded with %d transactions", b.transactionCount)
+func TestBlocksWithoutBundleDoNotLockOutLargeSubmissions(t *testing.T) {
+	c := startCluster(t)
+	c.startBacklog()
+	if count := c.countAdmitted(10, 1<<20); count != 1 {
+		t.Errorf("%d large submissions were admitted, expected one probe", count)
 	}
+}
+
+func TestLargeReadIsNotLight(t *testing.T) {
+	c := startCluster(t)
+	c.startBacklog()
+	admittedCount := 0
+	for number := range uint32(2000) {
+		read := c.encodeSubmission(privateName, 1, func(e *wire.Envelope) { e.ResultBytes = ledger.MaxValueBytes })
+		if c.submit(ledger.NewClientID(1, 100+number), privateName, read) == reasonNone {
+			admittedCount++
+		}
+	}
+	if admittedCount != 1 {
+		t.Errorf("%d large reads were admitted under overload, expected one probe", admittedCount)
+	}
+	c.checkAdmission(secondClient, nil, reasonNone)
 }

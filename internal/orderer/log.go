@@ -2,12 +2,17 @@ package orderer
 
 import (
 	"fmt"
-	"slices"
-	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/stream"
+	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/orderer/checkpoint"
+	"pinegate.example/cordon/internal/orderer/delivery"
+	"pinegate.example/cordon/internal/orderer/mempool"
+	"pinegate.example/cordon/internal/orderer/receipts"
+	"pinegate.example/cordon/internal/orderer/rejoin"
+	"pinegate.example/cordon/internal/orderer/vector"
+	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -18,29 +23,33 @@ type collectionLog struct {
 	// committee is that of the epoch after the committed block.
 	committee  *consensus.Committee
 	pastEpochs []pastEpoch
+	// dependents are the logs that have this one as a dependency, or can add it.
+	dependents []*collectionLog
 
-	store        *logStore
-	history      *history
-	dependencies *dependencies
-	intake       *intake
-	firewall     *firewall
-	replies      *replies
+	store       *logStore
+	history     *history
+	checkpoints *checkpoint.Voter
+	intake      *admission.Intake
+	schedule    *admission.Schedule
+	mempool     *mempool.Mempool
+	deliverer   *delivery.Deliverer
+	firewall    *firewall
+	releases    *receipts.Receiver
 
-	checkpointQuery *checkpointQuery
-	offer           *approvalOffer
-	// intervalRequestedAt is when this orderer last sent the leader an IntervalRequest.
-	intervalRequestedAt time.Time
+	catchUp  *catchUp
+	offer    *approvalOffer
+	backfill *rejoin.Backfill
+	// historyThrottle takes the requests of peers that have lost their disks.
+	historyThrottle *peers.Throttle
 
-	// voter is set while this cluster has the seat. attester delivers the blocks of the
-	// epochs in which it had the seat, followers passes them on, and follower receives the others.
-	voter     *voter
-	attester  *attester
-	followers stream.Senders
-	follower  *follower
-	// isCaughtUp means that the log has been current in this run: as a follower, or in an earlier epoch.
-	isCaughtUp bool
+	// voter is set while this cluster is the voting one. Otherwise followerRecovery may be active.
+	voter            *voter
+	followerRecovery *followerRecovery
 	// isAwaitingUpdate means that the log has reached a later generation than the configuration.
 	isAwaitingUpdate bool
+	// isKeyChangeUnsynced delays readiness until the block that commits this orderer's key is
+	// durable. An operator replaces the next disk then, and a power loss must not undo the change.
+	isKeyChangeUnsynced bool
 }
 
 func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog, error) {
@@ -49,7 +58,7 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 	}
 	log := &collectionLog{
 		Orderer: o, collection: collection, committee: consensus.NewCommittee(o.directory.Parameters, collection),
-		store: &logStore{disk: o.disk, parameters: o.directory.Parameters, collection: collection, blockWrites: map[uint64]uint64{}},
+		store: newLogStore(o, collection), historyThrottle: o.historyRate.ShareRate(),
 	}
 	var err error
 	if log.history, err = loadHistory(log.store); err != nil {
@@ -58,63 +67,61 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 	if err := log.loadEndedEpochs(); err != nil {
 		return nil, err
 	}
-	log.dependencies, log.intake, log.replies = newDependencies(log), newIntake(log), newReplies(log)
-	if log.firewall, err = newFirewall(log); err != nil {
+	if err := log.loadCheckpoints(); err != nil {
 		return nil, err
 	}
-	log.checkpointQuery, log.offer = newCheckpointQuery(log), newApprovalOffer(log)
-	log.attester, log.follower = newAttester(log), newFollower(log)
-	log.loadFollowers()
+	if err := log.connectParts(); err != nil {
+		return nil, err
+	}
+	log.firewall = newFirewall(log)
+	log.catchUp, log.offer = newCatchUp(log), newApprovalOffer(log)
+	log.followerRecovery = newFollowerRecovery(log)
+	if err := log.catchUp.loadCheckpointRecovery(); err != nil {
+		return nil, err
+	}
 	return log, log.loadRole()
 }
 
-// loadFollowers creates the streams to the company's other clusters, once this one has had the seat.
-func (l *collectionLog) loadFollowers() {
-	hasHadSeat := l.hasSeatIn(l.committee) || slices.ContainsFunc(l.pastEpochs, func(epoch pastEpoch) bool { return epoch.archive != nil })
-	if !hasHadSeat || l.followers != nil {
-		return
+// connectParts creates the parts that know the log only through a logAdapter.
+func (l *collectionLog) connectParts() error {
+	adapter := logAdapter{l}
+	l.frontiers[l.collection.ID] = vector.NewFrontier(l.collection, adapter)
+	admissionConfig := admission.Config{
+		Self: l.self, Directory: l.directory, Collection: l.collection,
+		Pacer: &l.pacer, Verifier: l.submissionVerifier, MaxClockError: ledger.MaxClockError,
 	}
-	own := l.self.Cluster()
-	for shard := range l.directory.ShardCount {
-		if shard != own.Shard {
-			receivers := l.directory.ListOrderers(ledger.ClusterID{Company: own.Company, Shard: shard})
-			l.followers = append(l.followers, stream.NewSenders(l.env, l.collection.ID, receivers, func(height uint64) *wire.Message {
-				if !l.hasSeatAt(height) {
-					return nil
-				}
-				return l.history.buildDelivery(height, shard)
-			})...)
-		}
+	l.intake = admission.NewIntake(l.env, admissionConfig, adapter, l.history.delivered.Height)
+	l.schedule = admission.NewSchedule(l.env, admissionConfig)
+	l.releases = receipts.NewReceiver(l.env, l.collection.ID, l.releaseVerifier, l.intake, l.checkpoints)
+	deliveryConfig := delivery.Config{
+		Self: l.self, Directory: l.directory, Collection: l.collection, Signer: l.signer,
+		CatchUpThrottle: l.catchUpThrottle,
 	}
-}
-
-// extendFollowers offers the other clusters the blocks through the last delivered one, unless this cluster has lost the seat before it.
-func (l *collectionLog) extendFollowers() {
-	if l.followers == nil {
-		return
+	l.deliverer = delivery.New(l.env, deliveryConfig, adapter)
+	l.backfill = rejoin.NewBackfill(l.env, l.buildRejoinConfig(), l.collection, adapter, l.historyRate)
+	snapshot, err := l.store.readMempoolSnapshot(l.history.committed.Height)
+	if err != nil {
+		return err
 	}
-	height := l.history.delivered.Height
-	for height > 0 && !l.hasSeatAt(height+1) && !l.hasSeatAt(height) {
-		height = l.findCommittee(height).Genesis.Height
+	mempoolConfig := mempool.Config{
+		Self: l.self, Directory: l.directory, Collection: l.collection, Signer: l.signer, Verifier: l.submissionVerifier,
 	}
-	l.followers.SetRange(1, height+1)
+	l.mempool = mempool.New(l.env, mempoolConfig, adapter, snapshot)
+	return nil
 }
 
 func (l *collectionLog) start() {
-	l.firewall.start()
-	l.checkpointQuery.sendRequests()
-	l.extendFollowers()
-	if l.voter == nil {
-		l.followers.Start()
-	}
+	l.catchUp.saveCheckpointRecovery()
+	l.startCheckpoints()
 	for _, epoch := range l.pastEpochs {
 		if epoch.archive != nil {
 			epoch.archive.Start()
 		}
 	}
-	l.follower.start()
-	l.attester.deliverAttested()
+	l.deliverer.Start()
 	l.startRole()
+	l.mempool.Start()
+	l.backfill.RequestPage()
 }
 
 func (l *collectionLog) send(message *wire.Message, to ...ledger.NodeID) {
@@ -123,21 +130,34 @@ func (l *collectionLog) send(message *wire.Message, to ...ledger.NodeID) {
 }
 
 func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.Message) error {
+	// A catch-up must not outrun the disk. These messages are sent again after a timeout.
+	if l.disk.IsCongested() && (message.GetBlocks() != nil || message.GetDelivery() != nil || message.GetBatches() != nil) {
+		return nil
+	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Checkpoint:
-		return l.firewall.handleCheckpoint(from, body.Checkpoint)
-	case *wire.Message_Attestations:
-		return l.attester.handleAttestations(from, body.Attestations)
-	case *wire.Message_Ack:
-		l.followers.HandleAck(from, body.Ack)
+		return l.checkpoints.HandleCheckpoint(from, body.Checkpoint)
+	case *wire.Message_SlowOrderers:
+		l.speedReports.HandleReport(from, body.SlowOrderers)
 		return nil
-	case *wire.Message_Probe, *wire.Message_Delivery:
-		if message.GetProbe() != nil && from.Cluster() == l.self.Cluster() {
-			l.checkpointQuery.handleRequest(from)
-			return nil
-		}
-		return l.follower.handleMessage(from, message)
-	case *wire.Message_Batches, *wire.Message_IntervalRequest, *wire.Message_Approvals:
+	case *wire.Message_CatchUpRequest:
+		return l.catchUp.handleRequest(from, body.CatchUpRequest)
+	case *wire.Message_CatchUpAnswer:
+		return l.catchUp.handleAnswer(from, body.CatchUpAnswer)
+	case *wire.Message_HistoryRequest:
+		return l.handleHistoryRequest(from, body.HistoryRequest)
+	case *wire.Message_HistoryPage:
+		return l.backfill.HandlePage(from, body.HistoryPage)
+	case *wire.Message_Anchor:
+		return nil // The logs have started without this answer.
+	case *wire.Message_Attestations, *wire.Message_Ack, *wire.Message_Probe, *wire.Message_Delivery:
+		return l.deliverer.HandleMessage(from, message)
+	case *wire.Message_Batches, *wire.Message_BatchFetch, *wire.Message_Availability:
+		return l.mempool.HandleMessage(from, message)
+	case *wire.Message_BatchRequest:
+		l.mempool.NoteBatchRequest(from, body.BatchRequest.GetBatchDigests())
+		return l.handleConsensusMessage(from, message)
+	case *wire.Message_IntervalRequest, *wire.Message_Approvals:
 		if l.voter == nil {
 			return nil // The sender may be in another epoch.
 		}
@@ -150,9 +170,9 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 func (l *collectionLog) handleFilterMessage(from ledger.NodeID, message *wire.Message) error {
 	switch body := message.Body.(type) {
 	case *wire.Message_Release:
-		return l.replies.handleRelease(from, body.Release)
+		return l.releases.HandleRelease(from, body.Release)
 	case *wire.Message_Probe:
-		l.replies.handleProbe(from, body.Probe)
+		l.releases.HandleProbe(from, body.Probe)
 		return nil
 	case *wire.Message_Ack:
 		return l.firewall.handleAck(from, body.Ack)
@@ -162,10 +182,11 @@ func (l *collectionLog) handleFilterMessage(from ledger.NodeID, message *wire.Me
 }
 
 func (l *collectionLog) handleLinkUp(peer ledger.NodeID) {
-	l.firewall.handleLinkUp(peer)
+	l.firewall.senders.HandleLinkUp(peer)
+	l.checkpoints.HandleLinkUp(peer)
 	l.offer.handleLinkUp(peer)
-	l.followers.HandleLinkUp(peer)
-	l.follower.handleLinkChange(peer)
+	l.catchUp.handleLinkUp(peer)
+	l.deliverer.HandleLinkUp(peer)
 	for _, epoch := range l.pastEpochs {
 		if epoch.archive != nil {
 			epoch.archive.HandleLinkUp(peer)
@@ -174,35 +195,85 @@ func (l *collectionLog) handleLinkUp(peer ledger.NodeID) {
 	if l.voter != nil {
 		l.voter.replica.HandleLinkUp(peer)
 	}
+	l.mempool.HandleLinkUp(peer)
 }
 
 func (l *collectionLog) handleLinkDown(peer ledger.NodeID) {
-	l.follower.handleLinkChange(peer)
+	l.checkpoints.DiscardVotes(peer)
+	l.deliverer.HandleLinkDown(peer)
 	if l.voter != nil {
-		l.voter.handleLinkDown(peer)
+		l.voter.replica.HandleLinkDown(peer)
 	}
 	if peer == l.getLeader() {
-		l.intake.outbox.resend()
+		l.mempool.HandleLeaderDown()
 	}
+}
+
+// noteCommitted takes the next block, which the store has just recorded as committed.
+func (l *collectionLog) noteCommitted(block *consensus.Block) {
+	wasKeyCommitted := l.isKeyCommitted()
+	l.history.appendCommitted(block)
+	if !wasKeyCommitted && l.isKeyCommitted() {
+		l.isKeyChangeUnsynced = true
+		l.store.Sync(func() { l.isKeyChangeUnsynced = false })
+	}
+	l.mempool.NoteCommitted(block)
+	if block.Header.Change != nil && l.voter != nil {
+		l.voter.changes.update()
+	}
+	if block.Header.EndsEpoch() {
+		l.enterNextEpoch()
+	}
+}
+
+// commitFollowedBlock commits the next block of an epoch that another cluster orders.
+func (l *collectionLog) commitFollowedBlock(block *consensus.Block) {
+	l.store.saveContent(block)
+	if header := block.Header; header.EndsEpoch() {
+		l.store.SaveEpochEnd(l.committee.Epoch, &wire.Blocks{Blocks: []*wire.Block{{Header: header.Encoded}}})
+	}
+	l.store.SaveCommit(block)
+	// The end of a recovery must not become durable before the bodies of this block.
+	l.followerRecovery.noteBlock(block)
+	l.noteCommitted(block)
+	l.catchUp.advance()
 }
 
 // deliver passes on the next block, which f+1 orderers of this company have attested.
 func (l *collectionLog) deliver(header *ledger.Header, attestations []*wire.Signature) {
-	batches := l.history.markDelivered(header, attestations)
-	l.replies.backlog.addBlock(l.self.Cluster(), header, batches, l.env.Now())
-	l.pacer.countTransactions(countExecuted(header, l.self.Cluster().Shard), l.env.Now())
-	delete(l.attester.pending, header.Height)
-	l.extendFollowers()
-	if header.EndsEpoch() {
-		l.follower.updateSource()
-	}
+	leader := l.getLeader()
+	l.history.markDelivered(header, attestations)
 	l.firewall.extendWindow()
-	l.intake.outbox.noteDelivered(batches)
-	l.requestInterval()
-	l.dependencies.advance()
-	for _, dependent := range l.dependencies.dependents {
+	batches := l.history.loadBatches(header.Height, l.self.Cluster().Shard)
+	l.intake.NoteDelivered(header, batches)
+	l.mempool.NoteDelivered(header, batches)
+	if l.voter == nil && l.getLeader() != leader {
+		l.mempool.HandleNewLeader()
+	}
+	l.schedule.RequestInterval(l.getLeader(), l.committee.Voters)
+	l.notifyDependents()
+}
+
+// notifyDependents runs when this log has gained delivered blocks.
+func (l *collectionLog) notifyDependents() {
+	l.advanceFrontier()
+	for _, dependent := range l.dependents {
 		if dependent.voter != nil {
 			dependent.voter.retryDeferredBlock()
+		}
+	}
+}
+
+// advanceFrontier moves the last usable block as far as possible, and tells the dependents.
+func (l *collectionLog) advanceFrontier() {
+	if !l.frontiers.AdvanceFrontier(l.collection.ID, l.env.Now()) {
+		return
+	}
+	for _, dependent := range l.dependents {
+		dependent.advanceFrontier()
+		dependent.intake.RetryDeferred()
+		if dependent.voter != nil {
+			dependent.voter.handleUsableBlock()
 		}
 	}
 }
@@ -222,5 +293,5 @@ func (l *collectionLog) isReady() bool {
 	if l.voter != nil {
 		return l.voter.replica.IsVoting()
 	}
-	return l.isCaughtUp
+	return l.catchUp.isCaughtUp()
 }

@@ -14,7 +14,12 @@ import (
 // without their batches. A page that reaches the end of an epoch stops with its closing blocks.
 // It reads only the store of a voter, so it may run beside the machine.
 func ReadCertifiedHeaders(store kv.Store, parameters ledger.Parameters, collection *ledger.Collection, firstHeight uint64, maxCount int) (*wire.Blocks, error) {
-	log, page := &logStore{collection: collection}, &wire.Blocks{}
+	log, page := recordReader{flushedRecords{store}, parameters, collection}, &wire.Blocks{}
+	if lowestHeight, err := log.readFirstHeight(); err != nil {
+		return nil, err
+	} else if max(firstHeight, 1) < lowestHeight {
+		return nil, fmt.Errorf("this orderer lost its disk, and is still fetching blocks 1 to %d", lowestHeight-1)
+	}
 	for height := max(firstHeight, 1); len(page.Blocks) < maxCount; height++ {
 		entry, found, err := store.Get(log.buildKey(keyCommit), height)
 		if err != nil || !found || entry.Version != height {

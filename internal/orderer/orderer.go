@@ -7,7 +7,15 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/orderer/receipts"
+	"pinegate.example/cordon/internal/orderer/rejoin"
+	"pinegate.example/cordon/internal/orderer/speed"
+	"pinegate.example/cordon/internal/orderer/vector"
+	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/votelog"
+	"pinegate.example/cordon/internal/stream"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -20,59 +28,92 @@ type Orderer struct {
 	// clusterPeers are the other orderers of this cluster.
 	clusterPeers []ledger.NodeID
 
-	disk     *disk
-	pacer    pacer
-	verifier *releaseVerifier
-	logs     []*collectionLog
-	logByID  map[ledger.CollectionID]*collectionLog
+	records            kv.Store
+	disk               *votelog.Log
+	catchUpThrottle    *peers.Throttle
+	submissionVerifier *ledger.SubmissionVerifier
+	pacer              admission.Pacer
+	prober             *speed.Prober
+	speedReports       *speed.Reports
+	releaseKey         crypto.ThresholdVerifier
+	releaseVerifier    *receipts.Verifier
+	logs               []*collectionLog
+	// streamQuotas bounds, for each filter of row 0, the uncommitted batches that are streamed to it.
+	streamQuotas []*stream.Quota
+	logByID      map[ledger.CollectionID]*collectionLog
+	frontiers    vector.Frontiers
+	// historyRate is separate from catchUpThrottle, so that a peer's backfill does not delay its catch-up.
+	historyRate *peers.Throttle
+	// anchorFetcher is set, and there are no logs, until an orderer with an empty disk has stored its anchors.
+	anchorFetcher *rejoin.AnchorFetcher
 }
 
 // New returns an orderer that resumes from store.
 func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, store kv.Store) (*Orderer, error) {
 	o := &Orderer{
 		env: env, self: ledger.NodeID(config.Node), directory: directory,
-		disk: newDisk(env, store), logByID: map[ledger.CollectionID]*collectionLog{},
-		pacer: pacer{isMachineShared: config.NodesOnMachine > 1},
+		records: store, catchUpThrottle: peers.NewThrottle(env), historyRate: peers.NewThrottle(env),
+		submissionVerifier: ledger.NewSubmissionVerifier(directory.Suite),
+		logByID:            map[ledger.CollectionID]*collectionLog{}, frontiers: vector.Frontiers{},
 	}
-	// After a crash of the process alone, the store can show writes that are not durable yet.
-	err := store.Sync()
-	if err != nil {
-		return nil, fmt.Errorf("sync the log: %w", err)
+	o.streamQuotas = stream.NewSentBatchQuotas(directory.Parameters, directory.RowCount())
+	var err error
+	if o.disk, err = votelog.Open(env, store); err != nil {
+		return nil, err
 	}
 	if o.signer, err = directory.Suite.NewSigner(config.SigningSeed); err != nil {
 		return nil, fmt.Errorf("signing key: %w", err)
 	}
-	if o.verifier, err = newReleaseVerifier(o); err != nil {
-		return nil, err
+	if o.releaseKey, err = directory.GetReleaseVerifier(o.self.Cluster()); err != nil {
+		return nil, fmt.Errorf("release key: %w", err)
 	}
+	o.releaseVerifier = receipts.NewVerifier(env, o.releaseKey, directory.ListInnerNeighbors(o.self), o.pacer.GetGracePeriod)
 	for _, peer := range directory.ListOrderers(o.self.Cluster()) {
 		if peer != o.self {
 			o.clusterPeers = append(o.clusterPeers, peer)
 		}
 	}
-	for _, collection := range directory.Collections {
-		log, err := newCollectionLog(o, collection)
-		if err != nil {
-			return nil, fmt.Errorf("load collection %s: %w", collection.Name, err)
-		}
-		o.logs = append(o.logs, log)
-		o.logByID[collection.ID] = log
-		if len(collection.Committee) > 1 {
-			o.pacer.sharedCount++
-		}
+	o.prober = speed.NewProber(env, speed.Config{
+		Peers: o.clusterPeers, Table: peers.NewSpeedTable(o.clusterPeers, directory.OrdererFaults),
+		IsReady: o.isNodeReady, HandleSlowPeer: o.advanceReplicas,
+	})
+	o.speedReports = speed.NewReports(env, directory.Parameters, o.self.Cluster(), o.prober.Table)
+	needsAnchors, err := o.needsAnchors()
+	if needsAnchors {
+		o.anchorFetcher = rejoin.NewAnchorFetcher(env, o.buildRejoinConfig(), o.startAtAnchors)
+	} else if err == nil {
+		err = o.loadLogs()
 	}
-	for _, log := range o.logs {
-		for _, id := range log.collection.Supersets {
-			log.dependencies.add(o.logByID[id])
-		}
+	if err != nil {
+		return nil, err
 	}
 	return o, nil
 }
 
+func (o *Orderer) loadLogs() error {
+	for _, collection := range o.directory.Collections {
+		log, err := newCollectionLog(o, collection)
+		if err != nil {
+			return fmt.Errorf("load collection %s: %w", collection.Name, err)
+		}
+		o.logs = append(o.logs, log)
+		o.logByID[collection.ID] = log
+	}
+	for _, log := range o.logs {
+		for _, id := range log.collection.Supersets {
+			o.logByID[id].dependents = append(o.logByID[id].dependents, log)
+		}
+	}
+	return nil
+}
+
 // Start implements node.Machine.
 func (o *Orderer) Start() {
+	if o.anchorFetcher != nil {
+		o.anchorFetcher.SendRequests()
+	}
 	for _, log := range o.logs {
-		log.dependencies.advance()
+		log.advanceFrontier()
 	}
 	for _, log := range o.logs {
 		log.start()
@@ -86,8 +127,17 @@ func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	switch {
 	case from.Role() == ledger.RoleClient:
 		err = o.handleClientMessage(from, log, message)
+	case message.GetAnchorRequest() != nil:
+		err = o.handleAnchorRequest(from, ledger.CollectionID(message.Collection))
+	case o.anchorFetcher != nil:
+		// The senders of other messages repeat them.
+		if anchor := message.GetAnchor(); anchor != nil {
+			o.anchorFetcher.HandleAnchor(from, ledger.CollectionID(message.Collection), anchor)
+		}
 	case log == nil || !log.collection.HasMember(from.Cluster().Company):
 		err = errors.New("message for a collection that is not shared with the sender")
+	case message.GetPing() != nil:
+		err = o.prober.HandlePing(from, message)
 	case from.Role() == ledger.RoleFilter:
 		err = log.handleFilterMessage(from, message)
 	default:
@@ -104,21 +154,22 @@ func (o *Orderer) handleClientMessage(client ledger.NodeID, log *collectionLog, 
 	case !isSubmission:
 		return fmt.Errorf("unexpected %T", message.Body)
 	case log == nil:
-		o.reject(client, ledger.CollectionID(message.Collection), ledger.ComputeSubmissionID(body.Submission),
-			wire.RejectionReason_REJECTION_REASON_UNKNOWN_COLLECTION)
+		collection, reason := ledger.CollectionID(message.Collection), wire.RejectionReason_REJECTION_REASON_NOT_READY
+		if o.directory.FindCollection(collection) == nil {
+			reason = wire.RejectionReason_REJECTION_REASON_UNKNOWN_COLLECTION
+		}
+		admission.SendRejection(o.env, client, collection, ledger.ComputeSubmissionID(body.Submission), reason)
 	default:
-		log.intake.handleSubmission(client, body.Submission)
+		log.intake.HandleSubmission(client, body.Submission)
 	}
 	return nil
 }
 
-func (o *Orderer) reject(client ledger.NodeID, collection ledger.CollectionID, id ledger.SubmissionID, reason wire.RejectionReason) {
-	rejection := &wire.Rejection{SubmissionId: id[:], Reason: reason}
-	o.env.Send(&wire.Message{Collection: uint64(collection), Body: &wire.Message_Rejection{Rejection: rejection}}, client)
-}
-
 // HandleLinkUp implements node.Machine.
 func (o *Orderer) HandleLinkUp(peer ledger.NodeID) {
+	if o.anchorFetcher != nil {
+		o.anchorFetcher.HandleLinkUp(peer)
+	}
 	if peer.Role() != ledger.RoleClient {
 		for _, log := range o.logs {
 			log.handleLinkUp(peer)
@@ -137,14 +188,23 @@ func (o *Orderer) HandleLinkDown(peer ledger.NodeID) {
 
 // GetStatus implements node.Machine.
 func (o *Orderer) GetStatus() node.Status {
-	status := node.Status{Ready: true}
+	if o.anchorFetcher != nil {
+		return o.getStatusWithoutLogs()
+	}
+	status := node.Status{Ready: o.isNodeReady()}
 	for _, log := range o.logs {
-		status.Ready = status.Ready && log.isReady() && !log.isRecoveringFollower() && log.checkpointQuery.isFinished()
 		status.Collections = append(status.Collections, log.getStatus())
 	}
 	return status
 }
 
-func (o *Orderer) sign(message []byte) *wire.Signature {
-	return &wire.Signature{Signer: uint32(o.self), Signature: o.signer.Sign(message)}
+func (o *Orderer) advanceReplicas() {
+	for _, log := range o.logs {
+		if log.voter != nil {
+			log.voter.replica.Advance()
+		}
+	}
 }
+
+// NewScrubber implements node.FileOwner.
+func (o *Orderer) NewScrubber() node.Scrubber { return votelog.NewScrubber(o.records) }

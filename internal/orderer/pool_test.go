@@ -6,9 +6,15 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
+
+func (c *testCluster) offerOverdue(log *collectionLog, sender ledger.NodeID, batch *ledger.Batch) {
+	body := &wire.Message_Batches{Batches: &wire.Batches{Batches: [][]byte{batch.Encoded}, Overdue: true}}
+	log.HandleMessage(sender, &wire.Message{Collection: uint64(log.collection.ID), Body: body})
+}
 
 // countBlocksUntilComplaint commits blocks of the given batches, two per leader
 // timeout, while the subject holds another batch that the leader never orders.
@@ -19,10 +25,10 @@ func countBlocksUntilComplaint(c *testCluster, batches ...*ledger.Batch) (blockC
 		hasComplained = hasComplained || message.GetVotes().GetKind() == wire.VoteKind_VOTE_KIND_COMPLAIN
 	}
 	v := c.subject.voter
-	v.pool.add(c.subject.self, 0, []*ledger.Batch{c.buildBatch(privateName, 1, nil)}, true)
+	c.offerOverdue(c.subject, c.subject.clusterPeers[0], c.buildBatch(privateName, 1, nil))
 	for ; !hasComplained && blockCount < 100; blockCount++ {
 		c.RunFor(v.replica.GetLeaderTimeout() / 2)
-		v.pool.removeCommitted(uint64(blockCount+1), batches)
+		c.subject.mempool.NoteCommitted(c.buildBlock(privateName, nil, batches...))
 	}
 	return blockCount
 }
@@ -55,12 +61,15 @@ func TestOnlyFullBlocksExtendTimeoutAndOnlyTwicePerVoter(t *testing.T) {
 
 func TestSenderWithBacklogDoesNotFillTheBlock(t *testing.T) {
 	c := startCluster(t)
-	pool := c.subject.voter.pool
+	c.Isolate(c.FindHost(c.subject.self), simnet.PartitionSilent)
 	for range 8 {
-		pool.insert(ownCluster.Orderer(0), c.buildBatch(privateName, 1<<20, nil))
+		c.offerOverdue(c.subject, c.subject.clusterPeers[0], c.buildBatch(privateName, 1<<20, nil))
 	}
-	late := pool.insert(ownCluster.Orderer(1), c.buildBatch(privateName, 1<<20, nil))
-	if selected := pool.selectBatches(nil); len(selected) != 3 || !slices.Contains(selected, late.Batch) {
+	late := c.buildBatch(privateName, 1<<20, nil)
+	c.offerOverdue(c.subject, c.subject.clusterPeers[1], late)
+	c.RunFor(10 * time.Millisecond)
+	selected := c.subject.mempool.SelectContent(c.subject.history.committed, nil).Block.Batches
+	if len(selected) != 3 || !slices.ContainsFunc(selected, func(batch *ledger.Batch) bool { return batch.Digest == late.Digest }) {
 		t.Errorf("selected %d batches, expected 3 with the second sender's", len(selected))
 	}
 }
@@ -69,10 +78,13 @@ func TestUnreachableMinimumCausesNoComplaint(t *testing.T) {
 	c := startCluster(t)
 	batch := c.buildBatch(privateName, 1, c.setMinimum(largestName, 1<<60))
 	for _, o := range c.orderers {
-		o.findLog(privateName).voter.pool.add(c.subject.self, 0, []*ledger.Batch{batch}, true)
+		c.offerOverdue(o.findLog(privateName), o.clusterPeers[0], batch)
 	}
-	c.RunFor(parkedTimeout + time.Second)
-	if v := c.subject.voter; v.replica.GetTerm() != 1 || len(v.pool.queue) != 0 {
-		t.Errorf("term %d with %d pooled batches, expected term 1 and none", v.replica.GetTerm(), len(v.pool.queue))
+	if c.RunFor(time.Second); c.subject.mempool.FindBatch(batch.Digest) == nil {
+		t.Fatal("the batch was not pooled")
+	}
+	c.RunFor(mempool.DeferralTimeout)
+	if term := c.subject.voter.replica.GetTerm(); term != 1 || c.subject.mempool.FindBatch(batch.Digest) != nil {
+		t.Errorf("term is %d, expected term 1 and an empty pool", term)
 	}
 }

@@ -13,9 +13,17 @@ import (
 
 // buildRelease returns the first bundle, which answers one submission at the subject's height.
 func (c *testCluster) buildRelease(encodedSubmission []byte) *wire.Release {
-	id := ledger.ComputeSubmissionID(encodedSubmission)
-	statement := &wire.Statement{Collection: uint64(c.subject.collection.ID), Company: 1, Sequence: 1, Height: c.subject.history.delivered.Height}
-	body := submission.BuildBundle(&wire.Bundle{Submissions: []*wire.SubmissionReplies{{SubmissionId: id[:], Replies: [][]byte{{1}}}}}, statement)
+	return c.buildBundleRelease(1, c.subject.history.delivered.Height, encodedSubmission)
+}
+
+func (c *testCluster) buildBundleRelease(sequence, height uint64, encodedSubmissions ...[]byte) *wire.Release {
+	bundle := &wire.Bundle{}
+	for _, encoded := range encodedSubmissions {
+		id := ledger.ComputeSubmissionID(encoded)
+		bundle.Submissions = append(bundle.Submissions, &wire.SubmissionReplies{SubmissionId: id[:], Replies: [][]byte{{1}}})
+	}
+	statement := &wire.Statement{Collection: uint64(c.subject.collection.ID), Company: 1, Sequence: sequence, Height: height}
+	body := submission.BuildBundle(bundle, statement)
 	signer := requireValue(c.Suite.NewShareSigner(getConsortium().GetMember(1).Clusters[0].ReleaseShares[0]))
 	share := crypto.Share{Signature: signer.Sign(ledger.FrameStatement(wire.Encode(statement)))}
 	signature := requireValue(requireValue(c.GetReleaseVerifier(ownCluster)).Combine([]crypto.Share{share}))
@@ -43,7 +51,7 @@ func TestInvalidReleaseDoesNotConsumeTheReceipt(t *testing.T) {
 		"threshold signature": func(r *wire.Release) { r.Signature[0] ^= 1 },
 		"does not match":      func(r *wire.Release) { r.Body[len(r.Body)-1] ^= 1 },
 		"field count": func(r *wire.Release) {
-			r.Body = append(r.Body, bytes.Repeat(wire.Encode(&wire.Bundle{Submissions: []*wire.SubmissionReplies{{}}}), maxBundleFieldCount)...)
+			r.Body = append(r.Body, bytes.Repeat(wire.Encode(&wire.Bundle{Submissions: []*wire.SubmissionReplies{{}}}), 3*ledger.MaxTransactionsPerBlock)...)
 			digest := ledger.ComputeBodyDigest(r.Body)
 			r.Statement = append(r.Statement, wire.Encode(&wire.Statement{BodyDigest: digest[:]})...)
 		},
@@ -73,4 +81,31 @@ func TestMessageFromNonMemberIsDropped(t *testing.T) {
 	c.RunFor(time.Second)
 	c.checkPosition(0)
 	c.requireMisbehavior(outsider, "not shared")
+}
+
+func TestLateReplyReachesItsClient(t *testing.T) {
+	c := startCluster(t)
+	c.checkAdmission(firstClient, nil, reasonNone)
+	c.RunFor(10 * time.Minute)
+	c.sendRelease(0, c.buildRelease(c.lastSubmission))
+	if len(c.clientMessages) != 1 || c.clientMessages[0].GetReceipts() == nil {
+		t.Errorf("the client got %v, expected one receipt", c.clientMessages)
+	}
+}
+
+func TestCopyWithoutBodyDoesNotConsumeTheReceipt(t *testing.T) {
+	for delay := time.Duration(0); delay < 80*time.Millisecond; delay += 2 * time.Millisecond {
+		c := startCluster(t)
+		c.checkAdmission(firstClient, nil, reasonNone)
+		c.RunFor(100 * time.Millisecond)
+		c.MaxJobDelay = 20 * time.Millisecond
+		stripped := c.buildRelease(c.lastSubmission)
+		stripped.Body = nil
+		checkError(t, c.subject.releases.HandleRelease(ownCluster.Filter(0, 0), stripped), "")
+		c.RunFor(delay)
+		c.sendRelease(1, c.buildRelease(c.lastSubmission))
+		if len(c.clientMessages) != 1 || len(c.Misbehaviors) != 0 {
+			t.Fatalf("delay %v: client messages %v, reports %v; expected one receipt", delay, c.clientMessages, c.Misbehaviors)
+		}
+	}
 }

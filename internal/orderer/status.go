@@ -4,39 +4,85 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 )
+
+func (o *Orderer) isNodeReady() bool {
+	return o.anchorFetcher == nil &&
+		!slices.ContainsFunc(o.logs, func(l *collectionLog) bool { return !l.isReady() || l.describeRecoveryWait() != "" })
+}
 
 func (l *collectionLog) getStatus() node.CollectionStatus {
 	status := node.CollectionStatus{
 		Name:               l.collection.Name,
 		Height:             l.history.delivered.Height,
 		Position:           l.history.delivered.GetLastPosition(),
-		CheckpointHeight:   l.firewall.checkpoint.Height,
+		CheckpointHeight:   l.checkpoints.GetStable().Height,
 		Epoch:              l.committee.Epoch,
+		ClockSkewSeconds:   int64(l.getClockSkew() / time.Second),
 		PendingChangeCount: len(l.offer.listPending()),
 	}
 	switch {
 	case l.voter != nil:
 		status.Term, status.Leader = consensus.GetTermNumber(l.voter.replica.GetTerm()), l.directory.FormatNodeName(l.getLeader())
 		status.WaitingFor = l.voter.describeWait()
-	case !l.isCaughtUp:
+	case l.deliverer.IsAwaitingBodies():
+		status.WaitingFor = fmt.Sprintf("batches of block %d from this cluster's other orderers", status.Height+1)
+	case !l.catchUp.isCaughtUp():
 		status.WaitingFor = "blocks from the cluster that holds this company's seat"
-	case l.isRecoveringFollower():
-		status.WaitingFor = "a block with its recovery batch, since this orderer lost its voting record"
 	}
 	if l.isAwaitingUpdate {
 		status.WaitingFor = "its update, since the company has replaced an orderer"
 	}
-	if status.WaitingFor == "" && !l.checkpointQuery.isFinished() {
-		status.WaitingFor = "the stable checkpoint from this cluster's other orderers"
+	if status.WaitingFor == "" {
+		status.WaitingFor = l.describeRecoveryWait()
 	}
-	if status.WaitingFor == "" && l.firewall.isWindowFull() {
+	if status.WaitingFor == "" && l.firewall.window.IsFull() {
 		status.WaitingFor = "a checkpoint from this cluster's executors"
 	}
 	return status
+}
+
+// getClockSkew returns how far the last committed block, or else the last proposal, is
+// ahead of this orderer's clock. It returns zero while both are within the limit.
+func (l *collectionLog) getClockSkew() time.Duration {
+	if offset := l.history.committed.GetClockOffset(l.env.Now()); offset > ledger.MaxClockError {
+		return offset
+	}
+	if l.voter != nil && l.voter.proposalClockOffset.Abs() > ledger.MaxClockError {
+		return l.voter.proposalClockOffset
+	}
+	return 0
+}
+
+// describeRecoveryWait says why an orderer that already serves clients still counts against
+// its cluster's fault bound, or returns "". It reports ready only in the second case.
+func (l *collectionLog) describeRecoveryWait() string {
+	switch {
+	case l.isRecoveringFollower():
+		return "a block with its recovery batch, since this orderer lost its voting record"
+	case !l.isKeyCommitted() || l.isKeyChangeUnsynced:
+		// Until then, an earlier change can give this cluster the seat with the retired key.
+		return "the change that retires the key of the orderer that this one replaces"
+	case !l.catchUp.isDelivered():
+		return fmt.Sprintf("the delivery of block %d", l.history.delivered.Height+1)
+	case !l.catchUp.hasCheckpoint():
+		return "the stable checkpoint from this cluster's other orderers"
+	case l.store.firstHeight > 1:
+		return fmt.Sprintf("blocks 1 to %d from this cluster's other orderers", l.store.firstHeight-1)
+	default:
+		return ""
+	}
+}
+
+// isKeyCommitted is false until the log has retired the key of the orderer that this one replaces.
+func (l *collectionLog) isKeyCommitted() bool {
+	keyGeneration := l.directory.FindCompany(l.self.Cluster().Company).GetKeyGeneration(l.self)
+	return l.getGeneration(l.history.committed) >= keyGeneration
 }
 
 func (v *voter) describeWait() string {
@@ -47,7 +93,7 @@ func (v *voter) describeWait() string {
 		return "a block of a dependency that the leader's proposal names"
 	case history.delivered.Height < history.committed.Height:
 		return fmt.Sprintf("this cluster's attestations of block %d", history.delivered.Height+1)
-	case !v.pool.isEmpty():
+	case v.log.mempool.HasOrderableBatch():
 		wait = "a block from leader " + v.log.directory.FormatNodeName(v.replica.GetLeader())
 	default:
 		return ""

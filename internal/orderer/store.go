@@ -1,19 +1,23 @@
 package orderer
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/votelog"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // A key is one of these bytes and the collection ID.
 const (
+	// keyUnordered is followed by the digest of a batch in the shard pool, and has its BatchLocation.
+	keyUnordered = 'a'
 	// keyBlock is followed by a height and a block hash. Its versions are below.
 	// A follower's block has only its own shard section and the cross section.
 	keyBlock = 'b'
@@ -23,11 +27,17 @@ const (
 	keyAttestations = 'd'
 	// keyEpochEnd has, with the epoch as its version, a Blocks with the epoch's last header.
 	// A voter's also has certificates and the closing blocks.
-	keyEpochEnd   = 'e'
+	keyEpochEnd = 'e'
+	// keyFirstHeight has the lowest stored block of a log that started at an anchor.
+	keyFirstHeight = 'f'
+	// keyDigests has, by height, the BlockDigests of each committed block with batches.
+	keyDigests    = 'g'
 	keyCheckpoint = 'k'
 	// keyCheckpointVote has this orderer's last vote for a checkpoint.
 	keyCheckpointVote = 'q'
-	keyVotingRecord   = 'v'
+	// keyCheckpointRecovery is empty. It is present from a start without a voting record until catchUp has the checkpoint.
+	keyCheckpointRecovery = 'r'
+	keyVotingRecord       = 'v'
 )
 
 const (
@@ -40,13 +50,38 @@ func buildKey(kind byte, collection ledger.CollectionID) []byte {
 	return binary.BigEndian.AppendUint64(append(key, kind), uint64(collection))
 }
 
-// logStore is one collection's part of the disk. It implements consensus.Storage.
-type logStore struct {
-	disk       *disk
+// recordReader decodes one collection's records.
+type recordReader struct {
+	// source returns exactly one version of a key.
+	source interface {
+		GetRecord(key []byte, version uint64) (value []byte, found bool, err error)
+	}
 	parameters ledger.Parameters
 	collection *ledger.Collection
+}
+
+// logStore is one collection's part of the disk. It implements consensus.Storage.
+type logStore struct {
+	recordReader
+	env  node.Env
+	disk *votelog.Log
+	// records is the store behind disk, which lacks the buffered writes.
+	records kv.Store
+	// firstHeight is the lowest stored block, or 1 if no block is missing.
+	firstHeight uint64
+	// deliveredHeight is the highest block whose attestations this run has saved. The records through flushedHeight are synced.
+	deliveredHeight, flushedHeight uint64
 	// blockWrites holds, by height, the number of the last write of an uncommitted block.
 	blockWrites map[uint64]uint64
+	// unorderedLocations holds the bodies that saveUnordered wrote, for their blocks to refer to.
+	unorderedLocations map[ledger.Hash]*wire.BatchLocation
+}
+
+func newLogStore(o *Orderer, collection *ledger.Collection) *logStore {
+	return &logStore{
+		recordReader: recordReader{o.disk, o.directory.Parameters, collection}, env: o.env, disk: o.disk, records: o.records,
+		blockWrites: map[uint64]uint64{}, unorderedLocations: map[ledger.Hash]*wire.BatchLocation{},
+	}
 }
 
 type unmarshaler interface{ UnmarshalVTUnsafe([]byte) error }
@@ -58,23 +93,23 @@ func markCorrupt(err error) error {
 	return fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
 }
 
-func (s *logStore) buildKey(kind byte) []byte { return buildKey(kind, s.collection.ID) }
+func (r recordReader) buildKey(kind byte) []byte { return buildKey(kind, r.collection.ID) }
 
-func (s *logStore) buildBlockKey(header *ledger.Header) []byte {
-	return append(binary.BigEndian.AppendUint64(s.buildKey(keyBlock), header.Height), header.Hash[:]...)
+func (r recordReader) buildBlockKey(header *ledger.Header) []byte {
+	return append(binary.BigEndian.AppendUint64(r.buildKey(keyBlock), header.Height), header.Hash[:]...)
 }
 
 // read returns exactly one version of key, which must exist.
-func (s *logStore) read(key []byte, version uint64) ([]byte, error) {
-	entry, found, err := s.disk.get(key, version)
-	if err == nil && (!found || entry.Version != version) {
-		err = markCorrupt(fmt.Errorf("record %q version %d of collection %s is missing", key[0], version, s.collection.Name))
+func (r recordReader) read(key []byte, version uint64) ([]byte, error) {
+	value, found, err := r.source.GetRecord(key, version)
+	if err == nil && !found {
+		err = markCorrupt(fmt.Errorf("record %q version %d of collection %s is missing", key[0], version, r.collection.Name))
 	}
-	return entry.Value, err
+	return value, err
 }
 
-func (s *logStore) readMessage(key []byte, version uint64, message unmarshaler) error {
-	encoded, err := s.read(key, version)
+func (r recordReader) readMessage(key []byte, version uint64, message unmarshaler) error {
+	encoded, err := r.read(key, version)
 	if err != nil {
 		return err
 	}
@@ -82,49 +117,46 @@ func (s *logStore) readMessage(key []byte, version uint64, message unmarshaler) 
 }
 
 // readOptional decodes the unversioned record of the given kind, if there is one.
-func (s *logStore) readOptional(kind byte, message unmarshaler) (found bool, err error) {
-	entry, found, err := s.disk.get(s.buildKey(kind), 0)
+func (r recordReader) readOptional(kind byte, message unmarshaler) (found bool, err error) {
+	return r.readVersion(r.buildKey(kind), 0, message)
+}
+
+// readVersion decodes exactly one version of key, if there is one.
+func (r recordReader) readVersion(key []byte, version uint64, message unmarshaler) (found bool, err error) {
+	value, found, err := r.source.GetRecord(key, version)
 	if !found || err != nil {
 		return false, err
 	}
-	return true, markCorrupt(message.UnmarshalVTUnsafe(entry.Value))
+	return true, markCorrupt(message.UnmarshalVTUnsafe(value))
 }
 
-// readLastHeight returns the highest version of keyCommit or keyAttestations, or zero.
+// readLastHeight returns the highest version of keyCommit or keyAttestations, or zero. It runs at the start.
 func (s *logStore) readLastHeight(kind byte) (uint64, error) {
-	entry, _, err := s.disk.get(s.buildKey(kind), kv.LatestVersion)
+	entry, _, err := s.records.Get(s.buildKey(kind), kv.LatestVersion)
 	return entry.Version, err
 }
 
-func (s *logStore) readHeader(height uint64) (*ledger.Header, error) {
+func (r recordReader) readHeader(height uint64) (*ledger.Header, error) {
 	if height == 0 {
-		return ledger.NewGenesisHeader(s.collection), nil
+		return ledger.NewGenesisHeader(r.collection), nil
 	}
-	encoded, err := s.read(s.buildKey(keyCommit), height)
+	encoded, err := r.read(r.buildKey(keyCommit), height)
 	if err != nil {
 		return nil, err
 	}
-	header, err := s.parameters.ParseHeader(s.collection, encoded)
+	header, err := r.parameters.ParseHeader(r.collection, encoded)
 	return header, markCorrupt(err)
 }
 
-func (s *logStore) readBatches(header *ledger.Header) ([]*ledger.Batch, error) {
-	var block wire.Block
-	if err := s.readMessage(s.buildBlockKey(header), versionBlockContent, &block); err != nil {
-		return nil, err
-	}
-	batches, err := s.parameters.ParseBatches(s.collection, block.Batches)
-	return batches, markCorrupt(err)
-}
-
-func (s *logStore) readAttestations(height uint64) ([]*wire.Signature, error) {
+func (r recordReader) readAttestations(height uint64) ([]*wire.Signature, error) {
 	var delivery wire.Delivery
-	err := s.readMessage(s.buildKey(keyAttestations), height, &delivery)
+	err := r.readMessage(r.buildKey(keyAttestations), height, &delivery)
 	return delivery.Attestations, err
 }
 
 func (s *logStore) saveAttestations(height uint64, attestations []*wire.Signature) {
-	s.disk.set(s.buildKey(keyAttestations), height, wire.Encode(&wire.Delivery{Attestations: attestations}))
+	s.deliveredHeight = max(s.deliveredHeight, height)
+	s.disk.SetRecord(s.buildKey(keyAttestations), height, wire.Encode(&wire.Delivery{Attestations: attestations}))
 }
 
 // readSnapshot returns the voting state on top of the committed header.
@@ -148,82 +180,79 @@ func (s *logStore) readSnapshot(committed *ledger.Header, committee *consensus.C
 	return snapshot, err
 }
 
-func (s *logStore) readUncommittedBlocks(firstHeight uint64) ([]*consensus.Block, error) {
-	var blocks []*consensus.Block
+// scanRecords visits the flushed records of one kind from the key suffix start, until visit returns false or an error.
+func (s *logStore) scanRecords(kind byte, start []byte, visit func(kv.Entry) (bool, error)) error {
+	var visitErr error
+	err := s.records.Scan(append(s.buildKey(kind), start...), kv.GetPrefixEnd(s.buildKey(kind)), func(entry kv.Entry) bool {
+		var isContinued bool
+		isContinued, visitErr = visit(entry)
+		return isContinued && visitErr == nil
+	})
+	return errors.Join(err, visitErr)
+}
+
+// readUncommittedBlocks runs at the start of the node or of an epoch, when no block of that epoch is buffered.
+func (s *logStore) readUncommittedBlocks(firstHeight uint64) (blocks []*consensus.Block, err error) {
 	var certificate *wire.Votes
-	var decodeErr error
-	start, end := binary.BigEndian.AppendUint64(s.buildKey(keyBlock), firstHeight), kv.GetPrefixEnd(s.buildKey(keyBlock))
-	err := s.disk.store.Scan(start, end, func(entry kv.Entry) bool {
+	err = s.scanRecords(keyBlock, binary.BigEndian.AppendUint64(nil, firstHeight), func(entry kv.Entry) (bool, error) {
 		// Versions descend, so a block's certificate comes just before its content.
 		if entry.Version == versionBlockCertificate {
 			certificate = &wire.Votes{}
-			decodeErr = certificate.UnmarshalVT(entry.Value)
-		} else {
-			block := &consensus.Block{Certificate: certificate}
-			blocks, certificate = append(blocks, block), nil
-			decodeErr = s.decodeBlock(bytes.Clone(entry.Value), block)
+			return true, markCorrupt(certificate.UnmarshalVT(entry.Value))
 		}
-		return decodeErr == nil
+		block, err := s.decodeBlock(entry.Value)
+		if err == nil {
+			block.Certificate, certificate = certificate, nil
+			blocks = append(blocks, block)
+		}
+		return true, err
 	})
-	return blocks, errors.Join(err, markCorrupt(decodeErr))
-}
-
-func (s *logStore) decodeBlock(encoded []byte, block *consensus.Block) (err error) {
-	var content wire.Block
-	if err = content.UnmarshalVTUnsafe(encoded); err != nil {
-		return err
-	}
-	if block.Header, err = s.parameters.ParseHeader(s.collection, content.Header); err != nil {
-		return err
-	}
-	block.Batches, err = s.parameters.ParseBatches(s.collection, content.Batches)
-	return err
+	return blocks, err
 }
 
 func (s *logStore) SaveRecord(record *wire.VotingRecord) {
-	s.disk.set(s.buildKey(keyVotingRecord), 0, wire.Encode(record))
-}
-
-func (s *logStore) saveContent(block *consensus.Block) {
-	content := &wire.Block{Header: block.Header.Encoded, Batches: ledger.EncodeBatches(block.Batches)}
-	s.disk.set(s.buildBlockKey(block.Header), versionBlockContent, wire.Encode(content))
+	s.disk.SetRecord(s.buildKey(keyVotingRecord), 0, wire.Encode(record))
 }
 
 func (s *logStore) SaveBlock(block *consensus.Block) {
 	s.saveContent(block)
-	s.blockWrites[block.Header.Height] = s.disk.writeCount
+	s.blockWrites[block.Header.Height] = s.disk.CountWrites()
 }
 
 // awaitBlock calls then once the block that has just committed at height is durable.
 func (s *logStore) awaitBlock(height uint64, then func()) {
 	writeCount := s.blockWrites[height]
 	delete(s.blockWrites, height)
-	s.disk.awaitSync(writeCount, then)
+	s.disk.AwaitSync(writeCount, then)
 }
 
 func (s *logStore) SaveCertificate(block *consensus.Block) {
-	s.disk.set(s.buildBlockKey(block.Header), versionBlockCertificate, wire.Encode(block.Certificate))
+	s.disk.SetRecord(s.buildBlockKey(block.Header), versionBlockCertificate, wire.Encode(block.Certificate))
 }
 
 func (s *logStore) SaveCommit(block *consensus.Block) {
 	if block.Certificate != nil {
 		s.SaveCertificate(block)
 	}
-	s.disk.set(s.buildKey(keyCommit), block.Header.Height, block.Header.Encoded)
+	// A follower, whose blocks have no certificate, pools no batch of a shared collection.
+	if block.Header.CountBytes() > 0 && (block.Certificate != nil || len(s.collection.Committee) == 1) {
+		s.disk.SetRecord(s.buildKey(keyDigests), block.Header.Height, wire.Encode(mempool.ListDigests(block)))
+	}
+	s.disk.SetRecord(s.buildKey(keyCommit), block.Header.Height, block.Header.Encoded)
 }
 
 func (s *logStore) SaveEpochEnd(epoch uint32, proof *wire.Blocks) {
-	s.disk.set(s.buildKey(keyEpochEnd), uint64(epoch), wire.Encode(proof))
+	s.disk.SetRecord(s.buildKey(keyEpochEnd), uint64(epoch), wire.Encode(proof))
 }
 
 // readEpochEnd returns the last block of epoch and its proof, or nil if the epoch has not ended by committedHeight.
 func (s *logStore) readEpochEnd(epoch uint32, committedHeight uint64) (*ledger.Header, *wire.Blocks, error) {
-	entry, found, err := s.disk.get(s.buildKey(keyEpochEnd), uint64(epoch))
-	if err != nil || !found || entry.Version != uint64(epoch) {
+	value, found, err := s.disk.GetRecord(s.buildKey(keyEpochEnd), uint64(epoch))
+	if err != nil || !found {
 		return nil, nil, err
 	}
 	proof := &wire.Blocks{}
-	if proof.UnmarshalVT(entry.Value) != nil || len(proof.Blocks) == 0 {
+	if proof.UnmarshalVT(value) != nil || len(proof.Blocks) == 0 {
 		return nil, nil, markCorrupt(fmt.Errorf("the end of epoch %d of collection %s is malformed", epoch, s.collection.Name))
 	}
 	end, err := s.parameters.ParseHeader(s.collection, proof.Blocks[0].Header)
@@ -234,23 +263,8 @@ func (s *logStore) readEpochEnd(epoch uint32, committedHeight uint64) (*ledger.H
 }
 
 func (s *logStore) DeleteBlock(block *consensus.Block) {
-	s.disk.buffer.Delete(s.buildBlockKey(block.Header), versionBlockCertificate)
-	s.disk.buffer.Delete(s.buildBlockKey(block.Header), versionBlockContent)
+	s.disk.DeleteRecord(s.buildBlockKey(block.Header), versionBlockCertificate)
+	s.disk.DeleteRecord(s.buildBlockKey(block.Header), versionBlockContent)
 }
 
-func (s *logStore) Sync(then func()) { s.disk.awaitSync(s.disk.writeCount, then) }
-
-func (s *logStore) LoadCommitted(height uint64) *wire.Block {
-	block, certificate := &wire.Block{}, &wire.Votes{}
-	header, err := s.readHeader(height)
-	if err == nil {
-		key := s.buildBlockKey(header)
-		err = errors.Join(s.readMessage(key, versionBlockContent, block), s.readMessage(key, versionBlockCertificate, certificate))
-	}
-	if err != nil {
-		s.disk.env.Fail(fmt.Errorf("read block %d: %w", height, err))
-		return nil
-	}
-	block.Certificate = certificate
-	return block
-}
+func (s *logStore) Sync(then func()) { s.disk.AwaitSync(s.disk.CountWrites(), then) }

@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,12 +10,11 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/wire"
 )
 
 const (
-	// maxClockError bounds the difference between a block's timestamp and a voter's clock.
-	maxClockError = 30 * time.Second
 	// recoveryPeriod separates the recovery batches of an orderer that lost its votes.
 	recoveryPeriod = time.Second
 )
@@ -24,19 +24,18 @@ const (
 type voter struct {
 	log     *collectionLog
 	replica *consensus.Replica
-	pool    *pool
 
 	changes          *changePool
-	intervalRequests *intervalRequests
-	lastProposalAt   time.Time
 	pacingTimer      node.Timer
 	recoveryTimer    node.Timer
 	hasDeferredBlock bool
+	// proposalClockOffset is how far the last proposal's timestamp was ahead of this orderer's clock.
+	proposalClockOffset time.Duration
 }
 
 func newVoter(log *collectionLog) *voter {
-	v := &voter{log: log, intervalRequests: newIntervalRequests(log.directory.Parameters)}
-	v.pool, v.changes = newPool(log), newChangePool(v)
+	v := &voter{log: log}
+	v.changes = newChangePool(v)
 	v.pacingTimer = log.env.NewTimer(func() { v.replica.Advance() })
 	v.recoveryTimer = log.env.NewTimer(v.submitRecoveryBatch)
 	return v
@@ -46,12 +45,13 @@ func newVoter(log *collectionLog) *voter {
 func (v *voter) loadReplica() error {
 	log := v.log
 	snapshot, err := log.store.readSnapshot(log.history.committed, log.committee)
-	snapshot.IsCaughtUp = log.isCaughtUp
+	snapshot.IsCaughtUp = log.catchUp.isFinished
 	if err != nil {
 		return err
 	}
 	v.replica = consensus.NewReplica(log.env, log.buildConsensusConfig(), log.store, v, snapshot)
-	v.pool.replica, v.hasDeferredBlock = v.replica, false
+	v.hasDeferredBlock = false
+	log.mempool.SetReplica(v.replica)
 	return nil
 }
 
@@ -64,28 +64,19 @@ func (v *voter) start() {
 
 // stop runs when the cluster loses the seat. The origins offer their batches to the next committee.
 func (v *voter) stop() {
-	v.pool.removeIf(func(*pooledBatch) bool { return true })
+	v.log.mempool.RemoveReplica()
 	v.changes.clear()
 	v.recoveryTimer.Stop()
 }
 
 func (v *voter) handleMessage(from ledger.NodeID, message *wire.Message) error {
 	switch body := message.Body.(type) {
-	case *wire.Message_Batches:
-		return v.pool.handleBatches(from, body.Batches)
 	case *wire.Message_IntervalRequest:
-		return v.intervalRequests.handleRequest(from, body.IntervalRequest, v.log.env.Now())
+		return v.log.schedule.HandleRequest(from, body.IntervalRequest, v.log.getLeader())
 	case *wire.Message_Approvals:
 		return v.changes.handleOffer(from, body.Approvals)
 	default:
 		return fmt.Errorf("unexpected %T", body)
-	}
-}
-
-func (v *voter) handleLinkDown(peer ledger.NodeID) {
-	v.replica.HandleLinkDown(peer)
-	if peer == v.replica.GetLeader() {
-		v.pool.watch()
 	}
 }
 
@@ -111,60 +102,63 @@ func (l *collectionLog) listOtherVoters() []ledger.NodeID {
 }
 
 func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*consensus.Block, isRequired bool) *consensus.Block {
+	v.log.schedule.NoteNotarized()
 	if consensus.HasEpochEnd(uncommitted) {
-		return v.assembleBlock(term, parent, nil, nil)
+		return v.assembleBlock(term, parent, mempool.Content{}, nil)
 	}
 	change := v.changes.selectChange(parent)
 	isRequired = isRequired || change != nil
 	if !isRequired {
-		if v.pool.isEmpty() {
+		if !v.log.mempool.HasOrderableBatch() {
 			return nil
 		}
-		if remaining := v.getProposalDelay(v.pool.countUnproposed(uncommitted)); remaining > 0 {
+		// A delay cannot add to a full block, so it would only limit the throughput. See journal/large-value-overload.md.
+		transactionCount, isBlockFull := v.log.mempool.CountUnproposed(uncommitted)
+		if remaining := v.log.schedule.GetProposalDelay(transactionCount); remaining > 0 && !isBlockFull {
 			v.pacingTimer.Reset(remaining)
 			return nil
 		}
 	}
-	batches := v.pool.selectBatches(uncommitted)
-	if len(batches) == 0 && !isRequired {
+	content := v.log.mempool.SelectContent(parent, uncommitted)
+	if content.Sections == nil && !isRequired {
 		return nil
 	}
-	return v.assembleBlock(term, parent, batches, change)
+	return v.assembleBlock(term, parent, content, change)
 }
 
-func (v *voter) assembleBlock(term uint64, parent *ledger.Header, batches []*ledger.Batch, change *ledger.Change) *consensus.Block {
+func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempool.Content, change *ledger.Change) *consensus.Block {
 	now := v.log.env.Now()
-	slices.SortStableFunc(batches, func(a, b *ledger.Batch) int { return a.Section - b.Section })
-	fields := &wire.Header{Term: term, TimestampNs: max(now.UnixNano(), parent.TimestampNs+1)}
-	for section := range v.log.directory.ShardCount + 1 {
-		fields.Sections = append(fields.Sections, ledger.SummarizeSection(ledger.SelectSection(batches, section)))
+	v.proposalClockOffset = 0
+	fields := &wire.Header{Term: term, TimestampNs: ledger.ChooseTimestampNs(parent, now), Sections: content.Sections}
+	if fields.Sections == nil {
+		fields.Sections, _ = v.log.directory.SummarizeSections(nil)
 	}
 	if change != nil {
 		fields.SignedChange = v.changes.buildSignedChange(change)
 	}
-	v.log.dependencies.chooseVector(fields, parent, change)
-	v.lastProposalAt = now
-	return &consensus.Block{Header: v.log.directory.NewHeader(parent, fields), Batches: batches}
+	v.log.frontiers.ChooseVector(fields, parent, change)
+	fields.PeriodMs = v.log.schedule.NoteProposal()
+	content.Block.Header = v.log.directory.NewHeader(parent, fields)
+	return &content.Block
 }
 
 func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receivedAt time.Time) error {
 	header := block.Header
-	// The least possible timestamp is always early enough: the parent may be at the limit.
-	offset := time.Unix(0, header.TimestampNs).Sub(receivedAt)
-	if offset < -maxClockError || offset > maxClockError && header.TimestampNs != parent.TimestampNs+1 {
-		return fmt.Errorf("timestamp of block %d is %v from this node's clock; the limit is %v", header.Height, offset, maxClockError)
+	v.proposalClockOffset = header.GetClockOffset(receivedAt)
+	if err := ledger.CheckTimestamp(header, parent, receivedAt); err != nil {
+		return err
 	}
-	for _, batch := range block.Batches {
-		if !batch.IsSatisfiedBy(header) {
-			return fmt.Errorf("vector of block %d is lower than a submission's minimum", header.Height)
-		}
+	// The clients' signatures are verified while the block may still wait for a dependency.
+	contentErr := v.log.mempool.CheckBlock(block, parent, v.replica.ListUncommitted(parent))
+	if contentErr != nil && !errors.Is(contentErr, consensus.ErrDeferred) {
+		return contentErr
 	}
 	if err := v.log.directory.VerifyChange(v.log.collection, header); err != nil {
 		return err
 	}
-	err := v.log.dependencies.checkVector(header, parent, receivedAt)
+	err := v.log.frontiers.CheckVector(header, parent, receivedAt)
 	v.hasDeferredBlock = errors.Is(err, consensus.ErrDeferred)
-	return err
+	return cmp.Or(err, contentErr)
 }
 
 // retryDeferredBlock runs when a dependency has a new block.
@@ -177,28 +171,25 @@ func (v *voter) retryDeferredBlock() {
 
 // handleUsableBlock runs when a dependency has a new usable block.
 func (v *voter) handleUsableBlock() {
-	v.pool.admitParked()
+	v.log.mempool.RetryDeferred()
 	if v.changes.hasReadyChange() {
 		v.replica.Advance()
 	}
 }
 
-func (v *voter) FindBatch(digest ledger.Hash) *ledger.Batch { return v.pool.findBatch(digest) }
+func (v *voter) FindBatch(digest ledger.Hash) *ledger.Batch { return v.log.mempool.FindBatch(digest) }
+
+func (v *voter) FindUncheckedBatch(digest ledger.Hash) *ledger.Batch {
+	return v.log.mempool.FindUncheckedBatch(digest)
+}
 
 func (v *voter) HandleCommit(block *consensus.Block) {
-	v.log.history.appendCommitted(block)
-	v.pool.removeCommitted(block.Header.Height, block.Batches)
-	if block.Header.Change != nil {
-		v.changes.update()
-	}
-	if block.Header.EndsEpoch() {
-		v.log.enterNextEpoch()
-	}
+	v.log.prober.NoteCommit(v.log.collection.ID)
+	v.log.noteCommitted(block)
 	height := block.Header.Height
-	v.log.store.awaitBlock(height, func() { v.log.attester.attestThrough(height) })
+	v.log.store.awaitBlock(height, func() { v.log.deliverer.AttestThrough(height) })
 }
 
 func (v *voter) HandleNewTerm() {
-	v.pool.handleNewTerm()
-	v.log.intake.outbox.resend()
+	v.log.mempool.HandleNewLeader()
 }

@@ -11,7 +11,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// BenchmarkFullPage times one page that uses up its work, on Pebble, for each way of using it up.
+// BenchmarkFullPage times one page that uses up its work, on disk, for each way of using it up.
 func BenchmarkFullPage(b *testing.B) {
 	scan := &wire.Query{Kind: &wire.Query_Scan{Scan: &wire.ScanQuery{}}}
 	history := &wire.Query{Kind: &wire.Query_History{History: &wire.HistoryQuery{Key: []byte("key/000000")}}}
@@ -43,6 +43,9 @@ func BenchmarkFullPage(b *testing.B) {
 					transactions[index] = transaction{author: fmt.Sprint("client-", index), writes: buildWrites(c.keyCount, c.value)}
 				}
 				l.addBlock(transactions...)
+				for l.shards[0].store.NeedsMaintenance() {
+					require.NoError(b, l.shards[0].store.Maintain())
+				}
 			}
 			page := l.orderQuery(c.request, 1).Page
 			for b.Loop() {
@@ -51,6 +54,23 @@ func BenchmarkFullPage(b *testing.B) {
 			b.ReportMetric(float64(len(require.Value(query.AppendRows(nil, page)))), "rows")
 			b.ReportMetric(float64(page.SizeVT()), "page-bytes")
 		})
+	}
+}
+
+// BenchmarkScatteredScan times one page of 1 KiB values that were written in another order than that of their keys.
+func BenchmarkScatteredScan(b *testing.B) {
+	const keyCount, primeStride = 100_000, 7919
+	backend := require.Value(pebblekv.Open(b.TempDir(), pebblekv.RecordOptions()))
+	defer backend.Close()
+	l := newTestLedger(b, 1)
+	l.shards[0].store = records.NewStore(backend)
+	for index := range keyCount {
+		key := fmt.Sprintf("key/%06d", index*primeStride%keyCount)
+		l.addBlock(transaction{author: "client", writes: map[string][]byte{key: make([]byte, 1<<10)}})
+	}
+	for index := 0; b.Loop(); index++ {
+		scan := &wire.ScanQuery{Start: fmt.Appendf(nil, "key/%06d", index*250%keyCount)}
+		l.answerAt(query.NewBudget(1), &wire.Query{Kind: &wire.Query_Scan{Scan: scan}}, l.position)
 	}
 }
 

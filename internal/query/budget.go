@@ -17,7 +17,7 @@ const (
 	rowWork = 32
 	// seekWork is charged per move over an unknown number of versions.
 	seekWork = 768
-	// maxSteppedVersions is how many versions of a key a scan steps over before it seeks.
+	// maxSteppedVersions is how many versions of a key a scan steps over before it seeks. A snapshot counts as many.
 	maxSteppedVersions = 4
 	// summaryWork is charged per seek of a block summary, and blockLoadWork per block record, in addition to their sizes.
 	summaryWork, blockLoadWork = 256, 512

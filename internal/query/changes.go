@@ -44,6 +44,23 @@ func (c *ChangeLog) AddTransaction(position uint64, company uint32, clientName s
 // GetEvents returns the value for BlockChanges.Events.
 func (c *ChangeLog) GetEvents() []byte { return c.events }
 
+// VisitEventData visits the encoded events in a result of GetEvents, as slices of it that keep its
+// capacity. It reports whether events is well formed.
+func VisitEventData(events []byte, visit func(data []byte)) bool {
+	for d := (decoder{encoded: events}); len(d.encoded) > 0; {
+		for range rowFieldsBeforeLengths {
+			d.readInteger()
+		}
+		keyBytes, dataBytes := d.readInteger(), d.readInteger()
+		data := d.encoded
+		if d.readBytes(dataBytes); d.hasFailed || keyBytes != 0 {
+			return false
+		}
+		visit(data[:dataBytes])
+	}
+	return true
+}
+
 // BuildSummary returns the record that Storage.IterateSummaries must have, as the
 // version at the block's last position, or nil if no transaction was added.
 func (c *ChangeLog) BuildSummary(header *ledger.Header) (key, data []byte) {

@@ -49,6 +49,12 @@ func (s *testShard) IterateRecords(start, end []byte, read func(query.Iterator))
 	return s.iterateVersions(records.NamespaceUser, start, end, read)
 }
 
+func (s *testShard) GetRecord(key []byte, position uint64) (query.Row, error) {
+	s.moveCount++
+	value, err := s.store.GetRecord(collectionID, records.NamespaceUser, key, position)
+	return query.NewVersionRow(value.Position, value.Data, value.Exists), err
+}
+
 func (s *testShard) IterateSummaries(read func(query.Iterator)) error {
 	return s.iterateVersions(records.NamespaceSummary, nil, nil, read)
 }
@@ -102,7 +108,6 @@ func (l *testLedger) addBlock(transactions ...transaction) {
 }
 
 func (l *testLedger) storeBlock(shard int, header *ledger.Header, transactions []transaction) {
-	var batch records.Batch
 	var log query.ChangeLog
 	var changes query.BlockChanges
 	for _, t := range transactions {
@@ -112,11 +117,7 @@ func (l *testLedger) storeBlock(shard int, header *ledger.Header, transactions [
 			if ledger.ComputeShard([]byte(key), len(l.shards)) != shard {
 				continue
 			}
-			if isInvolved = true; value == nil {
-				batch.DeleteRecord(collectionID, records.NamespaceUser, []byte(key), t.position)
-			} else {
-				batch.PutRecord(collectionID, records.NamespaceUser, []byte(key), t.position, value)
-			}
+			isInvolved = true
 			changes.Writes = append(changes.Writes, &wire.RecordWrite{Key: []byte(key), Position: t.position, Deleted: value == nil, Data: value})
 			changes.ByteCount += len(key) + len(value)
 		}
@@ -128,12 +129,13 @@ func (l *testLedger) storeBlock(shard int, header *ledger.Header, transactions [
 			log.AddTransaction(t.position, uint32(len(t.author)), t.author, events)
 		}
 	}
+	writes := slices.Clone(changes.Writes)
 	if key, data := log.BuildSummary(header); key != nil {
-		batch.PutRecord(collectionID, records.NamespaceSummary, key, header.GetLastPosition(), data)
+		writes = append(writes, &wire.RecordWrite{Namespace: uint32(records.NamespaceSummary), Key: key, Position: header.GetLastPosition(), Data: data})
 	}
 	changes.Events = log.GetEvents()
 	l.shards[shard].blocks[header.Height] = changes
-	require.NoError(l.t, l.shards[shard].store.Apply(&batch))
+	require.NoError(l.t, l.shards[shard].store.Update(collectionID, func(batch *records.Batch) { batch.PutWrites(header.Height, writes) }))
 }
 
 func (l *testLedger) answerAt(budget *query.Budget, request *wire.Query, horizon uint64) *wire.Result {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -60,12 +61,28 @@ func (r *FeedReader) BuildQueries() (queries []*wire.Query) {
 		if r.Position != nil && s.through >= *r.Position || !s.hasRoom() || r.quietCount >= minQuietRounds && index > 0 {
 			continue
 		}
-		query := r.newQuery(s.shard)
-		// The end may be a position that the collection has yet to reach.
-		query.Position, query.Kind = nil, &wire.Query_Feed{Feed: &wire.FeedQuery{After: s.through, Prefix: r.prefix}}
-		queries, r.round = append(queries, query), append(r.round, s)
+		queries, r.round = append(queries, r.buildQuery(s.shard, s.through)), append(r.round, s)
 	}
 	return queries
+}
+
+func (r *FeedReader) buildQuery(shard int, after uint64) *wire.Query {
+	query := r.newQuery(shard)
+	// The end may be a position that the collection has yet to reach.
+	query.Position, query.Kind = nil, &wire.Query_Feed{Feed: &wire.FeedQuery{After: after, Prefix: r.prefix}}
+	// A position holds at most one change, so this limit keeps a short range from filling a page with later changes.
+	if positionCount := r.getEnd() - after; positionCount < uint64(cmp.Or(query.RowLimit, math.MaxInt32)) {
+		query.RowLimit = uint32(positionCount)
+	}
+	return query
+}
+
+// PredictQuery implements Reader.
+func (r *FeedReader) PredictQuery(query *wire.Query, page *wire.QueryPage) *wire.Query {
+	if !page.IsTruncated || page.ResumePosition >= r.getEnd() {
+		return nil
+	}
+	return r.buildQuery(int(query.Shard), page.ResumePosition)
 }
 
 // AddAnswers implements Reader.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sync"
 
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
@@ -13,7 +14,7 @@ import (
 type Iterator interface {
 	Seek(key []byte, position uint64) bool
 	Next() bool
-	NextKey() bool
+	SkipKey(maxCount int) (olderCount int, isValid bool)
 	GetKey() (key []byte, position uint64)
 	GetValue() (data []byte, exists bool)
 }
@@ -30,10 +31,13 @@ type BlockChanges struct {
 
 // Storage is one shard of one collection. It is complete through the horizon, and may hold later versions.
 type Storage interface {
+	// GetRecord returns the NewVersionRow of a user record at position. A key that was never written is absent since position 0.
+	GetRecord(key []byte, position uint64) (Row, error)
 	// IterateRecords covers the user records in [start, end). An empty end means no bound.
 	IterateRecords(start, end []byte, read func(Iterator)) error
 	// IterateSummaries covers the results of ChangeLog.BuildSummary.
 	IterateSummaries(read func(Iterator)) error
+	// LoadChanges returns a result that is valid until its next call.
 	LoadChanges(height uint64) (BlockChanges, error)
 	// LoadOutcome returns the encoded Outcome of the query's signer as of position, or nil.
 	LoadOutcome(idempotencyKey []byte, position uint64) ([]byte, error)
@@ -60,6 +64,9 @@ type pageBuilder struct {
 	authorNumbers        map[authorKey]uint64
 }
 
+// rowsPool holds buffers for the rows of a page, which its encoding copies.
+var rowsPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // Answer returns the result of query, and charges its work to b. An error is the storage's.
 func (b *Budget) Answer(query *wire.Query, source Source) (*wire.Result, error) {
 	p := &pageBuilder{
@@ -78,11 +85,15 @@ func (b *Budget) Answer(query *wire.Query, source Source) (*wire.Result, error) 
 	if query.RowLimit > 0 {
 		p.itemLimit = int(query.RowLimit)
 	}
+	rows := rowsPool.Get().(*[]byte)
+	defer rowsPool.Put(rows)
+	p.page.Rows = (*rows)[:0]
 	if p.position <= source.Horizon {
 		if err := p.answerQuery(query); err != nil {
 			return nil, err
 		}
 	}
+	*rows = p.page.Rows
 	b.remainingWork -= queryWork + p.work
 	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{{Exists: true, Data: wire.Encode(p.page)}}}, nil
 }
@@ -126,28 +137,27 @@ func isAtKey(iterator Iterator, key []byte) bool {
 	return bytes.Equal(actual, key)
 }
 
+// NewVersionRow returns the row, without a key, of the version that was written at position.
+func NewVersionRow(position uint64, data []byte, exists bool) Row {
+	return Row{Kind: getRecordKind(exists), Position: position, Data: data}
+}
+
+// answerGet returns rows without keys, in the order of keys.
 func (p *pageBuilder) answerGet(keys [][]byte) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	return p.Storage.IterateRecords(nil, nil, func(iterator Iterator) {
-		for _, key := range keys {
-			if p.truncateIfFull() {
-				return
-			}
-			// A row needs no key, since the rows are in the order of keys.
-			var row Row
-			if iterator.Seek(key, p.position) && isAtKey(iterator, key) {
-				_, row.Position = iterator.GetKey()
-				data, exists := iterator.GetValue()
-				row.Kind, row.Data = getRecordKind(exists), data
-			}
-			p.addRow(&row, origin{})
-			p.page.StableSince = max(p.page.StableSince, row.Position)
-			p.work += seekWork
-			p.itemCount++
+	for _, key := range keys {
+		if p.truncateIfFull() {
+			break
 		}
-	})
+		row, err := p.Storage.GetRecord(key, p.position)
+		if err != nil {
+			return err
+		}
+		p.addRow(&row, origin{})
+		p.page.StableSince = max(p.page.StableSince, row.Position)
+		p.work += seekWork
+		p.itemCount++
+	}
+	return nil
 }
 
 func (p *pageBuilder) answerScan(prefix, start []byte) error {
@@ -192,12 +202,10 @@ func (p *pageBuilder) scanKey(iterator Iterator, key []byte, position uint64) (i
 		p.addRow(&Row{Kind: RowRecord, Position: position, Key: key, Data: data}, origin{})
 		p.itemCount++
 	}
-	for range maxSteppedVersions {
-		if isValid = iterator.Next(); !isValid || !isAtKey(iterator, key) {
-			return isValid
-		}
-		p.work += rowWork
+	olderCount, isValid := iterator.SkipKey(maxSteppedVersions)
+	p.work += olderCount * rowWork
+	if olderCount == maxSteppedVersions {
+		p.work += seekWork
 	}
-	p.work += seekWork
-	return iterator.NextKey()
+	return isValid
 }

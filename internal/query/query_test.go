@@ -231,6 +231,25 @@ func TestIdleFeedSendsOneQueryPerRound(t *testing.T) {
 	requireRound(4, 0, true)
 }
 
+func TestShortFeedRangeGetsSmallPage(t *testing.T) {
+	const changeCount, valueBytes = 3, 100
+	l := newTestLedger(t, 1)
+	for range 200 {
+		l.addBlock(transaction{writes: buildWrites(1, make([]byte, valueBytes))})
+	}
+	for _, limit := range []int{0, 1000} {
+		reader := query.NewFeedReader(query.Scope{ShardCount: 1, Position: new(uint64(changeCount)), Limit: limit}, nil, 0)
+		answer := l.orderQuery(reader.BuildQueries()[0], 1)
+		if byteCount := len(answer.Page.Rows); byteCount > 2*changeCount*valueBytes {
+			t.Errorf("with limit %d the page has %d bytes of rows for %d values of %d bytes", limit, byteCount, changeCount, valueBytes)
+		}
+		rows := require.Value(reader.AddAnswers([]query.Answer{answer}))
+		if queryCount := len(reader.BuildQueries()); len(rows) != changeCount || queryCount > 0 {
+			t.Errorf("with limit %d one round returned %d rows and left %d queries, expected %d and 0", limit, len(rows), queryCount, changeCount)
+		}
+	}
+}
+
 func TestTaggedPrefixReadsOneShard(t *testing.T) {
 	for prefix, expectedCount := range map[string]int{"lot/{42}": 1, "{a}/{b": 1, "lot/{42": 4, "{}{a}": 4, "}": 4, "": 4} {
 		if count := len(query.NewScanReader(query.Scope{ShardCount: 4}, []byte(prefix), nil).BuildQueries()); count != expectedCount {

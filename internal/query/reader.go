@@ -29,6 +29,9 @@ type Reader interface {
 	// AddAnswers takes the answers to the round, in its order, and returns the rows that
 	// now have their final order. After ErrPositionNotReached the round may be repeated.
 	AddAnswers(answers []Answer) ([]Row, error)
+	// PredictQuery returns the query that a later round will probably have after query of the current
+	// round got page, or nil. It changes nothing, so the queries of a round may call it concurrently.
+	PredictQuery(query *wire.Query, page *wire.QueryPage) *wire.Query
 }
 
 // Scope is what all queries of a Reader share.
@@ -151,6 +154,9 @@ func (r *GetReader) AddAnswers(answers []Answer) ([]Row, error) {
 	return r.rows, nil
 }
 
+// PredictQuery implements Reader. Few gets need a second round.
+func (*GetReader) PredictQuery(*wire.Query, *wire.QueryPage) *wire.Query { return nil }
+
 // HistoryReader reads the versions of a key, newest first.
 type HistoryReader struct {
 	Scope
@@ -170,12 +176,24 @@ func (r *HistoryReader) BuildQueries() []*wire.Query {
 	if r.isComplete {
 		return nil
 	}
+	return []*wire.Query{r.buildQuery(r.next)}
+}
+
+func (r *HistoryReader) buildQuery(next *uint64) *wire.Query {
 	query := r.newQuery(ledger.ComputeShard(r.key, r.ShardCount))
 	query.Kind = &wire.Query_History{History: &wire.HistoryQuery{Key: r.key}}
-	if r.next != nil {
-		query.Position = new(min(*r.next, *r.Position))
+	if next != nil {
+		query.Position = new(min(*next, *r.Position))
 	}
-	return []*wire.Query{query}
+	return query
+}
+
+// PredictQuery implements Reader.
+func (r *HistoryReader) PredictQuery(_ *wire.Query, page *wire.QueryPage) *wire.Query {
+	if !page.IsTruncated || r.Position == nil {
+		return nil
+	}
+	return r.buildQuery(&page.ResumePosition)
 }
 
 // AddAnswers implements Reader.

@@ -38,6 +38,9 @@ type Row struct {
 
 const maxRowHeaderBytes = 6 * binary.MaxVarintLen64
 
+// rowFieldsBeforeLengths counts the kind, the position and the two numbers.
+const rowFieldsBeforeLengths = 4
+
 // origin is a row's blockNumber and authorNumber.
 type origin struct{ blockNumber, authorNumber uint64 }
 

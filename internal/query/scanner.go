@@ -57,8 +57,7 @@ func (r *ScanReader) BuildQueries() (queries []*wire.Query) {
 		if s.isComplete || !s.hasRoom() {
 			continue
 		}
-		query := r.newQuery(s.shard)
-		query.Kind = &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: r.prefix, Start: s.nextKey}}
+		query := r.buildQuery(s.shard, s.nextKey)
 		if share := query.RowLimit / uint32(len(r.shards)); !r.isStarted {
 			// Hashing spreads keys evenly, so a little more than an equal share is almost always enough.
 			query.RowLimit = min(query.RowLimit, share+share/4+16)
@@ -66,6 +65,20 @@ func (r *ScanReader) BuildQueries() (queries []*wire.Query) {
 		queries, r.round = append(queries, query), append(r.round, s)
 	}
 	return queries
+}
+
+func (r *ScanReader) buildQuery(shard int, start []byte) *wire.Query {
+	query := r.newQuery(shard)
+	query.Kind = &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: r.prefix, Start: start}}
+	return query
+}
+
+// PredictQuery implements Reader.
+func (r *ScanReader) PredictQuery(query *wire.Query, page *wire.QueryPage) *wire.Query {
+	if !page.IsTruncated || r.Position == nil {
+		return nil
+	}
+	return r.buildQuery(int(query.Shard), page.ResumeKey)
 }
 
 // AddAnswers implements Reader.

@@ -1,2 +1,2 @@
-// Package require ends a test at an unexpected error. Only tests and their fixtures import it.
+// Package require ends a test at an unexpected error, or skips a slow one. Only tests and their fixtures import it.
 package require

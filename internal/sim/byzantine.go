@@ -90,12 +90,21 @@ func (w *World) NewFaultyClient(company ledger.CompanyID, floodCount int) (*byza
 	client, err := byzantine.NewClient(byzantine.ClientOptions{
 		Directory: member.Directory, Company: company, SigningSeed: profile.SigningSeed, Credentials: profile.Credentials,
 		GuardedKey: workload.NewBalanceKey(0).AppendTo(nil), FloodCount: floodCount, Seed: w.Random.Uint64(),
+		GetMinBlockTime: w.getMinBlockTime,
 	})
 	var script simnet.Script
 	w.Network.AddClient(company, script.Build)
 	return client, func(a byzantine.Addressed) {
 		script.Env.Send(a.Message, a.Cluster.Orderer(w.Random.IntN(w.Parameters.OrdererCount())))
 	}, err
+}
+
+// getMinBlockTime returns the timestamp of collection's last block, or before the first one the earliest time of any clock.
+func (w *World) getMinBlockTime(collection *ledger.Collection) time.Time {
+	if c := w.monitor.findChain(collection.ID); c != nil && c.getTip().Height > 0 {
+		return time.Unix(0, c.getTip().TimestampNs)
+	}
+	return simnet.StartTime.Add(-maxClockError)
 }
 
 // startFaultyClient runs a client that acts in random ways until the returned

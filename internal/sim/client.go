@@ -21,6 +21,8 @@ const (
 	// The timeout doubles up to maxRetryTimeout.
 	minRetryTimeout = 50 * time.Millisecond
 	maxRetryTimeout = 2 * time.Second
+	// firstReservationBytes is too small for large reads, which are then sent again.
+	firstReservationBytes = 1 << 10
 )
 
 // Transaction is a submitted transaction.
@@ -72,12 +74,16 @@ type Client struct {
 	attempts map[ledger.SubmissionID]attempt
 	// positions holds the highest position in each collection's receipts, which later minimums name.
 	positions map[ledger.CollectionID]uint64
+	clockEras map[ledger.CollectionID]uint32
+	// reusedKey, if set, is the idempotency key of the next transaction.
+	reusedKey []byte
 }
 
 func newClient(w *World, id workload.Client, identity *submission.Identity) *Client {
 	return &Client{
 		Client: id, Company: ledger.CompanyID(id.CompanyIndex + 1), Identity: identity, world: w,
 		sessions: map[ledger.CollectionID]*submission.Session{}, attempts: map[ledger.SubmissionID]attempt{},
+		clockEras: map[ledger.CollectionID]uint32{},
 		positions: map[ledger.CollectionID]uint64{},
 	}
 }
@@ -100,6 +106,9 @@ func (c *Client) submitInPhase(phase string, arrivals []*workload.Arrival) []*Tr
 		t := &Transaction{Entry: history.NewEntry(w.Workload, phase, arrival, w.Network.Now().UnixNano())}
 		t.Entry.SentNs, t.Entry.Status = t.Entry.ScheduledNs, history.Unknown
 		idempotencyKey := binary.BigEndian.AppendUint64(nil, uint64(len(w.transactions)))
+		if c.reusedKey != nil {
+			idempotencyKey, c.reusedKey = c.reusedKey, nil
+		}
 		var err error
 		if t.body, err = contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: idempotencyKey, Operations: w.buildOperations(arrival)})); err != nil {
 			w.ReportViolation("build a transaction: %w", err)
@@ -132,6 +141,9 @@ func (c *Client) newRequest(collection *ledger.Collection, shard int, isCrossSha
 		draft:        submission.Draft{Cluster: ledger.ClusterID{Company: c.Company, Shard: shard}, IsCrossShard: isCrossShard},
 		ordererIndex: w.Random.IntN(w.Parameters.OrdererCount()),
 		timeout:      w.drawDuration(minRetryTimeout, maxRetryTimeout),
+	}
+	for slices.Contains(w.AvoidedOrderers, r.draft.Cluster.Orderer(r.ordererIndex)) {
+		r.ordererIndex = w.Random.IntN(w.Parameters.OrdererCount())
 	}
 	for _, id := range collection.Supersets {
 		_, isInDescriptor := collection.FindDependency(id)
@@ -168,7 +180,11 @@ func (c *Client) sealRequest(r *request) (err error) {
 		}
 		c.sessions[r.collection.ID] = session
 	}
+	if r.draft.ResultBytes == nil {
+		r.draft.ResultBytes = slices.Repeat([]int{firstReservationBytes}, len(r.transactions))
+	}
 	r.draft.Now, r.draft.Expiry = w.Network.Now(), w.Network.Now().Add(submissionLifetime)
+	r.draft.ClockEra = c.clockEras[r.collection.ID]
 	if r.sealed, err = c.Identity.Seal(session, &r.draft); err == nil {
 		c.attempts[r.sealed.ID] = attempt{r, r.sealed}
 	}
@@ -204,11 +220,21 @@ func (c *Client) handleMessage(from ledger.NodeID, message *wire.Message) {
 			return
 		}
 	}
+	isLatest, needsNewSubmission := a.sealed == a.request.sealed, false
 	for index := range receipts {
 		c.handleReceipt(a.request, a.transactions[index], &receipts[index])
+		if requiredBytes := int(receipts[index].Result.RequiredBytes); requiredBytes > a.draft.ResultBytes[index] {
+			a.draft.ResultBytes[index], needsNewSubmission = requiredBytes+requiredBytes/4, true
+		}
+		// As in the SDK, a read whose first reply was lost is sent again at once.
+		if isLatest && a.transactions[index].Receipt == nil && receipts[index].Result.Reason == wire.Reason_REASON_REPLAYED {
+			needsNewSubmission = true
+		}
 	}
 	if a.isComplete() {
 		a.timer.Stop()
+	} else if needsNewSubmission {
+		c.sendRequest(a.request)
 	}
 }
 
@@ -218,6 +244,7 @@ func (c *Client) handleReceipt(r *request, t *Transaction, receipt *submission.R
 	case receipt.Result.Verdict == wire.Verdict_VERDICT_NOT_EXECUTED:
 		w.Counters["client/not executed: "+receipt.Result.Reason.String()]++
 		r.sealed = nil
+		c.clockEras[r.collection.ID] = max(c.clockEras[r.collection.ID], receipt.Result.ClockEra)
 	case t.Receipt == nil && t.onReceipt != nil:
 		t.Receipt = receipt
 		t.onReceipt(receipt)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
@@ -24,6 +25,9 @@ type poolModel struct {
 	// approvals holds each company's pending revision.
 	approvals map[ledger.CompanyID]int
 	amounts   map[string]int
+	// approvalPositions holds the position of each company's last approval.
+	approvalPositions map[ledger.CompanyID]uint64
+	lastWritePosition uint64
 }
 
 // checkContracts replays the contract load in position order, and compares every receipt and
@@ -32,7 +36,8 @@ func (w *World) checkContracts() error {
 	load := &w.contracts
 	m := &poolModel{
 		world: w, collection: load.collection, approvals: map[ledger.CompanyID]int{}, amounts: map[string]int{},
-		balances: &queryModel{world: w, collections: map[string]*collectionModel{}},
+		approvalPositions: map[ledger.CompanyID]uint64{},
+		balances:          &queryModel{world: w, collections: map[string]*collectionModel{}},
 	}
 	slices.SortFunc(load.records, func(a, b *contractRecord) int { return cmp.Compare(a.Receipt.Position, b.Receipt.Position) })
 	var writers []*Transaction
@@ -56,10 +61,10 @@ func (m *poolModel) checkRecord(record *contractRecord) error {
 	result := &record.Receipt.Result
 	switch {
 	case record.isApproval:
-		m.addApproval(record)
 		var entry wire.ContractEntry
-		if len(result.Values) != 1 || entry.UnmarshalVT(result.Values[0].Data) != nil ||
-			convertPoolVersion(&entry) != m.installed || len(entry.Approvals) != len(m.approvals) {
+		isMalformed := len(result.Values) != 1 || entry.UnmarshalVT(result.Values[0].Data) != nil
+		m.addApproval(record, &entry)
+		if isMalformed || convertPoolVersion(&entry) != m.installed || len(entry.Approvals) != len(m.approvals) {
 			return fmt.Errorf("approval gave %v, expected version %v and the approvals %v", result, m.installed, m.approvals)
 		}
 		return nil
@@ -77,13 +82,16 @@ func (m *poolModel) checkRecord(record *contractRecord) error {
 	return nil
 }
 
-func (m *poolModel) addApproval(record *contractRecord) {
+func (m *poolModel) addApproval(record *contractRecord, actual *wire.ContractEntry) {
 	revision := record.version.revision
 	if m.installed.number > 0 && revision == m.installed.revision {
 		delete(m.approvals, record.company)
 		return
 	}
-	m.approvals[record.company] = revision
+	m.approvals[record.company], m.approvalPositions[record.company] = revision, record.Receipt.Position
+	if revision%2 == 0 && !m.isProtected() {
+		m.dropOutdatedApprovals(record, actual)
+	}
 	for _, seat := range m.collection.Committee {
 		if approved, found := m.approvals[seat.Company]; !found || approved != revision {
 			return
@@ -94,13 +102,47 @@ func (m *poolModel) addApproval(record *contractRecord) {
 	clear(m.approvals)
 }
 
+func (m *poolModel) isProtected() bool { return m.installed.number > 0 && m.installed.revision%2 == 0 }
+
+// dropOutdatedApprovals drops the approvals that precede a write. A write that an earlier transaction of the same
+// section only declares counts if its copy was admitted. The model does not know that, so only then it follows actual.
+func (m *poolModel) dropOutdatedApprovals(record *contractRecord, actual *wire.ContractEntry) {
+	for company, revision := range m.approvals {
+		if company == record.company || revision != record.version.revision {
+			continue
+		}
+		isKept := slices.ContainsFunc(actual.Approvals, func(a *wire.PendingApproval) bool { return a.Company == uint32(company) })
+		isDropped := !isKept && convertPoolVersion(actual) == m.installed
+		switch position := m.approvalPositions[company]; {
+		case position < m.lastWritePosition:
+			m.world.Counters["contract/outdated approval"]++
+			delete(m.approvals, company)
+		case isDropped && m.hasDeclaredWrite(position, record.Receipt.Position):
+			m.world.Counters["contract/approval outdated by a declared write"]++
+			delete(m.approvals, company)
+		}
+	}
+}
+
+// hasDeclaredWrite reports whether the section of endPosition orders, between the two positions,
+// a transaction that declares a write under poolPrefix.
+func (m *poolModel) hasDeclaredWrite(startPosition, endPosition uint64) bool {
+	isPoolWrite := func(key contract.Key) bool { return key.IsWritten && bytes.HasPrefix(key.Name, []byte(poolPrefix)) }
+	for position, t := range m.world.contracts.deliveries.listSectionTransactions(endPosition) {
+		if startPosition < position && position < endPosition && slices.ContainsFunc(t.body.Keys, isPoolWrite) {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *poolModel) executeRecord(record *contractRecord) *wire.Result {
 	refuse := func(reason wire.Reason, message string) *wire.Result {
 		return &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: reason, Message: message}
 	}
 	call, revision := record.call, m.installed.revision
 	if call == nil {
-		if m.installed.number > 0 && revision%2 == 0 {
+		if m.isProtected() {
 			return refuse(wire.Reason_REASON_KEY_PROTECTED, "only contract pool can write a key of this operation")
 		}
 		m.setAmount(record, record.putKey, 0)
@@ -135,6 +177,7 @@ func (m *poolModel) setAmount(record *contractRecord, key string, amount int) {
 	if record.writes == nil {
 		record.writes = map[string][]byte{}
 	}
+	m.lastWritePosition = record.Receipt.Position
 	m.amounts[key], record.writes[key] = amount, []byte(strconv.Itoa(amount))
 }
 

@@ -75,6 +75,7 @@ type contractLoad struct {
 	collection *ledger.Collection
 	members    []*Client
 	records    []*contractRecord
+	deliveries *deliveryLog
 	// cachedVersions is aligned with members.
 	cachedVersions []poolVersion
 	callCount      int
@@ -87,6 +88,7 @@ func (w *World) startContracts() (stop func()) {
 	}
 	load := &w.contracts
 	load.collection = drawElement(w.Random, w.Collections)
+	load.deliveries = newDeliveryLog(w, load.collection)
 	load.members = slices.DeleteFunc(slices.Clone(w.Clients), func(c *Client) bool { return !load.collection.HasMember(c.Company) })
 	load.cachedVersions = make([]poolVersion, len(load.members))
 	burstIndex := 0

@@ -128,3 +128,64 @@ func TestPowerLossDoesNotUndoRecoveryOfReadyOrderer(t *testing.T) {
 	require.NoError(t, w.runLoad(20))
 	require.NoError(t, w.Finish())
 }
+
+// Only orderers 0 and 1 hold the stable checkpoint, so the answers of the other 2f do not restore it.
+func TestEmptyOrdererIsNotReadyWithoutAnswerOfCheckpointHolder(t *testing.T) {
+	w := startWorld(t, NewTopology(2, 1, 0, 1, "a"))
+	cluster := ledger.ClusterID{Company: 1, Shard: 1 - w.Collections[0].Committee[0].Shard}
+	emptied, holder := w.GetNode(cluster.Orderer(0)), w.GetNode(cluster.Orderer(1))
+	w.GetNode(cluster.Orderer(2)).Crash(KillProcess)
+	w.GetNode(cluster.Orderer(3)).Crash(KillProcess)
+	for holder.GetStatus().Collections[0].CheckpointHeight == 0 {
+		w.Clients[0].Submit(w.DrawArrival(w.Clients[0]))
+		if require.NoError(t, w.RunFor(200*time.Millisecond)); w.Network.GetElapsed() > 5*time.Minute {
+			t.Fatal("no checkpoint became stable")
+		}
+	}
+	expectedHeight := holder.GetStatus().Collections[0].CheckpointHeight
+	// Without releases, the other orderers cannot form a new checkpoint.
+	w.Network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+		return from != holder.Host && message.GetRelease() == nil
+	}
+	for _, filter := range listTiers(w, 1, 2) {
+		filter.Crash(KillProcess)
+	}
+	require.NoError(t, w.RunUntil(time.Second, "the fault budget", emptied.EraseDisk))
+	for range 2 { // A restart must not end the recovery.
+		emptied.Crash(KillProcess)
+		w.restartNodes()
+		require.NoError(t, w.RunFor(10*time.Second))
+		if status := emptied.GetStatus(); status.Ready {
+			t.Fatalf("the orderer is ready with checkpoint height %d, without an answer from the holder of height %d",
+				status.Collections[0].CheckpointHeight, expectedHeight)
+		}
+	}
+	w.Network.OnDeliver = nil
+	require.NoError(t, w.RunUntil(time.Minute, "readiness", func() bool { return emptied.GetStatus().Ready }))
+	if height := emptied.GetStatus().Collections[0].CheckpointHeight; height < expectedHeight {
+		t.Fatalf("the orderer is ready with checkpoint height %d, expected at least %d", height, expectedHeight)
+	}
+	require.NoError(t, w.Finish())
+}
+
+// If a power loss undid the change, one orderer would lack its key and the next its voting record.
+func TestPowerLossDoesNotUndoKeyChangeOfReadyOrderer(t *testing.T) {
+	for seed := range uint64(12) { // The replaced orderer keeps its disk in a third of the seeds.
+		w, err := NewWorld(seed, NewTopology(1, 1, 0, 0, "a"), Options{})
+		require.NoError(t, err)
+		w.Start()
+		require.NoError(t, w.AwaitConvergence())
+		replaced, emptied := w.GetNode(firstCluster.Orderer(3)), w.GetNode(firstCluster.Orderer(1))
+		if !w.GetOperator(1).ReplaceOrderer(replaced) {
+			t.Fatal("the fault budget refused one replaced orderer")
+		}
+		require.NoError(t, w.RunUntil(time.Minute, "the fault budget", emptied.EraseDisk))
+		for _, orderer := range listTiers(w, 0, 0) {
+			orderer.Host.Crash()
+			orderer.Store.Crash(0)
+		}
+		w.restartNodes()
+		require.NoError(t, w.runLoad(20))
+		require.NoError(t, w.Finish())
+	}
+}

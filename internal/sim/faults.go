@@ -12,6 +12,8 @@ const (
 	minFaultDuration = 4 * time.Millisecond
 	// maxClockSkew keeps any two clocks within the error that voters accept.
 	maxClockSkew = 12 * time.Second
+	// maxClockError bounds an error that all orderers' clocks share.
+	maxClockError = 1000 * 24 * time.Hour
 )
 
 // faultKind is one kind of random fault. inject reports whether it found a target.
@@ -46,6 +48,7 @@ var faultKinds = []faultKind{
 	{"connection reset", 1, (*injector).resetConnections},
 	{"clock skew", 1, (*injector).skewClocks},
 	{"clock jump", 1, (*injector).jumpClock},
+	{"clock error of all orderers", 1, (*injector).jumpAllClocks},
 	{"pause", 3, (*injector).pauseNodes},
 	{"slow disk and workers", 1, (*injector).delayJobs},
 	{"process kill", 3, func(i *injector) bool { return i.crashNodes(i.drawNodes(), KillProcess) }},
@@ -231,6 +234,19 @@ func (i *injector) jumpClock() bool {
 		n.isReserved = false
 		n.Host.SetClockOffset(0)
 	})
+	return true
+}
+
+// jumpAllClocks gives every orderer the same wrong time, as a wrong time server does. Blocks then commit with that time.
+func (i *injector) jumpAllClocks() bool {
+	setOffsets := func(offset time.Duration) {
+		i.Tracef("all orderers: clock offset %v", offset)
+		for _, n := range i.ListNodes(func(n *Node) bool { return n.ID.Role() == ledger.RoleOrderer }) {
+			n.Host.SetClockOffset(offset)
+		}
+	}
+	setOffsets(i.drawSigned(20*time.Second, maxClockError))
+	i.scheduleRepair(func() { setOffsets(0) })
 	return true
 }
 

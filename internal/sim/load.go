@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/bench/workload"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -122,14 +123,20 @@ func (w *World) buildOperations(arrival *workload.Arrival) (operations []*wire.O
 
 // submitReadback reads every key of every collection through each member.
 func (w *World) submitReadback() {
+	// Every second key is a document. The documents of one read fill at most half of a result.
+	keysPerRead := ledger.MaxResultBytes / w.MaxDocumentBytes
 	var keys []workload.Key
 	for index := range uint64(RecordCount) {
 		keys = append(keys, workload.NewBalanceKey(index), workload.NewDocumentKey(index))
 	}
 	for index, collection := range w.Collections {
 		for _, c := range w.Clients {
-			if c.Index == 0 && collection.HasMember(c.Company) {
-				c.submitInPhase(workload.ReadbackPhase, []*workload.Arrival{{Operation: workload.Get, Collection: &w.Workload.Collections[index], Keys: keys}})
+			if c.Index != 0 || !collection.HasMember(c.Company) {
+				continue
+			}
+			for chunk := range slices.Chunk(keys, keysPerRead) {
+				arrival := &workload.Arrival{Operation: workload.Get, Collection: &w.Workload.Collections[index], Keys: chunk}
+				c.submitInPhase(workload.ReadbackPhase, []*workload.Arrival{arrival})
 			}
 		}
 	}

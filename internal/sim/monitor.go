@@ -23,6 +23,8 @@ type chain struct {
 	collection *ledger.Collection
 	// committee orders the block after the tip.
 	committee *consensus.Committee
+	// pastCommittees is indexed by epoch.
+	pastCommittees []*consensus.Committee
 	// headers is indexed by height.
 	headers []*ledger.Header
 	// proposedAt holds the time of the first proposal of each encoded header.
@@ -42,9 +44,10 @@ type releaseKey struct {
 
 // monitor checks the safety invariants on what honest nodes send, store and report.
 type monitor struct {
-	world  *World
-	chains []*chain
-	votes  *voteMonitor
+	world     *World
+	chains    []*chain
+	votes     *voteMonitor
+	readiness *readinessMonitor
 	// statements holds the first statement that an honest node sent for each release.
 	statements map[releaseKey][]byte
 	// lastMessage skips the further destinations of one Send.
@@ -55,6 +58,7 @@ type monitor struct {
 
 func newMonitor(w *World) *monitor {
 	m := &monitor{world: w, votes: newVoteMonitor(w), statements: map[releaseKey][]byte{}}
+	m.readiness = &readinessMonitor{world: w, starts: map[*Node]*nodeStart{}}
 	for _, collection := range w.Collections {
 		m.chains = append(m.chains, &chain{
 			collection: collection, committee: consensus.NewCommittee(w.Parameters, collection),
@@ -119,8 +123,9 @@ func (m *monitor) observeMessage(from, to ledger.NodeID, message *wire.Message) 
 		}
 	}
 	if c == nil || !c.collection.HasMember(to.Cluster().Company) {
-		// A rejection repeats the collection ID that the client itself sent.
-		if message.GetRejection() == nil && w.isHonest(from) {
+		// A rejection or an empty anchor repeats the collection ID that its receiver sent.
+		isEcho := message.GetRejection() != nil || message.GetAnchor() != nil && message.GetAnchor().SizeVT() == 0
+		if !isEcho && w.isHonest(from) {
 			w.ReportViolation("%s sent %T of collection %d to the non-member %s", from, message.Body, message.Collection, to)
 		}
 		return
@@ -129,6 +134,9 @@ func (m *monitor) observeMessage(from, to ledger.NodeID, message *wire.Message) 
 		return
 	}
 	m.lastMessage = message
+	if log := w.contracts.deliveries; log != nil && log.collection.ID == c.collection.ID {
+		log.observeMessage(from, to, message)
+	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Votes:
 		m.votes.observeVotes(from, c.collection, body.Votes)
@@ -143,13 +151,15 @@ func (m *monitor) observeMessage(from, to ledger.NodeID, message *wire.Message) 
 			m.observeRelease(from, body.Release)
 		}
 	case *wire.Message_Executor:
-		if request := body.Executor.GetGenesisRequest(); request != nil && request.Part == 0 {
+		if request := body.Executor.GetPartRequest(); request != nil && request.Part == 0 && request.Height == 0 {
 			w.Counters["event/genesis transfer request"]++
 		} else if body.Executor.GetRecordPage() != nil {
 			w.Counters["event/state transfer page"]++
 		} else if body.Executor.GetSliceRequest() != nil {
 			w.Counters["event/slice request"]++
 		}
+	case *wire.Message_HistoryPage:
+		w.Counters["event/block backfilled"] += len(body.HistoryPage.GetBlocks())
 	case *wire.Message_Blocks:
 		w.Counters["event/block fetched"] += len(body.Blocks.Blocks)
 	}
@@ -217,6 +227,7 @@ func (m *monitor) observeCommit(c *chain, height uint64, encoded []byte) error {
 	}
 	if header.EndsEpoch() {
 		w.Counters["event/epoch"]++
+		c.pastCommittees = append(c.pastCommittees, c.committee)
 		c.committee = c.committee.BuildNext(w.GetDirectory(c.collection.Committee[0].Company), header)
 	}
 	return errors.Join(w.Parameters.CheckExtends(header, parent), w.GetDirectory(c.collection.Committee[0].Company).VerifyChange(c.collection, header), m.checkVector(header))

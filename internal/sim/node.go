@@ -63,7 +63,11 @@ func (n *Node) buildMachine(env node.Env) (node.Machine, error) {
 	} else if n.Store != nil {
 		store = n.Store
 	}
-	return n.Factory(env, n.Config, n.Directory, store)
+	machine, err := n.Factory(env, n.Config, n.Directory, store)
+	if err == nil {
+		w.monitor.readiness.observeStart(n, machine.GetStatus())
+	}
+	return machine, err
 }
 
 // IsRunning reports whether the node has a machine, which may be paused.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -22,9 +23,14 @@ var regressionSeeds = []uint64{
 	20477, 20800, 21893, // Only an inner row knew the stable checkpoint.
 	37164,                                                                  // Orderers skipped the releases of a restarted filter.
 	1003410, 1012941, 1017379, 1037065, 1052799, 1069211, 1085512, 1093236, // A power loss undid a recovery.
+	91210035, // A submission that the faulty client took for expired executed while all clocks were behind.
+	93620905, // After a restart, a forged batch deleted its origin's certified batches.
+	93121043, // An emptied orderer was ready without the stable checkpoint.
+	94550641, // A replaced orderer was ready before its key change was durable; see journal/epochs.md.
 }
 
 func TestRegressionSeeds(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, seed := range regressionSeeds {
 		runSeedTest(t, seed, Options{})
 	}
@@ -87,7 +93,7 @@ func TestCheckpointSurvivesReplacedOrdererDisks(t *testing.T) {
 	for _, filterFaults := range []int{0, 1} {
 		w := startWorld(t, NewTopology(1, 1, 0, filterFaults, "a"))
 		require.NoError(t, w.runLoad(MinTransactionCount))
-		// With one row, the orderers learn the checkpoint neither from it nor from each other.
+		// With one row, the orderers learn the checkpoint only from the answers to their catch-up requests.
 		dropMessages(w, func(_ ledger.NodeID, message *wire.Message) bool {
 			return message.GetAck().GetCheckpoint() != nil || filterFaults == 0 && message.GetCheckpoint() != nil
 		})
@@ -148,4 +154,16 @@ func TestFollowerBecomesReadyAfterProbeWithEndZero(t *testing.T) {
 	follower.Crash(KillProcess)
 	follower.Restart()
 	require.NoError(t, w.AwaitConvergence())
+}
+
+func TestReadbackOfLargestDocumentsIsNotRefused(t *testing.T) {
+	w := startWorld(t, NewTopology(1, 0, 0, 0, "a"))
+	w.MaxDocumentBytes = ledger.MaxValueBytes
+	for index := range uint64(RecordCount) {
+		w.Clients[0].Submit(&workload.Arrival{
+			Operation: workload.Put, Collection: &w.Workload.Collections[0],
+			Keys: []workload.Key{workload.NewDocumentKey(index)}, Document: make([]byte, ledger.MaxValueBytes),
+		})
+	}
+	require.NoError(t, w.Finish())
 }

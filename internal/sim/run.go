@@ -38,7 +38,7 @@ func RunSeed(seed uint64, options Options) (result Result) {
 		w.drawByzantineNodes()
 	}
 	w.hasChanges, w.hasCollectionChanges = HasChanges(seed), HasCollectionChanges(seed)
-	result.Err = w.runRandomScenario()
+	result.Err = w.runRandomScenario(HasOutcomeExpiry(seed))
 	w.countCollectionChanges()
 	w.Counters["run/events"] = int(w.Network.CountEvents())
 	w.Counters["run/virtual seconds"] = int(w.Network.GetElapsed().Seconds())

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/byzantine"
 )
 
@@ -22,9 +23,7 @@ func runSeedTest(t *testing.T, seed uint64, options Options) {
 }
 
 func TestFixedSeeds(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs for over ten minutes on 2 cores")
-	}
+	require.SkipIfShort(t)
 	totals := Counters{}
 	for result := range RunSeeds(t.Context(), 1, fixedSeedCount, runtime.GOMAXPROCS(0), Options{}) {
 		totals.Add(result.Counters)
@@ -48,6 +47,7 @@ func TestFixedSeeds(t *testing.T) {
 		"topology/f=0", "topology/f=2", "topology/g=0", "topology/g=2", "topology/h=0", "topology/h=2", "topology/shards=4",
 		"transaction/cross-shard", "transaction/dependency read", "transaction/refused",
 	}
+	expectedNames = append(expectedNames, "event/snapshot computed", "event/snapshot fetched", "event/wait for a snapshot or history")
 	expectedNames = append(expectedNames, "event/epoch", "event/epoch end proved by a closing block")
 	expectedNames = append(expectedNames, "change/dependency added", "change/key rotated",
 		"client/not executed: REASON_DEPENDENCY_PENDING", "client/not executed: REASON_WRONG_KEY_EPOCH")
@@ -73,12 +73,14 @@ func TestFixedSeeds(t *testing.T) {
 }
 
 func TestSeedsWithRealCryptography(t *testing.T) {
+	require.SkipIfShort(t)
 	for seed := range uint64(3) {
 		runSeedTest(t, seed+1, Options{UsesRealCrypto: true})
 	}
 }
 
 func TestSameSeedGivesSameEvents(t *testing.T) {
+	require.SkipIfShort(t)
 	var previousHash uint64
 	for seed := range uint64(10) {
 		first := RunSeed(seed, Options{})

@@ -19,10 +19,15 @@ const (
 	longOutageSteps = 20
 )
 
-func (w *World) runRandomScenario() error {
+func (w *World) runRandomScenario(hasOutcomeExpiry bool) error {
 	w.Network.DefaultConditions.MaxDelay = w.drawDuration(300*time.Microsecond, 20*time.Millisecond)
 	w.Network.MaxJobDelay = w.drawDuration(100*time.Microsecond, 10*time.Millisecond)
 	w.Start()
+	if hasOutcomeExpiry {
+		if err := w.runOutcomeExpiry(); err != nil {
+			return err
+		}
+	}
 	// A long outage waits for receipts, which may need an added dependency.
 	stopCollectionChanges := w.startCollectionChanges()
 	switch w.Random.IntN(rareRunPeriod) {

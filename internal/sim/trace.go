@@ -25,18 +25,19 @@ func (l logWriter) Write(line []byte) (int, error) {
 }
 
 func (w *World) installTracing() {
+	w.Network.Logger = slog.New(logMonitor{w, slog.DiscardHandler})
 	if w.options.Trace == nil {
 		return
 	}
 	w.Tracef("%s", w.Topology)
-	w.Network.Logger = slog.New(slog.NewTextHandler(logWriter{w}, &slog.HandlerOptions{
+	w.Network.Logger = slog.New(logMonitor{w, slog.NewTextHandler(logWriter{w}, &slog.HandlerOptions{
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Attr{}
 			}
 			return attribute
 		},
-	}))
+	})})
 	if w.options.TracesMessages {
 		w.SendObservers = append(w.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
 			if c := w.monitor.findChain(ledger.CollectionID(message.Collection)); c != nil {

@@ -52,6 +52,8 @@ type World struct {
 	Clients []*Client
 	// SendObservers see each message once per destination, and must not modify or retain it.
 	SendObservers []func(from, to ledger.NodeID, message *wire.Message)
+	// AvoidedOrderers get no first copy of a submission, as if the clients had found them slow.
+	AvoidedOrderers []ledger.NodeID
 	// MaxDocumentBytes, a power of two, bounds the values that DrawArrival writes.
 	MaxDocumentBytes int
 	Counters         Counters
@@ -100,6 +102,7 @@ func NewWorld(seed uint64, topology Topology, options Options) (*World, error) {
 	}
 	w.monitor, w.operators = newMonitor(w), newOperators(w)
 	w.installTracing()
+	w.Network.OnEventEnd = w.monitor.readiness.checkHost
 	w.Network.OnSend = func(from *simnet.Host, to ledger.NodeID, message *wire.Message) {
 		w.monitor.observeMessage(from.GetID(), to, message)
 		for _, observe := range w.SendObservers {

@@ -99,9 +99,10 @@ func TestChecksDetectViolations(t *testing.T) {
 			repeat()
 		},
 		"records differ": func(w *World) {
-			var batch records.Batch
-			batch.PutRecord(uint64(w.FindCollection("a").ID), records.NamespaceUser, []byte("extra"), 1, nil)
-			require.NoError(t, records.NewStore(w.GetNode(firstCluster.Executor(1)).Store).Apply(&batch))
+			store := records.NewStore(w.GetNode(firstCluster.Executor(1)).Store)
+			require.NoError(t, store.Update(uint64(w.FindCollection("a").ID), func(batch *records.Batch) {
+				batch.PutWrites(0, []*wire.RecordWrite{{Key: []byte("extra"), Position: 1}})
+			}))
 		},
 		"client history": func(w *World) { w.transactions[0].Entry.CompletedNs = 0 },
 	} {

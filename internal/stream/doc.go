@@ -6,4 +6,9 @@
 // sends a Probe, whose answer tells it where to resume. A Receiver acknowledges
 // to all of its senders. A stream with nothing unacknowledged sends nothing and
 // runs no timer, and a slow receiver holds back no other.
+//
+// The streams of a firewall add to that. BlockSenders and BatchReceiver move batches
+// ahead of their blocks, and a ReleaseSender omits and repeats the bodies of bundles.
+// Cache holds numbered entries, and a Quota bounds memory over all collections.
+// docs/firewall.md has the rules.
 package stream

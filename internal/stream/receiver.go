@@ -50,6 +50,13 @@ func (r *Receiver) SendAcks() {
 	}
 }
 
+// SendAck acknowledges to sender now. addRequest adds a request to the acknowledgement.
+func (r *Receiver) SendAck(sender ledger.NodeID, addRequest func(*wire.Ack)) {
+	ack := r.buildAck(sender)
+	addRequest(ack)
+	r.sendAck(sender, ack)
+}
+
 // AnswerProbe tells a sender where to resume. The owner first takes the probe's
 // checkpoint, and passes its own if that is later and the sender may learn it.
 func (r *Receiver) AnswerProbe(sender ledger.NodeID, laterCheckpoint *wire.StableCheckpoint) {

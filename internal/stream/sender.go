@@ -5,6 +5,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -25,6 +26,8 @@ type Sender struct {
 	collection ledger.CollectionID
 	receiver   ledger.NodeID
 	load       func(number uint64) *wire.Message
+	// measureEntry returns what the message that load has just returned adds to the window.
+	measureEntry func(*wire.Message) int
 
 	// The owner holds the entries first..end-1.
 	first, end uint64
@@ -39,11 +42,11 @@ type Sender struct {
 	cursor        uint64
 	inFlight      []int
 	inFlightBytes int
-	// repeatedEnd follows the last entry that was repeated at the end of a pause.
+	// repeatedEnd follows the last entry that was repeated at the end of a pause or on request.
 	repeatedEnd uint64
 
 	probeTimer   node.Timer
-	probeTimeout time.Duration
+	probeBackoff timing.Backoff
 	// timedCursor was the cursor when probeTimer started.
 	timedCursor uint64
 }
@@ -53,8 +56,8 @@ type Sender struct {
 // begin, and again whenever the link to receiver comes up.
 func NewSender(env node.Env, collection ledger.CollectionID, receiver ledger.NodeID, load func(number uint64) *wire.Message) *Sender {
 	s := &Sender{
-		env: env, collection: collection, receiver: receiver, load: load,
-		first: 1, end: 1, cursor: 1, probeTimeout: minProbeTimeout,
+		env: env, collection: collection, receiver: receiver, load: load, measureEntry: (*wire.Message).SizeVT,
+		first: 1, end: 1, cursor: 1, probeBackoff: timing.Backoff{Initial: minProbeTimeout, Max: maxProbeTimeout},
 	}
 	s.probeTimer = env.NewTimer(s.handleTimeout)
 	return s
@@ -63,7 +66,7 @@ func NewSender(env node.Env, collection ledger.CollectionID, receiver ledger.Nod
 // Restart forgets the receiver's progress and asks for it.
 func (s *Sender) Restart() {
 	s.isSynchronized, s.repeatedEnd = false, 0
-	s.probeTimeout = minProbeTimeout
+	s.probeBackoff.Reset()
 	s.probeTimer.Stop()
 	s.sendProbe()
 }
@@ -82,7 +85,7 @@ func (s *Sender) SetRange(first, end uint64) {
 // SetCheckpoint announces a stable checkpoint until the receiver acknowledges
 // it, and drops the blocks that it covers from the range.
 func (s *Sender) SetCheckpoint(checkpoint ledger.Checkpoint) {
-	s.checkpoint = checkpoint
+	s.checkpoint, s.repeatedEnd = checkpoint, 0
 	s.first = checkpoint.Height + 1
 	s.end = max(s.end, s.first)
 	s.advanceCursor(s.first)
@@ -92,7 +95,7 @@ func (s *Sender) SetCheckpoint(checkpoint ledger.Checkpoint) {
 // HandleAck processes an acknowledgement from the receiver.
 func (s *Sender) HandleAck(ack *wire.Ack) {
 	if ack.Next != s.ackedNext || ack.CheckpointHeight != s.ackedCheckpointHeight {
-		s.probeTimeout = minProbeTimeout
+		s.probeBackoff.Reset()
 		// Partial progress does not extend the timeout. It may be the work of a
 		// slow, faulty sender, while this sender's entries or probe were lost.
 		if (s.isSynchronized || ack.Rewind) && ack.Next >= s.timedCursor {
@@ -100,8 +103,8 @@ func (s *Sender) HandleAck(ack *wire.Ack) {
 		}
 	}
 	// Entries are repeated after a timeout or a restart, and once each after a
-	// pause, so that a receiver cannot make this node send them without limit.
-	isResuming := s.isPaused && !ack.Paused && ack.Next >= s.repeatedEnd
+	// pause or on request, so that a receiver cannot make this node send them without limit.
+	isResuming := (s.isPaused && !ack.Paused || ack.Repeat) && ack.Next >= s.repeatedEnd
 	if isResuming {
 		s.repeatedEnd = max(s.repeatedEnd, s.cursor)
 	}
@@ -135,7 +138,7 @@ func (s *Sender) sendEntries() {
 			break
 		}
 		s.env.Send(message, s.receiver)
-		size := message.SizeVT()
+		size := s.measureEntry(message)
 		s.inFlight = append(s.inFlight, size)
 		s.inFlightBytes += size
 		s.cursor++
@@ -150,13 +153,13 @@ func (s *Sender) sendEntries() {
 func (s *Sender) startProbeTimer() {
 	if !s.probeTimer.IsRunning() {
 		s.timedCursor = s.cursor
-		s.probeTimer.Reset(s.probeTimeout)
+		s.probeTimer.Reset(s.probeBackoff.GetDelay())
 	}
 }
 
 func (s *Sender) handleTimeout() {
 	s.isSynchronized = false
-	s.probeTimeout = min(2*s.probeTimeout, maxProbeTimeout)
+	s.probeBackoff.IncreaseDelay()
 	s.sendProbe()
 }
 

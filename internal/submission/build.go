@@ -1,11 +1,9 @@
 package submission
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
@@ -16,87 +14,8 @@ import (
 )
 
 // MaxPayloadBytes is the total size of encoded transactions that always fits in
-// one submission, beside the envelope, the credential and the framing.
+// one submission, beside the envelope, the encapsulations, the certification and the framing.
 const MaxPayloadBytes = ledger.MaxSubmissionBytes - 32<<10
-
-// Identity is a client's signing key with its credentials. It is immutable.
-type Identity struct {
-	signer      crypto.Signer
-	credentials []*credential
-}
-
-// NewIdentity returns the identity of an Ed25519 seed. It does not verify credentials.
-func NewIdentity(suite crypto.Suite, seed []byte, credentials []*wire.SignedCredential) (*Identity, error) {
-	signer, err := suite.NewSigner(seed)
-	if err != nil {
-		return nil, fmt.Errorf("signing seed: %w", err)
-	}
-	if len(credentials) == 0 {
-		return nil, errors.New("identity has no credential")
-	}
-	identity := &Identity{signer: signer}
-	for index, signed := range credentials {
-		parsed, err := parseCredential(wire.Encode(signed))
-		if err != nil {
-			return nil, fmt.Errorf("credential %d: %w", index, err)
-		}
-		identity.credentials = append(identity.credentials, parsed)
-	}
-	return identity, nil
-}
-
-// HasCredential reports whether Seal finds a credential for collection.
-func (i *Identity) HasCredential(collection *ledger.Collection) bool {
-	return slices.ContainsFunc(i.credentials, func(c *credential) bool { return c.coversCollection(collection) })
-}
-
-// selectCredential returns the first credential for collection that permits
-// draft, or else any for collection, since only the executors' verdict counts. It
-// never returns one for another collection, whose ID the members must not see.
-func (i *Identity) selectCredential(collection *ledger.Collection, draft *Draft) *credential {
-	var fallback *credential
-	for _, candidate := range i.credentials {
-		if !candidate.coversCollection(collection) {
-			continue
-		}
-		isPermitted := candidate.isValidAt(draft.Now.Unix())
-		for _, transaction := range draft.Transactions {
-			isPermitted = isPermitted && candidate.permitsTransaction(collection.Supersets, transaction)
-		}
-		if isPermitted {
-			return candidate
-		}
-		fallback = candidate
-	}
-	return fallback
-}
-
-// Session is a client's encryption state for one collection. It is safe for concurrent use.
-type Session struct {
-	// Roots may be replaced before the session's first use, to share it among the collection's sessions.
-	Roots *DependencyRoots
-	// Key is read-only.
-	Key PublicKey
-
-	collection    *ledger.Collection
-	keys          *seal.Session
-	encapsulation []byte
-	counter       atomic.Uint64
-}
-
-// NewSession is NewSessionWithKey with the descriptor's key.
-func NewSession(random io.Reader, directory *ledger.Directory, collection *ledger.Collection) (*Session, error) {
-	return NewSessionWithKey(random, directory, collection, PublicKey{Bytes: collection.PublicKey})
-}
-
-// NewSessionWithKey starts a session with the executors of collection.
-func NewSessionWithKey(random io.Reader, directory *ledger.Directory, collection *ledger.Collection, key PublicKey) (*Session, error) {
-	keys, err := seal.NewSession(random, key.Bytes, buildSessionContext(directory, collection))
-	if err != nil {
-		return nil, fmt.Errorf("start session with collection %q: %w", collection.Name, err)
-	}
-	return &Session{Roots: new(DependencyRoots), Key: key, collection: collection, keys: keys, encapsulation: keys.GetEncapsulation()}, nil
-}
 
 // Draft is the content of a submission.
 type Draft struct {
@@ -105,11 +24,16 @@ type Draft struct {
 	IsCrossShard bool
 	// Now selects the credential. Expiry is rounded down to seconds.
 	Now, Expiry time.Time
-	Minimums    []*wire.MinimumPosition
-	// IsExpensive asks for more steps, for transactions that an earlier block had too few for.
+	// ClockEra is the highest that a result of the collection has named.
+	ClockEra uint32
+	Minimums []*wire.MinimumPosition
+	// IsExpensive asks for more steps and writes, for transactions that an earlier block had too few for.
 	IsExpensive bool
 	// Only Encoded and Digest reach the submission.
 	Transactions []*contract.Transaction
+	// ResultBytes reserves the size of each transaction's result, as ComputeRequiredBytes counts it.
+	// If it is nil, the transactions share a few KiB.
+	ResultBytes []int
 }
 
 // Sealed is a signed and encrypted submission, with what verifies its replies. It is immutable.
@@ -122,7 +46,10 @@ type Sealed struct {
 	session      *Session
 	clientKey    []byte
 	transactions []*contract.Transaction
-	seed         ledger.Hash
+	// keys is nil in a key probe.
+	keys         seal.SessionList
+	reservations reservationTable
+	seed         seal.SaltSeed
 }
 
 // Seal signs draft and encrypts it in session. The result retains draft.Transactions.
@@ -135,40 +62,83 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 	if selected == nil {
 		return nil, fmt.Errorf("the profile has no credential for collection %q", session.collection.Name)
 	}
-	envelope := wire.Encode(&wire.Envelope{
+	key, err := i.getSigningKey(selected, session.collection.ID, draft.Expiry.Unix())
+	if err != nil {
+		return nil, err
+	}
+	reservations, err := buildReservations(draft)
+	if err != nil {
+		return nil, err
+	}
+	request := &wire.CertifiedRequest{
+		Certification: key.certification, Transactions: make([][]byte, count),
+		ResultBytes: reservations.sizes, Expensive: draft.IsExpensive,
+	}
+	for index, transaction := range draft.Transactions {
+		request.Transactions[index] = transaction.Encoded
+	}
+	buffers, size := sealingBufferPool.Get().(*sealingBuffers), request.SizeVT()
+	defer sealingBufferPool.Put(buffers)
+	buffers.plaintext = slices.Grow(buffers.plaintext[:0], size)[:size]
+	// Unlike wire.AppendEncoded, a direct call leaves the message on the stack.
+	if _, err := request.MarshalToSizedBufferVT(buffers.plaintext); err != nil {
+		return nil, err
+	}
+	sealed, err := session.sealRequest(key.signer, buffers, &wire.Envelope{
 		Collection:       uint64(session.collection.ID),
 		Company:          uint32(draft.Cluster.Company),
 		Shard:            uint32(draft.Cluster.Shard),
 		CrossShard:       draft.IsCrossShard,
 		TransactionCount: uint32(count),
 		Expiry:           draft.Expiry.Unix(),
+		ClockEra:         draft.ClockEra,
 		Minimums:         draft.Minimums,
 		KeyEpoch:         session.Key.Epoch,
+		SigningKey:       key.publicKey,
+		ResultBytes:      uint32(reservations.totalBytes),
 	})
-	request := &wire.Request{Credential: selected.encoded, Transactions: make([][]byte, count), Expensive: draft.IsExpensive}
-	digests := make([]ledger.Hash, count)
-	for index, transaction := range draft.Transactions {
-		request.Transactions[index], digests[index] = transaction.Encoded, transaction.Digest
+	if err != nil {
+		return nil, err
 	}
-	message := frameRequest(envelope, session.encapsulation, selected.digest, digests)
-	request.Signature = i.signer.Sign(message)
-	counter := session.counter.Add(1)
-	encoded := wire.Encode(&wire.Submission{
-		Envelope:      envelope,
-		Encapsulation: session.encapsulation,
+	sealed.Cluster, sealed.clientKey, sealed.transactions = draft.Cluster, selected.PublicKey, draft.Transactions
+	sealed.reservations.sizes = reservations.sizes
+	return sealed, nil
+}
+
+// sealingBuffers holds the intermediate encodings of one submission.
+type sealingBuffers struct {
+	plaintext  []byte
+	ciphertext seal.RequestBuffer
+}
+
+var sealingBufferPool = sync.Pool{New: func() any { return new(sealingBuffers) }}
+
+// sealRequest encrypts buffers.plaintext under envelope, and signs the submission.
+func (s *Session) sealRequest(signer crypto.Signer, buffers *sealingBuffers, envelope *wire.Envelope) (*Sealed, error) {
+	reservations := reservationTable{ciphertextBytes: seal.ComputeRequestSize(len(buffers.plaintext)), totalBytes: int(envelope.ResultBytes)}
+	if reservations.ciphertextBytes > ledger.MaxSubmissionBytes {
+		return nil, fmt.Errorf("request of %d bytes exceeds %d", reservations.ciphertextBytes, ledger.MaxSubmissionBytes)
+	}
+	allocated, counter, err := s.allocateKeys(reservations.ciphertextBytes + reservations.totalBytes)
+	if err != nil {
+		return nil, err
+	}
+	encodedEnvelope, err := envelope.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	encoded := ledger.SignSubmission(signer, &wire.Submission{
+		Envelope:      encodedEnvelope,
+		Encapsulation: allocated.encapsulations,
 		Counter:       counter,
-		Ciphertext:    session.keys.SealRequest(counter, wire.Encode(request), envelope),
+		Ciphertext:    allocated.keys.SealRequest(&buffers.ciphertext, counter, buffers.plaintext, encodedEnvelope),
 	})
 	if len(encoded) > ledger.MaxSubmissionBytes {
 		return nil, fmt.Errorf("submission of %d bytes exceeds %d", len(encoded), ledger.MaxSubmissionBytes)
 	}
-	return &Sealed{
-		Encoded:      encoded,
-		ID:           ledger.ComputeSubmissionID(encoded),
-		Cluster:      draft.Cluster,
-		session:      session,
-		clientKey:    selected.PublicKey,
-		transactions: draft.Transactions,
-		seed:         computeRequestSeed(message, request.Signature),
-	}, nil
+	sealed := &Sealed{
+		Encoded: encoded, ID: ledger.ComputeSubmissionID(encoded), session: s, keys: allocated.keys, reservations: reservations,
+	}
+	sealed.keys[0].DeriveSaltSeed(&sealed.seed, sealed.ID)
+	return sealed, nil
 }

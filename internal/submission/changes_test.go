@@ -26,7 +26,6 @@ func TestAdmitFollowsTheHeadersDependencies(t *testing.T) {
 		draft.Minimums = test.minimums
 		sealed := require.Value(f.newIdentity(maker, test.credential).Seal(f.session, draft))
 		opened := opener.Open(require.Value(ledger.ParseSubmission(f.private, sealed.Encoded)))
-		opener.Authenticate([]*submission.Opened{opened})
 		before := opened.Admit(0, header)
 		header.Dependencies = []ledger.CollectionID{added}
 		if after := opened.Admit(0, header); before != test.before || after != test.after {
@@ -62,8 +61,8 @@ func TestRetiredKeyOpensNothingNew(t *testing.T) {
 func TestKeyNoticeIsForOneSubmission(t *testing.T) {
 	f := newFixture(t)
 	draft := f.newDraft()
-	first := require.Value(submission.SealKeyProbe(f.random, f.private, draft.Cluster, draft.Expiry))
-	second := require.Value(submission.SealKeyProbe(f.random, f.private, draft.Cluster, draft.Expiry))
+	first := require.Value(submission.SealKeyProbe(f.random, f.Directory.Suite, f.private, draft.Cluster, draft.Expiry))
+	second := require.Value(submission.SealKeyProbe(f.random, f.Directory.Suite, f.private, draft.Cluster, draft.Expiry))
 	notice := f.executeSealed(first)
 	if key := require.Value(first.VerifyReceipts(f.Directory, notice))[0].Key; key.Epoch != 0 || !bytes.Equal(key.Bytes, f.private.PublicKey) {
 		t.Errorf("got key %v, expected the descriptor's", key)

@@ -2,10 +2,10 @@ package submission
 
 import (
 	"crypto/sha256"
-	"crypto/sha512"
 	"encoding/binary"
 
 	"pinegate.example/cordon/internal/crypto/merkle"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
 )
 
@@ -23,24 +23,17 @@ const (
 	partCount
 )
 
-const saltSize = sha512.Size / partCount
+const saltSize = seal.SaltSize
 
 // commitmentInput is what one reply commits to.
 type commitmentInput struct {
+	// The salts depend on the submission ID, so that a commitment is valid for no other submission.
 	salts          [partCount * saltSize]byte
 	clientKey      []byte
 	digest         ledger.Hash
 	encodedResult  []byte
 	position       uint64
 	dependencyRoot ledger.Hash
-}
-
-// deriveSalts returns the salts of the reply at replyPosition to a request.
-func deriveSalts(requestSeed ledger.Hash, replyPosition uint64) [partCount * saltSize]byte {
-	var input [len(requestSeed) + 8]byte
-	copy(input[:], requestSeed[:])
-	binary.BigEndian.PutUint64(input[len(requestSeed):], replyPosition)
-	return sha512.Sum512(input[:])
 }
 
 func (c *commitmentInput) getSalt(part int) []byte { return c.salts[part*saltSize:][:saltSize] }

@@ -2,6 +2,7 @@ package submission
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,7 +68,23 @@ func (c *credential) isValidAt(unixSeconds int64) bool {
 }
 
 func (c *credential) coversCollection(collection *ledger.Collection) bool {
-	return c.Collection == 0 || ledger.CollectionID(c.Collection) == collection.ID
+	return credentialScope(c.Collection).coversCollection(collection)
+}
+
+// credentialScope is the value of Credential.Collection.
+type credentialScope ledger.CollectionID
+
+func (s credentialScope) coversCollection(collection *ledger.Collection) bool {
+	return s == 0 || ledger.CollectionID(s) == collection.ID
+}
+
+// computeNameHash identifies the client across all of its profiles.
+func (c *credential) computeNameHash() ledger.Hash {
+	return ledger.ComputeHash("client-name", append(binary.BigEndian.AppendUint32(nil, c.Company), c.ClientName...))
+}
+
+func (c *credential) canReadDependency(id ledger.CollectionID) bool {
+	return c.Collection == 0 || c.ReadsAllDependencies || slices.Contains(c.ReadableDependencies, uint64(id))
 }
 
 // permitsTransaction reports whether the credential allows what transaction declares. A key
@@ -80,7 +97,7 @@ func (c *credential) permitsTransaction(dependencies []ledger.CollectionID, tran
 		if key.IsWritten && c.ReadOnly {
 			return false
 		}
-		if key.Collection == 0 || c.Collection == 0 || c.ReadsAllDependencies || slices.Contains(c.ReadableDependencies, uint64(key.Collection)) {
+		if key.Collection == 0 || c.canReadDependency(key.Collection) {
 			continue
 		}
 		if slices.Contains(dependencies, key.Collection) {

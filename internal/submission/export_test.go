@@ -1,19 +1,36 @@
 package submission
 
 import (
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// DecryptRequest returns the plaintext of a submission of this session.
-func (s *Session) DecryptRequest(submission *ledger.Submission) ([]byte, error) {
-	return s.keys.OpenRequest(submission.Body.Counter, submission.Body.Ciphertext, submission.Body.Envelope)
+// Unsealed is the content of a submission, which a test may modify and seal again.
+type Unsealed struct {
+	Envelope *wire.Envelope
+	Request  *wire.CertifiedRequest
+	Signer   crypto.Signer
 }
 
-// EncryptRequest returns an encoded submission with any envelope and plaintext.
-func (s *Session) EncryptRequest(envelope, plaintext []byte) []byte {
-	counter := s.counter.Add(1)
-	return wire.Encode(&wire.Submission{
-		Envelope: envelope, Encapsulation: s.encapsulation, Counter: counter, Ciphertext: s.keys.SealRequest(counter, plaintext, envelope),
-	})
+// Unseal returns the content of sealed, which i sealed under its first credential.
+func (i *Identity) Unseal(sealed *Sealed) *Unsealed {
+	collection := sealed.session.collection
+	parsed := require.Value(ledger.ParseSubmission(collection, sealed.Encoded))
+	plaintext := require.Value(sealed.keys.OpenRequest(new(seal.RequestBuffer), parsed.Body.Counter, parsed.Body.Ciphertext, parsed.Body.Envelope))
+	request := &wire.CertifiedRequest{}
+	key := require.Value(i.getSigningKey(i.credentials[0], collection.ID, parsed.Envelope.Expiry))
+	return &Unsealed{&parsed.Envelope, require.Value(request, request.UnmarshalVT(plaintext)), key.signer}
+}
+
+// SealPlaintext returns an encoded submission with the envelope and the signer of content, and any plaintext.
+func (s *Session) SealPlaintext(content *Unsealed, plaintext []byte) []byte {
+	return require.Value(s.sealRequest(content.Signer, &sealingBuffers{plaintext: plaintext}, content.Envelope)).Encoded
+}
+
+// Reseal returns content as an encoded submission.
+func (s *Session) Reseal(content *Unsealed) []byte {
+	return s.SealPlaintext(content, wire.Encode(content.Request))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -27,15 +28,19 @@ type PublicKey struct {
 }
 
 // SealKeyProbe returns a submission without content, to which cluster replies with a key notice.
-func SealKeyProbe(random io.Reader, collection *ledger.Collection, cluster ledger.ClusterID, expiry time.Time) (*Sealed, error) {
-	// The nonce keeps an orderer from passing off the notice for an earlier probe.
-	nonce := make([]byte, seal.EncapsulationSize)
-	if _, err := io.ReadFull(random, nonce); err != nil {
-		return nil, fmt.Errorf("read the nonce of a key probe: %w", err)
+func SealKeyProbe(random io.Reader, suite crypto.Suite, collection *ledger.Collection, cluster ledger.ClusterID, expiry time.Time) (*Sealed, error) {
+	// The random key keeps an orderer from passing off the notice for an earlier probe.
+	seed, publicKey, err := crypto.GenerateSigningKey(random)
+	if err != nil {
+		return nil, fmt.Errorf("generate the key of a key probe: %w", err)
 	}
-	encoded := wire.Encode(&wire.Submission{Encapsulation: nonce, Envelope: wire.Encode(&wire.Envelope{
+	signer, err := suite.NewSigner(seed)
+	if err != nil {
+		return nil, fmt.Errorf("create the signer of a key probe: %w", err)
+	}
+	encoded := ledger.SignSubmission(signer, &wire.Submission{Envelope: wire.Encode(&wire.Envelope{
 		Collection: uint64(collection.ID), Company: uint32(cluster.Company), Shard: uint32(cluster.Shard),
-		TransactionCount: 1, Expiry: expiry.Unix(), KeyEpoch: probeKeyEpoch,
+		TransactionCount: 1, Expiry: expiry.Unix(), KeyEpoch: probeKeyEpoch, SigningKey: publicKey,
 	})})
 	return &Sealed{
 		Encoded: encoded, ID: ledger.ComputeSubmissionID(encoded), Cluster: cluster,
@@ -46,14 +51,9 @@ func SealKeyProbe(random io.Reader, collection *ledger.Collection, cluster ledge
 // GetKeyEpoch returns the epoch of the key that the submission is encrypted to.
 func (s *Sealed) GetKeyEpoch() uint32 { return s.session.Key.Epoch }
 
-// openWrongEpoch is Open for a submission of another key epoch.
-func (o *Opener) openWrongEpoch(submission *ledger.Submission) *Opened {
-	id := ledger.ComputeSubmissionID(submission.Encoded)
-	return &Opened{Submission: submission, Transactions: make([]*contract.Transaction, submission.Envelope.TransactionCount), opener: o, noticeID: id[:]}
-}
-
 func (o *Opened) buildKeyNotice(position uint64) []byte {
-	return wire.Encode(&wire.Reply{Position: position, Commitment: o.noticeID, KeyEpoch: o.opener.keyEpoch, PublicKey: o.opener.key.GetPublicKey()})
+	id := o.GetID()
+	return wire.Encode(&wire.Reply{Position: position, Commitment: id[:], KeyEpoch: o.opener.keyEpoch, PublicKey: o.opener.key.GetPublicKey()})
 }
 
 func (s *Sealed) openKeyNotice(receipt *Receipt, reply *wire.Reply) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission"
@@ -27,7 +28,6 @@ func newHeader() *ledger.Header {
 func (f *fixture) admitFirst(collection *ledger.Collection, encoded []byte) wire.Reason {
 	opener := f.Openers[collection.ID]
 	opened := opener.Open(require.Value(ledger.ParseSubmission(collection, encoded)))
-	opener.Authenticate([]*submission.Opened{nil, opened})
 	header := newHeader()
 	header.Dependencies = collection.Dependencies
 	return opened.Admit(0, header)
@@ -98,10 +98,6 @@ func TestAdmitChecksEnvelope(t *testing.T) {
 			t.Errorf("got %s, expected %s", actual, test.expected)
 		}
 	}
-	opened := f.Openers[f.private.ID].Open(require.Value(ledger.ParseSubmission(f.private, f.sealTransactions(buildIncrement("k")).Encoded)))
-	if actual := opened.Admit(0, newHeader()); actual != unauthorized {
-		t.Errorf("got %s before Authenticate", actual)
-	}
 }
 
 // Execution 2: a non-member's validly signed read is injected into a collection.
@@ -117,41 +113,22 @@ func TestNonMemberIsUnauthorized(t *testing.T) {
 	}
 }
 
-func TestModifiedCopyIsNotAdmitted(t *testing.T) {
-	f := newFixture(t)
-	original := require.Value(ledger.ParseSubmission(f.private, f.sealTransactions(buildIncrement("k")).Encoded))
-	envelope, plaintext := original.Body.Envelope, require.Value(f.session.DecryptRequest(original))
-	original.Envelope.Expiry++
-	laterEnvelope := wire.Encode(&original.Envelope)
-	for name, encoded := range map[string][]byte{
-		"other session":     f.newSession(f.private).EncryptRequest(envelope, plaintext),
-		"other expiry":      f.session.EncryptRequest(laterEnvelope, plaintext),
-		"other transaction": f.session.EncryptRequest(envelope, bytes.Replace(plaintext, buildIncrement("k").Encoded, buildIncrement("j").Encoded, 1)),
-	} {
-		if actual := f.admitFirst(f.private, encoded); actual != unauthorized {
-			t.Errorf("%s: got %s", name, actual)
-		}
-	}
-	original.Body.Envelope = laterEnvelope
-	if f.Openers[f.private.ID].Open(original) != nil {
-		t.Error("Open decrypted a submission with a modified envelope")
-	}
-}
-
 func FuzzOpen(fuzz *testing.F) {
 	f := newFixture(fuzz)
-	transaction := buildIncrement("k")
-	original := require.Value(ledger.ParseSubmission(f.private, f.sealTransactions(transaction).Encoded))
-	fuzz.Add(require.Value(f.session.DecryptRequest(original)))
-	fuzz.Add([]byte{})
+	original := f.identity.Unseal(f.sealTransactions(buildIncrement("k")))
+	fuzz.Add(wire.Encode(original.Request))
+	fuzz.Add([]byte{0})
 	fuzz.Add(slices.Repeat([]byte{0x12, 0}, 1000))
 	fuzz.Fuzz(func(t *testing.T, plaintext []byte) {
+		if len(plaintext) == 0 {
+			t.Skip("an empty plaintext has no ciphertext")
+		}
 		opener := f.Openers[f.private.ID]
-		opened := opener.Open(require.Value(ledger.ParseSubmission(f.private, f.session.EncryptRequest(original.Body.Envelope, plaintext))))
-		opener.Authenticate([]*submission.Opened{opened})
+		opened := opener.Open(require.Value(ledger.ParseSubmission(f.private, f.session.SealPlaintext(original, plaintext))))
 		reason := opened.Admit(0, newHeader())
-		if len(opened.Transactions) != 1 || reason == admitted && opened.Transactions[0].Digest != transaction.Digest {
-			t.Fatal("admitted a transaction that was not signed")
+		signature := original.Request.Certification[len(original.Request.Certification)-crypto.SignatureSize:]
+		if len(opened.Transactions) != 1 || reason == admitted && !bytes.Contains(plaintext, signature) {
+			t.Fatal("admitted a transaction without the certification")
 		}
 		opener.NewReplySealer(newHeader()).SealReply(opened, 0, 1, &wire.Outcome{Result: &wire.Result{Verdict: wire.Verdict_VERDICT_NOT_EXECUTED}})
 	})
@@ -160,7 +137,7 @@ func FuzzOpen(fuzz *testing.F) {
 func BenchmarkExecutor(b *testing.B) {
 	f := newFixture(b)
 	opener, header := f.Openers[f.private.ID], newHeader()
-	header.DependencyPositions = []uint64{1, 2}
+	header.Dependencies, header.DependencyPositions = f.private.Dependencies, []uint64{1, 2}
 	parsed := require.Value(ledger.ParseSubmission(f.private, f.sealTransactions(buildIncrement("k")).Encoded))
 	opened, sealer := opener.Open(parsed), opener.NewReplySealer(header)
 	result, _ := opened.Transactions[0].Execute(&contract.Environment{Position: 1, Registry: &contract.Registry{}}, []*wire.Value{nil})

@@ -17,6 +17,9 @@ import (
 // maxProofBytes bounds an encoded ReceiptProof, which holds a request and, encrypted and opened, a result.
 const maxProofBytes = ledger.MaxSubmissionBytes + 3*ledger.MaxResultBytes
 
+// fieldsPerOpening is the field count of a DependencyOpening, itself included.
+const fieldsPerOpening = 7
+
 // Disclosure selects the parts of a receipt that a proof opens.
 type Disclosure struct {
 	Request, Result, Position bool
@@ -78,7 +81,8 @@ func VerifyProof(directory *ledger.Directory, encoded []byte) (*Disclosed, error
 	var proof wire.ReceiptProof
 	var statement wire.Statement
 	var reply wire.Reply
-	if contract.HasMoreFields(encoded, 16+ledger.MaxKeysPerTransaction+len(directory.Collections)) || proof.UnmarshalVT(encoded) != nil ||
+	fieldLimit := fieldsPerOpening * (16 + ledger.MaxKeysPerTransaction + len(directory.Collections))
+	if wire.ExceedsFieldLimit(&proof, encoded, fieldLimit) || proof.UnmarshalVT(encoded) != nil ||
 		statement.UnmarshalVT(proof.Statement) != nil || reply.UnmarshalVT(proof.Reply) != nil {
 		return nil, errors.New("proof is not a valid ReceiptProof message")
 	}

@@ -34,14 +34,10 @@ type Receipt struct {
 // VerifyReceipts returns one receipt per transaction if message proves the
 // replies to this submission. The receipts alias message.
 func (s *Sealed) VerifyReceipts(directory *ledger.Directory, message *wire.Receipts) ([]Receipt, error) {
-	receipts, err := s.OpenReceipts(message)
-	if err != nil {
+	if err := verifyStatementSignature(directory, s.Cluster, message.GetStatement(), message.GetSignature()); err != nil {
 		return nil, err
 	}
-	if err := verifyStatementSignature(directory, s.Cluster, message.Statement, message.Signature); err != nil {
-		return nil, err
-	}
-	return receipts, nil
+	return s.OpenReceipts(message)
 }
 
 func verifyStatementSignature(directory *ledger.Directory, cluster ledger.ClusterID, statement, signature []byte) error {
@@ -59,7 +55,7 @@ func verifyStatementSignature(directory *ledger.Directory, cluster ledger.Cluste
 // cache or batch it. The result proves nothing unless message.Signature is the
 // release signature of s.Cluster on ledger.FrameStatement(message.Statement).
 func (s *Sealed) OpenReceipts(message *wire.Receipts) ([]Receipt, error) {
-	statement, err := ledger.ParseStatement(s.session.collection.ID, s.Cluster, message.GetStatement())
+	statement, err := s.session.parseStatement(s.Cluster, message.GetStatement())
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +75,23 @@ func (s *Sealed) OpenReceipts(message *wire.Receipts) ([]Receipt, error) {
 	return receipts, nil
 }
 
+// parseStatement is ledger.ParseStatement, but decodes the statement of consecutive receipts once.
+func (s *Session) parseStatement(cluster ledger.ClusterID, encoded []byte) (*ledger.Statement, error) {
+	if last := s.lastStatement.Load(); last != nil && last.cluster == cluster && bytes.Equal(last.Encoded, encoded) {
+		return last.Statement, nil
+	}
+	statement, err := ledger.ParseStatement(s.collection.ID, cluster, encoded)
+	if err == nil {
+		s.lastStatement.Store(&clusterStatement{statement, cluster})
+	}
+	return statement, err
+}
+
+type clusterStatement struct {
+	*ledger.Statement
+	cluster ledger.ClusterID
+}
+
 func checkInclusion(statement *wire.Statement, reply []byte, index uint64, path []byte) error {
 	root, err := merkle.ComputeRoot(reply, index, uint64(statement.ReplyCount), path)
 	if err != nil {
@@ -95,10 +108,10 @@ func (s *Sealed) openReply(receipt *Receipt, message *wire.Receipts, index int) 
 	if err := reply.UnmarshalVTUnsafe(message.Replies[index]); err != nil {
 		return fmt.Errorf("decode reply: %w", err)
 	}
-	if len(reply.PublicKey) > 0 || s.session.keys == nil {
+	if len(reply.PublicKey) > 0 || s.keys == nil {
 		return s.openKeyNotice(receipt, &reply)
 	}
-	plaintext, err := s.session.keys.OpenReply(reply.Position, reply.Ciphertext)
+	plaintext, err := s.keys.OpenReply(s.reservations.getReservation(index), reply.Position, reply.Ciphertext)
 	if err != nil {
 		return err
 	}
@@ -113,13 +126,13 @@ func (s *Sealed) openReply(receipt *Receipt, message *wire.Receipts, index int) 
 	receipt.Position, receipt.dependencySeed, receipt.Key = body.Position, body.DependencySeed, s.session.Key
 	receipt.collection, receipt.transaction, receipt.message, receipt.index = s.session.collection, s.transactions[index], message, index
 	receipt.input = commitmentInput{
-		salts:          deriveSalts(s.seed, reply.Position),
 		clientKey:      s.clientKey,
 		digest:         receipt.transaction.Digest,
 		encodedResult:  body.Result,
 		position:       body.Position,
 		dependencyRoot: s.session.computeDependencyRoot(body.DependencySeed, receipt.Vector),
 	}
+	s.keys[0].DeriveSalts(receipt.input.salts[:], &s.seed, reply.Position)
 	if commitment := receipt.input.computeCommitment(); !bytes.Equal(commitment[:], reply.Commitment) {
 		return errors.New("commitment is not for this request, transaction and outcome")
 	}

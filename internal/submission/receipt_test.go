@@ -135,8 +135,10 @@ func BenchmarkClient(b *testing.B) {
 	sealed := f.sealTransactions(transaction)
 	message := f.executeSealed(sealed)
 	b.Run("Seal", func(b *testing.B) {
+		draft := f.newDraft(transaction)
+		draft.ResultBytes = []int{44} // The SDK reserves this for one integer.
 		for b.Loop() {
-			f.sealTransactions(transaction)
+			require.Value(f.identity.Seal(f.session, draft))
 		}
 	})
 	b.Run("OpenReceipts", func(b *testing.B) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/crypto/merkle"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -40,9 +41,12 @@ type ReplySealer struct {
 	dependencies dependencyCommitment
 
 	// Scratch space for one reply.
-	encodedResult, encodedBody, ciphertext []byte
-	commitment                             ledger.Hash
-	body                                   wire.ReplyBody
+	encodedResult, encodedBody []byte
+	input                      commitmentInput
+	commitment                 ledger.Hash
+	buffer                     seal.ReplyBuffer
+	body                       wire.ReplyBody
+	reply                      wire.Reply
 }
 
 // NewReplySealer commits to the dependency vector of header, once for all of its replies.
@@ -50,30 +54,37 @@ func (o *Opener) NewReplySealer(header *ledger.Header) *ReplySealer {
 	return &ReplySealer{opener: o, header: header, dependencies: o.commitDependencies(header, header.DependencyPositions)}
 }
 
-// SealReply returns the encoded Reply to the transaction at index in opened,
-// whose log position is position. position must determine outcome, because it
-// is the nonce. An empty outcome.TransactionDigest means that transaction's.
-// Of a NOT_EXECUTED outcome only the reason is used.
+// SealReply returns the encoded Reply to the transaction at index in opened, whose log position
+// is position. An empty outcome.TransactionDigest means that transaction's. Of a NOT_EXECUTED outcome
+// only the reason is used. A result that exceeds its reservation is replaced by its size.
 func (s *ReplySealer) SealReply(opened *Opened, index int, position uint64, outcome *wire.Outcome) []byte {
-	if opened.noticeID != nil {
-		return opened.buildKeyNotice(position)
+	return s.AppendReply(nil, opened, index, position, outcome)
+}
+
+// AppendReply appends the result of SealReply to buffer.
+func (s *ReplySealer) AppendReply(buffer []byte, opened *Opened, index int, position uint64, outcome *wire.Outcome) []byte {
+	if opened.hasWrongKeyEpoch {
+		return append(buffer, opened.buildKeyNotice(position)...)
 	}
 	result, executedPosition, positions := outcome.Result, outcome.Position, outcome.DependencyPositions
-	if result.GetVerdict() == wire.Verdict_VERDICT_NOT_EXECUTED {
-		result, executedPosition, positions = &wire.Result{Verdict: result.Verdict, Reason: result.Reason}, position, nil
+	if replacement := opened.FindReplacement(index, result); replacement != nil {
+		result, executedPosition, positions = replacement, position, nil
+		if result.Reason == wire.Reason_REASON_EXPIRED {
+			result.ClockEra = s.header.ClockEra
+		}
 	}
-	dependencies := s.dependencies
+	dependencies := &s.dependencies
 	if !slices.Equal(positions, dependencies.DependencyPositions) {
-		dependencies = s.opener.commitDependencies(s.header, positions)
+		dependencies = new(s.opener.commitDependencies(s.header, positions))
 	}
 	s.encodedResult = wire.AppendEncoded(s.encodedResult[:0], result)
-	input := commitmentInput{
-		salts:          deriveSalts(opened.seed, position),
-		clientKey:      opened.ClientKey,
-		digest:         opened.digests[index],
-		encodedResult:  s.encodedResult,
-		position:       executedPosition,
-		dependencyRoot: dependencies.root,
+	input := &s.input
+	input.clientKey, input.digest, input.encodedResult = opened.ClientKey, opened.getDigest(index), s.encodedResult
+	input.position, input.dependencyRoot = executedPosition, dependencies.root
+	if opened.format1 != nil {
+		input.salts = opened.format1.deriveSalts(position)
+	} else {
+		opened.keys[0].DeriveSalts(input.salts[:], &opened.seed, position)
 	}
 	copy(input.digest[:], outcome.TransactionDigest)
 	s.commitment = input.computeCommitment()
@@ -82,8 +93,25 @@ func (s *ReplySealer) SealReply(opened *Opened, index int, position uint64, outc
 		DependencyPositions: positions, DependencySeed: dependencies.seed, AddedDependencies: s.header.ListAddedDependencies(len(positions)),
 	}
 	s.encodedBody = wire.AppendEncoded(s.encodedBody[:0], &s.body)
-	s.ciphertext = opened.session.AppendReply(s.ciphertext[:0], position, s.encodedBody)
-	return wire.Encode(&wire.Reply{Position: position, Commitment: s.commitment[:], Ciphertext: s.ciphertext})
+	s.reply.Position, s.reply.Commitment = position, s.commitment[:]
+	if opened.format1 != nil {
+		s.reply.Ciphertext = opened.format1.session.AppendReply(nil, position, s.encodedBody)
+	} else {
+		s.reply.Ciphertext = opened.keys.SealReply(&s.buffer, opened.getReservation(index), position, s.encodedBody)
+	}
+	return wire.AppendEncoded(buffer, &s.reply)
+}
+
+// FindReplacement returns the result without data that is sent instead of result, or nil.
+func (o *Opened) FindReplacement(index int, result *wire.Result) *wire.Result {
+	const notExecuted = wire.Verdict_VERDICT_NOT_EXECUTED
+	if result.GetVerdict() == notExecuted {
+		return &wire.Result{Verdict: notExecuted, Reason: result.Reason, RequiredBytes: result.RequiredBytes}
+	}
+	if requiredBytes := ComputeRequiredBytes(result); requiredBytes > o.GetReservedBytes(index) {
+		return &wire.Result{Verdict: notExecuted, Reason: wire.Reason_REASON_RESERVATION_EXCEEDED, RequiredBytes: uint32(requiredBytes)}
+	}
+	return nil
 }
 
 // BuildBundle returns the encoding of bundle, and sets the body digest, the reply

@@ -7,6 +7,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -25,12 +27,19 @@ var ErrQueueFull = errors.New("send queue is full")
 // ClientConn is a client's connection to one orderer of its company.
 type ClientConn struct {
 	session *session
+	// records lies between session and its TCP connection.
+	records recordJoiner
+	// isMonitored is true while monitorStalls runs.
+	isMonitored atomic.Bool
 
 	mutex sync.Mutex
-	// changed signals a change of queued or failure to the writer goroutine.
+	// changed signals that a write is due, or a change of failure, to the writer goroutine.
 	changed sync.Cond
 	queued  []byte
 	failure error
+	// queued is written at writeAt, which writeTimer awaits.
+	lastWriteAt, writeAt time.Time
+	writeTimer           *time.Timer
 
 	// These belong to the goroutine that calls Receive.
 	splitter   frameSplitter
@@ -47,6 +56,7 @@ func DialOrderer(ctx context.Context, profile *wire.ClientProfile, directory *le
 	}
 	c := &ClientConn{session: s, splitter: frameSplitter{maxBytes: ledger.MaxMessageBytes}, readBuffer: make([]byte, tlsRecordBytes)}
 	c.changed.L = &c.mutex
+	c.records.TCPConn, s.socket.Conn = s.socket.Conn.(*net.TCPConn), &c.records
 	go c.writeFrames()
 	return c, nil
 }
@@ -67,8 +77,12 @@ func dialOrdererSession(ctx context.Context, profile *wire.ClientProfile, direct
 // Send encodes and queues message without blocking. Messages that are queued
 // during one write share the next. After an error, message was not sent. Send is
 // safe for concurrent use.
-func (c *ClientConn) Send(message *wire.Message) error {
-	frame, err := encodeFrame(message, MaxClientMessageBytes)
+func (c *ClientConn) Send(message *wire.Message) error { return c.SendPaced(message, 0) }
+
+// SendPaced is Send for a message that may wait until writeInterval has passed since
+// the start of the previous write. It leaves earlier if another message does.
+func (c *ClientConn) SendPaced(message *wire.Message, writeInterval time.Duration) error {
+	size, err := computeFrameSize(message, MaxClientMessageBytes)
 	if err != nil {
 		return err
 	}
@@ -77,28 +91,56 @@ func (c *ClientConn) Send(message *wire.Message) error {
 	if c.failure != nil {
 		return c.failure
 	}
-	if len(c.queued)+len(frame) > maxClientQueueBytes {
+	if len(c.queued)+size > maxClientQueueBytes {
 		return ErrQueueFull
 	}
-	c.queued = append(c.queued, frame...)
-	c.changed.Signal()
+	queued := slices.Grow(c.queued, size)[:len(c.queued)+size]
+	if err := fillFrame(queued[len(c.queued):], message); err != nil {
+		return err
+	}
+	if writeAt := c.lastWriteAt.Add(writeInterval); len(c.queued) == 0 || writeAt.Before(c.writeAt) {
+		c.scheduleWrite(writeAt)
+	}
+	c.queued = queued
 	return nil
+}
+
+func (c *ClientConn) scheduleWrite(writeAt time.Time) {
+	c.writeAt = writeAt
+	switch delay := time.Until(writeAt); {
+	case delay <= 0:
+		c.changed.Signal()
+	case c.writeTimer == nil:
+		c.writeTimer = time.AfterFunc(delay, c.wakeWriter)
+	default:
+		c.writeTimer.Reset(delay)
+	}
+}
+
+func (c *ClientConn) wakeWriter() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.changed.Signal()
 }
 
 func (c *ClientConn) writeFrames() {
 	var frames []byte
 	for {
 		c.mutex.Lock()
-		for len(c.queued) == 0 && c.failure == nil {
+		for (len(c.queued) == 0 || time.Until(c.writeAt) > 0) && c.failure == nil {
 			c.changed.Wait()
 		}
 		frames, c.queued = c.queued, frames[:0]
+		c.lastWriteAt = time.Now()
 		failure := c.failure
 		c.mutex.Unlock()
 		if failure != nil {
 			return
 		}
-		if _, err := c.session.tls.Write(frames); err != nil {
+		if !c.isMonitored.Swap(true) {
+			go c.monitorStalls()
+		}
+		if err := c.records.writeJoined(c.session.tls, frames); err != nil {
 			_ = c.recordFailure(err)
 		}
 		if cap(frames) > writeChunkBytes {
@@ -119,7 +161,7 @@ func (c *ClientConn) Receive() (*wire.Message, error) {
 			c.readErr = readErr
 		}
 	}
-	message, err := decodeMessage(c.inbox[0])
+	message, err := decodeMessage(ledger.RoleOrderer, ledger.RoleClient, c.inbox[0])
 	c.inbox[0], c.inbox = nil, c.inbox[1:]
 	if err != nil {
 		c.inbox, c.readErr = nil, err

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/transport/transporttest"
 	"pinegate.example/cordon/internal/wire"
@@ -105,9 +106,7 @@ func TestClientsThatDoNotReadAreEvicted(t *testing.T) {
 }
 
 func TestClientCountIsLimited(t *testing.T) {
-	if testing.Short() {
-		t.Skip("opens thousands of connections")
-	}
+	require.SkipIfShort(t)
 	consortium := transporttest.NewConsortium(t)
 	orderer, profile := startNode(t, consortium, maker.Orderer(0)), consortium.BuildClientProfile(t, maker.Company)
 	first, _ := dialClient(consortium, orderer)
@@ -140,6 +139,7 @@ func TestClientIsIdentifiedByItsCertificate(t *testing.T) {
 }
 
 func TestClientWithEveryConnectionYieldsOneToAnother(t *testing.T) {
+	require.SkipIfShort(t)
 	consortium := transporttest.NewConsortium(t)
 	orderer, profile := startNode(t, consortium, maker.Orderer(0)), consortium.BuildClientProfile(t, maker.Company)
 	for range transport.MaxClientCount {

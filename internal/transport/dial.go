@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -96,8 +97,17 @@ func (n *Network) finishDial(l *link, s *session, err error) {
 		l.lastDialError = text
 		n.logger.Info("dial failed; retrying", "peer", n.directory.FormatNodeName(l.peer), "cause", err)
 	}
+	if isUnreachableError(err) {
+		l.redialDelay = min(l.redialDelay, probeInterval/2) // A longer backoff would outlast the partition.
+	}
 	n.scheduleRedial(l)
 	n.reportLinkDown(l)
+}
+
+// isUnreachableError reports whether a dial got no answer to its connection or address resolution requests.
+func isUnreachableError(err error) bool {
+	operationError, ok := errors.AsType[*net.OpError](err)
+	return ok && operationError.Op == "dial" && (operationError.Timeout() || errors.Is(err, syscall.EHOSTUNREACH))
 }
 
 // describeDialError omits the local port, which differs between attempts.

@@ -19,6 +19,12 @@ const (
 	frameGrowthFactor = 8
 	// maxFieldCount bounds the memory of a decoded message.
 	maxFieldCount = 1 << 20
+	// maxClientFieldCount exceeds the fields of a client's only message: a collection and a submission.
+	maxClientFieldCount = 8
+	// Only executors send each other lists of short keys. Other lists hold digests, signatures and encoded
+	// messages, so beyond baseFieldCount a message has at least minBytesPerField for each field.
+	baseFieldCount   = 1 << 14
+	minBytesPerField = 8
 )
 
 // errInvalidFrame marks input that no honest peer sends.
@@ -26,14 +32,28 @@ var errInvalidFrame = errors.New("invalid frame")
 
 // encodeFrame returns message with its length prefix.
 func encodeFrame(message *wire.Message, maxBytes int) ([]byte, error) {
+	size, err := computeFrameSize(message, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	frame := make([]byte, size)
+	return frame, fillFrame(frame, message)
+}
+
+// computeFrameSize returns the size of message, which may have at most maxBytes, with its length prefix.
+func computeFrameSize(message *wire.Message, maxBytes int) (int, error) {
 	size := message.SizeVT()
 	if size > maxBytes || message.GetBody() == nil {
-		return nil, fmt.Errorf("message %T of %d bytes has no body or exceeds %d bytes", message.GetBody(), size, maxBytes)
+		return 0, fmt.Errorf("message %T of %d bytes has no body or exceeds %d bytes", message.GetBody(), size, maxBytes)
 	}
-	frame := make([]byte, frameHeaderBytes+size)
-	binary.BigEndian.PutUint32(frame, uint32(size))
+	return frameHeaderBytes + size, nil
+}
+
+// fillFrame encodes message into frame, whose length must be the result of computeFrameSize.
+func fillFrame(frame []byte, message *wire.Message) error {
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
 	_, err := message.MarshalToSizedBufferVT(frame[frameHeaderBytes:])
-	return frame, err
+	return err
 }
 
 // frameSplitter cuts a byte stream into encoded messages. Each gets a buffer of
@@ -73,11 +93,23 @@ func (s *frameSplitter) appendMessages(messages [][]byte, data []byte) ([][]byte
 
 var messageDescriptor = (&wire.Message{}).ProtoReflect().Descriptor()
 
+// computeFieldLimit returns the most fields that a message of byteCount bytes can have between two roles.
+func computeFieldLimit(sender, receiver ledger.Role, byteCount int) int {
+	switch {
+	case sender == ledger.RoleClient:
+		return maxClientFieldCount
+	case sender == ledger.RoleExecutor && receiver == ledger.RoleExecutor:
+		return maxFieldCount
+	default:
+		return min(baseFieldCount+byteCount/minBytesPerField, maxFieldCount)
+	}
+}
+
 // decodeMessage returns a message that references encoded.
-func decodeMessage(encoded []byte) (*wire.Message, error) {
+func decodeMessage(sender, receiver ledger.Role, encoded []byte) (*wire.Message, error) {
 	message := &wire.Message{}
-	if wire.ExceedsFieldLimit(message, encoded, maxFieldCount) {
-		return nil, fmt.Errorf("%w: more than %d fields, or a malformed one", errInvalidFrame, maxFieldCount)
+	if limit := computeFieldLimit(sender, receiver, len(encoded)); wire.ExceedsFieldLimit(message, encoded, limit) {
+		return nil, fmt.Errorf("%w: more than %d fields, or a malformed one", errInvalidFrame, limit)
 	}
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidFrame, err)

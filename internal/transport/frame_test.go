@@ -25,7 +25,7 @@ func TestDeclaredLengthIsNotAllocated(t *testing.T) {
 func TestMessageWithTooManyFieldsIsRefused(t *testing.T) {
 	for count, expected := range map[int]error{maxFieldCount / 2: nil, maxFieldCount: errInvalidFrame} {
 		votes := &wire.Votes{BlockHash: make([]byte, 4<<20), Signatures: slices.Repeat([]*wire.Signature{{}}, count)}
-		if _, err := decodeMessage(wire.Encode(&wire.Message{Body: &wire.Message_Votes{Votes: votes}})); !errors.Is(err, expected) {
+		if _, err := decodeMessage(ledger.RoleOrderer, ledger.RoleOrderer, wire.Encode(&wire.Message{Body: &wire.Message_Votes{Votes: votes}})); !errors.Is(err, expected) {
 			t.Fatalf("%d signatures: error = %v, expected %v", count, err, expected)
 		}
 	}
@@ -54,9 +54,9 @@ func FuzzFrames(f *testing.F) {
 				t.Fatalf("message of %d bytes pins %d", len(encoded), cap(encoded))
 			}
 			wire.ExceedsFieldLimit(&wire.Message{}, encoded, len(encoded)/4)
-			if message, err := decodeMessage(encoded); err == nil {
+			if message, err := decodeMessage(ledger.RoleOrderer, ledger.RoleOrderer, encoded); err == nil {
 				new(trafficTable).findEntry(encoded).ReceivedMessages++
-				if again, err := decodeMessage(wire.Encode(message)); err == nil && !proto.Equal(message, again) {
+				if again, err := decodeMessage(ledger.RoleOrderer, ledger.RoleOrderer, wire.Encode(message)); err == nil && !proto.Equal(message, again) {
 					t.Fatalf("message %x changes when it is encoded again", encoded)
 				}
 			}

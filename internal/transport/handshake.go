@@ -71,8 +71,7 @@ func (s *session) getCertificateTime() time.Time {
 
 // dialSession connects to peer and returns once peer has accepted the connection. source may be nil.
 func (a *authenticator) dialSession(ctx context.Context, peer ledger.NodeID, source net.Addr, address string, own greeting) (*session, error) {
-	dialer := net.Dialer{LocalAddr: source, Timeout: connectTimeout, KeepAliveConfig: keepAlive}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := connectTCP(ctx, source, address)
 	if err != nil {
 		return nil, err
 	}

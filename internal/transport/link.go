@@ -45,6 +45,8 @@ type connection struct {
 
 	// isUnflushed and isUndelivered tell whether the connection is in those lists of the Network.
 	isUnflushed, isUndelivered bool
+	// isMonitored is true while the connection awaits a stall check or a probe.
+	isMonitored bool
 	// isFull is true from an incomplete write until the socket is writable.
 	isFull, isWritableWatched bool
 	// accountedBytes is a client connection's share of clientAccounts.bufferedBytes.

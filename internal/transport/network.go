@@ -55,6 +55,8 @@ type Network struct {
 	clients      clientAccounts
 	// unflushed have output for Flush, and undelivered have input for Poll.
 	unflushed, undelivered []*connection
+	// monitored await the next stall check.
+	monitored []*connection
 	// The buffers are shared by all connections, so that an idle one holds none.
 	ciphertext, plaintext []byte
 

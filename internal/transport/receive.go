@@ -9,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/transport/poller"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // One Poll takes at most this much from each link.
@@ -77,7 +78,7 @@ func (n *Network) deliverMessages() {
 }
 
 func (n *Network) deliverMessage(c *connection, encoded []byte) {
-	message, err := decodeMessage(encoded)
+	message, err := decodeMessage(c.link.peer.Role(), n.self.Role(), encoded)
 	if err != nil {
 		n.rejectInput(c, err)
 		return
@@ -87,6 +88,9 @@ func (n *Network) deliverMessage(c *connection, encoded []byte) {
 	traffic.ReceivedBytes += uint64(frameHeaderBytes + len(encoded))
 	peer := c.link.peer
 	switch collection := n.directory.FindCollection(ledger.CollectionID(message.Collection)); {
+	case peer.Role() == ledger.RoleClient && message.GetPing() != nil:
+		// Send fails only for a large message or a forbidden collection, and this message has neither.
+		_ = n.Send(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, peer)
 	case isPermitted(collection, peer):
 		n.handler.HandleMessage(peer, message)
 	case collection != nil:

@@ -120,6 +120,7 @@ func (n *Network) writeChunk(c *connection) error {
 		return err
 	}
 	n.writeCount++
+	n.scheduleStallCheck(c)
 	count, err := poller.Write(c.socket.descriptor, unsent)
 	if err != nil && !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
 		return err

@@ -24,3 +24,15 @@ func configureDescriptor(descriptor int) error {
 }
 
 func bindToDevice(descriptor int, device string) error { return unix.BindToDevice(descriptor, device) }
+
+func getSendState(descriptor int) sendState {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	switch {
+	case err != nil || info.Unacked == 0:
+		return sendAcknowledged
+	case info.Retransmits < 2:
+		return sendInFlight
+	default:
+		return sendStalled
+	}
+}

@@ -7,3 +7,6 @@ func configureDescriptor(int) error { return nil }
 
 // bindToDevice does nothing: only development mode runs here.
 func bindToDevice(int, string) error { return nil }
+
+// getSendState never reports a stall, so TCP's own retransmission ends one.
+func getSendState(int) sendState { return sendAcknowledged }

@@ -343,7 +343,9 @@ type Descriptor struct {
 	// The HPKE key that submissions are encrypted to.
 	PublicKey []byte `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// By shard, the MAC of the genesis root under the collection key, label "genesis".
-	GenesisMacs   [][]byte `protobuf:"bytes,5,rep,name=genesis_macs,json=genesisMacs,proto3" json:"genesis_macs,omitempty"`
+	GenesisMacs [][]byte `protobuf:"bytes,5,rep,name=genesis_macs,json=genesisMacs,proto3" json:"genesis_macs,omitempty"`
+	// The format of the genesis and of key epoch 0. Zero means format 1.
+	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *Descriptor) GetGenesisMacs() [][]byte {
 		return x.GenesisMacs
 	}
 	return nil
+}
+
+func (x *Descriptor) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // Seat names the cluster that orders a collection for one member.
@@ -555,7 +564,9 @@ type Change struct {
 	KeyEpoch        uint32                 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	PublicKey       []byte                 `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Replaces the seat of its company.
-	Seat          *Seat `protobuf:"bytes,5,opt,name=seat,proto3" json:"seat,omitempty"`
+	Seat *Seat `protobuf:"bytes,5,opt,name=seat,proto3" json:"seat,omitempty"`
+	// In a key rotation, the format of the new key epoch. Zero means format 1.
+	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +634,13 @@ func (x *Change) GetSeat() *Seat {
 		return x.Seat
 	}
 	return nil
+}
+
+func (x *Change) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // ChangeApproval is an encoded Change with one member's authority signature.
@@ -863,13 +881,15 @@ func (x *TlsIdentity) GetPrivateKey() []byte {
 	return nil
 }
 
-// CollectionSecret is the secret from which a collection's keys derive.
+// CollectionSecret is what one party holds of a collection's key in one key epoch. In a
+// NodeUpdate, it has neither secret nor share if an earlier update had the key.
 type CollectionSecret struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	// In a NodeUpdate, empty for a secret that an earlier update had.
-	Secret        []byte `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	KeyEpoch      uint32 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	// The secret from which all keys derive. An executor has it only for a key epoch of format 1.
+	Secret        []byte    `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	KeyEpoch      uint32    `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	Share         *KeyShare `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,6 +945,94 @@ func (x *CollectionSecret) GetKeyEpoch() uint32 {
 	return 0
 }
 
+func (x *CollectionSecret) GetShare() *KeyShare {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+// KeyShare is one executor's part of a collection key. See docs/keys.md.
+type KeyShare struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The key of the MACs of the genesis and of checkpoints.
+	MacKey []byte `protobuf:"bytes,2,opt,name=mac_key,json=macKey,proto3" json:"mac_key,omitempty"`
+	// The share of the X25519 private key.
+	Scalar []byte `protobuf:"bytes,3,opt,name=scalar,proto3" json:"scalar,omitempty"`
+	// The public keys of the cluster's shares, by executor index.
+	VerificationKeys [][]byte `protobuf:"bytes,4,rep,name=verification_keys,json=verificationKeys,proto3" json:"verification_keys,omitempty"`
+	// The MAC of public_key under mac_key, label "key-check". It detects a damaged mac_key.
+	MacKeyCheck   []byte `protobuf:"bytes,5,opt,name=mac_key_check,json=macKeyCheck,proto3" json:"mac_key_check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyShare) Reset() {
+	*x = KeyShare{}
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyShare) ProtoMessage() {}
+
+func (x *KeyShare) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyShare.ProtoReflect.Descriptor instead.
+func (*KeyShare) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *KeyShare) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *KeyShare) GetMacKey() []byte {
+	if x != nil {
+		return x.MacKey
+	}
+	return nil
+}
+
+func (x *KeyShare) GetScalar() []byte {
+	if x != nil {
+		return x.Scalar
+	}
+	return nil
+}
+
+func (x *KeyShare) GetVerificationKeys() [][]byte {
+	if x != nil {
+		return x.VerificationKeys
+	}
+	return nil
+}
+
+func (x *KeyShare) GetMacKeyCheck() []byte {
+	if x != nil {
+		return x.MacKeyCheck
+	}
+	return nil
+}
+
 // NodeConfig is the configuration file of one node, secrets included.
 type NodeConfig struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -961,7 +1069,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1081,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1094,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeConfig) GetFormatVersion() uint32 {
@@ -1118,13 +1226,15 @@ type ReshareState struct {
 	// The secret of ReshareEntry.encryption_key.
 	DecryptionSecret []byte `protobuf:"bytes,3,opt,name=decryption_secret,json=decryptionSecret,proto3" json:"decryption_secret,omitempty"`
 	NextShare        []byte `protobuf:"bytes,4,opt,name=next_share,json=nextShare,proto3" json:"next_share,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The new shares of the collection keys. The executor uses them beside the old ones.
+	NextCollectionSecrets []*CollectionSecret `protobuf:"bytes,5,rep,name=next_collection_secrets,json=nextCollectionSecrets,proto3" json:"next_collection_secrets,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReshareState) Reset() {
 	*x = ReshareState{}
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1246,7 @@ func (x *ReshareState) String() string {
 func (*ReshareState) ProtoMessage() {}
 
 func (x *ReshareState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1259,7 @@ func (x *ReshareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareState.ProtoReflect.Descriptor instead.
 func (*ReshareState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReshareState) GetRequestDigest() []byte {
@@ -1180,6 +1290,13 @@ func (x *ReshareState) GetNextShare() []byte {
 	return nil
 }
 
+func (x *ReshareState) GetNextCollectionSecrets() []*CollectionSecret {
+	if x != nil {
+		return x.NextCollectionSecrets
+	}
+	return nil
+}
+
 // NodeUpdate changes the configuration of a provisioned node.
 type NodeUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1195,7 +1312,7 @@ type NodeUpdate struct {
 
 func (x *NodeUpdate) Reset() {
 	*x = NodeUpdate{}
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1324,7 @@ func (x *NodeUpdate) String() string {
 func (*NodeUpdate) ProtoMessage() {}
 
 func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1337,7 @@ func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUpdate.ProtoReflect.Descriptor instead.
 func (*NodeUpdate) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeUpdate) GetFormatVersion() uint32 {
@@ -1261,7 +1378,7 @@ type MachineWiring struct {
 
 func (x *MachineWiring) Reset() {
 	*x = MachineWiring{}
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1390,7 @@ func (x *MachineWiring) String() string {
 func (*MachineWiring) ProtoMessage() {}
 
 func (x *MachineWiring) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1403,7 @@ func (x *MachineWiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineWiring.ProtoReflect.Descriptor instead.
 func (*MachineWiring) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MachineWiring) GetMachine() string {
@@ -1339,7 +1456,7 @@ type PlannedInterface struct {
 
 func (x *PlannedInterface) Reset() {
 	*x = PlannedInterface{}
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1468,7 @@ func (x *PlannedInterface) String() string {
 func (*PlannedInterface) ProtoMessage() {}
 
 func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1481,7 @@ func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedInterface.ProtoReflect.Descriptor instead.
 func (*PlannedInterface) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlannedInterface) GetName() string {
@@ -1410,7 +1527,7 @@ type ForbiddenEndpoint struct {
 
 func (x *ForbiddenEndpoint) Reset() {
 	*x = ForbiddenEndpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1539,7 @@ func (x *ForbiddenEndpoint) String() string {
 func (*ForbiddenEndpoint) ProtoMessage() {}
 
 func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1552,7 @@ func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForbiddenEndpoint.ProtoReflect.Descriptor instead.
 func (*ForbiddenEndpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForbiddenEndpoint) GetNode() uint32 {
@@ -1479,13 +1596,15 @@ type Credential struct {
 	Role string `protobuf:"bytes,9,opt,name=role,proto3" json:"role,omitempty"`
 	// Allows approving contracts on the company's behalf.
 	AdministersContracts bool `protobuf:"varint,10,opt,name=administers_contracts,json=administersContracts,proto3" json:"administers_contracts,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The 16-byte IDs of up to 8 earlier keys of this client. Blocks of format 1 stored its outcomes under them.
+	Format1ClientIds []byte `protobuf:"bytes,11,opt,name=format1_client_ids,json=format1ClientIds,proto3" json:"format1_client_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1616,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1629,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Credential) GetCompany() uint32 {
@@ -1590,6 +1709,13 @@ func (x *Credential) GetAdministersContracts() bool {
 	return false
 }
 
+func (x *Credential) GetFormat1ClientIds() []byte {
+	if x != nil {
+		return x.Format1ClientIds
+	}
+	return nil
+}
+
 // SignedCredential is a Credential signed by its company's authority key.
 type SignedCredential struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1601,7 +1727,7 @@ type SignedCredential struct {
 
 func (x *SignedCredential) Reset() {
 	*x = SignedCredential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1739,7 @@ func (x *SignedCredential) String() string {
 func (*SignedCredential) ProtoMessage() {}
 
 func (x *SignedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1752,7 @@ func (x *SignedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCredential.ProtoReflect.Descriptor instead.
 func (*SignedCredential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SignedCredential) GetCredential() []byte {
@@ -1663,7 +1789,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1801,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1814,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -1786,7 +1912,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"share_keys\x18\x03 \x03(\fR\tshareKeys\x12)\n" +
 	"\x10share_generation\x18\x0e \x01(\rR\x0fshareGeneration\x12.\n" +
-	"\x13previous_share_keys\x18\x0f \x03(\fR\x11previousShareKeys\"\xb5\x01\n" +
+	"\x13previous_share_keys\x18\x0f \x03(\fR\x11previousShareKeys\"\xdc\x01\n" +
 	"\n" +
 	"Descriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
@@ -1794,7 +1920,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\fdependencies\x18\x03 \x03(\x06R\fdependencies\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12!\n" +
-	"\fgenesis_macs\x18\x05 \x03(\fR\vgenesisMacs\"\x95\x01\n" +
+	"\fgenesis_macs\x18\x05 \x03(\fR\vgenesisMacs\x12%\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"\x95\x01\n" +
 	"\x04Seat\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12!\n" +
@@ -1807,7 +1934,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x12encoded_descriptor\x18\x01 \x01(\fR\x11encodedDescriptor\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
-	"signatures\"\xb4\x01\n" +
+	"signatures\"\xdb\x01\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1816,7 +1943,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12#\n" +
-	"\x04seat\x18\x05 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\"`\n" +
+	"\x04seat\x18\x05 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\x12%\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"`\n" +
 	"\x0eChangeApproval\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x12\x1c\n" +
@@ -1834,13 +1962,21 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\vTlsIdentity\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1f\n" +
 	"\vprivate_key\x18\x02 \x01(\fR\n" +
-	"privateKey\"g\n" +
+	"privateKey\"\x92\x01\n" +
 	"\x10CollectionSecret\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
 	"collection\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1b\n" +
-	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\"\xda\x05\n" +
+	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\x12)\n" +
+	"\x05share\x18\x04 \x01(\v2\x13.cordon.v1.KeyShareR\x05share\"\xab\x01\n" +
+	"\bKeyShare\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x17\n" +
+	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
+	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
+	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xda\x05\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -1860,13 +1996,14 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x06wiring\x18\r \x01(\v2\x18.cordon.v1.MachineWiringR\x06wiring\x12)\n" +
 	"\x10development_mode\x18\x0e \x01(\bR\x0fdevelopmentMode\x12)\n" +
 	"\x10operator_address\x18\x0f \x01(\tR\x0foperatorAddress\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\x04R\brevision\"\xac\x01\n" +
+	"\brevision\x18\x10 \x01(\x04R\brevision\"\x81\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +
 	"\x10replacement_seed\x18\x02 \x01(\fR\x0freplacementSeed\x12+\n" +
 	"\x11decryption_secret\x18\x03 \x01(\fR\x10decryptionSecret\x12\x1d\n" +
 	"\n" +
-	"next_share\x18\x04 \x01(\fR\tnextShare\"\x8b\x01\n" +
+	"next_share\x18\x04 \x01(\fR\tnextShare\x12S\n" +
+	"\x17next_collection_secrets\x18\x05 \x03(\v2\x1b.cordon.v1.CollectionSecretR\x15nextCollectionSecrets\"\x8b\x01\n" +
 	"\n" +
 	"NodeUpdate\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
@@ -1888,7 +2025,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x11ForbiddenEndpoint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12/\n" +
-	"\x14is_non_adjacent_tier\x18\x03 \x01(\bR\x11isNonAdjacentTier\"\x93\x03\n" +
+	"\x14is_non_adjacent_tier\x18\x03 \x01(\bR\x11isNonAdjacentTier\"\xc1\x03\n" +
 	"\n" +
 	"Credential\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1f\n" +
@@ -1907,7 +2044,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\tnot_after\x18\b \x01(\x03R\bnotAfter\x12\x12\n" +
 	"\x04role\x18\t \x01(\tR\x04role\x123\n" +
 	"\x15administers_contracts\x18\n" +
-	" \x01(\bR\x14administersContracts\"P\n" +
+	" \x01(\bR\x14administersContracts\x12,\n" +
+	"\x12format1_client_ids\x18\v \x01(\fR\x10format1ClientIds\"P\n" +
 	"\x10SignedCredential\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +
@@ -1936,7 +2074,7 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),        // 0: cordon.v1.Parameters
 	(*Company)(nil),           // 1: cordon.v1.Company
@@ -1951,15 +2089,16 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*Endpoint)(nil),          // 10: cordon.v1.Endpoint
 	(*TlsIdentity)(nil),       // 11: cordon.v1.TlsIdentity
 	(*CollectionSecret)(nil),  // 12: cordon.v1.CollectionSecret
-	(*NodeConfig)(nil),        // 13: cordon.v1.NodeConfig
-	(*ReshareState)(nil),      // 14: cordon.v1.ReshareState
-	(*NodeUpdate)(nil),        // 15: cordon.v1.NodeUpdate
-	(*MachineWiring)(nil),     // 16: cordon.v1.MachineWiring
-	(*PlannedInterface)(nil),  // 17: cordon.v1.PlannedInterface
-	(*ForbiddenEndpoint)(nil), // 18: cordon.v1.ForbiddenEndpoint
-	(*Credential)(nil),        // 19: cordon.v1.Credential
-	(*SignedCredential)(nil),  // 20: cordon.v1.SignedCredential
-	(*ClientProfile)(nil),     // 21: cordon.v1.ClientProfile
+	(*KeyShare)(nil),          // 13: cordon.v1.KeyShare
+	(*NodeConfig)(nil),        // 14: cordon.v1.NodeConfig
+	(*ReshareState)(nil),      // 15: cordon.v1.ReshareState
+	(*NodeUpdate)(nil),        // 16: cordon.v1.NodeUpdate
+	(*MachineWiring)(nil),     // 17: cordon.v1.MachineWiring
+	(*PlannedInterface)(nil),  // 18: cordon.v1.PlannedInterface
+	(*ForbiddenEndpoint)(nil), // 19: cordon.v1.ForbiddenEndpoint
+	(*Credential)(nil),        // 20: cordon.v1.Credential
+	(*SignedCredential)(nil),  // 21: cordon.v1.SignedCredential
+	(*ClientProfile)(nil),     // 22: cordon.v1.ClientProfile
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	3,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -1970,26 +2109,28 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	1,  // 5: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
 	6,  // 6: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
 	8,  // 7: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
-	9,  // 8: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	11, // 9: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	10, // 10: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	12, // 11: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	14, // 12: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	16, // 13: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	13, // 14: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	17, // 15: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	10, // 16: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	18, // 17: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	9,  // 18: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	11, // 19: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	10, // 20: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	20, // 21: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	7,  // 22: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 8: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	9,  // 9: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	11, // 10: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	10, // 11: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	12, // 12: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	15, // 13: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	17, // 14: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	12, // 15: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	14, // 16: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	18, // 17: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	10, // 18: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	19, // 19: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	9,  // 20: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	11, // 21: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	10, // 22: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	21, // 23: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	7,  // 24: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -2003,7 +2144,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -83,7 +83,7 @@ type Votes struct {
 	Height     uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	BlockHash  []byte                 `protobuf:"bytes,4,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
 	Signatures []*Signature           `protobuf:"bytes,5,rep,name=signatures,proto3" json:"signatures,omitempty"`
-	// The sender timed out on its relay and sent this to every voter.
+	// The sender sent this to every voter, and not through a relay.
 	Direct        bool `protobuf:"varint,6,opt,name=direct,proto3" json:"direct,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -288,7 +288,7 @@ func (x *TermStart) GetCertificate() *Votes {
 type Proposal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header []byte                 `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	// The concatenated digests of the block's batches, in position order.
+	// The concatenated digests of the batches that voters hold, in position order.
 	BatchDigests []byte `protobuf:"bytes,2,opt,name=batch_digests,json=batchDigests,proto3" json:"batch_digests,omitempty"`
 	// The batches that voters did not receive from their origin.
 	Batches           [][]byte `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
@@ -296,7 +296,11 @@ type Proposal struct {
 	// A quorum of reports, in the first block of a term.
 	Reports []*Report `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
 	// By seat, the index of the orderer that relays the cluster's votes.
-	Relays        []uint32 `protobuf:"varint,6,rep,packed,name=relays,proto3" json:"relays,omitempty"`
+	Relays []uint32 `protobuf:"varint,6,rep,packed,name=relays,proto3" json:"relays,omitempty"`
+	// By shard, the concatenated digests of the remote sections' batches.
+	RemoteDigests [][]byte `protobuf:"bytes,14,rep,name=remote_digests,json=remoteDigests,proto3" json:"remote_digests,omitempty"`
+	// An encoded Availability with the summaries and certificates of those batches.
+	Availability  []byte `protobuf:"bytes,15,opt,name=availability,proto3" json:"availability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,13 +377,29 @@ func (x *Proposal) GetRelays() []uint32 {
 	return nil
 }
 
-// Block is a header with all of its batches, in position order.
+func (x *Proposal) GetRemoteDigests() [][]byte {
+	if x != nil {
+		return x.RemoteDigests
+	}
+	return nil
+}
+
+func (x *Proposal) GetAvailability() []byte {
+	if x != nil {
+		return x.Availability
+	}
+	return nil
+}
+
+// Block is a header with the batches that voters hold, in position order.
 type Block struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Header  []byte                 `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Batches [][]byte               `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
 	// A notarization or finalization, when the block is sent to a peer.
-	Certificate   *Votes `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate *Votes `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// As in Proposal.
+	RemoteDigests [][]byte `protobuf:"bytes,4,rep,name=remote_digests,json=remoteDigests,proto3" json:"remote_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +451,13 @@ func (x *Block) GetBatches() [][]byte {
 func (x *Block) GetCertificate() *Votes {
 	if x != nil {
 		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Block) GetRemoteDigests() [][]byte {
+	if x != nil {
+		return x.RemoteDigests
 	}
 	return nil
 }
@@ -646,70 +673,6 @@ func (x *Status) GetEnded() bool {
 	return false
 }
 
-// Batches offers batches for ordering.
-type Batches struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Batches [][]byte               `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
-	// The origin timed out and sent the batches to every voter.
-	Overdue bool `protobuf:"varint,2,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// The sender has processed the blocks through this height. A batch that one of
-	// them holds is a new copy, which the receiver must not drop as committed.
-	KnownHeight   uint64 `protobuf:"varint,3,opt,name=known_height,json=knownHeight,proto3" json:"known_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Batches) Reset() {
-	*x = Batches{}
-	mi := &file_cordon_v1_consensus_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Batches) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Batches) ProtoMessage() {}
-
-func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_consensus_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Batches.ProtoReflect.Descriptor instead.
-func (*Batches) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Batches) GetBatches() [][]byte {
-	if x != nil {
-		return x.Batches
-	}
-	return nil
-}
-
-func (x *Batches) GetOverdue() bool {
-	if x != nil {
-		return x.Overdue
-	}
-	return false
-}
-
-func (x *Batches) GetKnownHeight() uint64 {
-	if x != nil {
-		return x.KnownHeight
-	}
-	return 0
-}
-
 // BatchRequest asks a leader to repeat its proposal with the named batches.
 type BatchRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -722,7 +685,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_cordon_v1_consensus_proto_msgTypes[9]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +697,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_consensus_proto_msgTypes[9]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +710,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BatchRequest) GetBlockHash() []byte {
@@ -777,7 +740,7 @@ type Attestations struct {
 
 func (x *Attestations) Reset() {
 	*x = Attestations{}
-	mi := &file_cordon_v1_consensus_proto_msgTypes[10]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +752,7 @@ func (x *Attestations) String() string {
 func (*Attestations) ProtoMessage() {}
 
 func (x *Attestations) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_consensus_proto_msgTypes[10]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +765,7 @@ func (x *Attestations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestations.ProtoReflect.Descriptor instead.
 func (*Attestations) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attestations) GetFirstHeight() uint64 {
@@ -839,14 +802,16 @@ type VotingRecord struct {
 	// The highest complaint certificate.
 	Complaint *Votes `protobuf:"bytes,6,opt,name=complaint,proto3" json:"complaint,omitempty"`
 	// The orderer lost its votes and has not rejoined.
-	Recovering    bool `protobuf:"varint,7,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Recovering bool `protobuf:"varint,7,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// The content of the block with voted_hash had not been checked yet, so a restart must not repeat that vote.
+	VoteUnchecked bool `protobuf:"varint,12,opt,name=vote_unchecked,json=voteUnchecked,proto3" json:"vote_unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VotingRecord) Reset() {
 	*x = VotingRecord{}
-	mi := &file_cordon_v1_consensus_proto_msgTypes[11]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +823,7 @@ func (x *VotingRecord) String() string {
 func (*VotingRecord) ProtoMessage() {}
 
 func (x *VotingRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_consensus_proto_msgTypes[11]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +836,7 @@ func (x *VotingRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VotingRecord.ProtoReflect.Descriptor instead.
 func (*VotingRecord) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VotingRecord) GetTerm() uint64 {
@@ -923,6 +888,13 @@ func (x *VotingRecord) GetRecovering() bool {
 	return false
 }
 
+func (x *VotingRecord) GetVoteUnchecked() bool {
+	if x != nil {
+		return x.VoteUnchecked
+	}
+	return false
+}
+
 var File_cordon_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_consensus_proto_rawDesc = "" +
@@ -945,18 +917,21 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\tsignature\x18\x04 \x01(\v2\x14.cordon.v1.SignatureR\tsignature\"j\n" +
 	"\tTermStart\x12)\n" +
 	"\x06report\x18\x01 \x01(\v2\x11.cordon.v1.ReportR\x06report\x122\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x10.cordon.v1.VotesR\vcertificate\"\xe7\x01\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x10.cordon.v1.VotesR\vcertificate\"\xb2\x02\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12#\n" +
 	"\rbatch_digests\x18\x02 \x01(\fR\fbatchDigests\x12\x18\n" +
 	"\abatches\x18\x03 \x03(\fR\abatches\x12?\n" +
 	"\x12parent_certificate\x18\x04 \x01(\v2\x10.cordon.v1.VotesR\x11parentCertificate\x12+\n" +
 	"\areports\x18\x05 \x03(\v2\x11.cordon.v1.ReportR\areports\x12\x16\n" +
-	"\x06relays\x18\x06 \x03(\rR\x06relays\"m\n" +
+	"\x06relays\x18\x06 \x03(\rR\x06relays\x12%\n" +
+	"\x0eremote_digests\x18\x0e \x03(\fR\rremoteDigests\x12\"\n" +
+	"\favailability\x18\x0f \x01(\fR\favailability\"\x94\x01\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\abatches\x18\x02 \x03(\fR\abatches\x122\n" +
-	"\vcertificate\x18\x03 \x01(\v2\x10.cordon.v1.VotesR\vcertificate\"L\n" +
+	"\vcertificate\x18\x03 \x01(\v2\x10.cordon.v1.VotesR\vcertificate\x12%\n" +
+	"\x0eremote_digests\x18\x04 \x03(\fR\rremoteDigests\"L\n" +
 	"\fBlockRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x19\n" +
 	"\btip_hash\x18\x02 \x01(\fR\atipHash\"2\n" +
@@ -973,11 +948,7 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\b \x01(\bR\n" +
 	"recovering\x12\x14\n" +
-	"\x05ended\x18\t \x01(\bR\x05ended\"`\n" +
-	"\aBatches\x12\x18\n" +
-	"\abatches\x18\x01 \x03(\fR\abatches\x12\x18\n" +
-	"\aoverdue\x18\x02 \x01(\bR\aoverdue\x12!\n" +
-	"\fknown_height\x18\x03 \x01(\x04R\vknownHeight\"R\n" +
+	"\x05ended\x18\t \x01(\bR\x05ended\"R\n" +
 	"\fBatchRequest\x12\x1d\n" +
 	"\n" +
 	"block_hash\x18\x01 \x01(\fR\tblockHash\x12#\n" +
@@ -987,7 +958,7 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
 	"signatures\x12\x18\n" +
-	"\arequest\x18\x03 \x01(\bR\arequest\"\x89\x02\n" +
+	"\arequest\x18\x03 \x01(\bR\arequest\"\xb0\x02\n" +
 	"\fVotingRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -999,7 +970,8 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\tcomplaint\x18\x06 \x01(\v2\x10.cordon.v1.VotesR\tcomplaint\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\a \x01(\bR\n" +
-	"recovering*m\n" +
+	"recovering\x12%\n" +
+	"\x0evote_unchecked\x18\f \x01(\bR\rvoteUnchecked*m\n" +
 	"\bVoteKind\x12\x19\n" +
 	"\x15VOTE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12VOTE_KIND_NOTARIZE\x10\x01\x12\x16\n" +
@@ -1019,7 +991,7 @@ func file_cordon_v1_consensus_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cordon_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cordon_v1_consensus_proto_goTypes = []any{
 	(VoteKind)(0),        // 0: cordon.v1.VoteKind
 	(*Votes)(nil),        // 1: cordon.v1.Votes
@@ -1030,16 +1002,15 @@ var file_cordon_v1_consensus_proto_goTypes = []any{
 	(*BlockRequest)(nil), // 6: cordon.v1.BlockRequest
 	(*Blocks)(nil),       // 7: cordon.v1.Blocks
 	(*Status)(nil),       // 8: cordon.v1.Status
-	(*Batches)(nil),      // 9: cordon.v1.Batches
-	(*BatchRequest)(nil), // 10: cordon.v1.BatchRequest
-	(*Attestations)(nil), // 11: cordon.v1.Attestations
-	(*VotingRecord)(nil), // 12: cordon.v1.VotingRecord
-	(*Signature)(nil),    // 13: cordon.v1.Signature
+	(*BatchRequest)(nil), // 9: cordon.v1.BatchRequest
+	(*Attestations)(nil), // 10: cordon.v1.Attestations
+	(*VotingRecord)(nil), // 11: cordon.v1.VotingRecord
+	(*Signature)(nil),    // 12: cordon.v1.Signature
 }
 var file_cordon_v1_consensus_proto_depIdxs = []int32{
 	0,  // 0: cordon.v1.Votes.kind:type_name -> cordon.v1.VoteKind
-	13, // 1: cordon.v1.Votes.signatures:type_name -> cordon.v1.Signature
-	13, // 2: cordon.v1.Report.signature:type_name -> cordon.v1.Signature
+	12, // 1: cordon.v1.Votes.signatures:type_name -> cordon.v1.Signature
+	12, // 2: cordon.v1.Report.signature:type_name -> cordon.v1.Signature
 	2,  // 3: cordon.v1.TermStart.report:type_name -> cordon.v1.Report
 	1,  // 4: cordon.v1.TermStart.certificate:type_name -> cordon.v1.Votes
 	1,  // 5: cordon.v1.Proposal.parent_certificate:type_name -> cordon.v1.Votes
@@ -1068,7 +1039,7 @@ func file_cordon_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_consensus_proto_rawDesc), len(file_cordon_v1_consensus_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -121,11 +121,17 @@ func (x *Call) GetCollections() []uint64 {
 // Approval makes source the signer's company's choice for a contract. Every shard
 // executes it. It returns the contract's new ContractEntry.
 type Approval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Contract      string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
-	Source        []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Contract string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
+	Source   []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// Since format 2. If other members must approve and the source protects new prefixes, the approval does
+	// not count yet. It only makes the executors watch those prefixes.
+	Tentative bool `protobuf:"varint,3,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	// Since format 2. The approval is refused unless the company has a pending one of the same source from
+	// this position, and nothing has been written under the new prefixes since.
+	ReviewedPosition *uint64 `protobuf:"varint,4,opt,name=reviewed_position,json=reviewedPosition,proto3,oneof" json:"reviewed_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Approval) Reset() {
@@ -170,6 +176,20 @@ func (x *Approval) GetSource() []byte {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *Approval) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
+}
+
+func (x *Approval) GetReviewedPosition() uint64 {
+	if x != nil && x.ReviewedPosition != nil {
+		return *x.ReviewedPosition
+	}
+	return 0
 }
 
 // Inspection returns the ContractManifest or, given a SHA-256 digest, that approved source.
@@ -221,7 +241,9 @@ func (x *Inspection) GetSourceDigest() []byte {
 type ContractManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ascending order of name.
-	Contracts     []*ContractEntry `protobuf:"bytes,1,rep,name=contracts,proto3" json:"contracts,omitempty"`
+	Contracts []*ContractEntry `protobuf:"bytes,1,rep,name=contracts,proto3" json:"contracts,omitempty"`
+	// Only in the result of an Inspection, since format 2: the log time of its block.
+	LogTimeNs     int64 `protobuf:"varint,15,opt,name=log_time_ns,json=logTimeNs,proto3" json:"log_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +283,13 @@ func (x *ContractManifest) GetContracts() []*ContractEntry {
 		return x.Contracts
 	}
 	return nil
+}
+
+func (x *ContractManifest) GetLogTimeNs() int64 {
+	if x != nil {
+		return x.LogTimeNs
+	}
+	return 0
 }
 
 // ContractEntry is the state of one contract.
@@ -334,10 +363,12 @@ type ContractVersion struct {
 	Number       uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	SourceDigest []byte `protobuf:"bytes,2,opt,name=source_digest,json=sourceDigest,proto3" json:"source_digest,omitempty"`
 	// The position and the block time of the last approval. Later positions run this version.
-	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	TimestampNs   int64  `protobuf:"varint,4,opt,name=timestamp_ns,json=timestampNs,proto3" json:"timestamp_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Position    uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	TimestampNs int64  `protobuf:"varint,4,opt,name=timestamp_ns,json=timestampNs,proto3" json:"timestamp_ns,omitempty"`
+	// The Header.log_time_offset_ns of that block.
+	LogTimeOffsetNs int64 `protobuf:"zigzag64,14,opt,name=log_time_offset_ns,json=logTimeOffsetNs,proto3" json:"log_time_offset_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ContractVersion) Reset() {
@@ -398,11 +429,23 @@ func (x *ContractVersion) GetTimestampNs() int64 {
 	return 0
 }
 
+func (x *ContractVersion) GetLogTimeOffsetNs() int64 {
+	if x != nil {
+		return x.LogTimeOffsetNs
+	}
+	return 0
+}
+
 // PendingApproval is one company's latest approval.
 type PendingApproval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Company       uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`
-	SourceDigest  []byte                 `protobuf:"bytes,2,opt,name=source_digest,json=sourceDigest,proto3" json:"source_digest,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Company      uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`
+	SourceDigest []byte                 `protobuf:"bytes,2,opt,name=source_digest,json=sourceDigest,proto3" json:"source_digest,omitempty"`
+	// Since format 2: the approval's position, and the source's prefixes that the installed version does not protect.
+	Position      uint64   `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	AddedPrefixes [][]byte `protobuf:"bytes,4,rep,name=added_prefixes,json=addedPrefixes,proto3" json:"added_prefixes,omitempty"`
+	// The approval does not count yet.
+	Tentative     bool `protobuf:"varint,5,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +492,27 @@ func (x *PendingApproval) GetSourceDigest() []byte {
 		return x.SourceDigest
 	}
 	return nil
+}
+
+func (x *PendingApproval) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *PendingApproval) GetAddedPrefixes() [][]byte {
+	if x != nil {
+		return x.AddedPrefixes
+	}
+	return nil
+}
+
+func (x *PendingApproval) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
 }
 
 // Event is what a contract emitted.
@@ -525,27 +589,35 @@ const file_cordon_v1_contract_proto_rawDesc = "" +
 	"\targuments\x18\x04 \x01(\fR\targuments\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x18\n" +
 	"\awritten\x18\x06 \x03(\bR\awritten\x12 \n" +
-	"\vcollections\x18\a \x03(\x06R\vcollections\">\n" +
+	"\vcollections\x18\a \x03(\x06R\vcollections\"\xa4\x01\n" +
 	"\bApproval\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\fR\x06source\"1\n" +
+	"\x06source\x18\x02 \x01(\fR\x06source\x12\x1c\n" +
+	"\ttentative\x18\x03 \x01(\bR\ttentative\x120\n" +
+	"\x11reviewed_position\x18\x04 \x01(\x04H\x00R\x10reviewedPosition\x88\x01\x01B\x14\n" +
+	"\x12_reviewed_position\"1\n" +
 	"\n" +
 	"Inspection\x12#\n" +
-	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"J\n" +
+	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"j\n" +
 	"\x10ContractManifest\x126\n" +
-	"\tcontracts\x18\x01 \x03(\v2\x18.cordon.v1.ContractEntryR\tcontracts\"\x95\x01\n" +
+	"\tcontracts\x18\x01 \x03(\v2\x18.cordon.v1.ContractEntryR\tcontracts\x12\x1e\n" +
+	"\vlog_time_ns\x18\x0f \x01(\x03R\tlogTimeNs\"\x95\x01\n" +
 	"\rContractEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\bversions\x18\x02 \x03(\v2\x1a.cordon.v1.ContractVersionR\bversions\x128\n" +
-	"\tapprovals\x18\x03 \x03(\v2\x1a.cordon.v1.PendingApprovalR\tapprovals\"\x8d\x01\n" +
+	"\tapprovals\x18\x03 \x03(\v2\x1a.cordon.v1.PendingApprovalR\tapprovals\"\xba\x01\n" +
 	"\x0fContractVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rsource_digest\x18\x02 \x01(\fR\fsourceDigest\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12!\n" +
-	"\ftimestamp_ns\x18\x04 \x01(\x03R\vtimestampNs\"P\n" +
+	"\ftimestamp_ns\x18\x04 \x01(\x03R\vtimestampNs\x12+\n" +
+	"\x12log_time_offset_ns\x18\x0e \x01(\x12R\x0flogTimeOffsetNs\"\xb1\x01\n" +
 	"\x0fPendingApproval\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12#\n" +
-	"\rsource_digest\x18\x02 \x01(\fR\fsourceDigest\"K\n" +
+	"\rsource_digest\x18\x02 \x01(\fR\fsourceDigest\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12%\n" +
+	"\x0eadded_prefixes\x18\x04 \x03(\fR\raddedPrefixes\x12\x1c\n" +
+	"\ttentative\x18\x05 \x01(\bR\ttentative\"K\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -590,6 +662,7 @@ func file_cordon_v1_contract_proto_init() {
 	if File_cordon_v1_contract_proto != nil {
 		return
 	}
+	file_cordon_v1_contract_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

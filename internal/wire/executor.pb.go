@@ -30,10 +30,12 @@ type ExecutorMessage struct {
 	//	*ExecutorMessage_SliceRequest
 	//	*ExecutorMessage_RecordRequest
 	//	*ExecutorMessage_RecordPage
-	//	*ExecutorMessage_GenesisRequest
-	//	*ExecutorMessage_GenesisPart
+	//	*ExecutorMessage_PartRequest
+	//	*ExecutorMessage_StatePart
 	//	*ExecutorMessage_HeightRequest
 	//	*ExecutorMessage_HeightReport
+	//	*ExecutorMessage_PartialValues
+	//	*ExecutorMessage_PartialRequest
 	Body          isExecutorMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -112,19 +114,19 @@ func (x *ExecutorMessage) GetRecordPage() *RecordPage {
 	return nil
 }
 
-func (x *ExecutorMessage) GetGenesisRequest() *GenesisRequest {
+func (x *ExecutorMessage) GetPartRequest() *PartRequest {
 	if x != nil {
-		if x, ok := x.Body.(*ExecutorMessage_GenesisRequest); ok {
-			return x.GenesisRequest
+		if x, ok := x.Body.(*ExecutorMessage_PartRequest); ok {
+			return x.PartRequest
 		}
 	}
 	return nil
 }
 
-func (x *ExecutorMessage) GetGenesisPart() *GenesisPart {
+func (x *ExecutorMessage) GetStatePart() *StatePart {
 	if x != nil {
-		if x, ok := x.Body.(*ExecutorMessage_GenesisPart); ok {
-			return x.GenesisPart
+		if x, ok := x.Body.(*ExecutorMessage_StatePart); ok {
+			return x.StatePart
 		}
 	}
 	return nil
@@ -143,6 +145,24 @@ func (x *ExecutorMessage) GetHeightReport() *HeightReport {
 	if x != nil {
 		if x, ok := x.Body.(*ExecutorMessage_HeightReport); ok {
 			return x.HeightReport
+		}
+	}
+	return nil
+}
+
+func (x *ExecutorMessage) GetPartialValues() *PartialValues {
+	if x != nil {
+		if x, ok := x.Body.(*ExecutorMessage_PartialValues); ok {
+			return x.PartialValues
+		}
+	}
+	return nil
+}
+
+func (x *ExecutorMessage) GetPartialRequest() *PartialRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ExecutorMessage_PartialRequest); ok {
+			return x.PartialRequest
 		}
 	}
 	return nil
@@ -170,12 +190,12 @@ type ExecutorMessage_RecordPage struct {
 	RecordPage *RecordPage `protobuf:"bytes,4,opt,name=record_page,json=recordPage,proto3,oneof"`
 }
 
-type ExecutorMessage_GenesisRequest struct {
-	GenesisRequest *GenesisRequest `protobuf:"bytes,5,opt,name=genesis_request,json=genesisRequest,proto3,oneof"`
+type ExecutorMessage_PartRequest struct {
+	PartRequest *PartRequest `protobuf:"bytes,5,opt,name=part_request,json=partRequest,proto3,oneof"`
 }
 
-type ExecutorMessage_GenesisPart struct {
-	GenesisPart *GenesisPart `protobuf:"bytes,6,opt,name=genesis_part,json=genesisPart,proto3,oneof"`
+type ExecutorMessage_StatePart struct {
+	StatePart *StatePart `protobuf:"bytes,6,opt,name=state_part,json=statePart,proto3,oneof"`
 }
 
 type ExecutorMessage_HeightRequest struct {
@@ -186,6 +206,15 @@ type ExecutorMessage_HeightReport struct {
 	HeightReport *HeightReport `protobuf:"bytes,8,opt,name=height_report,json=heightReport,proto3,oneof"`
 }
 
+type ExecutorMessage_PartialValues struct {
+	// Threshold decryption, within a cluster.
+	PartialValues *PartialValues `protobuf:"bytes,20,opt,name=partial_values,json=partialValues,proto3,oneof"`
+}
+
+type ExecutorMessage_PartialRequest struct {
+	PartialRequest *PartialRequest `protobuf:"bytes,21,opt,name=partial_request,json=partialRequest,proto3,oneof"`
+}
+
 func (*ExecutorMessage_SliceValues) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_SliceRequest) isExecutorMessage_Body() {}
@@ -194,13 +223,166 @@ func (*ExecutorMessage_RecordRequest) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_RecordPage) isExecutorMessage_Body() {}
 
-func (*ExecutorMessage_GenesisRequest) isExecutorMessage_Body() {}
+func (*ExecutorMessage_PartRequest) isExecutorMessage_Body() {}
 
-func (*ExecutorMessage_GenesisPart) isExecutorMessage_Body() {}
+func (*ExecutorMessage_StatePart) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_HeightRequest) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_HeightReport) isExecutorMessage_Body() {}
+
+func (*ExecutorMessage_PartialValues) isExecutorMessage_Body() {}
+
+func (*ExecutorMessage_PartialRequest) isExecutorMessage_Body() {}
+
+// PartialValues holds the sender's partial Diffie-Hellman values. See docs/keys.md.
+type PartialValues struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	KeyEpoch  uint32                 `protobuf:"varint,1,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	SharingId []byte                 `protobuf:"bytes,2,opt,name=sharing_id,json=sharingId,proto3" json:"sharing_id,omitempty"`
+	// Both have 32 bytes for each of 1 to 64 encapsulations.
+	Encapsulations []byte `protobuf:"bytes,3,opt,name=encapsulations,proto3" json:"encapsulations,omitempty"`
+	Values         []byte `protobuf:"bytes,4,opt,name=values,proto3" json:"values,omitempty"`
+	// Empty, or one proof of all values.
+	Proof         []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialValues) Reset() {
+	*x = PartialValues{}
+	mi := &file_cordon_v1_executor_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialValues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialValues) ProtoMessage() {}
+
+func (x *PartialValues) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_executor_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialValues.ProtoReflect.Descriptor instead.
+func (*PartialValues) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PartialValues) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
+func (x *PartialValues) GetSharingId() []byte {
+	if x != nil {
+		return x.SharingId
+	}
+	return nil
+}
+
+func (x *PartialValues) GetEncapsulations() []byte {
+	if x != nil {
+		return x.Encapsulations
+	}
+	return nil
+}
+
+func (x *PartialValues) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *PartialValues) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// PartialRequest asks for PartialValues with a proof.
+type PartialRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	KeyEpoch       uint32                 `protobuf:"varint,1,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	SharingId      []byte                 `protobuf:"bytes,2,opt,name=sharing_id,json=sharingId,proto3" json:"sharing_id,omitempty"`
+	Encapsulations []byte                 `protobuf:"bytes,3,opt,name=encapsulations,proto3" json:"encapsulations,omitempty"`
+	// A committed block that has all of the encapsulations.
+	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialRequest) Reset() {
+	*x = PartialRequest{}
+	mi := &file_cordon_v1_executor_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialRequest) ProtoMessage() {}
+
+func (x *PartialRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_executor_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialRequest.ProtoReflect.Descriptor instead.
+func (*PartialRequest) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PartialRequest) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
+func (x *PartialRequest) GetSharingId() []byte {
+	if x != nil {
+		return x.SharingId
+	}
+	return nil
+}
+
+func (x *PartialRequest) GetEncapsulations() []byte {
+	if x != nil {
+		return x.Encapsulations
+	}
+	return nil
+}
+
+func (x *PartialRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
 
 // SliceValues holds the sender's records that the receiver's slice of a block needs.
 type SliceValues struct {
@@ -208,15 +390,17 @@ type SliceValues struct {
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// An encoded ValueList, equal at every honest executor of the sender's cluster.
 	Values []byte `protobuf:"bytes,2,opt,name=values,proto3" json:"values,omitempty"`
-	// The last block that the sender executed.
+	// The last block that the sender has executed and stored.
 	ExecutedHeight uint64 `protobuf:"varint,3,opt,name=executed_height,json=executedHeight,proto3" json:"executed_height,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The values are for the plan that excludes revoked clients.
+	Replanned     bool `protobuf:"varint,4,opt,name=replanned,proto3" json:"replanned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SliceValues) Reset() {
 	*x = SliceValues{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[1]
+	mi := &file_cordon_v1_executor_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +412,7 @@ func (x *SliceValues) String() string {
 func (*SliceValues) ProtoMessage() {}
 
 func (x *SliceValues) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[1]
+	mi := &file_cordon_v1_executor_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +425,7 @@ func (x *SliceValues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceValues.ProtoReflect.Descriptor instead.
 func (*SliceValues) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{1}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SliceValues) GetHeight() uint64 {
@@ -265,18 +449,26 @@ func (x *SliceValues) GetExecutedHeight() uint64 {
 	return 0
 }
 
-// ValueList holds values in the order in which a cross section first declares
-// their keys. It ends early if the section exceeds the load budget.
+func (x *SliceValues) GetReplanned() bool {
+	if x != nil {
+		return x.Replanned
+	}
+	return false
+}
+
+// ValueList has one entry per key, in the order in which a cross section first declares them.
 type ValueList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Values        []*Value               `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Values []*Value               `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	// The ascending indexes of the entries that exceeded the load budget. They have no element in values.
+	OmittedIndexes []uint32 `protobuf:"varint,2,rep,packed,name=omitted_indexes,json=omittedIndexes,proto3" json:"omitted_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ValueList) Reset() {
 	*x = ValueList{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[2]
+	mi := &file_cordon_v1_executor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +480,7 @@ func (x *ValueList) String() string {
 func (*ValueList) ProtoMessage() {}
 
 func (x *ValueList) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[2]
+	mi := &file_cordon_v1_executor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,12 +493,19 @@ func (x *ValueList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueList.ProtoReflect.Descriptor instead.
 func (*ValueList) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ValueList) GetValues() []*Value {
 	if x != nil {
 		return x.Values
+	}
+	return nil
+}
+
+func (x *ValueList) GetOmittedIndexes() []uint32 {
+	if x != nil {
+		return x.OmittedIndexes
 	}
 	return nil
 }
@@ -319,15 +518,19 @@ type SliceRequest struct {
 	Position            uint64   `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	DependencyPositions []uint64 `protobuf:"varint,3,rep,packed,name=dependency_positions,json=dependencyPositions,proto3" json:"dependency_positions,omitempty"`
 	AddedDependencies   []uint64 `protobuf:"fixed64,5,rep,packed,name=added_dependencies,json=addedDependencies,proto3" json:"added_dependencies,omitempty"`
-	// The cross section's keys on the receiver's shard. All count toward the load budget.
-	Keys          []*DeclaredKey `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The cross section's keys on the receiver's shard, as plan.LoadList encodes them. All count toward the load budget.
+	LoadList []byte `protobuf:"bytes,6,opt,name=load_list,json=loadList,proto3" json:"load_list,omitempty"`
+	// As in the block's Header.
+	FormatVersion uint32 `protobuf:"varint,7,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The answer repeats this.
+	Replanned     bool `protobuf:"varint,8,opt,name=replanned,proto3" json:"replanned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SliceRequest) Reset() {
 	*x = SliceRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[3]
+	mi := &file_cordon_v1_executor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +542,7 @@ func (x *SliceRequest) String() string {
 func (*SliceRequest) ProtoMessage() {}
 
 func (x *SliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[3]
+	mi := &file_cordon_v1_executor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +555,7 @@ func (x *SliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceRequest.ProtoReflect.Descriptor instead.
 func (*SliceRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SliceRequest) GetHeight() uint64 {
@@ -383,84 +586,36 @@ func (x *SliceRequest) GetAddedDependencies() []uint64 {
 	return nil
 }
 
-func (x *SliceRequest) GetKeys() []*DeclaredKey {
+func (x *SliceRequest) GetLoadList() []byte {
 	if x != nil {
-		return x.Keys
+		return x.LoadList
 	}
 	return nil
 }
 
-// DeclaredKey is one key of a SliceRequest.
-type DeclaredKey struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 for a record of the collection, 1 for an outcome record, and 2+i for dependency i.
-	Space uint32 `protobuf:"varint,1,opt,name=space,proto3" json:"space,omitempty"`
-	Name  []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The answer includes this key's value.
-	Needed        bool `protobuf:"varint,3,opt,name=needed,proto3" json:"needed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeclaredKey) Reset() {
-	*x = DeclaredKey{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeclaredKey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeclaredKey) ProtoMessage() {}
-
-func (x *DeclaredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[4]
+func (x *SliceRequest) GetFormatVersion() uint32 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeclaredKey.ProtoReflect.Descriptor instead.
-func (*DeclaredKey) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *DeclaredKey) GetSpace() uint32 {
-	if x != nil {
-		return x.Space
+		return x.FormatVersion
 	}
 	return 0
 }
 
-func (x *DeclaredKey) GetName() []byte {
+func (x *SliceRequest) GetReplanned() bool {
 	if x != nil {
-		return x.Name
-	}
-	return nil
-}
-
-func (x *DeclaredKey) GetNeeded() bool {
-	if x != nil {
-		return x.Needed
+		return x.Replanned
 	}
 	return false
 }
 
-// BlockRecord is the effect of one block on one cluster. The SHA-256 of its
-// encoding is the state digest.
+// BlockRecord is the effect of one block on one cluster. Package statedigest computes
+// the state digest from its encoding. Since format 2, bundle_body, queries and encapsulations are stored in a
+// second BlockRecord that has nothing else, and that is deleted after a stable checkpoint.
 type BlockRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header []byte                 `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	// The previous record's digest, or the genesis root.
 	PreviousDigest []byte `protobuf:"bytes,2,opt,name=previous_digest,json=previousDigest,proto3" json:"previous_digest,omitempty"`
-	// In ascending order of namespace, key and position.
+	// In the order of execution. In format 1, in ascending order of namespace, key and position.
 	Writes []*RecordWrite `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
 	// An encoded Statement and Bundle; empty if the block has no replies from this cluster.
 	BundleStatement []byte `protobuf:"bytes,4,opt,name=bundle_statement,json=bundleStatement,proto3" json:"bundle_statement,omitempty"`
@@ -470,14 +625,21 @@ type BlockRecord struct {
 	// The events of the transactions that write to the shard or reply from it, as internal/query encodes them.
 	Events []byte `protobuf:"bytes,15,opt,name=events,proto3" json:"events,omitempty"`
 	// If set, bundle_body has an empty reply in place of each large page, and these are all of the block's queries.
-	Queries       []*StoredQueries `protobuf:"bytes,14,rep,name=queries,proto3" json:"queries,omitempty"`
+	Queries []*StoredQueries `protobuf:"bytes,14,rep,name=queries,proto3" json:"queries,omitempty"`
+	// Since format 2, the distinct encapsulations of the block's key epoch, in any order, 32 bytes each,
+	// except those in queries. With them an executor helps a peer to decrypt the block.
+	Encapsulations []byte `protobuf:"bytes,20,opt,name=encapsulations,proto3" json:"encapsulations,omitempty"`
+	// Since format 2, 16 secret bytes from which the salts of the state digest derive.
+	SaltSeed []byte `protobuf:"bytes,21,opt,name=salt_seed,json=saltSeed,proto3" json:"salt_seed,omitempty"`
+	// Since format 2, set in the record of a checkpoint.
+	Snapshots     *SnapshotSchedule `protobuf:"bytes,22,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockRecord) Reset() {
 	*x = BlockRecord{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[5]
+	mi := &file_cordon_v1_executor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +651,7 @@ func (x *BlockRecord) String() string {
 func (*BlockRecord) ProtoMessage() {}
 
 func (x *BlockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[5]
+	mi := &file_cordon_v1_executor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +664,7 @@ func (x *BlockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRecord.ProtoReflect.Descriptor instead.
 func (*BlockRecord) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BlockRecord) GetHeader() []byte {
@@ -561,6 +723,27 @@ func (x *BlockRecord) GetQueries() []*StoredQueries {
 	return nil
 }
 
+func (x *BlockRecord) GetEncapsulations() []byte {
+	if x != nil {
+		return x.Encapsulations
+	}
+	return nil
+}
+
+func (x *BlockRecord) GetSaltSeed() []byte {
+	if x != nil {
+		return x.SaltSeed
+	}
+	return nil
+}
+
+func (x *BlockRecord) GetSnapshots() *SnapshotSchedule {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
 // StoredQueries is a submission with queries, from which their replies can be computed again.
 type StoredQueries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -576,7 +759,7 @@ type StoredQueries struct {
 
 func (x *StoredQueries) Reset() {
 	*x = StoredQueries{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[6]
+	mi := &file_cordon_v1_executor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +771,7 @@ func (x *StoredQueries) String() string {
 func (*StoredQueries) ProtoMessage() {}
 
 func (x *StoredQueries) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[6]
+	mi := &file_cordon_v1_executor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +784,7 @@ func (x *StoredQueries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQueries.ProtoReflect.Descriptor instead.
 func (*StoredQueries) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredQueries) GetSubmission() []byte {
@@ -646,7 +829,7 @@ type RecordWrite struct {
 
 func (x *RecordWrite) Reset() {
 	*x = RecordWrite{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[7]
+	mi := &file_cordon_v1_executor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +841,7 @@ func (x *RecordWrite) String() string {
 func (*RecordWrite) ProtoMessage() {}
 
 func (x *RecordWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[7]
+	mi := &file_cordon_v1_executor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +854,7 @@ func (x *RecordWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordWrite.ProtoReflect.Descriptor instead.
 func (*RecordWrite) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordWrite) GetNamespace() uint32 {
@@ -717,14 +900,18 @@ type ExecutorProgress struct {
 	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Digest   []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The company's generation in the block.
-	Generation    uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// As in SnapshotSchedule, through this block.
+	LogCost uint64 `protobuf:"varint,6,opt,name=log_cost,json=logCost,proto3" json:"log_cost,omitempty"`
+	// The last block whose record has a SnapshotSchedule, or 0.
+	ScheduleHeight uint64 `protobuf:"varint,7,opt,name=schedule_height,json=scheduleHeight,proto3" json:"schedule_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExecutorProgress) Reset() {
 	*x = ExecutorProgress{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[8]
+	mi := &file_cordon_v1_executor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +923,7 @@ func (x *ExecutorProgress) String() string {
 func (*ExecutorProgress) ProtoMessage() {}
 
 func (x *ExecutorProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[8]
+	mi := &file_cordon_v1_executor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +936,7 @@ func (x *ExecutorProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorProgress.ProtoReflect.Descriptor instead.
 func (*ExecutorProgress) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExecutorProgress) GetHeight() uint64 {
@@ -787,16 +974,32 @@ func (x *ExecutorProgress) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *ExecutorProgress) GetLogCost() uint64 {
+	if x != nil {
+		return x.LogCost
+	}
+	return 0
+}
+
+func (x *ExecutorProgress) GetScheduleHeight() uint64 {
+	if x != nil {
+		return x.ScheduleHeight
+	}
+	return 0
+}
+
 // HeightRequest asks a peer how far it has executed.
 type HeightRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the sender's round of requests.
+	Nonce         uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeightRequest) Reset() {
 	*x = HeightRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[9]
+	mi := &file_cordon_v1_executor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +1011,7 @@ func (x *HeightRequest) String() string {
 func (*HeightRequest) ProtoMessage() {}
 
 func (x *HeightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[9]
+	mi := &file_cordon_v1_executor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +1024,14 @@ func (x *HeightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRequest.ProtoReflect.Descriptor instead.
 func (*HeightRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HeightRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 // HeightReport answers a HeightRequest.
@@ -831,14 +1041,18 @@ type HeightReport struct {
 	// The sender lost its disk, so it may once have been further.
 	Recovering bool `protobuf:"varint,2,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// The last stable checkpoint that the sender knows, if any.
-	Checkpoint    *StableCheckpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *StableCheckpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The nonce of the request.
+	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Identifies the sender's start while it is recovering. Otherwise it is zero.
+	RecoveryNonce uint64 `protobuf:"fixed64,5,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeightReport) Reset() {
 	*x = HeightReport{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[10]
+	mi := &file_cordon_v1_executor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1064,7 @@ func (x *HeightReport) String() string {
 func (*HeightReport) ProtoMessage() {}
 
 func (x *HeightReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[10]
+	mi := &file_cordon_v1_executor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1077,7 @@ func (x *HeightReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightReport.ProtoReflect.Descriptor instead.
 func (*HeightReport) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeightReport) GetHeight() uint64 {
@@ -887,6 +1101,20 @@ func (x *HeightReport) GetCheckpoint() *StableCheckpoint {
 	return nil
 }
 
+func (x *HeightReport) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *HeightReport) GetRecoveryNonce() uint64 {
+	if x != nil {
+		return x.RecoveryNonce
+	}
+	return 0
+}
+
 // RecordRequest asks for block records in descending order, from a byte offset
 // in the record at height down to the record at lowest_height.
 type RecordRequest struct {
@@ -900,7 +1128,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[11]
+	mi := &file_cordon_v1_executor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1140,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[11]
+	mi := &file_cordon_v1_executor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1153,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecordRequest) GetHeight() uint64 {
@@ -963,7 +1191,7 @@ type RecordPage struct {
 
 func (x *RecordPage) Reset() {
 	*x = RecordPage{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[12]
+	mi := &file_cordon_v1_executor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1203,7 @@ func (x *RecordPage) String() string {
 func (*RecordPage) ProtoMessage() {}
 
 func (x *RecordPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[12]
+	mi := &file_cordon_v1_executor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1216,7 @@ func (x *RecordPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPage.ProtoReflect.Descriptor instead.
 func (*RecordPage) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordPage) GetRequest() *RecordRequest {
@@ -1012,74 +1240,30 @@ func (x *RecordPage) GetTruncated() bool {
 	return false
 }
 
-// GenesisRequest asks for part 0 of a genesis, its chunk list, or part 1+i, chunk i.
-type GenesisRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Part          uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+// PartRequest asks for part 0 of a genesis or a snapshot, its chunk list, or part 1+i, chunk i.
+type PartRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Part  uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	// The height of the snapshot, or 0 for the genesis.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GenesisRequest) Reset() {
-	*x = GenesisRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GenesisRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GenesisRequest) ProtoMessage() {}
-
-func (x *GenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GenesisRequest.ProtoReflect.Descriptor instead.
-func (*GenesisRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *GenesisRequest) GetPart() uint32 {
-	if x != nil {
-		return x.Part
-	}
-	return 0
-}
-
-// GenesisPart answers a GenesisRequest.
-type GenesisPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Part          uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GenesisPart) Reset() {
-	*x = GenesisPart{}
+func (x *PartRequest) Reset() {
+	*x = PartRequest{}
 	mi := &file_cordon_v1_executor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GenesisPart) String() string {
+func (x *PartRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GenesisPart) ProtoMessage() {}
+func (*PartRequest) ProtoMessage() {}
 
-func (x *GenesisPart) ProtoReflect() protoreflect.Message {
+func (x *PartRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_cordon_v1_executor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1091,57 +1275,143 @@ func (x *GenesisPart) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GenesisPart.ProtoReflect.Descriptor instead.
-func (*GenesisPart) Descriptor() ([]byte, []int) {
+// Deprecated: Use PartRequest.ProtoReflect.Descriptor instead.
+func (*PartRequest) Descriptor() ([]byte, []int) {
 	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *GenesisPart) GetPart() uint32 {
+func (x *PartRequest) GetPart() uint32 {
 	if x != nil {
 		return x.Part
 	}
 	return 0
 }
 
-func (x *GenesisPart) GetData() []byte {
+func (x *PartRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// StatePart answers a PartRequest.
+type StatePart struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Part   uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	Data   []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Height uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// The sender does not have that snapshot.
+	Unavailable   bool `protobuf:"varint,4,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatePart) Reset() {
+	*x = StatePart{}
+	mi := &file_cordon_v1_executor_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatePart) ProtoMessage() {}
+
+func (x *StatePart) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_executor_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatePart.ProtoReflect.Descriptor instead.
+func (*StatePart) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StatePart) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *StatePart) GetData() []byte {
 	if x != nil {
 		return x.Data
 	}
 	return nil
 }
 
+func (x *StatePart) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *StatePart) GetUnavailable() bool {
+	if x != nil {
+		return x.Unavailable
+	}
+	return false
+}
+
 var File_cordon_v1_executor_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x18cordon/v1/executor.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\x1a\x1bcordon/v1/transaction.proto\"\x99\x04\n" +
+	"\x18cordon/v1/executor.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\x1a\x18cordon/v1/snapshot.proto\x1a\x1bcordon/v1/transaction.proto\"\x93\x05\n" +
 	"\x0fExecutorMessage\x12;\n" +
 	"\fslice_values\x18\x01 \x01(\v2\x16.cordon.v1.SliceValuesH\x00R\vsliceValues\x12>\n" +
 	"\rslice_request\x18\x02 \x01(\v2\x17.cordon.v1.SliceRequestH\x00R\fsliceRequest\x12A\n" +
 	"\x0erecord_request\x18\x03 \x01(\v2\x18.cordon.v1.RecordRequestH\x00R\rrecordRequest\x128\n" +
 	"\vrecord_page\x18\x04 \x01(\v2\x15.cordon.v1.RecordPageH\x00R\n" +
-	"recordPage\x12D\n" +
-	"\x0fgenesis_request\x18\x05 \x01(\v2\x19.cordon.v1.GenesisRequestH\x00R\x0egenesisRequest\x12;\n" +
-	"\fgenesis_part\x18\x06 \x01(\v2\x16.cordon.v1.GenesisPartH\x00R\vgenesisPart\x12A\n" +
+	"recordPage\x12;\n" +
+	"\fpart_request\x18\x05 \x01(\v2\x16.cordon.v1.PartRequestH\x00R\vpartRequest\x125\n" +
+	"\n" +
+	"state_part\x18\x06 \x01(\v2\x14.cordon.v1.StatePartH\x00R\tstatePart\x12A\n" +
 	"\x0eheight_request\x18\a \x01(\v2\x18.cordon.v1.HeightRequestH\x00R\rheightRequest\x12>\n" +
-	"\rheight_report\x18\b \x01(\v2\x17.cordon.v1.HeightReportH\x00R\fheightReportB\x06\n" +
-	"\x04body\"f\n" +
+	"\rheight_report\x18\b \x01(\v2\x17.cordon.v1.HeightReportH\x00R\fheightReport\x12A\n" +
+	"\x0epartial_values\x18\x14 \x01(\v2\x18.cordon.v1.PartialValuesH\x00R\rpartialValues\x12D\n" +
+	"\x0fpartial_request\x18\x15 \x01(\v2\x19.cordon.v1.PartialRequestH\x00R\x0epartialRequestB\x06\n" +
+	"\x04body\"\xa1\x01\n" +
+	"\rPartialValues\x12\x1b\n" +
+	"\tkey_epoch\x18\x01 \x01(\rR\bkeyEpoch\x12\x1d\n" +
+	"\n" +
+	"sharing_id\x18\x02 \x01(\fR\tsharingId\x12&\n" +
+	"\x0eencapsulations\x18\x03 \x01(\fR\x0eencapsulations\x12\x16\n" +
+	"\x06values\x18\x04 \x01(\fR\x06values\x12\x14\n" +
+	"\x05proof\x18\x05 \x01(\fR\x05proof\"\x8c\x01\n" +
+	"\x0ePartialRequest\x12\x1b\n" +
+	"\tkey_epoch\x18\x01 \x01(\rR\bkeyEpoch\x12\x1d\n" +
+	"\n" +
+	"sharing_id\x18\x02 \x01(\fR\tsharingId\x12&\n" +
+	"\x0eencapsulations\x18\x03 \x01(\fR\x0eencapsulations\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"\x84\x01\n" +
 	"\vSliceValues\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12'\n" +
-	"\x0fexecuted_height\x18\x03 \x01(\x04R\x0eexecutedHeight\"5\n" +
+	"\x0fexecuted_height\x18\x03 \x01(\x04R\x0eexecutedHeight\x12\x1c\n" +
+	"\treplanned\x18\x04 \x01(\bR\treplanned\"^\n" +
 	"\tValueList\x12(\n" +
-	"\x06values\x18\x01 \x03(\v2\x10.cordon.v1.ValueR\x06values\"\xd0\x01\n" +
+	"\x06values\x18\x01 \x03(\v2\x10.cordon.v1.ValueR\x06values\x12'\n" +
+	"\x0fomitted_indexes\x18\x02 \x03(\rR\x0eomittedIndexes\"\x8c\x02\n" +
 	"\fSliceRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x121\n" +
 	"\x14dependency_positions\x18\x03 \x03(\x04R\x13dependencyPositions\x12-\n" +
-	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\x12*\n" +
-	"\x04keys\x18\x04 \x03(\v2\x16.cordon.v1.DeclaredKeyR\x04keys\"O\n" +
-	"\vDeclaredKey\x12\x14\n" +
-	"\x05space\x18\x01 \x01(\rR\x05space\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
-	"\x06needed\x18\x03 \x01(\bR\x06needed\"\xb2\x02\n" +
+	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\x12\x1b\n" +
+	"\tload_list\x18\x06 \x01(\fR\bloadList\x12%\n" +
+	"\x0eformat_version\x18\a \x01(\rR\rformatVersion\x12\x1c\n" +
+	"\treplanned\x18\b \x01(\bR\treplannedJ\x04\b\x04\x10\x05\"\xb2\x03\n" +
 	"\vBlockRecord\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12'\n" +
 	"\x0fprevious_digest\x18\x02 \x01(\fR\x0epreviousDigest\x12.\n" +
@@ -1151,7 +1421,10 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"bundleBody\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06events\x18\x0f \x01(\fR\x06events\x122\n" +
-	"\aqueries\x18\x0e \x03(\v2\x18.cordon.v1.StoredQueriesR\aqueries\"\x93\x01\n" +
+	"\aqueries\x18\x0e \x03(\v2\x18.cordon.v1.StoredQueriesR\aqueries\x12&\n" +
+	"\x0eencapsulations\x18\x14 \x01(\fR\x0eencapsulations\x12\x1b\n" +
+	"\tsalt_seed\x18\x15 \x01(\fR\bsaltSeed\x129\n" +
+	"\tsnapshots\x18\x16 \x01(\v2\x1b.cordon.v1.SnapshotScheduleR\tsnapshots\"\x93\x01\n" +
 	"\rStoredQueries\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\fR\n" +
@@ -1164,7 +1437,7 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\x9a\x01\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xde\x01\n" +
 	"\x10ExecutorProgress\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1a\n" +
@@ -1172,8 +1445,11 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
-	"generation\"\x0f\n" +
-	"\rHeightRequest\"\x83\x01\n" +
+	"generation\x12\x19\n" +
+	"\blog_cost\x18\x06 \x01(\x04R\alogCost\x12'\n" +
+	"\x0fschedule_height\x18\a \x01(\x04R\x0escheduleHeight\"%\n" +
+	"\rHeightRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xc0\x01\n" +
 	"\fHeightReport\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1e\n" +
 	"\n" +
@@ -1181,7 +1457,9 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"recovering\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1b.cordon.v1.StableCheckpointR\n" +
-	"checkpoint\"d\n" +
+	"checkpoint\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12%\n" +
+	"\x0erecovery_nonce\x18\x05 \x01(\x06R\rrecoveryNonce\"d\n" +
 	"\rRecordRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
@@ -1190,12 +1468,15 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"RecordPage\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.cordon.v1.RecordRequestR\arequest\x12\x1c\n" +
 	"\tfragments\x18\x02 \x03(\fR\tfragments\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"$\n" +
-	"\x0eGenesisRequest\x12\x12\n" +
-	"\x04part\x18\x01 \x01(\rR\x04part\"5\n" +
-	"\vGenesisPart\x12\x12\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"9\n" +
+	"\vPartRequest\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"m\n" +
+	"\tStatePart\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04dataB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12 \n" +
+	"\vunavailable\x18\x04 \x01(\bR\vunavailableB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_executor_proto_rawDescOnce sync.Once
@@ -1209,46 +1490,50 @@ func file_cordon_v1_executor_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_executor_proto_rawDescData
 }
 
-var file_cordon_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cordon_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cordon_v1_executor_proto_goTypes = []any{
 	(*ExecutorMessage)(nil),  // 0: cordon.v1.ExecutorMessage
-	(*SliceValues)(nil),      // 1: cordon.v1.SliceValues
-	(*ValueList)(nil),        // 2: cordon.v1.ValueList
-	(*SliceRequest)(nil),     // 3: cordon.v1.SliceRequest
-	(*DeclaredKey)(nil),      // 4: cordon.v1.DeclaredKey
-	(*BlockRecord)(nil),      // 5: cordon.v1.BlockRecord
-	(*StoredQueries)(nil),    // 6: cordon.v1.StoredQueries
-	(*RecordWrite)(nil),      // 7: cordon.v1.RecordWrite
-	(*ExecutorProgress)(nil), // 8: cordon.v1.ExecutorProgress
-	(*HeightRequest)(nil),    // 9: cordon.v1.HeightRequest
-	(*HeightReport)(nil),     // 10: cordon.v1.HeightReport
-	(*RecordRequest)(nil),    // 11: cordon.v1.RecordRequest
-	(*RecordPage)(nil),       // 12: cordon.v1.RecordPage
-	(*GenesisRequest)(nil),   // 13: cordon.v1.GenesisRequest
-	(*GenesisPart)(nil),      // 14: cordon.v1.GenesisPart
-	(*Value)(nil),            // 15: cordon.v1.Value
-	(*StableCheckpoint)(nil), // 16: cordon.v1.StableCheckpoint
+	(*PartialValues)(nil),    // 1: cordon.v1.PartialValues
+	(*PartialRequest)(nil),   // 2: cordon.v1.PartialRequest
+	(*SliceValues)(nil),      // 3: cordon.v1.SliceValues
+	(*ValueList)(nil),        // 4: cordon.v1.ValueList
+	(*SliceRequest)(nil),     // 5: cordon.v1.SliceRequest
+	(*BlockRecord)(nil),      // 6: cordon.v1.BlockRecord
+	(*StoredQueries)(nil),    // 7: cordon.v1.StoredQueries
+	(*RecordWrite)(nil),      // 8: cordon.v1.RecordWrite
+	(*ExecutorProgress)(nil), // 9: cordon.v1.ExecutorProgress
+	(*HeightRequest)(nil),    // 10: cordon.v1.HeightRequest
+	(*HeightReport)(nil),     // 11: cordon.v1.HeightReport
+	(*RecordRequest)(nil),    // 12: cordon.v1.RecordRequest
+	(*RecordPage)(nil),       // 13: cordon.v1.RecordPage
+	(*PartRequest)(nil),      // 14: cordon.v1.PartRequest
+	(*StatePart)(nil),        // 15: cordon.v1.StatePart
+	(*Value)(nil),            // 16: cordon.v1.Value
+	(*SnapshotSchedule)(nil), // 17: cordon.v1.SnapshotSchedule
+	(*StableCheckpoint)(nil), // 18: cordon.v1.StableCheckpoint
 }
 var file_cordon_v1_executor_proto_depIdxs = []int32{
-	1,  // 0: cordon.v1.ExecutorMessage.slice_values:type_name -> cordon.v1.SliceValues
-	3,  // 1: cordon.v1.ExecutorMessage.slice_request:type_name -> cordon.v1.SliceRequest
-	11, // 2: cordon.v1.ExecutorMessage.record_request:type_name -> cordon.v1.RecordRequest
-	12, // 3: cordon.v1.ExecutorMessage.record_page:type_name -> cordon.v1.RecordPage
-	13, // 4: cordon.v1.ExecutorMessage.genesis_request:type_name -> cordon.v1.GenesisRequest
-	14, // 5: cordon.v1.ExecutorMessage.genesis_part:type_name -> cordon.v1.GenesisPart
-	9,  // 6: cordon.v1.ExecutorMessage.height_request:type_name -> cordon.v1.HeightRequest
-	10, // 7: cordon.v1.ExecutorMessage.height_report:type_name -> cordon.v1.HeightReport
-	15, // 8: cordon.v1.ValueList.values:type_name -> cordon.v1.Value
-	4,  // 9: cordon.v1.SliceRequest.keys:type_name -> cordon.v1.DeclaredKey
-	7,  // 10: cordon.v1.BlockRecord.writes:type_name -> cordon.v1.RecordWrite
-	6,  // 11: cordon.v1.BlockRecord.queries:type_name -> cordon.v1.StoredQueries
-	16, // 12: cordon.v1.HeightReport.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	11, // 13: cordon.v1.RecordPage.request:type_name -> cordon.v1.RecordRequest
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 0: cordon.v1.ExecutorMessage.slice_values:type_name -> cordon.v1.SliceValues
+	5,  // 1: cordon.v1.ExecutorMessage.slice_request:type_name -> cordon.v1.SliceRequest
+	12, // 2: cordon.v1.ExecutorMessage.record_request:type_name -> cordon.v1.RecordRequest
+	13, // 3: cordon.v1.ExecutorMessage.record_page:type_name -> cordon.v1.RecordPage
+	14, // 4: cordon.v1.ExecutorMessage.part_request:type_name -> cordon.v1.PartRequest
+	15, // 5: cordon.v1.ExecutorMessage.state_part:type_name -> cordon.v1.StatePart
+	10, // 6: cordon.v1.ExecutorMessage.height_request:type_name -> cordon.v1.HeightRequest
+	11, // 7: cordon.v1.ExecutorMessage.height_report:type_name -> cordon.v1.HeightReport
+	1,  // 8: cordon.v1.ExecutorMessage.partial_values:type_name -> cordon.v1.PartialValues
+	2,  // 9: cordon.v1.ExecutorMessage.partial_request:type_name -> cordon.v1.PartialRequest
+	16, // 10: cordon.v1.ValueList.values:type_name -> cordon.v1.Value
+	8,  // 11: cordon.v1.BlockRecord.writes:type_name -> cordon.v1.RecordWrite
+	7,  // 12: cordon.v1.BlockRecord.queries:type_name -> cordon.v1.StoredQueries
+	17, // 13: cordon.v1.BlockRecord.snapshots:type_name -> cordon.v1.SnapshotSchedule
+	18, // 14: cordon.v1.HeightReport.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	12, // 15: cordon.v1.RecordPage.request:type_name -> cordon.v1.RecordRequest
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_executor_proto_init() }
@@ -1257,16 +1542,19 @@ func file_cordon_v1_executor_proto_init() {
 		return
 	}
 	file_cordon_v1_ledger_proto_init()
+	file_cordon_v1_snapshot_proto_init()
 	file_cordon_v1_transaction_proto_init()
 	file_cordon_v1_executor_proto_msgTypes[0].OneofWrappers = []any{
 		(*ExecutorMessage_SliceValues)(nil),
 		(*ExecutorMessage_SliceRequest)(nil),
 		(*ExecutorMessage_RecordRequest)(nil),
 		(*ExecutorMessage_RecordPage)(nil),
-		(*ExecutorMessage_GenesisRequest)(nil),
-		(*ExecutorMessage_GenesisPart)(nil),
+		(*ExecutorMessage_PartRequest)(nil),
+		(*ExecutorMessage_StatePart)(nil),
 		(*ExecutorMessage_HeightRequest)(nil),
 		(*ExecutorMessage_HeightReport)(nil),
+		(*ExecutorMessage_PartialValues)(nil),
+		(*ExecutorMessage_PartialRequest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1274,7 +1562,7 @@ func file_cordon_v1_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_executor_proto_rawDesc), len(file_cordon_v1_executor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

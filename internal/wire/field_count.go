@@ -6,13 +6,12 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// ExceedsFieldLimit reports whether encoded, a message of the same type as message,
-// has more than limit fields with those of its nested messages. A limit bounds the
-// memory of decoding, in which a field of two bytes can take over a hundred.
-// Malformed input counts as exceeding it, unless it is too short to.
+// ExceedsFieldLimit reports whether encoded, a message of the same type as message, has more than
+// limit fields. The fields of nested messages and the elements of packed fields count too. A limit
+// bounds the memory of decoding, in which a field of two bytes can take over a hundred.
+// Malformed input counts as exceeding the limit, unless it has at most limit bytes.
 func ExceedsFieldLimit(message proto.Message, encoded []byte, limit int) bool {
-	const minFieldBytes = 2
-	return len(encoded) > minFieldBytes*limit && countFields(message.ProtoReflect().Descriptor(), encoded, limit) > limit
+	return len(encoded) > limit && countFields(message.ProtoReflect().Descriptor(), encoded, limit) > limit
 }
 
 // countFields stops counting past limit, and returns more than limit if encoded is malformed.
@@ -23,12 +22,42 @@ func countFields(descriptor protoreflect.MessageDescriptor, encoded []byte, limi
 			return limit + 1
 		}
 		count++
-		if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil && wireType == protowire.BytesType {
+		if field := descriptor.Fields().ByNumber(number); field != nil && wireType == protowire.BytesType {
 			_, _, tagLength := protowire.ConsumeTag(encoded)
-			nested, _ := protowire.ConsumeBytes(encoded[tagLength:])
-			count += countFields(field.Message(), nested, limit)
+			content, _ := protowire.ConsumeBytes(encoded[tagLength:])
+			if field.Message() != nil {
+				count += countFields(field.Message(), content, limit)
+			} else if field.IsList() && len(content) > 0 {
+				elementCount, isTerminated := countPackedElements(field.Kind(), content)
+				// The generated decoders read an unterminated element past the end of its field,
+				// and would then find other fields than those that are counted here.
+				if !isTerminated {
+					return limit + 1
+				}
+				count += elementCount - 1
+			}
 		}
 		encoded = encoded[length:]
 	}
 	return count
+}
+
+// countPackedElements counts the elements in the nonempty content of a repeated scalar field.
+func countPackedElements(kind protoreflect.Kind, content []byte) (elementCount int, isTerminated bool) {
+	const varintContinuationBit = 0x80
+	switch kind {
+	case protoreflect.BytesKind, protoreflect.StringKind:
+		return 1, true
+	case protoreflect.Fixed64Kind, protoreflect.Sfixed64Kind, protoreflect.DoubleKind:
+		return len(content) / 8, len(content)%8 == 0
+	case protoreflect.Fixed32Kind, protoreflect.Sfixed32Kind, protoreflect.FloatKind:
+		return len(content) / 4, len(content)%4 == 0
+	default:
+		for _, value := range content {
+			if value < varintContinuationBit {
+				elementCount++
+			}
+		}
+		return elementCount, content[len(content)-1] < varintContinuationBit
+	}
 }

@@ -34,7 +34,13 @@ type Envelope struct {
 	Expiry   int64              `protobuf:"varint,6,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	Minimums []*MinimumPosition `protobuf:"bytes,7,rep,name=minimums,proto3" json:"minimums,omitempty"`
 	// The epoch of the collection key that the submission is encrypted to.
-	KeyEpoch      uint32 `protobuf:"varint,8,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	KeyEpoch uint32 `protobuf:"varint,8,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	// Since format 2: the short-lived Ed25519 key that signs the submission.
+	SigningKey []byte `protobuf:"bytes,9,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	// Since format 2: the bytes that the results of all its transactions may take.
+	ResultBytes uint32 `protobuf:"varint,10,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	// Since format 2: a block of another clock era does not execute the submission.
+	ClockEra      uint32 `protobuf:"varint,14,opt,name=clock_era,json=clockEra,proto3" json:"clock_era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +131,27 @@ func (x *Envelope) GetKeyEpoch() uint32 {
 	return 0
 }
 
+func (x *Envelope) GetSigningKey() []byte {
+	if x != nil {
+		return x.SigningKey
+	}
+	return nil
+}
+
+func (x *Envelope) GetResultBytes() uint32 {
+	if x != nil {
+		return x.ResultBytes
+	}
+	return 0
+}
+
+func (x *Envelope) GetClockEra() uint32 {
+	if x != nil {
+		return x.ClockEra
+	}
+	return 0
+}
+
 // MinimumPosition is a lower bound on one entry of a block's dependency vector.
 type MinimumPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -182,11 +209,14 @@ func (x *MinimumPosition) GetPosition() uint64 {
 type Submission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Envelope, and the additional data of the AEAD.
-	Envelope      []byte `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Envelope []byte `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	// HPKE encapsulations of 32 bytes: one per 16 KiB of ciphertext and result_bytes. Format 1 has one.
 	Encapsulation []byte `protobuf:"bytes,2,opt,name=encapsulation,proto3" json:"encapsulation,omitempty"`
 	Counter       uint64 `protobuf:"varint,3,opt,name=counter,proto3" json:"counter,omitempty"`
-	// An encrypted Request.
-	Ciphertext    []byte `protobuf:"bytes,4,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	// An encrypted CertifiedRequest, or a Request in format 1.
+	Ciphertext []byte `protobuf:"bytes,4,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	// Since format 2: the signature of all earlier bytes of the encoding, which it ends.
+	Signature     []byte `protobuf:"bytes,15,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +279,13 @@ func (x *Submission) GetCiphertext() []byte {
 	return nil
 }
 
+func (x *Submission) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Batch is the submissions that one orderer collected for one section.
 type Batch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -258,8 +295,12 @@ type Batch struct {
 	Submissions [][]byte `protobuf:"bytes,3,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	// Set only in the empty batch by which an orderer that lost its votes rejoins.
 	RecoveryNonce []byte `protobuf:"bytes,4,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The origin's delivered height. The batch is valid in the 1,024 blocks after it.
+	BaseHeight uint64 `protobuf:"varint,5,opt,name=base_height,json=baseHeight,proto3" json:"base_height,omitempty"`
+	// The origin's signature of a recovery batch.
+	RecoverySignature []byte `protobuf:"bytes,6,opt,name=recovery_signature,json=recoverySignature,proto3" json:"recovery_signature,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -320,6 +361,20 @@ func (x *Batch) GetRecoveryNonce() []byte {
 	return nil
 }
 
+func (x *Batch) GetBaseHeight() uint64 {
+	if x != nil {
+		return x.BaseHeight
+	}
+	return 0
+}
+
+func (x *Batch) GetRecoverySignature() []byte {
+	if x != nil {
+		return x.RecoverySignature
+	}
+	return nil
+}
+
 // Header is one link of a collection's total order. Its hash is over its encoding.
 type Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +399,14 @@ type Header struct {
 	// The number of the collection key. The descriptor's is 0.
 	KeyEpoch uint32 `protobuf:"varint,13,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// By seat, or empty while every seat is the descriptor's.
-	SeatVersions  []*SeatVersion `protobuf:"bytes,14,rep,name=seat_versions,json=seatVersions,proto3" json:"seat_versions,omitempty"`
+	SeatVersions []*SeatVersion `protobuf:"bytes,14,rep,name=seat_versions,json=seatVersions,proto3" json:"seat_versions,omitempty"`
+	// The format whose rules apply to this block. Zero means format 1.
+	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Since format 2: how often the timestamp has stepped back, and the log time minus the timestamp.
+	ClockEra        uint32 `protobuf:"varint,24,opt,name=clock_era,json=clockEra,proto3" json:"clock_era,omitempty"`
+	LogTimeOffsetNs int64  `protobuf:"zigzag64,25,opt,name=log_time_offset_ns,json=logTimeOffsetNs,proto3" json:"log_time_offset_ns,omitempty"`
+	// The time between the leader's proposals in a private collection, or zero. It is only a hint for the origins.
+	PeriodMs      uint32 `protobuf:"varint,26,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +539,34 @@ func (x *Header) GetSeatVersions() []*SeatVersion {
 	return nil
 }
 
+func (x *Header) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Header) GetClockEra() uint32 {
+	if x != nil {
+		return x.ClockEra
+	}
+	return 0
+}
+
+func (x *Header) GetLogTimeOffsetNs() int64 {
+	if x != nil {
+		return x.LogTimeOffsetNs
+	}
+	return 0
+}
+
+func (x *Header) GetPeriodMs() uint32 {
+	if x != nil {
+		return x.PeriodMs
+	}
+	return 0
+}
+
 // SeatVersion holds the numbers of a Seat.
 type SeatVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -590,8 +680,10 @@ type SectionSummary struct {
 	TransactionCount uint32                 `protobuf:"varint,1,opt,name=transaction_count,json=transactionCount,proto3" json:"transaction_count,omitempty"`
 	ByteCount        uint32                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	Digest           []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in BatchSummary. Format 1 ignores it.
+	ReservedBytes uint32 `protobuf:"varint,4,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SectionSummary) Reset() {
@@ -643,6 +735,13 @@ func (x *SectionSummary) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *SectionSummary) GetReservedBytes() uint32 {
+	if x != nil {
+		return x.ReservedBytes
+	}
+	return 0
 }
 
 // Signature is an orderer's Ed25519 signature.
@@ -706,8 +805,12 @@ type Delivery struct {
 	// is committed and on their disks. A filter may add unverified ones of other orderers.
 	Attestations []*Signature `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// Encoded Batch messages.
-	ShardBatches  [][]byte `protobuf:"bytes,3,rep,name=shard_batches,json=shardBatches,proto3" json:"shard_batches,omitempty"`
-	CrossBatches  [][]byte `protobuf:"bytes,4,rep,name=cross_batches,json=crossBatches,proto3" json:"cross_batches,omitempty"`
+	ShardBatches [][]byte `protobuf:"bytes,3,rep,name=shard_batches,json=shardBatches,proto3" json:"shard_batches,omitempty"`
+	CrossBatches [][]byte `protobuf:"bytes,4,rep,name=cross_batches,json=crossBatches,proto3" json:"cross_batches,omitempty"`
+	// In a stream into the firewall, an empty element above stands for an omitted batch. These are their digests, concatenated.
+	OmittedDigests []byte `protobuf:"bytes,5,opt,name=omitted_digests,json=omittedDigests,proto3" json:"omitted_digests,omitempty"`
+	// From a voter to another cluster, in place of shard_batches if that section is remote: the concatenated digests.
+	ShardDigests  []byte `protobuf:"bytes,15,opt,name=shard_digests,json=shardDigests,proto3" json:"shard_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +873,83 @@ func (x *Delivery) GetCrossBatches() [][]byte {
 	return nil
 }
 
+func (x *Delivery) GetOmittedDigests() []byte {
+	if x != nil {
+		return x.OmittedDigests
+	}
+	return nil
+}
+
+func (x *Delivery) GetShardDigests() []byte {
+	if x != nil {
+		return x.ShardDigests
+	}
+	return nil
+}
+
+// StreamedBatch is a batch that enters the firewall before it is ordered.
+type StreamedBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded Batch, and its digest.
+	Batch  []byte `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The orderer to whose quota the batch is charged.
+	Origin        uint32 `protobuf:"varint,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamedBatch) Reset() {
+	*x = StreamedBatch{}
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamedBatch) ProtoMessage() {}
+
+func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamedBatch.ProtoReflect.Descriptor instead.
+func (*StreamedBatch) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StreamedBatch) GetBatch() []byte {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+func (x *StreamedBatch) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *StreamedBatch) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 // Statement is what a cluster's threshold key signs: a reply bundle if
 // reply_count is positive, and a checkpoint otherwise.
 type Statement struct {
@@ -797,7 +977,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +989,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +1002,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Statement) GetCollection() uint64 {
@@ -914,7 +1094,7 @@ func (x *Statement) GetKeyEpoch() uint32 {
 type Release struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Statement []byte                 `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
-	// An encoded Bundle; empty for a checkpoint.
+	// An encoded Bundle. It is empty for a checkpoint, and before Ack.first_body_height.
 	Body      []byte `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// From an executor, the ClusterKeys.share_generation of its share.
@@ -925,7 +1105,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1117,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1130,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Release) GetStatement() []byte {
@@ -991,7 +1171,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1183,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1196,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Bundle) GetSubmissions() []*SubmissionReplies {
@@ -1038,7 +1218,7 @@ type SubmissionReplies struct {
 
 func (x *SubmissionReplies) Reset() {
 	*x = SubmissionReplies{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1230,7 @@ func (x *SubmissionReplies) String() string {
 func (*SubmissionReplies) ProtoMessage() {}
 
 func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1243,7 @@ func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReplies.ProtoReflect.Descriptor instead.
 func (*SubmissionReplies) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmissionReplies) GetSubmissionId() []byte {
@@ -1094,7 +1274,7 @@ type StableCheckpoint struct {
 
 func (x *StableCheckpoint) Reset() {
 	*x = StableCheckpoint{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1286,7 @@ func (x *StableCheckpoint) String() string {
 func (*StableCheckpoint) ProtoMessage() {}
 
 func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1299,7 @@ func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StableCheckpoint.ProtoReflect.Descriptor instead.
 func (*StableCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StableCheckpoint) GetStatement() []byte {
@@ -1147,7 +1327,7 @@ var File_cordon_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16cordon/v1/ledger.proto\x12\tcordon.v1\"\x95\x02\n" +
+	"\x16cordon/v1/ledger.proto\x12\tcordon.v1\"\xf6\x02\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1159,12 +1339,17 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x11transaction_count\x18\x05 \x01(\rR\x10transactionCount\x12\x16\n" +
 	"\x06expiry\x18\x06 \x01(\x03R\x06expiry\x126\n" +
 	"\bminimums\x18\a \x03(\v2\x1a.cordon.v1.MinimumPositionR\bminimums\x12\x1b\n" +
-	"\tkey_epoch\x18\b \x01(\rR\bkeyEpoch\"M\n" +
+	"\tkey_epoch\x18\b \x01(\rR\bkeyEpoch\x12\x1f\n" +
+	"\vsigning_key\x18\t \x01(\fR\n" +
+	"signingKey\x12!\n" +
+	"\fresult_bytes\x18\n" +
+	" \x01(\rR\vresultBytes\x12\x1b\n" +
+	"\tclock_era\x18\x0e \x01(\rR\bclockEra\"M\n" +
 	"\x0fMinimumPosition\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
 	"collection\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x88\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xa6\x01\n" +
 	"\n" +
 	"Submission\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12$\n" +
@@ -1172,13 +1357,17 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x1e\n" +
 	"\n" +
 	"ciphertext\x18\x04 \x01(\fR\n" +
-	"ciphertext\"\x89\x01\n" +
+	"ciphertext\x12\x1c\n" +
+	"\tsignature\x18\x0f \x01(\fR\tsignature\"\xd9\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x1f\n" +
 	"\vcross_shard\x18\x02 \x01(\bR\n" +
 	"crossShard\x12 \n" +
 	"\vsubmissions\x18\x03 \x03(\fR\vsubmissions\x12%\n" +
-	"\x0erecovery_nonce\x18\x04 \x01(\fR\rrecoveryNonce\"\xbc\x04\n" +
+	"\x0erecovery_nonce\x18\x04 \x01(\fR\rrecoveryNonce\x12\x1f\n" +
+	"\vbase_height\x18\x05 \x01(\x04R\n" +
+	"baseHeight\x12-\n" +
+	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignature\"\xca\x05\n" +
 	"\x06Header\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1197,7 +1386,11 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\rsigned_change\x18\v \x01(\v2\x17.cordon.v1.SignedChangeR\fsignedChange\x12-\n" +
 	"\x12added_dependencies\x18\f \x03(\x06R\x11addedDependencies\x12\x1b\n" +
 	"\tkey_epoch\x18\r \x01(\rR\bkeyEpoch\x12;\n" +
-	"\rseat_versions\x18\x0e \x03(\v2\x16.cordon.v1.SeatVersionR\fseatVersions\"I\n" +
+	"\rseat_versions\x18\x0e \x03(\v2\x16.cordon.v1.SeatVersionR\fseatVersions\x12%\n" +
+	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x12\x1b\n" +
+	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
+	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
+	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\"I\n" +
 	"\vSeatVersion\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x1e\n" +
 	"\n" +
@@ -1207,20 +1400,27 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
-	"signatures\"t\n" +
+	"signatures\"\x9b\x01\n" +
 	"\x0eSectionSummary\x12+\n" +
 	"\x11transaction_count\x18\x01 \x01(\rR\x10transactionCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\rR\tbyteCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"A\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12%\n" +
+	"\x0ereserved_bytes\x18\x04 \x01(\rR\rreservedBytes\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa6\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf4\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x128\n" +
 	"\fattestations\x18\x02 \x03(\v2\x14.cordon.v1.SignatureR\fattestations\x12#\n" +
 	"\rshard_batches\x18\x03 \x03(\fR\fshardBatches\x12#\n" +
-	"\rcross_batches\x18\x04 \x03(\fR\fcrossBatches\"\xe7\x02\n" +
+	"\rcross_batches\x18\x04 \x03(\fR\fcrossBatches\x12'\n" +
+	"\x0fomitted_digests\x18\x05 \x01(\fR\x0eomittedDigests\x12#\n" +
+	"\rshard_digests\x18\x0f \x01(\fR\fshardDigests\"U\n" +
+	"\rStreamedBatch\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06origin\x18\x03 \x01(\rR\x06origin\"\xe7\x02\n" +
 	"\tStatement\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1269,7 +1469,7 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
 	(*MinimumPosition)(nil),   // 1: cordon.v1.MinimumPosition
@@ -1281,11 +1481,12 @@ var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*SectionSummary)(nil),    // 7: cordon.v1.SectionSummary
 	(*Signature)(nil),         // 8: cordon.v1.Signature
 	(*Delivery)(nil),          // 9: cordon.v1.Delivery
-	(*Statement)(nil),         // 10: cordon.v1.Statement
-	(*Release)(nil),           // 11: cordon.v1.Release
-	(*Bundle)(nil),            // 12: cordon.v1.Bundle
-	(*SubmissionReplies)(nil), // 13: cordon.v1.SubmissionReplies
-	(*StableCheckpoint)(nil),  // 14: cordon.v1.StableCheckpoint
+	(*StreamedBatch)(nil),     // 10: cordon.v1.StreamedBatch
+	(*Statement)(nil),         // 11: cordon.v1.Statement
+	(*Release)(nil),           // 12: cordon.v1.Release
+	(*Bundle)(nil),            // 13: cordon.v1.Bundle
+	(*SubmissionReplies)(nil), // 14: cordon.v1.SubmissionReplies
+	(*StableCheckpoint)(nil),  // 15: cordon.v1.StableCheckpoint
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
@@ -1293,7 +1494,7 @@ var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	6,  // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
 	5,  // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
 	8,  // 4: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	13, // 5: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	14, // 5: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
 	8,  // 6: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
@@ -1313,7 +1514,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

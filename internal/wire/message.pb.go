@@ -90,7 +90,7 @@ func (RejectionReason) EnumDescriptor() ([]byte, []int) {
 type Message struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	// The epoch of a message between voters that is not Batches.
+	// The epoch of a consensus message between voters.
 	Epoch uint32 `protobuf:"varint,26,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -103,16 +103,27 @@ type Message struct {
 	//	*Message_Status
 	//	*Message_BlockRequest
 	//	*Message_Blocks
-	//	*Message_Batches
 	//	*Message_BatchRequest
 	//	*Message_IntervalRequest
 	//	*Message_Approvals
+	//	*Message_SlowOrderers
+	//	*Message_CatchUpRequest
+	//	*Message_CatchUpAnswer
+	//	*Message_Batches
+	//	*Message_BatchFetch
+	//	*Message_Availability
+	//	*Message_Ping
 	//	*Message_Attestations
 	//	*Message_Checkpoint
+	//	*Message_AnchorRequest
+	//	*Message_Anchor
+	//	*Message_HistoryRequest
+	//	*Message_HistoryPage
 	//	*Message_Delivery
 	//	*Message_Release
 	//	*Message_Probe
 	//	*Message_Ack
+	//	*Message_StreamedBatch
 	//	*Message_Executor
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -251,15 +262,6 @@ func (x *Message) GetBlocks() *Blocks {
 	return nil
 }
 
-func (x *Message) GetBatches() *Batches {
-	if x != nil {
-		if x, ok := x.Body.(*Message_Batches); ok {
-			return x.Batches
-		}
-	}
-	return nil
-}
-
 func (x *Message) GetBatchRequest() *BatchRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Message_BatchRequest); ok {
@@ -287,6 +289,69 @@ func (x *Message) GetApprovals() *ChangeApprovals {
 	return nil
 }
 
+func (x *Message) GetSlowOrderers() *SlowOrderers {
+	if x != nil {
+		if x, ok := x.Body.(*Message_SlowOrderers); ok {
+			return x.SlowOrderers
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetCatchUpRequest() *CatchUpRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_CatchUpRequest); ok {
+			return x.CatchUpRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetCatchUpAnswer() *CatchUpAnswer {
+	if x != nil {
+		if x, ok := x.Body.(*Message_CatchUpAnswer); ok {
+			return x.CatchUpAnswer
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetBatches() *Batches {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Batches); ok {
+			return x.Batches
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetBatchFetch() *BatchFetch {
+	if x != nil {
+		if x, ok := x.Body.(*Message_BatchFetch); ok {
+			return x.BatchFetch
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAvailability() *Availability {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Availability); ok {
+			return x.Availability
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetPing() *Ping {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Ping); ok {
+			return x.Ping
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetAttestations() *Attestations {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Attestations); ok {
@@ -300,6 +365,42 @@ func (x *Message) GetCheckpoint() *StableCheckpoint {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Checkpoint); ok {
 			return x.Checkpoint
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAnchorRequest() *AnchorRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_AnchorRequest); ok {
+			return x.AnchorRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAnchor() *Anchor {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Anchor); ok {
+			return x.Anchor
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetHistoryRequest() *HistoryRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_HistoryRequest); ok {
+			return x.HistoryRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetHistoryPage() *HistoryPage {
+	if x != nil {
+		if x, ok := x.Body.(*Message_HistoryPage); ok {
+			return x.HistoryPage
 		}
 	}
 	return nil
@@ -336,6 +437,15 @@ func (x *Message) GetAck() *Ack {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Ack); ok {
 			return x.Ack
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetStreamedBatch() *StreamedBatch {
+	if x != nil {
+		if x, ok := x.Body.(*Message_StreamedBatch); ok {
+			return x.StreamedBatch
 		}
 	}
 	return nil
@@ -393,10 +503,6 @@ type Message_Blocks struct {
 	Blocks *Blocks `protobuf:"bytes,18,opt,name=blocks,proto3,oneof"`
 }
 
-type Message_Batches struct {
-	Batches *Batches `protobuf:"bytes,8,opt,name=batches,proto3,oneof"`
-}
-
 type Message_BatchRequest struct {
 	BatchRequest *BatchRequest `protobuf:"bytes,19,opt,name=batch_request,json=batchRequest,proto3,oneof"`
 }
@@ -411,13 +517,60 @@ type Message_Approvals struct {
 	Approvals *ChangeApprovals `protobuf:"bytes,25,opt,name=approvals,proto3,oneof"`
 }
 
-type Message_Attestations struct {
+type Message_SlowOrderers struct {
+	// From a voter to the origin of a large shared batch.
+	SlowOrderers *SlowOrderers `protobuf:"bytes,43,opt,name=slow_orderers,json=slowOrderers,proto3,oneof"`
+}
+
+type Message_CatchUpRequest struct {
+	// Between the orderers of a company.
+	CatchUpRequest *CatchUpRequest `protobuf:"bytes,40,opt,name=catch_up_request,json=catchUpRequest,proto3,oneof"`
+}
+
+type Message_CatchUpAnswer struct {
+	CatchUpAnswer *CatchUpAnswer `protobuf:"bytes,41,opt,name=catch_up_answer,json=catchUpAnswer,proto3,oneof"`
+}
+
+type Message_Batches struct {
+	// Between the mempools of the members' orderers.
+	Batches *Batches `protobuf:"bytes,8,opt,name=batches,proto3,oneof"`
+}
+
+type Message_BatchFetch struct {
+	BatchFetch *BatchFetch `protobuf:"bytes,52,opt,name=batch_fetch,json=batchFetch,proto3,oneof"`
+}
+
+type Message_Availability struct {
+	Availability *Availability `protobuf:"bytes,53,opt,name=availability,proto3,oneof"`
+}
+
+type Message_Ping struct {
 	// Between the orderers of a cluster.
+	Ping *Ping `protobuf:"bytes,42,opt,name=ping,proto3,oneof"`
+}
+
+type Message_Attestations struct {
 	Attestations *Attestations `protobuf:"bytes,9,opt,name=attestations,proto3,oneof"`
 }
 
 type Message_Checkpoint struct {
 	Checkpoint *StableCheckpoint `protobuf:"bytes,20,opt,name=checkpoint,proto3,oneof"`
+}
+
+type Message_AnchorRequest struct {
+	AnchorRequest *AnchorRequest `protobuf:"bytes,54,opt,name=anchor_request,json=anchorRequest,proto3,oneof"`
+}
+
+type Message_Anchor struct {
+	Anchor *Anchor `protobuf:"bytes,55,opt,name=anchor,proto3,oneof"`
+}
+
+type Message_HistoryRequest struct {
+	HistoryRequest *HistoryRequest `protobuf:"bytes,56,opt,name=history_request,json=historyRequest,proto3,oneof"`
+}
+
+type Message_HistoryPage struct {
+	HistoryPage *HistoryPage `protobuf:"bytes,57,opt,name=history_page,json=historyPage,proto3,oneof"`
 }
 
 type Message_Delivery struct {
@@ -435,6 +588,10 @@ type Message_Probe struct {
 
 type Message_Ack struct {
 	Ack *Ack `protobuf:"bytes,13,opt,name=ack,proto3,oneof"`
+}
+
+type Message_StreamedBatch struct {
+	StreamedBatch *StreamedBatch `protobuf:"bytes,60,opt,name=streamed_batch,json=streamedBatch,proto3,oneof"`
 }
 
 type Message_Executor struct {
@@ -459,17 +616,37 @@ func (*Message_BlockRequest) isMessage_Body() {}
 
 func (*Message_Blocks) isMessage_Body() {}
 
-func (*Message_Batches) isMessage_Body() {}
-
 func (*Message_BatchRequest) isMessage_Body() {}
 
 func (*Message_IntervalRequest) isMessage_Body() {}
 
 func (*Message_Approvals) isMessage_Body() {}
 
+func (*Message_SlowOrderers) isMessage_Body() {}
+
+func (*Message_CatchUpRequest) isMessage_Body() {}
+
+func (*Message_CatchUpAnswer) isMessage_Body() {}
+
+func (*Message_Batches) isMessage_Body() {}
+
+func (*Message_BatchFetch) isMessage_Body() {}
+
+func (*Message_Availability) isMessage_Body() {}
+
+func (*Message_Ping) isMessage_Body() {}
+
 func (*Message_Attestations) isMessage_Body() {}
 
 func (*Message_Checkpoint) isMessage_Body() {}
+
+func (*Message_AnchorRequest) isMessage_Body() {}
+
+func (*Message_Anchor) isMessage_Body() {}
+
+func (*Message_HistoryRequest) isMessage_Body() {}
+
+func (*Message_HistoryPage) isMessage_Body() {}
 
 func (*Message_Delivery) isMessage_Body() {}
 
@@ -479,7 +656,244 @@ func (*Message_Probe) isMessage_Body() {}
 
 func (*Message_Ack) isMessage_Body() {}
 
+func (*Message_StreamedBatch) isMessage_Body() {}
+
 func (*Message_Executor) isMessage_Body() {}
+
+// Ping measures a round trip. The receiver returns it as an answer.
+type Ping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Answer        bool                   `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ping) Reset() {
+	*x = Ping{}
+	mi := &file_cordon_v1_message_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ping) ProtoMessage() {}
+
+func (x *Ping) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ping.ProtoReflect.Descriptor instead.
+func (*Ping) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Ping) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Ping) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+// SlowOrderers names the orderers of the sender's cluster that it finds slow.
+type SlowOrderers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A bit per orderer index.
+	IndexMask     uint32 `protobuf:"varint,1,opt,name=index_mask,json=indexMask,proto3" json:"index_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowOrderers) Reset() {
+	*x = SlowOrderers{}
+	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowOrderers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowOrderers) ProtoMessage() {}
+
+func (x *SlowOrderers) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowOrderers.ProtoReflect.Descriptor instead.
+func (*SlowOrderers) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SlowOrderers) GetIndexMask() uint32 {
+	if x != nil {
+		return x.IndexMask
+	}
+	return 0
+}
+
+// CatchUpRequest asks for the receiver's progress after the sender has started.
+type CatchUpRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatchUpRequest) Reset() {
+	*x = CatchUpRequest{}
+	mi := &file_cordon_v1_message_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUpRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUpRequest) ProtoMessage() {}
+
+func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUpRequest.ProtoReflect.Descriptor instead.
+func (*CatchUpRequest) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CatchUpRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// CatchUpAnswer answers the CatchUpRequest with the same nonce.
+type CatchUpAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The sender's last committed block.
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// The sender has caught up since its own start. Within its cluster, that means only that it has not
+	// lost the checkpoint with its disk.
+	CaughtUp bool `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// The stable checkpoint, if there is one and the receiver is in the sender's cluster.
+	Checkpoint *StableCheckpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The latest checkpoint that is stable at the sender or has its vote, under the same condition.
+	HeldCheckpointHeight uint64 `protobuf:"varint,15,opt,name=held_checkpoint_height,json=heldCheckpointHeight,proto3" json:"held_checkpoint_height,omitempty"`
+	// Identifies the sender's start while it recovers the checkpoint, under the same condition. Otherwise it is zero.
+	RecoveryNonce uint64 `protobuf:"fixed64,16,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatchUpAnswer) Reset() {
+	*x = CatchUpAnswer{}
+	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUpAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUpAnswer) ProtoMessage() {}
+
+func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUpAnswer.ProtoReflect.Descriptor instead.
+func (*CatchUpAnswer) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CatchUpAnswer) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *CatchUpAnswer) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *CatchUpAnswer) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *CatchUpAnswer) GetCheckpoint() *StableCheckpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *CatchUpAnswer) GetHeldCheckpointHeight() uint64 {
+	if x != nil {
+		return x.HeldCheckpointHeight
+	}
+	return 0
+}
+
+func (x *CatchUpAnswer) GetRecoveryNonce() uint64 {
+	if x != nil {
+		return x.RecoveryNonce
+	}
+	return 0
+}
 
 // ChangeApprovals offers the approvals of the sender's company that the log lacks. It replaces the sender's earlier offer.
 type ChangeApprovals struct {
@@ -491,7 +905,7 @@ type ChangeApprovals struct {
 
 func (x *ChangeApprovals) Reset() {
 	*x = ChangeApprovals{}
-	mi := &file_cordon_v1_message_proto_msgTypes[1]
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +917,7 @@ func (x *ChangeApprovals) String() string {
 func (*ChangeApprovals) ProtoMessage() {}
 
 func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[1]
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +930,7 @@ func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApprovals.ProtoReflect.Descriptor instead.
 func (*ChangeApprovals) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{1}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
@@ -537,7 +951,7 @@ type IntervalRequest struct {
 
 func (x *IntervalRequest) Reset() {
 	*x = IntervalRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +963,7 @@ func (x *IntervalRequest) String() string {
 func (*IntervalRequest) ProtoMessage() {}
 
 func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +976,7 @@ func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntervalRequest.ProtoReflect.Descriptor instead.
 func (*IntervalRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IntervalRequest) GetStepCount() uint32 {
@@ -586,7 +1000,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[3]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +1012,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[3]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +1025,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -647,14 +1061,23 @@ type Ack struct {
 	// The height of the receiver's stable checkpoint.
 	CheckpointHeight uint64 `protobuf:"varint,4,opt,name=checkpoint_height,json=checkpointHeight,proto3" json:"checkpoint_height,omitempty"`
 	// That checkpoint, in answer to a Probe with an older one.
-	Checkpoint    *StableCheckpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *StableCheckpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// In a stream of releases: the bundles of earlier blocks are sent without their bodies.
+	FirstBodyHeight uint64 `protobuf:"varint,6,opt,name=first_body_height,json=firstBodyHeight,proto3" json:"first_body_height,omitempty"`
+	// In a stream of releases: the first of those before next that the receiver needs again, with their bodies.
+	RequestedSequence uint64 `protobuf:"varint,12,opt,name=requested_sequence,json=requestedSequence,proto3" json:"requested_sequence,omitempty"`
+	RequestedCount    uint32 `protobuf:"varint,15,opt,name=requested_count,json=requestedCount,proto3" json:"requested_count,omitempty"`
+	// In a stream into the firewall: the receiver takes batches from another sender, and digests from this one.
+	OmitBatches bool `protobuf:"varint,13,opt,name=omit_batches,json=omitBatches,proto3" json:"omit_batches,omitempty"`
+	// The receiver could not use the entry next. The sender repeats the entries from there, each at most once.
+	Repeat        bool `protobuf:"varint,14,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +1089,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +1102,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -717,6 +1140,41 @@ func (x *Ack) GetCheckpoint() *StableCheckpoint {
 	return nil
 }
 
+func (x *Ack) GetFirstBodyHeight() uint64 {
+	if x != nil {
+		return x.FirstBodyHeight
+	}
+	return 0
+}
+
+func (x *Ack) GetRequestedSequence() uint64 {
+	if x != nil {
+		return x.RequestedSequence
+	}
+	return 0
+}
+
+func (x *Ack) GetRequestedCount() uint32 {
+	if x != nil {
+		return x.RequestedCount
+	}
+	return 0
+}
+
+func (x *Ack) GetOmitBatches() bool {
+	if x != nil {
+		return x.OmitBatches
+	}
+	return false
+}
+
+func (x *Ack) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
+}
+
 // Receipts proves the replies to one submission.
 type Receipts struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -735,7 +1193,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +1205,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +1218,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -816,7 +1274,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1286,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1299,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -862,7 +1320,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\"\xde\b\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\"\xff\r\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -879,22 +1337,51 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"term_start\x18\x10 \x01(\v2\x14.cordon.v1.TermStartH\x00R\ttermStart\x12+\n" +
 	"\x06status\x18\a \x01(\v2\x11.cordon.v1.StatusH\x00R\x06status\x12>\n" +
 	"\rblock_request\x18\x11 \x01(\v2\x17.cordon.v1.BlockRequestH\x00R\fblockRequest\x12+\n" +
-	"\x06blocks\x18\x12 \x01(\v2\x11.cordon.v1.BlocksH\x00R\x06blocks\x12.\n" +
-	"\abatches\x18\b \x01(\v2\x12.cordon.v1.BatchesH\x00R\abatches\x12>\n" +
+	"\x06blocks\x18\x12 \x01(\v2\x11.cordon.v1.BlocksH\x00R\x06blocks\x12>\n" +
 	"\rbatch_request\x18\x13 \x01(\v2\x17.cordon.v1.BatchRequestH\x00R\fbatchRequest\x12G\n" +
 	"\x10interval_request\x18\x18 \x01(\v2\x1a.cordon.v1.IntervalRequestH\x00R\x0fintervalRequest\x12:\n" +
-	"\tapprovals\x18\x19 \x01(\v2\x1a.cordon.v1.ChangeApprovalsH\x00R\tapprovals\x12=\n" +
+	"\tapprovals\x18\x19 \x01(\v2\x1a.cordon.v1.ChangeApprovalsH\x00R\tapprovals\x12>\n" +
+	"\rslow_orderers\x18+ \x01(\v2\x17.cordon.v1.SlowOrderersH\x00R\fslowOrderers\x12E\n" +
+	"\x10catch_up_request\x18( \x01(\v2\x19.cordon.v1.CatchUpRequestH\x00R\x0ecatchUpRequest\x12B\n" +
+	"\x0fcatch_up_answer\x18) \x01(\v2\x18.cordon.v1.CatchUpAnswerH\x00R\rcatchUpAnswer\x12.\n" +
+	"\abatches\x18\b \x01(\v2\x12.cordon.v1.BatchesH\x00R\abatches\x128\n" +
+	"\vbatch_fetch\x184 \x01(\v2\x15.cordon.v1.BatchFetchH\x00R\n" +
+	"batchFetch\x12=\n" +
+	"\favailability\x185 \x01(\v2\x17.cordon.v1.AvailabilityH\x00R\favailability\x12%\n" +
+	"\x04ping\x18* \x01(\v2\x0f.cordon.v1.PingH\x00R\x04ping\x12=\n" +
 	"\fattestations\x18\t \x01(\v2\x17.cordon.v1.AttestationsH\x00R\fattestations\x12=\n" +
 	"\n" +
 	"checkpoint\x18\x14 \x01(\v2\x1b.cordon.v1.StableCheckpointH\x00R\n" +
-	"checkpoint\x121\n" +
+	"checkpoint\x12A\n" +
+	"\x0eanchor_request\x186 \x01(\v2\x18.cordon.v1.AnchorRequestH\x00R\ranchorRequest\x12+\n" +
+	"\x06anchor\x187 \x01(\v2\x11.cordon.v1.AnchorH\x00R\x06anchor\x12D\n" +
+	"\x0fhistory_request\x188 \x01(\v2\x19.cordon.v1.HistoryRequestH\x00R\x0ehistoryRequest\x12;\n" +
+	"\fhistory_page\x189 \x01(\v2\x16.cordon.v1.HistoryPageH\x00R\vhistoryPage\x121\n" +
 	"\bdelivery\x18\n" +
 	" \x01(\v2\x13.cordon.v1.DeliveryH\x00R\bdelivery\x12.\n" +
 	"\arelease\x18\v \x01(\v2\x12.cordon.v1.ReleaseH\x00R\arelease\x12(\n" +
 	"\x05probe\x18\f \x01(\v2\x10.cordon.v1.ProbeH\x00R\x05probe\x12\"\n" +
-	"\x03ack\x18\r \x01(\v2\x0e.cordon.v1.AckH\x00R\x03ack\x128\n" +
+	"\x03ack\x18\r \x01(\v2\x0e.cordon.v1.AckH\x00R\x03ack\x12A\n" +
+	"\x0estreamed_batch\x18< \x01(\v2\x18.cordon.v1.StreamedBatchH\x00R\rstreamedBatch\x128\n" +
 	"\bexecutor\x18\x0e \x01(\v2\x1a.cordon.v1.ExecutorMessageH\x00R\bexecutorB\x06\n" +
-	"\x04body\"J\n" +
+	"\x04body\"4\n" +
+	"\x04Ping\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
+	"\x06answer\x18\x02 \x01(\bR\x06answer\"-\n" +
+	"\fSlowOrderers\x12\x1d\n" +
+	"\n" +
+	"index_mask\x18\x01 \x01(\rR\tindexMask\"&\n" +
+	"\x0eCatchUpRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xf4\x01\n" +
+	"\rCatchUpAnswer\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1b\n" +
+	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12;\n" +
+	"\n" +
+	"checkpoint\x18\x04 \x01(\v2\x1b.cordon.v1.StableCheckpointR\n" +
+	"checkpoint\x124\n" +
+	"\x16held_checkpoint_height\x18\x0f \x01(\x04R\x14heldCheckpointHeight\x12%\n" +
+	"\x0erecovery_nonce\x18\x10 \x01(\x06R\rrecoveryNonce\"J\n" +
 	"\x0fChangeApprovals\x127\n" +
 	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"0\n" +
 	"\x0fIntervalRequest\x12\x1d\n" +
@@ -905,7 +1392,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1b.cordon.v1.StableCheckpointR\n" +
-	"checkpoint\"\xb3\x01\n" +
+	"checkpoint\"\xf2\x02\n" +
 	"\x03Ack\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06rewind\x18\x02 \x01(\bR\x06rewind\x12\x16\n" +
@@ -913,7 +1400,12 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x11checkpoint_height\x18\x04 \x01(\x04R\x10checkpointHeight\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x1b.cordon.v1.StableCheckpointR\n" +
-	"checkpoint\"\xbc\x01\n" +
+	"checkpoint\x12*\n" +
+	"\x11first_body_height\x18\x06 \x01(\x04R\x0ffirstBodyHeight\x12-\n" +
+	"\x12requested_sequence\x18\f \x01(\x04R\x11requestedSequence\x12'\n" +
+	"\x0frequested_count\x18\x0f \x01(\rR\x0erequestedCount\x12!\n" +
+	"\fomit_batches\x18\r \x01(\bR\vomitBatches\x12\x16\n" +
+	"\x06repeat\x18\x0e \x01(\bR\x06repeat\"\xbc\x01\n" +
 	"\bReceipts\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\fR\fsubmissionId\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x1c\n" +
@@ -948,60 +1440,83 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(RejectionReason)(0),     // 0: cordon.v1.RejectionReason
 	(*Message)(nil),          // 1: cordon.v1.Message
-	(*ChangeApprovals)(nil),  // 2: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),  // 3: cordon.v1.IntervalRequest
-	(*Probe)(nil),            // 4: cordon.v1.Probe
-	(*Ack)(nil),              // 5: cordon.v1.Ack
-	(*Receipts)(nil),         // 6: cordon.v1.Receipts
-	(*Rejection)(nil),        // 7: cordon.v1.Rejection
-	(*Proposal)(nil),         // 8: cordon.v1.Proposal
-	(*Votes)(nil),            // 9: cordon.v1.Votes
-	(*TermStart)(nil),        // 10: cordon.v1.TermStart
-	(*Status)(nil),           // 11: cordon.v1.Status
-	(*BlockRequest)(nil),     // 12: cordon.v1.BlockRequest
-	(*Blocks)(nil),           // 13: cordon.v1.Blocks
-	(*Batches)(nil),          // 14: cordon.v1.Batches
-	(*BatchRequest)(nil),     // 15: cordon.v1.BatchRequest
-	(*Attestations)(nil),     // 16: cordon.v1.Attestations
-	(*StableCheckpoint)(nil), // 17: cordon.v1.StableCheckpoint
-	(*Delivery)(nil),         // 18: cordon.v1.Delivery
-	(*Release)(nil),          // 19: cordon.v1.Release
-	(*ExecutorMessage)(nil),  // 20: cordon.v1.ExecutorMessage
-	(*ChangeApproval)(nil),   // 21: cordon.v1.ChangeApproval
+	(*Ping)(nil),             // 2: cordon.v1.Ping
+	(*SlowOrderers)(nil),     // 3: cordon.v1.SlowOrderers
+	(*CatchUpRequest)(nil),   // 4: cordon.v1.CatchUpRequest
+	(*CatchUpAnswer)(nil),    // 5: cordon.v1.CatchUpAnswer
+	(*ChangeApprovals)(nil),  // 6: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),  // 7: cordon.v1.IntervalRequest
+	(*Probe)(nil),            // 8: cordon.v1.Probe
+	(*Ack)(nil),              // 9: cordon.v1.Ack
+	(*Receipts)(nil),         // 10: cordon.v1.Receipts
+	(*Rejection)(nil),        // 11: cordon.v1.Rejection
+	(*Proposal)(nil),         // 12: cordon.v1.Proposal
+	(*Votes)(nil),            // 13: cordon.v1.Votes
+	(*TermStart)(nil),        // 14: cordon.v1.TermStart
+	(*Status)(nil),           // 15: cordon.v1.Status
+	(*BlockRequest)(nil),     // 16: cordon.v1.BlockRequest
+	(*Blocks)(nil),           // 17: cordon.v1.Blocks
+	(*BatchRequest)(nil),     // 18: cordon.v1.BatchRequest
+	(*Batches)(nil),          // 19: cordon.v1.Batches
+	(*BatchFetch)(nil),       // 20: cordon.v1.BatchFetch
+	(*Availability)(nil),     // 21: cordon.v1.Availability
+	(*Attestations)(nil),     // 22: cordon.v1.Attestations
+	(*StableCheckpoint)(nil), // 23: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),    // 24: cordon.v1.AnchorRequest
+	(*Anchor)(nil),           // 25: cordon.v1.Anchor
+	(*HistoryRequest)(nil),   // 26: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),      // 27: cordon.v1.HistoryPage
+	(*Delivery)(nil),         // 28: cordon.v1.Delivery
+	(*Release)(nil),          // 29: cordon.v1.Release
+	(*StreamedBatch)(nil),    // 30: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),  // 31: cordon.v1.ExecutorMessage
+	(*ChangeApproval)(nil),   // 32: cordon.v1.ChangeApproval
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	6,  // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	7,  // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	8,  // 2: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	9,  // 3: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	10, // 4: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	11, // 5: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	12, // 6: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	13, // 7: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	14, // 8: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	15, // 9: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	3,  // 10: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	2,  // 11: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	16, // 12: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	17, // 13: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	18, // 14: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	19, // 15: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	4,  // 16: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	5,  // 17: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	20, // 18: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	21, // 19: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	17, // 20: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	17, // 21: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	0,  // 22: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	10, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	11, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	12, // 2: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	13, // 3: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	14, // 4: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	15, // 5: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	16, // 6: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	17, // 7: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	18, // 8: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	7,  // 9: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	6,  // 10: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	3,  // 11: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	4,  // 12: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	5,  // 13: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	19, // 14: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	20, // 15: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	21, // 16: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	2,  // 17: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	22, // 18: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	23, // 19: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	24, // 20: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	25, // 21: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	26, // 22: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	27, // 23: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	28, // 24: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	29, // 25: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	8,  // 26: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	9,  // 27: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	30, // 28: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	31, // 29: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	23, // 30: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	32, // 31: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	23, // 32: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	23, // 33: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	0,  // 34: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -1013,6 +1528,8 @@ func file_cordon_v1_message_proto_init() {
 	file_cordon_v1_consensus_proto_init()
 	file_cordon_v1_executor_proto_init()
 	file_cordon_v1_ledger_proto_init()
+	file_cordon_v1_mempool_proto_init()
+	file_cordon_v1_rejoin_proto_init()
 	file_cordon_v1_message_proto_msgTypes[0].OneofWrappers = []any{
 		(*Message_Submission)(nil),
 		(*Message_Receipts)(nil),
@@ -1023,16 +1540,27 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Status)(nil),
 		(*Message_BlockRequest)(nil),
 		(*Message_Blocks)(nil),
-		(*Message_Batches)(nil),
 		(*Message_BatchRequest)(nil),
 		(*Message_IntervalRequest)(nil),
 		(*Message_Approvals)(nil),
+		(*Message_SlowOrderers)(nil),
+		(*Message_CatchUpRequest)(nil),
+		(*Message_CatchUpAnswer)(nil),
+		(*Message_Batches)(nil),
+		(*Message_BatchFetch)(nil),
+		(*Message_Availability)(nil),
+		(*Message_Ping)(nil),
 		(*Message_Attestations)(nil),
 		(*Message_Checkpoint)(nil),
+		(*Message_AnchorRequest)(nil),
+		(*Message_Anchor)(nil),
+		(*Message_HistoryRequest)(nil),
+		(*Message_HistoryPage)(nil),
 		(*Message_Delivery)(nil),
 		(*Message_Release)(nil),
 		(*Message_Probe)(nil),
 		(*Message_Ack)(nil),
+		(*Message_StreamedBatch)(nil),
 		(*Message_Executor)(nil),
 	}
 	type x struct{}
@@ -1041,7 +1569,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -691,7 +691,7 @@ type BlockSummary struct {
 	FirstPosition uint64                 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	// An encoded BlockStamp.
 	Stamp []byte `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// The encoding of query.AuthorList.
+	// The runs of authors, in the encoding of query.ChangeLog.
 	Authors       []byte `protobuf:"bytes,4,opt,name=authors,proto3" json:"authors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -108,6 +108,10 @@ const (
 	Reason_REASON_DEPENDENCY_PENDING Reason = 24
 	// The copy is not encrypted to its block's key.
 	Reason_REASON_WRONG_KEY_EPOCH Reason = 25
+	// The result is larger than the copy reserved. A transaction that writes has executed, and a retry gets its outcome.
+	Reason_REASON_RESERVATION_EXCEEDED Reason = 30
+	// The transaction only reads, and the same submission has been answered at an earlier position.
+	Reason_REASON_REPLAYED Reason = 31
 )
 
 // Enum value maps for Reason.
@@ -135,6 +139,8 @@ var (
 		19: "REASON_BLOCK_STEPS_EXHAUSTED",
 		24: "REASON_DEPENDENCY_PENDING",
 		25: "REASON_WRONG_KEY_EPOCH",
+		30: "REASON_RESERVATION_EXCEEDED",
+		31: "REASON_REPLAYED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":            0,
@@ -159,6 +165,8 @@ var (
 		"REASON_BLOCK_STEPS_EXHAUSTED":  19,
 		"REASON_DEPENDENCY_PENDING":     24,
 		"REASON_WRONG_KEY_EPOCH":        25,
+		"REASON_RESERVATION_EXCEEDED":   30,
+		"REASON_REPLAYED":               31,
 	}
 )
 
@@ -283,7 +291,11 @@ type Result struct {
 	// What the calls emitted, in order; empty unless applied.
 	Events []*Event `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
 	// The detail of a refusal that concerns a contract.
-	Message       string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	Message string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	// With REASON_RESERVATION_EXCEEDED, the reservation that the result needs.
+	RequiredBytes uint32 `protobuf:"varint,7,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
+	// With REASON_EXPIRED, the block's clock era.
+	ClockEra      uint32 `protobuf:"varint,14,opt,name=clock_era,json=clockEra,proto3" json:"clock_era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +372,20 @@ func (x *Result) GetMessage() string {
 	return ""
 }
 
+func (x *Result) GetRequiredBytes() uint32 {
+	if x != nil {
+		return x.RequiredBytes
+	}
+	return 0
+}
+
+func (x *Result) GetClockEra() uint32 {
+	if x != nil {
+		return x.ClockEra
+	}
+	return 0
+}
+
 // Outcome is what a reply reports. A retry gets the first execution's outcome.
 type Outcome struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -370,8 +396,13 @@ type Outcome struct {
 	DependencyPositions []uint64 `protobuf:"varint,4,rep,packed,name=dependency_positions,json=dependencyPositions,proto3" json:"dependency_positions,omitempty"`
 	// Only in a query's page: the Header.added_dependencies of the outcome's block.
 	AddedDependencies []uint64 `protobuf:"fixed64,5,rep,packed,name=added_dependencies,json=addedDependencies,proto3" json:"added_dependencies,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in an outcome record, since format 2: the dependencies that the transaction read.
+	ReadCollections []uint64 `protobuf:"fixed64,6,rep,packed,name=read_collections,json=readCollections,proto3" json:"read_collections,omitempty"`
+	// Only in an outcome record of format 2 that has no result: the transaction was applied, emitted
+	// nothing, and returned these data as existing values of its own position.
+	WrittenValues [][]byte `protobuf:"bytes,7,rep,name=written_values,json=writtenValues,proto3" json:"written_values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -435,6 +466,20 @@ func (x *Outcome) GetDependencyPositions() []uint64 {
 func (x *Outcome) GetAddedDependencies() []uint64 {
 	if x != nil {
 		return x.AddedDependencies
+	}
+	return nil
+}
+
+func (x *Outcome) GetReadCollections() []uint64 {
+	if x != nil {
+		return x.ReadCollections
+	}
+	return nil
+}
+
+func (x *Outcome) GetWrittenValues() [][]byte {
+	if x != nil {
+		return x.WrittenValues
 	}
 	return nil
 }
@@ -795,20 +840,24 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"ciphertext\x12\x1b\n" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x05 \x01(\fR\tpublicKey\"\xf8\x01\n" +
+	"public_key\x18\x05 \x01(\fR\tpublicKey\"\xbc\x02\n" +
 	"\x06Result\x12,\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x12.cordon.v1.VerdictR\averdict\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.cordon.v1.ReasonR\x06reason\x12'\n" +
 	"\x0foperation_index\x18\x03 \x01(\rR\x0eoperationIndex\x12(\n" +
 	"\x06values\x18\x04 \x03(\v2\x10.cordon.v1.ValueR\x06values\x12(\n" +
 	"\x06events\x18\x05 \x03(\v2\x10.cordon.v1.EventR\x06events\x12\x18\n" +
-	"\amessage\x18\x06 \x01(\tR\amessage\"\xe1\x01\n" +
+	"\amessage\x18\x06 \x01(\tR\amessage\x12%\n" +
+	"\x0erequired_bytes\x18\a \x01(\rR\rrequiredBytes\x12\x1b\n" +
+	"\tclock_era\x18\x0e \x01(\rR\bclockEra\"\xb3\x02\n" +
 	"\aOutcome\x12-\n" +
 	"\x12transaction_digest\x18\x01 \x01(\fR\x11transactionDigest\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.cordon.v1.ResultR\x06result\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x121\n" +
 	"\x14dependency_positions\x18\x04 \x03(\x04R\x13dependencyPositions\x12-\n" +
-	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\"\xca\x01\n" +
+	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\x12)\n" +
+	"\x10read_collections\x18\x06 \x03(\x06R\x0freadCollections\x12%\n" +
+	"\x0ewritten_values\x18\a \x03(\fR\rwrittenValues\"\xca\x01\n" +
 	"\tReplyBody\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x121\n" +
@@ -844,7 +893,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x18\n" +
-	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xed\x04\n" +
+	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xa3\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x18\n" +
@@ -868,7 +917,9 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x14REASON_KEY_PROTECTED\x10\x12\x12 \n" +
 	"\x1cREASON_BLOCK_STEPS_EXHAUSTED\x10\x13\x12\x1d\n" +
 	"\x19REASON_DEPENDENCY_PENDING\x10\x18\x12\x1a\n" +
-	"\x16REASON_WRONG_KEY_EPOCH\x10\x19B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x16REASON_WRONG_KEY_EPOCH\x10\x19\x12\x1f\n" +
+	"\x1bREASON_RESERVATION_EXCEEDED\x10\x1e\x12\x13\n" +
+	"\x0fREASON_REPLAYED\x10\x1fB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_reply_proto_rawDescOnce sync.Once

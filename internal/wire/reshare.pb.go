@@ -261,8 +261,10 @@ type ReshareDealing struct {
 	// By recipient index, an HPKE encapsulation and an encrypted ResharePayload.
 	Encapsulations [][]byte `protobuf:"bytes,2,rep,name=encapsulations,proto3" json:"encapsulations,omitempty"`
 	Ciphertexts    [][]byte `protobuf:"bytes,3,rep,name=ciphertexts,proto3" json:"ciphertexts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One entry for each of ResharePayload.key_sub_shares.
+	KeyDealings   []*KeyDealing `protobuf:"bytes,4,rep,name=key_dealings,json=keyDealings,proto3" json:"key_dealings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReshareDealing) Reset() {
@@ -316,19 +318,74 @@ func (x *ReshareDealing) GetCiphertexts() [][]byte {
 	return nil
 }
 
+func (x *ReshareDealing) GetKeyDealings() []*KeyDealing {
+	if x != nil {
+		return x.KeyDealings
+	}
+	return nil
+}
+
+// KeyDealing is the public part of a survivor's sharing of its share of one collection key.
+type KeyDealing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The verification keys of the sub-shares, by recipient index.
+	VerificationKeys [][]byte `protobuf:"bytes,1,rep,name=verification_keys,json=verificationKeys,proto3" json:"verification_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *KeyDealing) Reset() {
+	*x = KeyDealing{}
+	mi := &file_cordon_v1_reshare_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyDealing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyDealing) ProtoMessage() {}
+
+func (x *KeyDealing) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_reshare_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyDealing.ProtoReflect.Descriptor instead.
+func (*KeyDealing) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_reshare_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeyDealing) GetVerificationKeys() [][]byte {
+	if x != nil {
+		return x.VerificationKeys
+	}
+	return nil
+}
+
 // ResharePayload is what a dealer sends one recipient.
 type ResharePayload struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	SubShare []byte                 `protobuf:"bytes,1,opt,name=sub_share,json=subShare,proto3" json:"sub_share,omitempty"`
-	// Only for a replacement.
+	// The dealer's keys without their scalars, in ascending order of collection and key epoch.
 	CollectionSecrets []*CollectionSecret `protobuf:"bytes,2,rep,name=collection_secrets,json=collectionSecrets,proto3" json:"collection_secrets,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// One sub-share for each entry of collection_secrets that has a share.
+	KeySubShares  [][]byte `protobuf:"bytes,3,rep,name=key_sub_shares,json=keySubShares,proto3" json:"key_sub_shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResharePayload) Reset() {
 	*x = ResharePayload{}
-	mi := &file_cordon_v1_reshare_proto_msgTypes[4]
+	mi := &file_cordon_v1_reshare_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +397,7 @@ func (x *ResharePayload) String() string {
 func (*ResharePayload) ProtoMessage() {}
 
 func (x *ResharePayload) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_reshare_proto_msgTypes[4]
+	mi := &file_cordon_v1_reshare_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +410,7 @@ func (x *ResharePayload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResharePayload.ProtoReflect.Descriptor instead.
 func (*ResharePayload) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_reshare_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_reshare_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ResharePayload) GetSubShare() []byte {
@@ -366,6 +423,13 @@ func (x *ResharePayload) GetSubShare() []byte {
 func (x *ResharePayload) GetCollectionSecrets() []*CollectionSecret {
 	if x != nil {
 		return x.CollectionSecrets
+	}
+	return nil
+}
+
+func (x *ResharePayload) GetKeySubShares() [][]byte {
+	if x != nil {
+		return x.KeySubShares
 	}
 	return nil
 }
@@ -391,14 +455,19 @@ const file_cordon_v1_reshare_proto_rawDesc = "" +
 	"\x18encryption_key_signature\x18\x02 \x01(\fR\x16encryptionKeySignature\x12\x18\n" +
 	"\adealing\x18\x03 \x01(\fR\adealing\x12+\n" +
 	"\x11dealing_signature\x18\x04 \x01(\fR\x10dealingSignature\x12\"\n" +
-	"\fconfirmation\x18\x05 \x01(\fR\fconfirmation\"|\n" +
+	"\fconfirmation\x18\x05 \x01(\fR\fconfirmation\"\xb6\x01\n" +
 	"\x0eReshareDealing\x12 \n" +
 	"\vcommitments\x18\x01 \x03(\fR\vcommitments\x12&\n" +
 	"\x0eencapsulations\x18\x02 \x03(\fR\x0eencapsulations\x12 \n" +
-	"\vciphertexts\x18\x03 \x03(\fR\vciphertexts\"y\n" +
+	"\vciphertexts\x18\x03 \x03(\fR\vciphertexts\x128\n" +
+	"\fkey_dealings\x18\x04 \x03(\v2\x15.cordon.v1.KeyDealingR\vkeyDealings\"9\n" +
+	"\n" +
+	"KeyDealing\x12+\n" +
+	"\x11verification_keys\x18\x01 \x03(\fR\x10verificationKeys\"\x9f\x01\n" +
 	"\x0eResharePayload\x12\x1b\n" +
 	"\tsub_share\x18\x01 \x01(\fR\bsubShare\x12J\n" +
-	"\x12collection_secrets\x18\x02 \x03(\v2\x1b.cordon.v1.CollectionSecretR\x11collectionSecretsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x12collection_secrets\x18\x02 \x03(\v2\x1b.cordon.v1.CollectionSecretR\x11collectionSecrets\x12$\n" +
+	"\x0ekey_sub_shares\x18\x03 \x03(\fR\fkeySubSharesB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_reshare_proto_rawDescOnce sync.Once
@@ -412,25 +481,27 @@ func file_cordon_v1_reshare_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_reshare_proto_rawDescData
 }
 
-var file_cordon_v1_reshare_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cordon_v1_reshare_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cordon_v1_reshare_proto_goTypes = []any{
 	(*ReshareTranscript)(nil), // 0: cordon.v1.ReshareTranscript
 	(*ReshareRequest)(nil),    // 1: cordon.v1.ReshareRequest
 	(*ReshareEntry)(nil),      // 2: cordon.v1.ReshareEntry
 	(*ReshareDealing)(nil),    // 3: cordon.v1.ReshareDealing
-	(*ResharePayload)(nil),    // 4: cordon.v1.ResharePayload
-	(*ClusterKeys)(nil),       // 5: cordon.v1.ClusterKeys
-	(*CollectionSecret)(nil),  // 6: cordon.v1.CollectionSecret
+	(*KeyDealing)(nil),        // 4: cordon.v1.KeyDealing
+	(*ResharePayload)(nil),    // 5: cordon.v1.ResharePayload
+	(*ClusterKeys)(nil),       // 6: cordon.v1.ClusterKeys
+	(*CollectionSecret)(nil),  // 7: cordon.v1.CollectionSecret
 }
 var file_cordon_v1_reshare_proto_depIdxs = []int32{
 	2, // 0: cordon.v1.ReshareTranscript.entries:type_name -> cordon.v1.ReshareEntry
-	5, // 1: cordon.v1.ReshareRequest.keys:type_name -> cordon.v1.ClusterKeys
-	6, // 2: cordon.v1.ResharePayload.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 1: cordon.v1.ReshareRequest.keys:type_name -> cordon.v1.ClusterKeys
+	4, // 2: cordon.v1.ReshareDealing.key_dealings:type_name -> cordon.v1.KeyDealing
+	7, // 3: cordon.v1.ResharePayload.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_reshare_proto_init() }
@@ -445,7 +516,7 @@ func file_cordon_v1_reshare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_reshare_proto_rawDesc), len(file_cordon_v1_reshare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

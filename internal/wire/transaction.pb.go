@@ -77,7 +77,144 @@ func (Condition) EnumDescriptor() ([]byte, []int) {
 	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{0}
 }
 
-// Request is the plaintext of a submission.
+// CertifiedRequest is the plaintext of a submission.
+type CertifiedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded Certification of Envelope.signing_key.
+	Certification []byte `protobuf:"bytes,1,opt,name=certification,proto3" json:"certification,omitempty"`
+	// Encoded Transaction messages.
+	Transactions [][]byte `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Each transaction's part of Envelope.result_bytes. The last transaction has no entry, and gets the rest.
+	ResultBytes []uint32 `protobuf:"varint,3,rep,packed,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	// Asks for a share of the steps and the writes that a block reserves for retries.
+	Expensive     bool `protobuf:"varint,4,opt,name=expensive,proto3" json:"expensive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertifiedRequest) Reset() {
+	*x = CertifiedRequest{}
+	mi := &file_cordon_v1_transaction_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertifiedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertifiedRequest) ProtoMessage() {}
+
+func (x *CertifiedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_transaction_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertifiedRequest.ProtoReflect.Descriptor instead.
+func (*CertifiedRequest) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CertifiedRequest) GetCertification() []byte {
+	if x != nil {
+		return x.Certification
+	}
+	return nil
+}
+
+func (x *CertifiedRequest) GetTransactions() [][]byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *CertifiedRequest) GetResultBytes() []uint32 {
+	if x != nil {
+		return x.ResultBytes
+	}
+	return nil
+}
+
+func (x *CertifiedRequest) GetExpensive() bool {
+	if x != nil {
+		return x.Expensive
+	}
+	return false
+}
+
+// Certification lets a short-lived key sign for a credential in one collection.
+type Certification struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded SignedCredential.
+	Credential []byte `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
+	// Unix seconds, compared with block time.
+	NotAfter int64 `protobuf:"varint,2,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	// By the credential's key. It covers the short-lived key, the collection, not_after and the credential.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Certification) Reset() {
+	*x = Certification{}
+	mi := &file_cordon_v1_transaction_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Certification) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Certification) ProtoMessage() {}
+
+func (x *Certification) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_transaction_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Certification.ProtoReflect.Descriptor instead.
+func (*Certification) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Certification) GetCredential() []byte {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
+func (x *Certification) GetNotAfter() int64 {
+	if x != nil {
+		return x.NotAfter
+	}
+	return 0
+}
+
+func (x *Certification) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Request is the plaintext of a submission in format 1.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded SignedCredential.
@@ -94,7 +231,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[0]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +243,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[0]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +256,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{0}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Request) GetCredential() []byte {
@@ -153,7 +290,7 @@ func (x *Request) GetExpensive() bool {
 // Transaction is a list of operations that apply in order, all or nothing.
 type Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With the client's key, identifies the retries of this transaction.
+	// With the client's company and name, identifies the retries of this transaction.
 	IdempotencyKey []byte       `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	Operations     []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
 	// At most one of these is set, instead of operations.
@@ -167,7 +304,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[1]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +316,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[1]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +329,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{1}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Transaction) GetIdempotencyKey() []byte {
@@ -258,7 +395,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[2]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +407,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[2]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +420,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -428,7 +565,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[3]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +577,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[3]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +590,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Get) GetCollection() uint64 {
@@ -481,7 +618,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[4]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +630,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[4]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +643,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Put) GetKey() []byte {
@@ -533,7 +670,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[5]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +682,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[5]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +695,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -581,7 +718,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +730,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +743,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Add) GetKey() []byte {
@@ -650,7 +787,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +799,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +812,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Transfer) GetSource() []byte {
@@ -713,7 +850,7 @@ type Require struct {
 
 func (x *Require) Reset() {
 	*x = Require{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +862,7 @@ func (x *Require) String() string {
 func (*Require) ProtoMessage() {}
 
 func (x *Require) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +875,7 @@ func (x *Require) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Require.ProtoReflect.Descriptor instead.
 func (*Require) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Require) GetCollection() uint64 {
@@ -788,7 +925,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +937,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +950,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Copy) GetCollection() uint64 {
@@ -843,14 +980,16 @@ type Value struct {
 	Exists bool                   `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
 	Data   []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// The position of the last write in the record's collection; zero for the genesis.
-	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// Only between executors: the record has data, which was not loaded.
+	DataOmitted   bool `protobuf:"varint,4,opt,name=data_omitted,json=dataOmitted,proto3" json:"data_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1001,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1014,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Value) GetExists() bool {
@@ -899,11 +1038,29 @@ func (x *Value) GetPosition() uint64 {
 	return 0
 }
 
+func (x *Value) GetDataOmitted() bool {
+	if x != nil {
+		return x.DataOmitted
+	}
+	return false
+}
+
 var File_cordon_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcordon/v1/transaction.proto\x12\tcordon.v1\x1a\x18cordon/v1/contract.proto\x1a\x15cordon/v1/query.proto\x1a\x1acordon/v1/revocation.proto\"\x89\x01\n" +
+	"\x1bcordon/v1/transaction.proto\x12\tcordon.v1\x1a\x18cordon/v1/contract.proto\x1a\x15cordon/v1/query.proto\x1a\x1acordon/v1/revocation.proto\"\x9d\x01\n" +
+	"\x10CertifiedRequest\x12$\n" +
+	"\rcertification\x18\x01 \x01(\fR\rcertification\x12\"\n" +
+	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12!\n" +
+	"\fresult_bytes\x18\x03 \x03(\rR\vresultBytes\x12\x1c\n" +
+	"\texpensive\x18\x04 \x01(\bR\texpensive\"j\n" +
+	"\rCertification\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x01 \x01(\fR\n" +
+	"credential\x12\x1b\n" +
+	"\tnot_after\x18\x02 \x01(\x03R\bnotAfter\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x89\x01\n" +
 	"\aRequest\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +
@@ -970,11 +1127,12 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"collection\x18\x01 \x01(\x06R\n" +
 	"collection\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12\"\n" +
-	"\fdestinations\x18\x03 \x03(\fR\fdestinations\"O\n" +
+	"\fdestinations\x18\x03 \x03(\fR\fdestinations\"r\n" +
 	"\x05Value\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition*\x87\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12!\n" +
+	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted*\x87\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CONDITION_EXISTS\x10\x01\x12\x14\n" +
@@ -995,40 +1153,42 @@ func file_cordon_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cordon_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cordon_v1_transaction_proto_goTypes = []any{
 	(Condition)(0),           // 0: cordon.v1.Condition
-	(*Request)(nil),          // 1: cordon.v1.Request
-	(*Transaction)(nil),      // 2: cordon.v1.Transaction
-	(*Operation)(nil),        // 3: cordon.v1.Operation
-	(*Get)(nil),              // 4: cordon.v1.Get
-	(*Put)(nil),              // 5: cordon.v1.Put
-	(*Delete)(nil),           // 6: cordon.v1.Delete
-	(*Add)(nil),              // 7: cordon.v1.Add
-	(*Transfer)(nil),         // 8: cordon.v1.Transfer
-	(*Require)(nil),          // 9: cordon.v1.Require
-	(*Copy)(nil),             // 10: cordon.v1.Copy
-	(*Value)(nil),            // 11: cordon.v1.Value
-	(*Approval)(nil),         // 12: cordon.v1.Approval
-	(*Inspection)(nil),       // 13: cordon.v1.Inspection
-	(*SignedRevocation)(nil), // 14: cordon.v1.SignedRevocation
-	(*Query)(nil),            // 15: cordon.v1.Query
-	(*Call)(nil),             // 16: cordon.v1.Call
+	(*CertifiedRequest)(nil), // 1: cordon.v1.CertifiedRequest
+	(*Certification)(nil),    // 2: cordon.v1.Certification
+	(*Request)(nil),          // 3: cordon.v1.Request
+	(*Transaction)(nil),      // 4: cordon.v1.Transaction
+	(*Operation)(nil),        // 5: cordon.v1.Operation
+	(*Get)(nil),              // 6: cordon.v1.Get
+	(*Put)(nil),              // 7: cordon.v1.Put
+	(*Delete)(nil),           // 8: cordon.v1.Delete
+	(*Add)(nil),              // 9: cordon.v1.Add
+	(*Transfer)(nil),         // 10: cordon.v1.Transfer
+	(*Require)(nil),          // 11: cordon.v1.Require
+	(*Copy)(nil),             // 12: cordon.v1.Copy
+	(*Value)(nil),            // 13: cordon.v1.Value
+	(*Approval)(nil),         // 14: cordon.v1.Approval
+	(*Inspection)(nil),       // 15: cordon.v1.Inspection
+	(*SignedRevocation)(nil), // 16: cordon.v1.SignedRevocation
+	(*Query)(nil),            // 17: cordon.v1.Query
+	(*Call)(nil),             // 18: cordon.v1.Call
 }
 var file_cordon_v1_transaction_proto_depIdxs = []int32{
-	3,  // 0: cordon.v1.Transaction.operations:type_name -> cordon.v1.Operation
-	12, // 1: cordon.v1.Transaction.approval:type_name -> cordon.v1.Approval
-	13, // 2: cordon.v1.Transaction.inspection:type_name -> cordon.v1.Inspection
-	14, // 3: cordon.v1.Transaction.revocation:type_name -> cordon.v1.SignedRevocation
-	15, // 4: cordon.v1.Transaction.query:type_name -> cordon.v1.Query
-	4,  // 5: cordon.v1.Operation.get:type_name -> cordon.v1.Get
-	5,  // 6: cordon.v1.Operation.put:type_name -> cordon.v1.Put
-	6,  // 7: cordon.v1.Operation.delete:type_name -> cordon.v1.Delete
-	7,  // 8: cordon.v1.Operation.add:type_name -> cordon.v1.Add
-	8,  // 9: cordon.v1.Operation.transfer:type_name -> cordon.v1.Transfer
-	9,  // 10: cordon.v1.Operation.require:type_name -> cordon.v1.Require
-	10, // 11: cordon.v1.Operation.copy:type_name -> cordon.v1.Copy
-	16, // 12: cordon.v1.Operation.call:type_name -> cordon.v1.Call
+	5,  // 0: cordon.v1.Transaction.operations:type_name -> cordon.v1.Operation
+	14, // 1: cordon.v1.Transaction.approval:type_name -> cordon.v1.Approval
+	15, // 2: cordon.v1.Transaction.inspection:type_name -> cordon.v1.Inspection
+	16, // 3: cordon.v1.Transaction.revocation:type_name -> cordon.v1.SignedRevocation
+	17, // 4: cordon.v1.Transaction.query:type_name -> cordon.v1.Query
+	6,  // 5: cordon.v1.Operation.get:type_name -> cordon.v1.Get
+	7,  // 6: cordon.v1.Operation.put:type_name -> cordon.v1.Put
+	8,  // 7: cordon.v1.Operation.delete:type_name -> cordon.v1.Delete
+	9,  // 8: cordon.v1.Operation.add:type_name -> cordon.v1.Add
+	10, // 9: cordon.v1.Operation.transfer:type_name -> cordon.v1.Transfer
+	11, // 10: cordon.v1.Operation.require:type_name -> cordon.v1.Require
+	12, // 11: cordon.v1.Operation.copy:type_name -> cordon.v1.Copy
+	18, // 12: cordon.v1.Operation.call:type_name -> cordon.v1.Call
 	0,  // 13: cordon.v1.Require.condition:type_name -> cordon.v1.Condition
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
@@ -1045,7 +1205,7 @@ func file_cordon_v1_transaction_proto_init() {
 	file_cordon_v1_contract_proto_init()
 	file_cordon_v1_query_proto_init()
 	file_cordon_v1_revocation_proto_init()
-	file_cordon_v1_transaction_proto_msgTypes[2].OneofWrappers = []any{
+	file_cordon_v1_transaction_proto_msgTypes[4].OneofWrappers = []any{
 		(*Operation_Get)(nil),
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
@@ -1055,14 +1215,14 @@ func file_cordon_v1_transaction_proto_init() {
 		(*Operation_Copy)(nil),
 		(*Operation_Call)(nil),
 	}
-	file_cordon_v1_transaction_proto_msgTypes[6].OneofWrappers = []any{}
+	file_cordon_v1_transaction_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_transaction_proto_rawDesc), len(file_cordon_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

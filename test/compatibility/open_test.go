@@ -31,16 +31,31 @@ func TestFixturesOpen(t *testing.T) {
 			}
 			f.StartNodes(f.Nodes...)
 			f.waitForCheckpoint(t)
+			f.upgradeFormat(t)
+			f.rejoinFromSnapshots(t)
 			t.Run("receipt", f.testReceipt)
 			t.Run("records", f.testRecords)
-			t.Run("history", f.testHistory)
-			t.Run("contract", f.testContract)
-			t.Run("revocation", f.testRevocation)
-			t.Run("new transaction", f.testNewTransaction)
-			f.WaitForConvergence()
-			t.Run("audit", f.testAudit)
-			f.CheckLogs()
+			f.checkUpgradedLedger(t)
 		})
+	}
+}
+
+// checkUpgradedLedger runs the final subtests of every fixture. They write to the ledger.
+func (f fixture) checkUpgradedLedger(t *testing.T) {
+	t.Run("history", f.testHistory)
+	t.Run("contract", f.testContract)
+	t.Run("revocation", f.testRevocation)
+	t.Run("new transaction", f.testNewTransaction)
+	f.WaitForConvergence()
+	t.Run("audit", f.testAudit)
+	f.CheckLogs()
+}
+
+// upgradeFormat runs the format change, and requires that a second run finds nothing to do.
+func (f fixture) upgradeFormat(t *testing.T) {
+	harness.RunCommand(t, "dev", "up", "--dir", f.Directory)
+	if output := harness.RunCommand(t, "dev", "up", "--dir", f.Directory); strings.Contains(output, "Upgraded") {
+		t.Errorf("the second start changed the format again:\n%s", output)
 	}
 }
 
@@ -135,8 +150,7 @@ func (f fixture) requireRecords(t *testing.T, company string, selection client.Q
 
 // openClient also returns a context that ends after harness.Timeout.
 func openClient(t *testing.T, profilePath string) (context.Context, *client.Client) {
-	opened := require.Value(client.Open(profilePath))
-	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	opened := harness.OpenClient(t, profilePath)
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	t.Cleanup(cancel)
 	return ctx, opened

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -17,13 +18,12 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
-	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/local"
+	"pinegate.example/cordon/internal/keyring/keyringtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
-	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 	"pinegate.example/cordon/test/harness"
 )
@@ -65,7 +65,12 @@ func collectEvidence(t *testing.T, d *harness.Deployment) map[string]evidence {
 		}))
 		nodeConfig, err := config.LoadNodeConfig(n.GetConfigPath())
 		require.NoError(t, err)
-		e[sourceConfig], e[sourceDecrypted] = wire.Encode(nodeConfig), e.decryptTransactions(t, nodeConfig)
+		directory := require.Value(ledger.NewDirectory(nodeConfig.Directory, crypto.NewSuite()))
+		// An executor decrypts with the help of its peers.
+		peers := d.SelectNodes(func(other local.Node) bool {
+			return other.ID.Cluster() == n.ID.Cluster() && other.ID.Role() == n.ID.Role()
+		})
+		e[sourceConfig], e[sourceDecrypted] = wire.Encode(nodeConfig), e.decryptTransactions(directory, newDecryptor(directory, peers))
 		if n.ID.Role() != ledger.RoleFilter {
 			e[sourceStore] = readStore(t, n)
 		}
@@ -73,7 +78,7 @@ func collectEvidence(t *testing.T, d *harness.Deployment) map[string]evidence {
 	return collected
 }
 
-// readStore returns every version of every key, since files may split or compress them.
+// readStore returns every version of every key, which Pebble's files may split or compress, and the store's other files.
 func readStore(t *testing.T, n local.Node) (content []byte) {
 	options := pebblekv.LogOptions()
 	if n.ID.Role() == ledger.RoleExecutor {
@@ -85,6 +90,12 @@ func readStore(t *testing.T, n local.Node) (content []byte) {
 		content = append(append(content, entry.Key...), entry.Value...)
 		return true
 	}))
+	for _, name := range require.Value(store.GetFiles().List("")) {
+		file := require.Value(store.GetFiles().Open(name))
+		data := make([]byte, file.GetSize())
+		require.NoError(t, errors.Join(file.ReadAt(data, 0), file.Close()))
+		content = append(content, data...)
+	}
 	require.NoError(t, store.Close())
 	return content
 }
@@ -101,31 +112,46 @@ func (e evidence) listMessages() (messages []*wire.Message) {
 	}
 }
 
-// decryptTransactions returns the delivered transactions that the node's keys open, which need not reach its store.
-func (e evidence) decryptTransactions(t *testing.T, nodeConfig *wire.NodeConfig) (content []byte) {
-	directory, err := ledger.NewDirectory(nodeConfig.Directory, crypto.NewSuite())
-	require.NoError(t, err)
-	messages := e.listMessages()
-	for _, secret := range nodeConfig.CollectionSecrets {
-		key, err := seal.NewCollectionKey(secret.Secret)
-		require.NoError(t, err)
-		collection := directory.FindCollection(ledger.CollectionID(secret.Collection))
-		opener := submission.NewOpener(directory, collection, key, secret.KeyEpoch)
-		for _, message := range messages {
-			if delivery := message.GetDelivery(); delivery != nil && message.Collection == secret.Collection {
-				for _, encoded := range slices.Concat(delivery.ShardBatches, delivery.CrossBatches) {
-					batch, err := directory.ParseBatch(collection, encoded)
-					require.NoError(t, err)
-					for _, each := range batch.Submissions {
-						for _, transaction := range opener.Open(each).Transactions {
-							content = append(content, transaction.Encoded...)
-						}
-					}
-				}
+// newDecryptor pools the keys that nodes have for the collections of directory.
+func newDecryptor(directory *ledger.Directory, nodes []local.Node) *keyringtest.Decryptor {
+	var configs []*wire.NodeConfig
+	for _, n := range nodes {
+		configs = append(configs, require.Value(config.ReadNodeConfig(n.GetConfigPath())))
+	}
+	return require.Value(keyringtest.NewDecryptor(directory, configs...))
+}
+
+// decryptTransactions returns the delivered transactions that decryptor opens, which need not reach the node's store.
+func (e evidence) decryptTransactions(directory *ledger.Directory, decryptor *keyringtest.Decryptor) (content []byte) {
+	for _, each := range e.listSubmissions(directory) {
+		if opened := decryptor.Open(each); opened != nil {
+			for _, transaction := range opened.Transactions {
+				content = append(content, transaction.Encoded...)
 			}
 		}
 	}
 	return content
+}
+
+// listEnteringBatches returns the batches that message carries into the firewall.
+func listEnteringBatches(message *wire.Message) [][]byte {
+	delivery := message.GetDelivery()
+	batches := slices.Concat(delivery.GetShardBatches(), delivery.GetCrossBatches(), [][]byte{message.GetStreamedBatch().GetBatch()})
+	return slices.DeleteFunc(batches, func(batch []byte) bool { return len(batch) == 0 })
+}
+
+// listSubmissions returns the distinct submissions that the node has seen enter the firewall.
+func (e evidence) listSubmissions(directory *ledger.Directory) map[ledger.SubmissionID]*ledger.Submission {
+	submissions := map[ledger.SubmissionID]*ledger.Submission{}
+	for _, message := range e.listMessages() {
+		for _, encoded := range listEnteringBatches(message) {
+			batch := require.Value(directory.ParseBatch(directory.FindCollection(ledger.CollectionID(message.Collection)), encoded))
+			for _, each := range batch.Submissions {
+				submissions[ledger.ComputeSubmissionID(each.Encoded)] = each
+			}
+		}
+	}
+	return submissions
 }
 
 // listCiphertexts returns a sample of each request and each reply of a collection that passed between the node and a client.

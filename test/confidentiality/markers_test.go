@@ -193,7 +193,13 @@ func (c *consortium) checkCollection(collection *markedCollection, collected map
 		requirePresent(n, sourceConfig, "the name", names)
 		requirePresent(n, sourceStatus, "the name", names)
 		requirePresent(n, sourceMessages, "the ID", ids)
-		requirePresent(n, sourceMessages, "a reply's ciphertext", replies)
+		// A node gets a bundle's body only while a client behind it waits, which one node of each tier must have seen.
+		if !slices.ContainsFunc(c.Nodes, func(peer local.Node) bool {
+			isSameTier := peer.ID.Cluster() == n.ID.Cluster() && peer.ID.Role() == n.ID.Role() && peer.ID.Row() == n.ID.Row()
+			return isSameTier && slices.Contains(collected[peer.Name].findSources(replies), sourceMessages)
+		}) {
+			c.t.Errorf("control: the tier of %s lacks a reply's ciphertext of %s in its messages", n.Name, collection.Name)
+		}
 		if n.ID.Role() == ledger.RoleExecutor {
 			requirePresent(n, sourceStore, "the marker", markers)
 			requirePresent(n, sourceDecrypted, "the marker", markers)

@@ -33,15 +33,14 @@ func TestContracts(t *testing.T) {
 	t.Run("search of replaced versions", c.testSearchAsksEachShardOnce)
 	t.Run("upgrade during that search", c.testUpgradeDuringSearch)
 	t.Run("expensive calls", c.testExpensiveCalls)
+	t.Run("reviewed approval", c.testReviewedApproval)
 	// The deployment's methods fail t, so the faults run in no subtest.
 	c.testUpgradesUnderFaults(t)
 }
 
 // openClient returns a client with an empty cache. Only index 0 administers contracts.
 func (c consortium) openClient(t *testing.T, company string, index int) *client.Client {
-	opened := require.Value(client.Open(c.GetClientProfilePath(company, index)))
-	t.Cleanup(func() { require.NoError(t, opened.Close()) })
-	return opened
+	return harness.OpenClient(t, c.GetClientProfilePath(company, index))
 }
 
 func newContext(t *testing.T) context.Context {

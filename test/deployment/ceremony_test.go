@@ -18,6 +18,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/keyring/keyringtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
@@ -175,9 +176,12 @@ func checkKeysExistOnlyInBundles(t *testing.T, root string, o operator) {
 			}
 		}
 		for _, secret := range nodeConfig.CollectionSecrets {
-			for _, holder := range append(findFiles(t, o.directory, secret.Secret), findFiles(t, filepath.Join(root, "exchange"), secret.Secret)...) {
-				if !strings.Contains(filepath.Base(filepath.Dir(holder)), "-executor") {
-					t.Errorf("%s holds a collection secret", holder)
+			if paths := findFiles(t, o.directory, secret.Share.Scalar); !slices.Equal(paths, []string{path}) {
+				t.Errorf("a collection key share of %s is in %v", path, paths)
+			}
+			for _, directory := range []string{o.directory, filepath.Join(root, "exchange")} {
+				if paths := require.Value(keyringtest.FindWholeKey(directory, secret.Share.PublicKey)); len(paths) > 0 {
+					t.Errorf("a whole collection key is in %v", paths)
 				}
 			}
 		}
@@ -200,7 +204,7 @@ func checkRivalCollectionIsHidden(t *testing.T, maker, supplier operator) {
 	secretIndex := slices.IndexFunc(executor.CollectionSecrets, func(secret *wire.CollectionSecret) bool { return secret.Collection == uint64(collection.ID) })
 	id := uint64(collection.ID)
 	for _, needle := range [][]byte{
-		[]byte(rivalCollection), collection.PublicKey, executor.CollectionSecrets[secretIndex].Secret, strconv.AppendUint(nil, id, 10),
+		[]byte(rivalCollection), collection.PublicKey, executor.CollectionSecrets[secretIndex].Share.MacKey, strconv.AppendUint(nil, id, 10),
 	} {
 		if len(findFiles(t, supplier.directory, needle)) == 0 {
 			t.Fatalf("the search does not find %q in the supplier's own files", needle)

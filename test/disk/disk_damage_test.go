@@ -48,7 +48,7 @@ func TestNodesRejoinWithDamagedDisk(t *testing.T) {
 		quarantine quarantine
 	}{
 		{"old", twoSeats, restoreOldCopy, quarantineForbidden},
-		{"empty", twoSeats, harness.EraseDisk, quarantineForbidden},
+		{"empty", twoSeats, func(t *testing.T, dataDirectory string) { harness.EraseDisk(t, dataDirectory) }, quarantineForbidden},
 		{"flipped_table", oneSeat, flipTableBytes, quarantineRequired},
 		{"flipped_log", oneSeat, flipLogBytes, quarantineRequiredIfSynced},
 		{"truncated_log", oneSeat, truncateLog, quarantineAllowed},
@@ -95,7 +95,7 @@ func TestNodesRejoinWithDamagedDisk(t *testing.T) {
 }
 
 // listRedundantPeers returns the peers without which progress needs each of
-// nodes: one executor, one voter, or 2f of a cluster that only follows.
+// nodes: one executor or one orderer of its cluster.
 func listRedundantPeers(d *harness.Deployment, nodes []local.Node) (peers []local.Node) {
 	for _, node := range nodes {
 		cluster, index := node.ID.Cluster(), node.ID.Index()
@@ -104,9 +104,6 @@ func listRedundantPeers(d *harness.Deployment, nodes []local.Node) (peers []loca
 			continue
 		}
 		peers = append(peers, d.GetNode(cluster.Orderer((index+1)%4)))
-		if isFollower(d, node) {
-			peers = append(peers, d.GetNode(cluster.Orderer((index+2)%4)))
-		}
 	}
 	return peers
 }

@@ -23,9 +23,7 @@ func TestOneDamagedBlockIsDetectedWhenRead(t *testing.T) {
 		t.Run(reader, func(t *testing.T) {
 			d := harness.Start(t, harness.NewWorkload(harness.Topology{Companies: []string{"maker"}, ShardCount: 1}), harness.UseFrequentCheckpoints)
 			target, intact, other := d.GetNode(cluster.Executor(0)), d.GetNode(cluster.Executor(1)), d.GetNode(cluster.Executor(2))
-			c, err := client.Open(d.GetClientProfilePath("maker", 0))
-			require.NoError(t, err)
-			defer func() { require.NoError(t, c.Close()) }()
+			c := harness.OpenClient(t, d.GetClientProfilePath("maker", 0))
 			submit := func(operation client.Operation) *client.Receipt {
 				ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 				defer cancel()
@@ -34,18 +32,23 @@ func TestOneDamagedBlockIsDetectedWhenRead(t *testing.T) {
 				return receipt
 			}
 			// Each of these values fills a data block, and 24 of them pass a checkpoint.
+			keyCount := 0
 			writeOtherRecords := func() {
-				for index := range 24 {
-					submit(client.Put("other/"+strconv.Itoa(index), bytes.Repeat([]byte{'x'}, 5000)))
+				for range 24 {
+					keyCount++
+					submit(client.Put("other/"+strconv.Itoa(keyCount), bytes.Repeat([]byte{'x'}, 5000)))
 				}
 				d.WaitForConvergence()
 			}
 			value := bytes.Repeat([]byte("cold-value"), 500)
 			submit(client.Put("cold", value))
-			writeOtherRecords()
+			// A start reads the end of the value log, so the value must be before that. A snapshot reads every
+			// value, but each one needs four times the keys of the last: about 24, 100 and then 400.
+			for range 8 {
+				writeOtherRecords()
+			}
 
 			require.NoError(t, local.StopNodes(target))
-			// Every copy of the value is damaged: that in the record, and that in the block record.
 			flipByteOfEachCopy(t, target.GetDataDirectory(), value)
 			d.StartNodes(target)
 			writeOtherRecords()
@@ -69,7 +72,9 @@ func TestOneDamagedBlockIsDetectedWhenRead(t *testing.T) {
 			if actual := submit(client.Get("cold")).Values[0].Data; !bytes.Equal(actual, value) {
 				t.Fatalf("the record has %d bytes that differ from the written ones", len(actual))
 			}
-			d.CheckLogs(target)
+			if d.CheckLogs(target); strings.Contains(d.ReadLog(target), "continuing from an empty one") {
+				t.Error("one damaged value cost the whole store")
+			}
 			if log := d.ReadLog(other); strings.Contains(log, "misbehav") {
 				t.Fatalf("executor 2 received invalid data:\n%s", log)
 			}
@@ -80,7 +85,7 @@ func TestOneDamagedBlockIsDetectedWhenRead(t *testing.T) {
 func flipByteOfEachCopy(t *testing.T, dataDirectory string, value []byte) {
 	moveLogIntoTable(t, dataDirectory)
 	copyCount := 0
-	for _, path := range append(listNonemptyFiles(dataDirectory, "*.sst"), listNonemptyFiles(dataDirectory, "*.blob")...) {
+	for _, path := range listNonemptyFiles(dataDirectory, "*.*") {
 		rewriteFile(t, path, func(content []byte) []byte {
 			for offset := bytes.Index(content, value); offset >= 0; offset = bytes.Index(content, value) {
 				flipByte(content, offset+len(value)/2)

@@ -164,7 +164,12 @@ func (c *caller) validateResponse(t *testing.T, response *http.Response, content
 	if contentType == "" && len(content) == 0 && c.findNode(pointer)["content"] == nil {
 		return
 	}
-	if pointer += "/content/" + escapePointer(contentType); c.findNode(pointer) == nil {
+	section := "/content/"
+	if contentType == "application/x-ndjson" {
+		section = "/x-stream-content/"
+	}
+	pointer += section + escapePointer(contentType)
+	if c.findNode(pointer) == nil {
 		t.Fatalf("%s answered %d, but the specification has no %s", response.Request.URL.Path, response.StatusCode, pointer)
 	}
 	if c.findNode(pointer+"/schema") != nil {

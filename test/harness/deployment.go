@@ -183,7 +183,7 @@ func (d *Deployment) ReadLog(node local.Node) string {
 }
 
 // EraseDisk leaves the data directory of a stopped node empty.
-func EraseDisk(t *testing.T, dataDirectory string) {
+func EraseDisk(t testing.TB, dataDirectory string) {
 	t.Helper()
 	require.NoError(t, os.RemoveAll(dataDirectory))
 	require.NoError(t, os.Mkdir(dataDirectory, 0o700))

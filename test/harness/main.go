@@ -53,9 +53,10 @@ func exitProcess(exitCode int) {
 	os.Exit(exitCode)
 }
 
-// BuildExecutable builds a main package, once per process, and returns its path.
+// BuildExecutable builds a main package, once per process, and returns its path. Under -short it skips the test.
 func BuildExecutable(t testing.TB, importPath string) string {
 	t.Helper()
+	require.SkipIfShort(t)
 	if buildDirectory == "" {
 		t.Fatal("TestMain does not call harness.Main")
 	}

@@ -19,9 +19,10 @@ var shouldKeepFiles = flag.Bool("keep", false, "keep the deployment directories 
 var deploymentSlots = make(chan struct{}, min(2, 1+runtime.NumCPU()/8))
 
 // ReserveMachine marks a test as parallel, waits until the machine has capacity
-// for another deployment, and returns a temporary directory for it.
+// for another deployment, and returns a temporary directory for it. Under -short it skips the test.
 func ReserveMachine(t testing.TB) (directory string) {
 	t.Helper()
+	require.SkipIfShort(t)
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
 	}

@@ -3,6 +3,8 @@ package harness
 import (
 	"testing"
 	"time"
+
+	"pinegate.example/cordon/internal/timing"
 )
 
 // Timeout bounds each wait. It detects a stall, and is no latency requirement.
@@ -22,7 +24,8 @@ func WaitUntil(t testing.TB, check func() error) {
 func waitWithTimeout(t testing.TB, timeout time.Duration, check func() error) {
 	t.Helper()
 	deadline := time.Now().Add(timeout)
-	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+	backoff := timing.Backoff{Initial: minPollInterval, Max: maxPollInterval}
+	for {
 		err := check()
 		if err == nil {
 			return
@@ -30,6 +33,6 @@ func waitWithTimeout(t testing.TB, timeout time.Duration, check func() error) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timeout after %s: %v", timeout, err)
 		}
-		time.Sleep(interval)
+		time.Sleep(backoff.GetNextDelay())
 	}
 }

@@ -3,6 +3,7 @@ package measure
 import (
 	"bytes"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,8 +27,9 @@ import (
 const (
 	linesContentType = "application/x-ndjson"
 	maxCallerCount   = 1024
-	throughputWindow = time.Second
 )
+
+var throughputWindow = flag.Duration("throughput-window", time.Second, "`duration` of each measurement of a rate in Gateway")
 
 // gatewayExperiment adds a gateway process with the SDK client's profile.
 type gatewayExperiment struct {
@@ -176,7 +178,7 @@ func (e *gatewayExperiment) compareThroughput(callerCount int) {
 			for callerIndex := range callerCount {
 				group.Go(func() (err error) {
 					key, response := fmt.Sprint(prefix, callerIndex), new(bytes.Buffer)
-					for ; err == nil && time.Since(startedAt) < throughputWindow; completedCount.Add(1) {
+					for ; err == nil && time.Since(startedAt) < *throughputWindow; completedCount.Add(1) {
 						err = submit(key, response)
 					}
 					return err

@@ -54,6 +54,11 @@ func startExperiment(b *testing.B) *experiment {
 }
 
 func prepareExperiment(b *testing.B) *experiment {
+	return &experiment{Deployment: harness.Prepare(b, loadWorkload(b)), b: b}
+}
+
+// loadWorkload returns the workload that the flags select, with one endless phase.
+func loadWorkload(b *testing.B) *workload.Workload {
 	w, err := workload.Load(cmp.Or(*workloadPath, harness.GetRepositoryPath(b, "workloads/smoke.json")))
 	if err == nil {
 		w, err = w.Scale(workload.Scales{Records: *recordScale, Rate: 1, Duration: 1})
@@ -63,7 +68,7 @@ func prepareExperiment(b *testing.B) *experiment {
 	}
 	w.Phases = w.Phases[len(w.Phases)-1:]
 	w.Phases[0].DurationSeconds, w.Phases[0].Rate = workload.MaxPhaseSeconds, cmp.Or(*rate, w.Phases[0].Rate)
-	return &experiment{Deployment: harness.Prepare(b, w), b: b}
+	return w
 }
 
 func (e *experiment) start() {
@@ -92,6 +97,11 @@ func (e *experiment) runRounds(injectFault func(roundIndex int) (removeFault fun
 		time.Sleep(time.Second)
 		removeFault()
 	}
+	return rounds, e.finishHistory()
+}
+
+// finishHistory ends the load, and returns the checked history.
+func (e *experiment) finishHistory() (entries []*history.Entry) {
 	e.load.FinishAndCheck(e.lyingNodes...)
 	if err := history.ReadFile(e.b.Context(), e.load.HistoryPath, func(_ int, entry *history.Entry) error {
 		entries = append(entries, entry)
@@ -99,7 +109,7 @@ func (e *experiment) runRounds(injectFault func(roundIndex int) (removeFault fun
 	}); err != nil {
 		e.b.Fatal(err)
 	}
-	return rounds, entries
+	return entries
 }
 
 // fault is a way to take nodes out of service and to bring them back.

@@ -7,11 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 )
 
 // mutation disables one check by replacing text that occurs once in a file.
@@ -45,11 +42,16 @@ func (m mutation) writeOverlay(directory string) (string, error) {
 		return "", err
 	}
 	sourcePath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {m.path: sourcePath}})
+	originalPath, err := filepath.Abs(m.path)
+	if err != nil {
+		return "", err
+	}
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {originalPath: sourcePath}})
 	return overlayPath, errors.Join(err, os.WriteFile(sourcePath, content, 0o600), os.WriteFile(overlayPath, overlay, 0o600))
 }
 
-// findCatchingTests tests packages in order, and returns the failed tests of the first that has any.
+// findCatchingTests returns the first tests of packages that fail an assertion.
+// A panic may be an accident of the mutation, so it counts only for a check in panicGuards.
 func (m mutation) findCatchingTests(ctx context.Context, packages []string) ([]string, error) {
 	directory, err := os.MkdirTemp("", "mutation")
 	if err != nil {
@@ -60,36 +62,26 @@ func (m mutation) findCatchingTests(ctx context.Context, packages []string) ([]s
 	if err != nil {
 		return nil, err
 	}
-	for _, packagePath := range packages {
-		if failed, err := listFailedTests(ctx, packagePath, "-overlay", overlayPath); err != nil || len(failed) > 0 {
-			return failed, err
+	panickedByPackage := map[string][]string{}
+	for _, run := range listTestRuns(packages, overlayPath) {
+		// A panic ends the test binary, so the package's other tests need another run.
+		for {
+			run.skippedTests = panickedByPackage[run.packagePath]
+			result, err := run.runTests(ctx)
+			if err != nil {
+				return nil, err
+			}
+			if len(result.failedTests) == 0 {
+				break
+			}
+			if !result.hasPanicked || slices.Contains(panicGuards, m.check) {
+				return run.qualifyNames(result.failedTests), run.checkBaseline(ctx, result.failedTests)
+			}
+			panickedByPackage[run.packagePath] = append(run.skippedTests, result.failedTests...)
 		}
 	}
-	return nil, nil
-}
-
-var (
-	failurePattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
-	// crashPattern finds the last test that started before a panic on another goroutine.
-	crashPattern = regexp.MustCompile(`(?s).*=== RUN +(\w+).*\npanic: runtime error`)
-)
-
-// listFailedTests returns an error if the run fails without a failed test, as after a build error or a timeout.
-func listFailedTests(ctx context.Context, packagePath string, flags ...string) (failed []string, err error) {
-	arguments := slices.Concat([]string{"test", "-v", "-failfast", "-vet=off"}, flags, []string{"./" + packagePath})
-	output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput()
-	if err == nil {
-		return nil, nil
+	if len(panickedByPackage) > 0 {
+		return nil, fmt.Errorf("no assertion fails, but these tests panic: %v", panickedByPackage)
 	}
-	matches := failurePattern.FindAllSubmatch(output, -1)
-	if matches == nil {
-		matches = crashPattern.FindAllSubmatch(output, 1)
-	}
-	if matches == nil {
-		return nil, fmt.Errorf("test %s: %w\n%s", packagePath, err, output[max(0, len(output)-2000):])
-	}
-	for _, match := range matches {
-		failed = append(failed, strings.TrimPrefix(packagePath, "internal/")+"."+string(match[1]))
-	}
-	return failed, nil
+	return nil, errors.New("no test fails")
 }

@@ -74,5 +74,5 @@ func (c *consortium) checkInvalidBackups(node local.Node, foreignPath string) {
 	require.NoError(c.t, err)
 	defer func() { _ = archive.Close() }()
 	require.NoError(c.t, os.CopyFS(node.GetDataDirectory(), archive))
-	expectFailure(c.t, `found version "1-backup"`, "node", "--config", node.GetConfigPath())
+	expectFailure(c.t, `found version "2-backup"`, "node", "--config", node.GetConfigPath())
 }

@@ -17,9 +17,7 @@ func (c *consortium) openClient(company, name, flags string) *client.Client {
 	c.t.Helper()
 	path := c.getPath(company + "." + name + ".json")
 	c.runAs(company, "client issue --name %s --output %s %s", name, path, flags)
-	opened := require.Value(client.Open(path))
-	c.t.Cleanup(func() { _ = opened.Close() })
-	return opened
+	return harness.OpenClient(c.t, path)
 }
 
 // applyTransaction requires that the operations apply.

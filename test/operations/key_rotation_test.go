@@ -7,6 +7,7 @@ import (
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/keyring/keyringtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
@@ -43,14 +44,17 @@ func TestOperationsRotateCollectionKeys(t *testing.T) {
 	for _, secret := range require.Value(config.ReadNodeConfig(emptied.GetConfigPath())).CollectionSecrets {
 		for _, node := range c.Nodes {
 			if node.ID.Role() != ledger.RoleExecutor && secret.KeyEpoch > 0 {
-				c.expectNoFileHolds(filepath.Dir(node.GetConfigPath()), secret.Secret)
+				c.expectNoFileHolds(filepath.Dir(node.GetConfigPath()), secret.Share.MacKey)
 				if node.Company == "supplier" {
-					c.expectNoFileHolds(filepath.Join(updates, node.Name), secret.Secret)
+					c.expectNoFileHolds(filepath.Join(updates, node.Name), secret.Share.MacKey)
 				}
 			}
 		}
-		for _, directory := range []string{exchange, c.GetCompanyDirectory("maker"), c.GetCompanyDirectory("supplier")} {
-			c.expectNoFileHolds(directory, secret.Secret)
+		for _, directory := range []string{exchange, updates, c.GetCompanyDirectory("maker"), c.GetCompanyDirectory("supplier")} {
+			c.expectNoFileHolds(directory, secret.Share.Scalar)
+		}
+		if paths := require.Value(keyringtest.FindWholeKey(c.getPath(), secret.Share.PublicKey)); len(paths) > 0 {
+			t.Errorf("the whole key of key epoch %d is in %v", secret.KeyEpoch, paths)
 		}
 	}
 	harness.RunCommand(t, "dev", "apply", "--dir", c.Directory, updates)

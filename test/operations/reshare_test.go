@@ -65,7 +65,11 @@ func TestOperationsReplaceExecutor(t *testing.T) {
 		c.expectNoFileHolds(c.getPath(), oldConfigs[index].ReleaseShare)
 		for _, carried := range []string{c.GetCompanyDirectory("maker"), c.getPath("replacement")} {
 			c.expectNoFileHolds(carried, newConfigs[index].ReleaseShare)
-			c.expectNoFileHolds(carried, newConfigs[index].CollectionSecrets[0].Secret)
+			c.expectNoFileHolds(carried, newConfigs[index].CollectionSecrets[0].Share.Scalar)
+			c.expectNoFileHolds(carried, newConfigs[index].CollectionSecrets[0].Share.MacKey)
+		}
+		for _, secret := range oldConfigs[index].CollectionSecrets {
+			c.expectNoFileHolds(c.getPath(), secret.Share.Scalar)
 		}
 	}
 	for _, filter := range readConfigs(c.SelectNodes(func(node local.Node) bool { return node.Company == "maker" && node.ID.Role() == ledger.RoleFilter })) {

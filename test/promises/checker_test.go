@@ -58,6 +58,7 @@ type checker struct {
 func checkHistory(l layout, h history) []violation {
 	calls := slices.SortedFunc(slices.Values(h.Calls), func(a, b *call) int { return cmp.Compare(a.End, b.End) })
 	c := &checker{layout: l, logs: map[string][]execution{}, records: newStore(l), observations: collectObservations(calls)}
+	c.records.recordPeriods(calls)
 	byRequest := map[*request][]*call{}
 	for _, each := range calls {
 		c.checkOutcome(each)
@@ -75,6 +76,9 @@ func checkHistory(l layout, h history) []violation {
 		for _, dependency := range l.listDependencies(name) {
 			c.checkDependency(c.logs[name], dependency)
 		}
+	}
+	for _, attempts := range byRequest {
+		c.checkResolved(attempts)
 	}
 	c.checkOwnWrites(calls)
 	for _, each := range h.Queries {
@@ -110,12 +114,9 @@ func (c *checker) checkOutcome(each *call) {
 // collectExecutions adds the executions of one request, whose calls are ordered by End.
 func (c *checker) collectExecutions(attempts []*call) {
 	r := attempts[0].Request
-	attempts = slices.DeleteFunc(attempts, func(each *call) bool { return each.Status == client.StatusNotSent })
+	attempts = selectSentCalls(attempts)
 	if len(attempts) == 0 {
 		return
-	}
-	if r.isSendable(c.layout) && r.isAuthorized() && r.Credential.Revocation == nil && !slices.ContainsFunc(attempts, (*call).hasReceipt) {
-		c.addViolation(promiseResolved, "%s", attempts[len(attempts)-1])
 	}
 	earliestStart := slices.MinFunc(attempts, func(a, b *call) int { return cmp.Compare(a.Start, b.Start) }).Start
 	var first *call
@@ -132,6 +133,36 @@ func (c *checker) collectExecutions(attempts []*call) {
 			c.addViolation(promiseAtMostOnce, "%s differs from the first receipt, %s", each, first)
 		}
 	}
+}
+
+// selectSentCalls returns the calls that may have sent their request.
+func selectSentCalls(calls []*call) []*call {
+	return slices.DeleteFunc(slices.Clone(calls), func(each *call) bool { return each.Status == client.StatusNotSent })
+}
+
+// checkResolved requires a receipt for a valid request that may have been sent. Its calls are ordered by End.
+func (c *checker) checkResolved(attempts []*call) {
+	r, sent := attempts[0].Request, selectSentCalls(attempts)
+	isValid := r.isSendable(c.layout) && r.isAuthorized() && r.Credential.Revocation == nil
+	if !isValid || len(sent) == 0 || slices.ContainsFunc(sent, (*call).hasReceipt) || c.isProvedUncallable(attempts) {
+		return
+	}
+	last := attempts[len(attempts)-1]
+	c.addViolation(promiseResolved, "%s; the last call is %s with problem code %q, and the last generation is %d",
+		sent[len(sent)-1], last, last.ProblemCode, c.records[r.Collection].generation)
+}
+
+// isProvedUncallable reports whether a request only seemed sent because its HTTP caller timed out. After the last
+// timeout, the gateway must have refused it for a missing function, and the model must agree that it never existed.
+func (c *checker) isProvedUncallable(attempts []*call) bool {
+	r, sent := attempts[0].Request, selectSentCalls(attempts)
+	code := c.records[r.Collection].findUncallableCode(r)
+	if code == "" || slices.ContainsFunc(sent, func(each *call) bool { return each.Reason != reasonNoResponse }) {
+		return false
+	}
+	return slices.ContainsFunc(attempts, func(each *call) bool {
+		return each.ProblemCode == code && each.Start >= sent[len(sent)-1].End
+	})
 }
 
 func (c *checker) checkOrder(log []execution) {

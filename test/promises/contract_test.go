@@ -23,9 +23,10 @@ const (
 )
 
 // contractSource follows the assignment of GENERATION. Each upgrade changes the first key,
-// and so often the replying shard, the protected prefixes and the result.
+// and so often the replying shard, the protected prefixes and the result. No request
+// writes under "unwritten/", so that prefix must never delay an upgrade.
 const contractSource = `
-PROTECTED_PREFIXES = ["stock/", "item/9"] if GENERATION % 2 else ["stock/"]
+PROTECTED_PREFIXES = ["stock/", "item/9"] if GENERATION % 2 else ["stock/", "unwritten/"]
 
 def compute_stock_key(args):
     return "stock/%d" % ((args["amount"] + GENERATION) % 4)
@@ -66,29 +67,82 @@ func buildArguments(r *request, o operation) map[string]any {
 
 func computeStockKey(o operation, generation int64) string { return stockKeys[(o.Amount+generation)%4] }
 
+type approval struct {
+	generation int64
+	position   uint64
+}
+
 // contractState is the model of a collection's one contract.
 type contractState struct {
+	periods   map[*request]period
 	members   []string
-	approvals map[string]int64
+	approvals map[string]approval
 	// generation is that of the installed source, or 0.
-	generation            int64
-	wasAnyFunctionRemoved bool
+	generation                   int64
+	wasAnyFunctionRemoved        bool
+	wasOptionalFunctionInstalled bool
 }
 
-func (s *contractState) approveGeneration(company string, generation int64) {
-	s.approvals[company] = generation
-	if !slices.ContainsFunc(s.members, func(member string) bool { return s.approvals[member] != generation }) {
-		s.generation, s.wasAnyFunctionRemoved = generation, s.wasAnyFunctionRemoved || !hasOptionalFunction(generation)
+// approveGeneration is the model of the approval c. If the generation protects a new key of a shared collection, writes that were
+// only attempted can delay it, so the model accepts a refusal or no installation if a request declared such a write.
+// It never accepts an early installation.
+func (s *collectionState) approveGeneration(c *call, generation int64) client.Reason {
+	isAdded := func(key string) bool { return isProtectedBy(generation, key) && !s.isProtected(key) }
+	mayBeDelayed := len(s.members) > 1 && (isAdded("stock/0") || isAdded("item/9"))
+	company := c.Request.Credential.Company
+	if mayBeDelayed && c.Reason == client.ReasonConditionFailed && s.hasDeclaredWrite(isAdded, s.periods[c.Request].start, c.End) {
+		delete(s.approvals, company)
+		return c.Reason
 	}
+	s.approvals[company] = approval{generation, c.Position}
+	writePosition := uint64(0)
+	for key, versions := range s.versions {
+		if isAdded(key) {
+			writePosition = max(writePosition, versions[len(versions)-1].Position)
+		}
+	}
+	isMissing := func(member string) bool {
+		return s.approvals[member].generation != generation || s.approvals[member].position < writePosition
+	}
+	if slices.ContainsFunc(s.members, isMissing) {
+		return ""
+	}
+	if c.IsAwaitingMembers {
+		if !mayBeDelayed || !s.hasDeclaredWrite(isAdded, s.findProposalStart(c, generation), c.End) {
+			return "installation without pending approvals"
+		}
+		return ""
+	}
+	s.generation, s.wasAnyFunctionRemoved = generation, s.wasAnyFunctionRemoved || !hasOptionalFunction(generation)
+	s.wasOptionalFunctionInstalled = s.wasOptionalFunctionInstalled || hasOptionalFunction(generation)
+	return ""
 }
 
-func (s *contractState) isProtected(key string) bool {
-	return s.generation > 0 && strings.HasPrefix(key, "stock/") || s.generation%2 == 1 && key == "item/9"
+func isProtectedBy(generation int64, key string) bool {
+	return generation > 0 && strings.HasPrefix(key, "stock/") || generation%2 == 1 && key == "item/9"
+}
+
+func (s *contractState) isProtected(key string) bool { return isProtectedBy(s.generation, key) }
+
+// findUncallableCode returns the problem code with which a gateway refuses r, if r calls a function that no installed
+// generation has had. No client can encode such a request. For any other request it returns "".
+func (s *contractState) findUncallableCode(r *request) string {
+	switch {
+	case s.generation == 0 && r.hasOperation("call"):
+		return codeUnknownContract
+	case !s.wasOptionalFunctionInstalled && r.callsOptionalFunction():
+		return codeInvalidRequest
+	}
+	return ""
+}
+
+func (r *request) callsOptionalFunction() bool {
+	return slices.ContainsFunc(r.Operations, func(o operation) bool { return o.Function == optionalFunction })
 }
 
 // findRemovedFunction returns the index of r's first call if some upgrade has removed a function that r calls, and otherwise -1.
 func (s *contractState) findRemovedFunction(r *request) int {
-	if !s.wasAnyFunctionRemoved || !slices.ContainsFunc(r.Operations, func(o operation) bool { return o.Function == optionalFunction }) {
+	if !s.wasAnyFunctionRemoved || !r.callsOptionalFunction() {
 		return -1
 	}
 	return slices.IndexFunc(r.Operations, func(o operation) bool { return o.Kind == "call" })
@@ -131,14 +185,18 @@ func approveGeneration(ctx context.Context, s *session, r *request) (*client.Rec
 	return approval.Receipt, nil
 }
 
+func buildApproval(owner *credential, collection string, generation int64) *request {
+	return &request{
+		Credential: owner, Collection: collection, IdempotencyKey: fmt.Sprint("approval-", generation),
+		Operations: []operation{{Kind: "approve", Amount: generation}},
+	}
+}
+
 // upgradeContract has members approve one generation per interval, and resolves each approval before the next.
 func (r *recorder) upgradeContract(ctx context.Context, members []*worker, interval time.Duration) {
 	for generation := int64(1); generation <= maxGeneration && ctx.Err() == nil; generation++ {
 		for _, w := range members {
-			a := r.submitRequest(w.primary, &request{
-				Credential: w.primary.credential, Collection: w.flow.collection, IdempotencyKey: fmt.Sprint("approval-", generation),
-				Operations: []operation{{Kind: "approve", Amount: generation}},
-			}, finalTimeout)
+			a := r.submitRequest(w.primary, buildApproval(w.primary.credential, w.flow.collection, generation), finalTimeout)
 			if a.Status == client.StatusUnknown {
 				r.resolveAttempt(a, finalTimeout)
 			}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
 
@@ -32,7 +33,7 @@ type receiptFile struct {
 func exportReceiptKeys(t *testing.T, d *harness.Deployment) {
 	for _, company := range d.Spec.Companies {
 		keys := harness.RunCommand(t, "receipt", "keys", "--profile", d.GetClientProfilePath(company, 0))
-		requireNoError(t, os.WriteFile(getScratchPath(d, company+"-keys.json"), []byte(keys), 0o600))
+		require.NoError(t, os.WriteFile(getScratchPath(d, company+"-keys.json"), []byte(keys), 0o600))
 	}
 }
 
@@ -42,7 +43,7 @@ func (ld *load) verifyReceiptFiles(t *testing.T, d *harness.Deployment) (violati
 	for source, files := range ld.receiptFiles {
 		for _, file := range files {
 			path := getScratchPath(d, fmt.Sprint("receipt", len(commands), ".json"))
-			requireNoError(t, os.WriteFile(path, file.content, 0o600))
+			require.NoError(t, os.WriteFile(path, file.content, 0o600))
 			commands[file.call] = harness.StartCommand(t, nil, "receipt", "verify", path, "--json", "--keys", getScratchPath(d, source.company+"-keys.json"))
 		}
 	}
@@ -89,7 +90,7 @@ type auditResult struct {
 func startAudit(t *testing.T, d *harness.Deployment, collection, company string, flags ...string) func() auditResult {
 	command := harness.StartCommand(t, nil, append([]string{"audit", collection, "--json", "--dir", d.Directory, "--company", company}, flags...)...)
 	return func() (audited auditResult) {
-		requireNoError(t, json.Unmarshal([]byte(command.WaitForSuccess()), &audited))
+		require.NoError(t, json.Unmarshal([]byte(command.WaitForSuccess()), &audited))
 		return audited
 	}
 }

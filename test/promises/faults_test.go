@@ -11,6 +11,7 @@ import (
 
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	variants "pinegate.example/cordon/internal/sim/byzantine"
 	"pinegate.example/cordon/test/byzantine"
 	"pinegate.example/cordon/test/harness"
@@ -26,8 +27,9 @@ const (
 var (
 	nodeFaults = []string{"kill", "pause", "old-disk", "empty-disk", "byzantine"}
 	// firstRounds starts with a power loss, which saves the old disks.
-	firstRounds = []string{"power-loss", "mixed", "cluster-outage", "company-outage"}
-	laterRounds = slices.Concat(firstRounds, nodeFaults, []string{"mixed", "mixed", "byzantine", "byzantine", "byzantine"}, operationRounds)
+	firstRounds = []string{"power-loss", "mixed", "cluster-outage", "company-outage", "executor-restarts"}
+	laterRounds = slices.Concat(firstRounds, nodeFaults, []string{"mixed", "mixed", "byzantine", "byzantine", "byzantine"},
+		operationRounds, []string{"orderer-disks", "executor-disks"})
 )
 
 // injector runs one round of faults at a time. A round ends when every node is ready and
@@ -46,6 +48,8 @@ type injector struct {
 	undrawn map[string][]string
 	// hasNewCollection is set by the round "create-collection".
 	hasNewCollection bool
+	// discardUnsyncedWrites is nil without -discard-unsynced.
+	discardUnsyncedWrites func()
 }
 
 // drawName returns each of names once, in random order, before it repeats one.
@@ -74,12 +78,14 @@ func (in *injector) runRound(name string) {
 	startTime := time.Now()
 	switch name {
 	case "power-loss":
-		in.KillNodes(in.Nodes...)
-		for _, node := range in.Nodes {
-			if node.ID.Role() != ledger.RoleFilter {
-				in.replaceDirectory(node.GetDataDirectory()+oldCopySuffix, node.GetDataDirectory())
-			}
-		}
+		in.runPowerLoss()
+	case "executor-restarts":
+		in.waitForIndexMerge()
+		in.restartExecutors()
+	case "orderer-disks":
+		in.replaceOrdererDisks()
+	case "executor-disks":
+		in.replaceDisks(in.drawNodeGroups(3, ledger.ClusterID.Executor))
 	case "cluster-outage", "company-outage":
 		in.runOutage(name == "company-outage")
 	default:
@@ -153,7 +159,7 @@ func (in *injector) runNodeFaults(name string) {
 		if node.ID.Role() != ledger.RoleFilter && slices.Contains(victims["old-disk"], node) {
 			in.replaceDirectory(node.GetDataDirectory(), node.GetDataDirectory()+oldCopySuffix)
 		} else {
-			requireNoError(in.t, os.RemoveAll(node.GetDataDirectory()))
+			require.NoError(in.t, os.RemoveAll(node.GetDataDirectory()))
 		}
 	}
 	in.LaunchNodes(slices.Concat(victims["old-disk"], victims["empty-disk"])...)
@@ -193,6 +199,7 @@ func (in *injector) stopVariants(names map[local.Node]string) {
 func isOrderer(node local.Node) bool { return node.ID.Role() == ledger.RoleOrderer }
 
 func (in *injector) replaceDirectory(destination, source string) {
-	requireNoError(in.t, os.RemoveAll(destination))
-	requireNoError(in.t, os.CopyFS(destination, os.DirFS(source)))
+	require.NoError(in.t, os.RemoveAll(destination))
+	require.NoError(in.t, os.CopyFS(destination, os.DirFS(source)))
+	in.syncTree(destination)
 }

@@ -22,6 +22,12 @@ import (
 // reasonNoResponse marks an HTTP request that ended without a response, whatever the gateway did with it.
 const reasonNoResponse client.Reason = "no_response"
 
+// Problem codes of docs/gateway.md.
+const (
+	codeUnknownContract = "unknown_contract"
+	codeInvalidRequest  = "invalid_request"
+)
+
 // maxLineBytes bounds a line of a stream, which holds one record or change.
 const maxLineBytes = 16 << 20
 
@@ -131,7 +137,10 @@ func (a *attempt) postTransaction(ctx context.Context) {
 		return
 	}
 	defer func() { _ = response.Body.Close() }()
-	var problem struct{ Outcome jsonItem }
+	var problem struct {
+		Code    string
+		Outcome jsonItem
+	}
 	var decoded any = &problem
 	if response.StatusCode == http.StatusOK {
 		decoded = &problem.Outcome
@@ -139,6 +148,7 @@ func (a *attempt) postTransaction(ctx context.Context) {
 	if json.NewDecoder(response.Body).Decode(decoded) != nil {
 		return
 	}
+	a.ProblemCode = problem.Code
 	converted := problem.Outcome.convertItem(queryOutcome, "")
 	a.result, a.Position, a.Dependencies, a.receiptFile = converted.result, converted.Position, converted.Dependencies, problem.Outcome.Receipt
 	a.Status = cmp.Or(map[int]client.Status{

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // Every collection has the same few keys, so all are contended. Counters are never
@@ -17,7 +18,14 @@ var (
 	blobKeys    = listKeys("blob", 3)
 	stockKeys   = listKeys("stock", 4)
 	allKeys     = slices.Concat(itemKeys, counterKeys, blobKeys, stockKeys)
+	// rowKeys are written rarely, so their latest versions lie in different runs of an executor's index.
+	rowKeys = listKeys("row", 2*maxKeyCount)
+	// longRowKeys fill a memtable, which holds keys but no large values, with few transactions.
+	longRowKeys = listKeys(strings.Repeat("z", 1000), 8*maxKeyCount)
 )
+
+// sessionBytes is what one encapsulation protects, according to docs/encryption.md.
+const sessionBytes = 16 << 10
 
 func listKeys(prefix string, count int) (keys []string) {
 	for index := range count {
@@ -37,6 +45,7 @@ type generator struct {
 	sources []string
 	// lastPositions holds, by source, the positions in the worker's last receipt.
 	lastPositions map[string]uint64
+	rowKeys       []string
 }
 
 func (g *generator) drawOneIn(count int) bool { return g.IntN(count) == 0 }
@@ -45,6 +54,8 @@ func (g *generator) drawOperations() (operations []operation) {
 	switch draw := g.IntN(100); {
 	case draw < 3:
 		return g.drawLargeOperations()
+	case draw < 6:
+		return g.drawRowOperations()
 	case draw < 20:
 		// One snapshot of the counters of every source.
 		for _, source := range g.sources {
@@ -68,6 +79,10 @@ func (g *generator) drawOperations() (operations []operation) {
 		operations = slices.Concat([]operation{g.drawIncrement()}, operations, []operation{g.drawIncrement()})
 	}
 	return operations
+}
+
+func (g *generator) drawAnyKey() string {
+	return drawElement(g.Rand, drawElement(g.Rand, allKeys, allKeys, g.rowKeys)...)
 }
 
 func (g *generator) drawIncrement() operation {
@@ -104,9 +119,31 @@ func (g *generator) drawOperation() operation {
 	return o
 }
 
+// drawRowOperations reads, writes and deletes many rows. An index holds values of up to 24 bytes itself.
+func (g *generator) drawRowOperations() (operations []operation) {
+	for _, index := range g.Perm(len(g.rowKeys))[:drawElement(g.Rand, 20, 60, maxKeyCount)] {
+		o := operation{Kind: drawElement(g.Rand, "get", "get", "get", "put", "put", "delete"), Key: g.rowKeys[index]}
+		switch o.Kind {
+		case "get":
+			o.From = drawElement(g.Rand, g.sources...)
+		case "put":
+			o.Data = g.drawBytes(drawElement(g.Rand, 0, 24, 25, g.IntN(1000)))
+		}
+		operations = append(operations, o)
+	}
+	return operations
+}
+
+func (g *generator) drawBulkOperations() (operations []operation) {
+	for _, index := range g.Perm(len(g.rowKeys))[:maxKeyCount] {
+		operations = append(operations, operation{Kind: "put", Key: g.rowKeys[index], Data: g.drawBytes(24 + g.IntN(2))})
+	}
+	return operations
+}
+
 func (g *generator) drawLargeOperations() []operation {
 	o := operation{Kind: "get", Key: drawElement(g.Rand, blobKeys...), From: drawElement(g.Rand, g.sources...)}
-	switch g.IntN(8) {
+	switch g.IntN(10) {
 	case 0, 1, 2:
 		o.Kind, o.From = "put", ""
 		o.Data = g.drawBytes(drawElement(g.Rand, 5000, maxValueBytes, maxValueBytes, maxValueBytes+1))
@@ -115,6 +152,9 @@ func (g *generator) drawLargeOperations() []operation {
 	case 4:
 		// At the largest value size, 8 reads are within the limit of a result and 9 are not.
 		return slices.Repeat([]operation{o}, 8+g.IntN(2))
+	case 5, 6:
+		// The request, or a later result, ends near the boundary between two sessions.
+		o.Kind, o.From, o.Data = "put", "", g.drawBytes((1+g.IntN(3))*sessionBytes-g.IntN(600))
 	}
 	return []operation{o, g.drawIncrement()}
 }

@@ -11,13 +11,19 @@ import (
 	"testing"
 	"time"
 
-	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/test/gateway"
 	"pinegate.example/cordon/test/harness"
 )
 
-// unscopedCount is the number of unscoped credentials per company. Each has one worker per collection.
-const unscopedCount = 3
+const (
+	// unscopedCount is the number of unscoped credentials per company. Each has one worker per collection.
+	unscopedCount = 3
+	// bulkWriteCount transactions on longRowKeys fill enough memtables for several index merges.
+	bulkWriteCount = 100
+)
+
+// bulkFlow has the worker that makes the bulk writes.
+var bulkFlow = flow{company: "a", collection: "a+b"}
 
 // listCredentials returns a company's credentials, in the order of their profiles.
 func listCredentials(l layout, company string) (credentials []*credential) {
@@ -42,16 +48,25 @@ type load struct {
 	stopWorkers func()
 }
 
+func newLoad(l layout) *load {
+	return &load{
+		recorder: recorder{startTime: time.Now(), receiptFiles: map[receiptSource][]receiptFile{}},
+		layout:   l, revocable: map[string]*credential{},
+	}
+}
+
 func (ld *load) addSession(s *session) *session {
 	s.index, ld.sessions = len(ld.sessions), append(ld.sessions, s)
 	return s
 }
 
 func (ld *load) openSession(t *testing.T, c *credential, profilePath string) *session {
-	opened, err := client.Open(profilePath)
-	requireNoError(t, err)
-	t.Cleanup(func() { _ = opened.Close() })
-	return ld.addSession(&session{Client: opened, credential: c})
+	return ld.addSession(&session{Client: harness.OpenClient(t, profilePath), credential: c})
+}
+
+func (ld *load) startGateway(t *testing.T, c *credential, profilePath, tokenPath string) *session {
+	process := gateway.StartProcess(t, profilePath, tokenPath, "--timeout", finalTimeout.String())
+	return ld.addSession(&session{gateway: process, credential: c})
 }
 
 // addCompany opens a company's clients and its gateway, and adds their workers.
@@ -65,15 +80,25 @@ func (ld *load) addCompany(t *testing.T, d *harness.Deployment, company string, 
 	}
 	for index, c := range credentials[:unscopedCount] {
 		path := d.GetClientProfilePath(company, index)
-		primary, secondary := ld.openSession(t, c, path), ld.openSession(t, c, path)
+		secondaryPath := path
+		if index == unscopedCount-1 {
+			// A reissued profile has another key, and must find the outcomes of its name.
+			secondaryPath = getScratchPath(d, company+"-reissued.json")
+			harness.RunCommand(t, "client", "issue", "--dir", d.GetCompanyDirectory(company), "--name", c.Name, "--output", secondaryPath)
+		}
+		primary, secondary := ld.openSession(t, c, path), ld.openSession(t, c, secondaryPath)
 		third := secondary
 		if index == 0 {
-			third = ld.addSession(&session{gateway: gateway.StartProcess(t, path, getScratchPath(d, company+".token"), "--timeout", finalTimeout.String()), credential: c})
+			third = ld.startGateway(t, c, path, getScratchPath(d, company+".token"))
 		}
 		for _, collection := range slices.Sorted(maps.Keys(ld.layout.Members)) {
 			if slices.Contains(ld.layout.Members[collection], company) {
 				w := ld.addWorker(flow{company, collection}, seed)
 				w.primary, w.secondary, w.gateway, w.restricted = primary, secondary, third, restricted
+				if w.flow == bulkFlow && index == 1 {
+					w.rowKeys = longRowKeys
+					w.bulkWriteCount = bulkWriteCount
+				}
 			}
 		}
 	}
@@ -86,7 +111,7 @@ func (ld *load) listFirstWorkers(collection string) []*worker {
 
 // startLoad starts the workers of all companies, and the upgrades and the feeds of each collection.
 func startLoad(t *testing.T, d *harness.Deployment, l layout, seed uint64) *load {
-	ld := &load{recorder: recorder{startTime: time.Now(), receiptFiles: map[receiptSource][]receiptFile{}}, layout: l, revocable: map[string]*credential{}}
+	ld := newLoad(l)
 	for _, company := range d.Spec.Companies {
 		ld.addCompany(t, d, company, seed)
 	}
@@ -123,6 +148,7 @@ func (ld *load) addWorker(f flow, seed uint64) *worker {
 	w := &worker{
 		generator: generator{
 			Rand: rand.New(rand.NewPCG(seed, uint64(1+len(ld.workers)))), sources: append(ld.layout.listDependencies(f.collection), "", ""),
+			rowKeys: rowKeys,
 		},
 		recorder: &ld.recorder, name: fmt.Sprint("worker", len(ld.workers)), flow: f,
 		maxPause: 80 * time.Millisecond,

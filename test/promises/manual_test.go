@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
 
@@ -17,7 +18,7 @@ var (
 
 func TestEveryCitedTestExists(t *testing.T) {
 	repository, isDeclared := os.DirFS(harness.GetRepositoryPath(t, ".")), map[string]bool{}
-	requireNoError(t, fs.WalkDir(repository, ".", func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(repository, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && path != "." && strings.HasPrefix(entry.Name(), ".") {
 			return fs.SkipDir
 		}
@@ -31,7 +32,7 @@ func TestEveryCitedTestExists(t *testing.T) {
 		return err
 	}))
 	page, err := fs.ReadFile(repository, "docs/guarantees.md")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	names := citedTestPattern.FindAllString(string(page), -1)
 	if len(names) == 0 {
 		t.Error("docs/guarantees.md names no test")

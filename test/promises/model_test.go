@@ -32,7 +32,7 @@ func newStore(l layout) store {
 	for name, members := range l.Members {
 		s[name] = &collectionState{
 			versions: map[string][]value{}, outcomes: map[outcomeKey][]*call{},
-			contractState: contractState{members: members, approvals: map[string]int64{}},
+			contractState: contractState{members: members, approvals: map[string]approval{}},
 		}
 	}
 	return s
@@ -108,7 +108,7 @@ func (t *transaction) executeOperation(o operation) (values []value, reason clie
 	current := t.readRecord(o.From, o.Key)
 	switch o.Kind {
 	case "approve":
-		t.state.approveGeneration(t.call.Request.Credential.Company, o.Amount)
+		reason = t.state.approveGeneration(t.call, o.Amount)
 	case "call":
 		return t.executeContract(o, current)
 	case "get":

@@ -10,8 +10,10 @@ import (
 	"strings"
 	"time"
 
+	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
 
@@ -24,8 +26,8 @@ var operationRounds = []string{
 func (in *injector) runOperation(name string) {
 	company := drawElement(in.random, in.Spec.Companies...)
 	directory, err := os.MkdirTemp(getScratchPath(in.Deployment, ""), name)
-	requireNoError(in.t, err)
-	defer func() { requireNoError(in.t, os.RemoveAll(directory)) }()
+	require.NoError(in.t, err)
+	defer func() { require.NoError(in.t, os.RemoveAll(directory)) }()
 	if name == "create-collection" && in.hasNewCollection || name == "revoke-client" && in.load.revocable[company].Revocation != nil {
 		name = "update-nodes"
 	}
@@ -83,7 +85,7 @@ func (in *injector) createCollection(directory string) {
 			spec += fmt.Sprintf("- {name: %s, members: [%s]}\n", name, strings.Join(existing, ", "))
 		}
 	}
-	requireNoError(in.t, os.WriteFile(specPath, []byte(spec), 0o600))
+	require.NoError(in.t, os.WriteFile(specPath, []byte(spec), 0o600))
 	for _, step := range []string{"company manifest", "collection propose --config " + specPath, "collection sign", "collection accept"} {
 		for _, member := range members {
 			in.runAs(member, "%s --exchange %s", step, directory)
@@ -106,13 +108,19 @@ func (in *injector) createCollection(directory string) {
 func (in *injector) revokeClient(company, directory string) {
 	path := filepath.Join(directory, "revocation.json")
 	in.runAs(company, "client revoke --name revocable --output %s", path)
+	// The submitting profile must have all of the company's collections, also one that a round has created.
+	profilePath := filepath.Join(directory, "operator.json")
+	in.runAs(company, "client issue --name operator --read-only --output %s", profilePath)
+	operator, err := client.Open(profilePath)
+	require.NoError(in.t, err)
+	defer func() { _ = operator.Close() }()
 	ctx, cancel := context.WithTimeout(in.t.Context(), finalTimeout)
 	defer cancel()
 	revoked := &revocation{Start: in.load.getTime(), Positions: map[string]uint64{}}
-	results, err := in.load.listFirstWorkers(company)[0].primary.SubmitRevocations(ctx, path)
-	requireNoError(in.t, err)
+	results, err := operator.SubmitRevocations(ctx, path)
+	require.NoError(in.t, err)
 	for _, each := range results {
-		requireNoError(in.t, each.Err)
+		require.NoError(in.t, each.Err)
 		revoked.Positions[each.Collection] = each.Receipt.ID.Position
 	}
 	revoked.End, in.load.revocable[company].Revocation = in.load.getTime(), revoked
@@ -124,7 +132,7 @@ func (in *injector) replaceExecutor(cluster ledger.ClusterID, directory string) 
 	in.KillNodes(replaced)
 	harness.EraseDisk(in.t, replaced.GetDataDirectory())
 	in.runAs(replaced.Company, "company replace-executor --reuse-addresses %s --output %s/replacement", replaced.GetConfigPath(), directory)
-	requireNoError(in.t, os.Rename(filepath.Join(directory, "replacement", replaced.Name, "config.json"), replaced.GetConfigPath()))
+	require.NoError(in.t, os.Rename(filepath.Join(directory, "replacement", replaced.Name, "config.json"), replaced.GetConfigPath()))
 	for _, offset := range []int{1, 0, 2, 1, 0, 2} {
 		harness.RunCommand(in.t, "node", "reshare", "--config", in.GetNode(cluster.Executor((index+offset)%3)).GetConfigPath(), transcriptPath)
 	}
@@ -206,7 +214,7 @@ func (in *injector) replaceNode(replaced local.Node, directory string) {
 		harness.RunCommand(in.t, "dev", "apply", "--dir", in.Directory, output)
 		harness.EraseDisk(in.t, replaced.GetDataDirectory())
 	}
-	requireNoError(in.t, os.Rename(filepath.Join(output, replaced.Name, "config.json"), replaced.GetConfigPath()))
+	require.NoError(in.t, os.Rename(filepath.Join(output, replaced.Name, "config.json"), replaced.GetConfigPath()))
 	in.StartNodes(replaced)
 	in.waitForChanges(replaced.Company)
 }

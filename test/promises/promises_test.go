@@ -15,6 +15,7 @@ import (
 
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/byzantine"
 	"pinegate.example/cordon/test/harness"
 )
@@ -26,16 +27,12 @@ var (
 	seed         = flag.Uint64("seed", 1, "`seed` of the faults and the transactions")
 	roundNames   = flag.String("rounds", "", "comma-separated `names` of rounds to draw from, instead of all")
 	companyCount = flag.Int("companies", 3, "`count` of companies, 3 or 4")
+
+	shouldDiscardUnsynced = flag.Bool("discard-unsynced", false,
+		"run on an ext4 image, whose unsynced writes a power loss discards; needs root on Linux")
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	if *companyCount != 3 && *companyCount != 4 {
@@ -46,12 +43,18 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, company := range companies {
 		l.Members[company] = []string{company}
 	}
-	d := prepareDeployment(t, l, companies)
+	directory := harness.ReserveMachine(t)
+	var discardUnsyncedWrites func()
+	if *shouldDiscardUnsynced {
+		discardUnsyncedWrites = mountFileSystem(t, directory)
+	}
+	d := prepareDeployment(t, filepath.Join(directory, "deployment"), l, companies)
 	in := &injector{
-		Deployment: d, t: t, random: rand.New(rand.NewPCG(*seed, 0)),
+		Deployment: d, t: t, random: rand.New(rand.NewPCG(*seed, 0)), discardUnsyncedWrites: discardUnsyncedWrites,
 		adversary: byzantine.NewAdversary(t, d, d.SelectNodes(isOrderer)...), actedVariants: map[string]bool{}, undrawn: map[string][]string{},
 	}
 	exportReceiptKeys(t, d)
+	in.syncTree(directory)
 	d.StartNodes(d.Nodes...)
 	in.load = startLoad(t, d, l, *seed)
 	t.Cleanup(func() {
@@ -89,7 +92,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	d.CheckLogs(in.reportableNodes...)
 }
 
-func prepareDeployment(t *testing.T, l layout, companies []string) *harness.Deployment {
+func prepareDeployment(t *testing.T, directory string, l layout, companies []string) *harness.Deployment {
 	spec := provision.Spec{
 		ShardCount: l.ShardCount, OrdererFaults: 1, ExecutorFaults: 1, FilterFaults: 1, CheckpointBytes: 256 << 10, Companies: companies,
 	}
@@ -109,9 +112,8 @@ func prepareDeployment(t *testing.T, l layout, companies []string) *harness.Depl
 			options.RestrictedClients[company] = append(options.RestrictedClients[company], restricted)
 		}
 	}
-	directory := filepath.Join(harness.ReserveMachine(t), "deployment")
 	_, err := local.Prepare(t.Context(), directory, spec, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return harness.Open(t, nil, directory)
 }
 
@@ -149,6 +151,6 @@ func checkCoverage(t *testing.T, h history) {
 // saveHistory writes the record into the deployment's directory, which -keep retains.
 func saveHistory(t *testing.T, path string, h history) {
 	content, err := json.Marshal(h)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 }

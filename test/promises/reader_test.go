@@ -17,7 +17,7 @@ const (
 	feedPauseFactor = 8
 )
 
-var prefixes = []string{"", "", "item/", "counter/", "stock/1", "blob", "absent"}
+var prefixes = []string{"", "", "item/", "counter/", "stock/1", "blob", "row/1", "row/37", "absent"}
 
 // page is a client.Page of any kind.
 type page struct {
@@ -41,12 +41,14 @@ func (w *worker) runRandomQuery() {
 	case queryGet:
 		q.IsStream = false
 		for range w.IntN(8) {
-			q.Keys = append(q.Keys, drawElement(w.Rand, allKeys...))
+			q.Keys = append(q.Keys, w.drawAnyKey())
 		}
 	case queryScan:
-		q.Key = drawElement(w.Rand, prefixes...)
+		if q.Key = drawElement(w.Rand, prefixes...); q.Key == "" || q.Key == "row/1" {
+			limit *= 15
+		}
 	case queryHistory:
-		q.Key, limit = drawElement(w.Rand, allKeys...), 20*limit
+		q.Key, limit = w.drawAnyKey(), 20*limit
 	case queryFeed:
 		q.Key, q.After = drawElement(w.Rand, prefixes...), *q.At-min(*q.At, w.Uint64N(30))
 	case queryOutcome:

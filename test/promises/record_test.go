@@ -13,6 +13,7 @@ import (
 
 // Limits from docs/transactions.md.
 const (
+	maxKeyCount      = 256
 	maxValueBytes    = 256 << 10
 	maxReturnedBytes = 2 << 20
 )
@@ -190,7 +191,9 @@ func (r result) isEqual(other result) bool {
 
 // call is one Submit or Resolve, and its outcome.
 type call struct {
-	Request *request
+	// IsAwaitingMembers is true for an approval after which approvals are pending.
+	IsAwaitingMembers bool `json:",omitempty"`
+	Request           *request
 	// ClientIndex identifies the SDK Client or the gateway; one credential may have several.
 	ClientIndex int
 	// Start precedes the call and End follows it, on one monotonic clock.
@@ -200,6 +203,8 @@ type call struct {
 	Dependencies map[string]uint64
 	// ProofError is set if the receipt's proof did not verify or showed something else.
 	ProofError string
+	// ProblemCode is the code in a gateway's error response.
+	ProblemCode string `json:",omitempty"`
 }
 
 func (c *call) hasReceipt() bool {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/wire"
 	"pinegate.example/cordon/test/gateway"
 )
 
@@ -97,6 +98,8 @@ func (a *attempt) setOutcome(receipt *client.Receipt, err error) {
 	a.result = newResult(receipt.Status, receipt.Reason, receipt.OperationIndex, receipt.Message, convertValues(receipt.Values), receipt.Events)
 	a.Position, a.Dependencies = receipt.ID.Position, selectNamedDependencies(receipt.ID.GetDependencyPositions())
 	if a.Request.hasOperation("approve") {
+		var entry wire.ContractEntry
+		a.IsAwaitingMembers = len(receipt.Values) == 1 && entry.UnmarshalVT(receipt.Values[0].Data) == nil && len(entry.Approvals) > 0
 		a.Values = nil // The manual does not specify them.
 	} else if a.Position%proofPeriod == 0 {
 		a.ProofError = a.findProofError(receipt)

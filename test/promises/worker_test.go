@@ -19,6 +19,7 @@ const (
 	finalTimeout = 60 * time.Second
 	// restrictedPeriod is the number of new requests per one with a restricted credential.
 	restrictedPeriod = 8
+	burstCount       = 8
 )
 
 // worker is a closed-loop client of one flow.
@@ -27,7 +28,7 @@ type worker struct {
 	recorder *recorder
 	name     string
 	flow     flow
-	// primary and secondary have one credential and separate connections.
+	// primary and secondary have one client name and separate connections.
 	primary, secondary *session
 	// gateway has that credential too, or is secondary.
 	gateway    *session
@@ -35,6 +36,8 @@ type worker struct {
 	// foreignCollection is a collection of the company that the flow's cannot read, or "".
 	foreignCollection string
 	maxPause          time.Duration
+	// bulkWriteCount is the number of transactions of maxKeyCount rows that the worker sends before its first step.
+	bulkWriteCount int
 
 	requestCount int
 	// sent holds the requests of primary's credential that were sent.
@@ -43,6 +46,9 @@ type worker struct {
 }
 
 func (w *worker) runSteps(ctx context.Context) {
+	for index := 0; index < w.bulkWriteCount && ctx.Err() == nil; index++ {
+		w.submitRequest(w.primary, w.newRequest(w.primary, w.drawBulkOperations()))
+	}
 	for ctx.Err() == nil {
 		switch draw := w.IntN(100); {
 		case draw < 10 && len(w.unresolved) > 0:
@@ -64,6 +70,8 @@ func (w *worker) runSteps(ctx context.Context) {
 			w.readAtObservedPosition()
 		case draw < 44:
 			w.runRandomQuery()
+		case draw < 46:
+			w.submitBurst()
 		default:
 			w.submitNewRequest()
 		}
@@ -139,6 +147,26 @@ func (w *worker) submitConcurrently() {
 	w.trackAttempt(<-other)
 }
 
+// submitBurst sends several requests at once, so that large and small ones share a submission and its reservations.
+func (w *worker) submitBurst() {
+	attempts := make([]attempt, burstCount)
+	var group sync.WaitGroup
+	for index := range attempts {
+		operations := w.drawOperations()
+		if w.drawOneIn(3) {
+			operations = []operation{{Kind: "get", Key: drawElement(w.Rand, blobKeys...)}, w.drawIncrement()}[:1+w.IntN(2)]
+		}
+		r, timeout := w.newRequest(w.primary, operations), w.drawTimeout()
+		group.Go(func() { attempts[index] = w.recorder.submitRequest(w.primary, r, timeout) })
+	}
+	group.Wait()
+	for _, a := range attempts {
+		if w.trackAttempt(a); a.Status != client.StatusNotSent {
+			w.sent = append(w.sent, a.Request)
+		}
+	}
+}
+
 // readAtObservedPosition writes to a dependency, and passes that position to another Client.
 func (w *worker) readAtObservedPosition() {
 	source := drawElement(w.Rand, w.sources...)
@@ -167,10 +195,19 @@ func (w *worker) resolveAll() {
 	group.Wait()
 }
 
-// readAllKeys reads each key from its own shard, and returns false if one read has no receipt.
+// readAllKeys reads each contended key from its own shard, and then the rows. It returns false if one read has no receipt.
 func (w *worker) readAllKeys() bool {
 	for _, key := range allKeys {
 		if !w.recorder.submitRequest(w.primary, w.newRequest(w.primary, []operation{{Kind: "get", Key: key}}), finalTimeout).hasReceipt() {
+			return false
+		}
+	}
+	for keys := range slices.Chunk(w.rowKeys, maxKeyCount) {
+		var operations []operation
+		for _, key := range keys {
+			operations = append(operations, operation{Kind: "get", Key: key})
+		}
+		if !w.recorder.submitRequest(w.primary, w.newRequest(w.primary, operations), finalTimeout).hasReceipt() {
 			return false
 		}
 	}

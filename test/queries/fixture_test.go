@@ -63,10 +63,7 @@ func startConsortium(t *testing.T) *consortium {
 }
 
 func (c *consortium) openClient(t *testing.T, company string, index int) *client.Client {
-	ledger, err := client.Open(c.GetClientProfilePath(company, index))
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, ledger.Close()) })
-	return ledger
+	return harness.OpenClient(t, c.GetClientProfilePath(company, index))
 }
 
 func newContext(t *testing.T) context.Context {

@@ -4,7 +4,8 @@ A pack enters by commission or unpack, and leaves once, by pack or dispense. The
 rules read shared collections, whose other members do not see these calls.
 """
 
-PROTECTED_PREFIXES = ["pack/", "case/", "made/", "used/"]
+PROTECTED_PREFIXES = ["pack/", "case/", "made/", "used/", "override/pack/"]
+MAX_HEARTBEAT_AGE_SECONDS = 60
 
 def declare_packs(args):
     return [write("pack/" + pack) for pack in args["packs"]]
@@ -73,13 +74,35 @@ def unpack(ctx, args):
         refuse("this company has not received the case")
     add_packs(ctx, shipment["lot"], shipment["packs"])
 
+def check_lot(ctx, args, override_key):
+    """Requires a released lot, and a recent view of the recalls or else a reason, which it records.
+
+    A contract cannot load another file, so shipping.star has a copy of this function.
+    """
+    status = ctx.get("lot/" + args["lot"], "all")
+    if status != "released":
+        refuse("the lot is " + (status or "not released"))
+    heartbeat_time = ctx.get_json("heartbeat/time", "all")
+    if heartbeat_time != None and abs(ctx.time - heartbeat_time) <= MAX_HEARTBEAT_AGE_SECONDS:
+        return
+    reason = args.get("override_reason")
+    if type(reason) != "string" or not reason.strip():
+        refuse(("a recall may be missing: the collection all has no heartbeat of the last %d s here. Check the connection " +
+                "and that 'vaccine heartbeat' runs, or confirm the lot with the maker and pass override_reason") % MAX_HEARTBEAT_AGE_SECONDS)
+    override = {"lot": args["lot"], "reason": reason, "client": ctx.client, "time": ctx.time, "heartbeat_time": heartbeat_time}
+    ctx.put_json(override_key, override)
+    ctx.emit("recall_check_overridden", override)
+
 def dispense_keys(args):
-    return [write("pack/" + args["pack"]), read("lot/" + args["lot"], "all")]
+    return [
+        write("pack/" + args["pack"]),
+        write("override/pack/" + args["pack"]),
+        read("lot/" + args["lot"], "all"),
+        read("heartbeat/time", "all"),
+    ]
 
 def dispense(ctx, args):
     if ctx.role != "pharmacist":
         refuse("only a pharmacist dispenses")
-    status = ctx.get("lot/" + args["lot"], "all")
-    if status != "released":
-        refuse("the lot is " + (status or "not released"))
+    check_lot(ctx, args, "override/pack/" + args["pack"])
     remove_packs(ctx, args["lot"], [args["pack"]], "dispensed")

@@ -2,6 +2,7 @@ MATERIAL = {"supplier": "supplier-a", "order": "1", "lot": "R1", "quantity": 6}
 LOT = {"lot": "L1", "materials": [MATERIAL]}
 CASE = {"case": "C1", "lot": "L1", "packs": ["P1", "P2"], "sender": "distributor-a", "receiver": "hospital-a"}
 DOSE = {"pack": "P1", "lot": "L1"}
+NOW = 1893456000  # the default time of t.call
 
 def deliver_material(t):
     t.put_json("order/1", {"material": "antigen", "quantity": 10, "lot": "R1"}, collection = "maker+supplier-a")
@@ -13,6 +14,7 @@ def stock_hospital(t):
     put_shipment(t, "received")
     t.call("unpack", CASE, company = "hospital-a")
     t.put("lot/L1", "released", collection = "all")
+    t.put_json("heartbeat/time", NOW, collection = "all")
 
 def test_lot_needs_delivered_material(t):
     t.assert_contains(t.expect_refusal("make_lot", dict(LOT, materials = [])), "needs raw materials")
@@ -58,3 +60,22 @@ def test_recall_blocks_dispensing(t):
     # Naming another, released lot does not avoid the recall.
     t.put("lot/L2", "released", collection = "all")
     t.assert_contains(t.expect_refusal("dispense", dict(DOSE, lot = "L2"), role = "pharmacist"), "not in stock")
+
+def test_stale_recalls_block_the_step(t):
+    stock_hospital(t)
+    for time in [NOW + 61, NOW - 61]:
+        for reason in [None, " ", True]:
+            args = dict(DOSE, override_reason = reason)
+            t.assert_contains(t.expect_refusal("dispense", args, time = time, role = "pharmacist"), "a recall may be missing")
+    t.assert_equal(t.call("dispense", DOSE, time = NOW + 60, role = "pharmacist").events, [])
+
+def test_override_is_recorded_and_skips_no_known_recall(t):
+    stock_hospital(t)
+    args = dict(DOSE, override_reason = "confirmed by phone")
+    t.put("lot/L1", "recalled", collection = "all")
+    t.assert_equal(t.expect_refusal("dispense", args, time = NOW + 61, role = "pharmacist"), "the lot is recalled")
+    t.put("lot/L1", "released", collection = "all")
+    events = t.call("dispense", args, time = NOW + 61, client = "ana", role = "pharmacist").events
+    expected = {"lot": "L1", "reason": "confirmed by phone", "client": "ana", "time": NOW + 61, "heartbeat_time": NOW}
+    t.assert_equal(events, [("recall_check_overridden", expected)])
+    t.assert_equal(t.get_json("override/pack/P1"), expected)

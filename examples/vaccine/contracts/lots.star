@@ -1,6 +1,6 @@
 """The status of each vaccine lot, in the collection of all companies. Every other collection can read it."""
 
-PROTECTED_PREFIXES = ["lot/"]
+PROTECTED_PREFIXES = ["lot/", "heartbeat/"]
 
 def require_quality_role(ctx):
     # Each company names its own roles, so the role alone proves nothing.
@@ -27,3 +27,10 @@ def recall(ctx, args):
         refuse("the lot is " + (ctx.get(key) or "not released"))
     ctx.put(key, "recalled")
     ctx.emit("recalled", {"lot": args["lot"], "reason": args["reason"]})
+
+def record_heartbeat_keys(args):
+    return [write("heartbeat/time")]
+
+def record_heartbeat(ctx, args):
+    """Records the block time. A reader that sees it also sees every earlier recall, so any member may call this."""
+    ctx.put_json("heartbeat/time", ctx.time)

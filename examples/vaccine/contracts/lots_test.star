@@ -14,3 +14,7 @@ def test_caller_is_checked(t):
     for function in ["release", "recall"]:
         t.assert_contains(t.expect_refusal(function, LOT, company = "maker", role = "sales"), "quality role")
         t.assert_contains(t.expect_refusal(function, LOT, company = "hospital-a", role = "quality"), "quality role")
+
+def test_heartbeat_records_the_block_time(t):
+    t.call("record_heartbeat", {"time": 9999}, company = "hospital-a", time = 1000)
+    t.assert_equal(t.get_json("heartbeat/time"), 1000)

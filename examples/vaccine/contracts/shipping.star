@@ -1,9 +1,34 @@
 """Shipments of cases, in the collection SENDER+RECEIVER."""
 
-PROTECTED_PREFIXES = ["shipment/"]
+PROTECTED_PREFIXES = ["shipment/", "override/case/"]
+MAX_HEARTBEAT_AGE_SECONDS = 60
+
+def check_lot(ctx, args, override_key):
+    """Requires a released lot, and a recent view of the recalls or else a reason, which it records.
+
+    A contract cannot load another file, so inventory.star has a copy of this function.
+    """
+    status = ctx.get("lot/" + args["lot"], "all")
+    if status != "released":
+        refuse("the lot is " + (status or "not released"))
+    heartbeat_time = ctx.get_json("heartbeat/time", "all")
+    if heartbeat_time != None and abs(ctx.time - heartbeat_time) <= MAX_HEARTBEAT_AGE_SECONDS:
+        return
+    reason = args.get("override_reason")
+    if type(reason) != "string" or not reason.strip():
+        refuse(("a recall may be missing: the collection all has no heartbeat of the last %d s here. Check the connection " +
+                "and that 'vaccine heartbeat' runs, or confirm the lot with the maker and pass override_reason") % MAX_HEARTBEAT_AGE_SECONDS)
+    override = {"lot": args["lot"], "reason": reason, "client": ctx.client, "time": ctx.time, "heartbeat_time": heartbeat_time}
+    ctx.put_json(override_key, override)
+    ctx.emit("recall_check_overridden", override)
 
 def ship_keys(args):
-    return [write("shipment/" + args["case"]), read("lot/" + args["lot"], "all")]
+    return [
+        write("shipment/" + args["case"]),
+        write("override/case/" + args["case"]),
+        read("lot/" + args["lot"], "all"),
+        read("heartbeat/time", "all"),
+    ]
 
 def ship(ctx, args):
     key = "shipment/" + args["case"]
@@ -11,9 +36,7 @@ def ship(ctx, args):
         refuse("only the sender ships")
     if ctx.get(key) != None:
         refuse("the case is already shipped")
-    status = ctx.get("lot/" + args["lot"], "all")
-    if status != "released":
-        refuse("the lot is " + (status or "not released"))
+    check_lot(ctx, args, "override/case/" + args["case"])
     ctx.put_json(key, {"lot": args["lot"], "packs": args["packs"], "status": "in_transit"})
 
 def receive_keys(args):

@@ -1,9 +1,14 @@
 CASE = {"case": "C1", "lot": "L1", "packs": ["P1", "P2"]}
 SENDER = {"company": "maker", "collection": "maker+distributor-a"}
 RECEIVER = dict(SENDER, company = "distributor-a")
+NOW = 1893456000  # the default time of t.call
+
+def release_lot(t):
+    t.put("lot/L1", "released", collection = "all")
+    t.put_json("heartbeat/time", NOW, collection = "all")
 
 def ship_case(t):
-    t.put("lot/L1", "released", collection = "all")
+    release_lot(t)
     t.call("ship", CASE, **SENDER)
 
 def test_case_is_shipped_and_received_once(t):
@@ -27,3 +32,22 @@ def test_caller_is_checked(t):
     t.assert_contains(t.expect_refusal("ship", CASE, **RECEIVER), "only the sender")
     ship_case(t)
     t.assert_contains(t.expect_refusal("receive", CASE, **SENDER), "only the receiver")
+
+def test_stale_recalls_block_the_step(t):
+    release_lot(t)
+    for time in [NOW + 61, NOW - 61]:
+        for reason in [None, " ", True]:
+            args = dict(CASE, override_reason = reason)
+            t.assert_contains(t.expect_refusal("ship", args, time = time, **SENDER), "a recall may be missing")
+    t.assert_equal(t.call("ship", CASE, time = NOW + 60, **SENDER).events, [])
+
+def test_override_is_recorded_and_skips_no_known_recall(t):
+    release_lot(t)
+    args = dict(CASE, override_reason = "confirmed by phone")
+    t.put("lot/L1", "recalled", collection = "all")
+    t.assert_equal(t.expect_refusal("ship", args, time = NOW + 61, **SENDER), "the lot is recalled")
+    t.put("lot/L1", "released", collection = "all")
+    events = t.call("ship", args, time = NOW + 61, client = "ana", **SENDER).events
+    expected = {"lot": "L1", "reason": "confirmed by phone", "client": "ana", "time": NOW + 61, "heartbeat_time": NOW}
+    t.assert_equal(events, [("recall_check_overridden", expected)])
+    t.assert_equal(t.get_json("override/case/C1"), expected)

@@ -124,9 +124,10 @@ func (s *story) shipPacks(ctx context.Context) {
 	} {
 		shipment.Lot, shipment.PackedAt = s.lot, time.Now()
 		sender, receiver := s.companies[shipment.Sender], s.companies[shipment.Receiver]
+		s.check(s.quality.RecordHeartbeat(ctx))
 		s.observeLatest(ctx, sender, "all")
 		s.check(sender.PackCase(ctx, shipment))
-		s.check(sender.ShipCase(ctx, shipment))
+		s.check(sender.ShipCase(ctx, shipment, ""))
 		s.check(receiver.ReceiveCase(ctx, shipment))
 		s.check(receiver.UnpackCase(ctx, shipment))
 		s.printClaim("%s ships a case of %d packs, and %s receives and unpacks it.", shipment.Sender, len(shipment.Serials), shipment.Receiver)
@@ -139,8 +140,9 @@ func (s *story) shipPacks(ctx context.Context) {
 }
 
 func (s *story) recallLot(ctx context.Context) {
+	s.check(s.quality.RecordHeartbeat(ctx))
 	s.observeLatest(ctx, s.pharmacist, "all")
-	s.check(s.pharmacist.DispensePack(ctx, s.lot, "1"))
+	s.check(s.pharmacist.DispensePack(ctx, s.lot, "1", ""))
 	s.printClaim("A pharmacist of hospital-a dispenses pack 1, in the hospital's private collection.")
 
 	s.check(s.quality.RecallLot(ctx, s.lot, "glass particles"))
@@ -153,6 +155,6 @@ func (s *story) recallLot(ctx context.Context) {
 	s.printClaim("maker recalls the lot in the collection of all, and the hospital's change feed reports: %s.", reason)
 
 	const message = "the lot is recalled"
-	s.refusedDispensing = s.checkRefusal(s.pharmacist.DispensePack(ctx, s.lot, "2"), message)
+	s.refusedDispensing = s.checkRefusal(s.pharmacist.DispensePack(ctx, s.lot, "2", ""), message)
 	s.printClaim("Dispensing pack 2 is refused: %s.", message)
 }

@@ -66,9 +66,10 @@ type Event struct {
 	// ID is the key for idempotent capture: 64 hexadecimal digits, the SHA-256 of
 	// the event's whole content, EventID and extensions included. It does not
 	// depend on recordTime, layout, comments, namespace prefixes, field order,
-	// the order of standard lists, or the spelling of the identifiers, CBV values,
-	// times and quantities below. An event has the same ID in XML and JSON if its
-	// other values have the same text. It is not the CBV's event hash ID.
+	// the order of standard lists, empty standard fields, or the spelling of times,
+	// sensor data and the identifiers, CBV values and quantities below. An event
+	// has the same ID in XML and JSON if its other values, which are those of vendor
+	// extensions, have the same text. It is not the CBV's event hash ID.
 	ID string
 	// EventID is the sender's optional eventID. It is not unique: an error
 	// declaration repeats the EventID of the event that it retracts.
@@ -137,12 +138,15 @@ type ErrorDeclaration struct {
 	CorrectiveEventIDs []string  // values of [Event.EventID]
 }
 
-// ListIdentifiers returns the objects and classes that the event names in any
-// role, sorted and without duplicates. Locations and parties are not included.
+// ListIdentifiers returns the objects and classes that the event names in any role, and its
+// TransformationID, sorted and without duplicates. Locations and parties are not included.
 func (e *Event) ListIdentifiers() []string {
 	identifiers := slices.Concat(e.EPCs, e.Children, e.Inputs, e.Outputs)
 	if e.Parent != "" {
 		identifiers = append(identifiers, e.Parent)
+	}
+	if e.TransformationID != "" {
+		identifiers = append(identifiers, e.TransformationID)
 	}
 	for _, quantity := range slices.Concat(e.Quantities, e.ChildQuantities, e.InputQuantities, e.OutputQuantities) {
 		identifiers = append(identifiers, quantity.Class)

@@ -70,6 +70,9 @@ func (p *parser) appendEvent(root *node, original Original) error {
 			disposition.text = Dispositions.Canonicalize(disposition.text)
 		}
 	}
+	if !p.usesLegacyIDs {
+		canonicalizeFields(root, false)
+	}
 	if declaration := r.findField(root, "errorDeclaration"); declaration != nil {
 		event.ErrorDeclaration = &ErrorDeclaration{
 			RetractedID:        computeID(root, "recordTime", "errorDeclaration"),

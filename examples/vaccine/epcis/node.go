@@ -18,6 +18,8 @@ type node struct {
 	text      string
 	children  []*node
 	offset    int // in parser.text
+	// isUnordered is set on siblings of one name whose order has no meaning, besides the items of listItemNames.
+	isUnordered bool
 }
 
 func (n *node) isField(name string) bool { return n.namespace == "" && n.name == name }
@@ -66,7 +68,7 @@ func computeDigest(n *node) [sha256.Size]byte {
 		if order := cmp.Or(strings.Compare(a.namespace, b.namespace), strings.Compare(a.name, b.name)); order != 0 {
 			return order
 		}
-		if a.namespace == "" && listItemNames[a.name] != "" {
+		if a.isUnordered || a.namespace == "" && listItemNames[a.name] != "" {
 			return bytes.Compare(a.digest[:], b.digest[:])
 		}
 		return cmp.Compare(a.offset, b.offset)

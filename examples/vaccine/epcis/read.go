@@ -1,6 +1,7 @@
 package epcis
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"strings"
@@ -78,11 +79,20 @@ func Read(input io.Reader) (*Document, error) {
 }
 
 // ParseEvent returns the event that original was taken from. Line is 1.
-func ParseEvent(original Original) (Event, error) {
+func ParseEvent(original Original) (Event, error) { return parseEvent(original, false) }
+
+// ComputeLegacyID returns the [Event.ID] under which the first version of this package stored original. That ID
+// depends on the spelling of every value that is not a field of Event, such as sensor data.
+func ComputeLegacyID(original Original) (string, error) {
+	event, err := parseEvent(original, true)
+	return event.ID, err
+}
+
+func parseEvent(original Original, usesLegacyIDs bool) (Event, error) {
 	if len(original.Text) > MaxDocumentBytes || len(original.Context) > MaxContextBytes {
 		return Event{}, fmt.Errorf("stored event exceeds the limit of %d bytes of text or %d bytes of context", MaxDocumentBytes, MaxContextBytes)
 	}
-	p := &parser{text: original.Text}
+	p := &parser{text: original.Text, usesLegacyIDs: usesLegacyIDs}
 	var err error
 	switch original.Format {
 	case FormatJSON:
@@ -106,6 +116,10 @@ func ParseEvent(original Original) (Event, error) {
 // decodeText converts data to UTF-8. A byte-order mark overrides declared.
 func decodeText(data []byte, declared transform.Transformer) (string, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(declared), data)
+	// A decoder substitutes U+FFFD for invalid input without an error. UTF-8 is not decoded, and the parsers validate it.
+	if index := bytes.Index(text, []byte("\uFFFD")); err == nil && index >= 0 && !bytes.HasSuffix(data, text) {
+		err = &Error{1 + bytes.Count(text[:index], []byte("\n")), "the text is invalid in its encoding, or has U+FFFD; save it as UTF-8"}
+	}
 	return string(text), err
 }
 
@@ -113,6 +127,8 @@ func decodeText(data []byte, declared transform.Transformer) (string, error) {
 type parser struct {
 	text     string
 	document Document
+	// usesLegacyIDs selects the IDs of ComputeLegacyID.
+	usesLegacyIDs bool
 
 	valueCount int // in the current event
 

@@ -43,10 +43,12 @@ type tracer struct {
 	cache   map[string][]Entry
 	visited map[interval]bool
 	history map[string]TraceEvent // by event ID
+
+	visitedTransformations map[string]bool
 }
 
 func traceObject(identifier string, find func(identifier string) ([]Entry, error)) ([]TraceEvent, error) {
-	t := &tracer{find, map[string][]Entry{}, map[interval]bool{}, map[string]TraceEvent{}}
+	t := &tracer{find, map[string][]Entry{}, map[interval]bool{}, map[string]TraceEvent{}, map[string]bool{}}
 	if err := t.followInterval(interval{identifier: identifier, end: endOfTime}); err != nil {
 		return nil, err
 	}
@@ -100,12 +102,11 @@ func (t *tracer) listRelatedIntervals(current interval, event *epcis.Event) (rel
 		related = append(related, interval{identifier: BuildLotID(gtin, event.Lot), end: endOfTime, isLot: true})
 	}
 	if slices.Contains(event.Outputs, identifier) || hasClass(event.OutputQuantities, identifier) {
-		for _, input := range event.Inputs {
-			related = append(related, interval{identifier: input, end: event.Time})
+		inputs, err := t.findTransformationInputs(event)
+		if err != nil {
+			return nil, err
 		}
-		for _, input := range event.InputQuantities {
-			related = append(related, interval{identifier: input.Class, end: event.Time})
-		}
+		related = append(related, inputs...)
 	}
 	if event.Type == epcis.AggregationEvent && event.Action != epcis.ActionDelete && event.Parent != "" && slices.Contains(event.Children, identifier) {
 		container := interval{identifier: event.Parent, start: event.Time, end: current.end}
@@ -115,6 +116,34 @@ func (t *tracer) listRelatedIntervals(current interval, event *epcis.Event) (rel
 		related = append(related, container)
 	}
 	return related, nil
+}
+
+// findTransformationInputs returns the inputs of event, and of each event with its transformationID, which it adds.
+// In EPCIS, any input of such events may have contributed to any of their outputs.
+func (t *tracer) findTransformationInputs(event *epcis.Event) (inputs []interval, err error) {
+	inputs = listInputIntervals(event)
+	if event.TransformationID == "" || t.visitedTransformations[event.TransformationID] {
+		return inputs, nil
+	}
+	t.visitedTransformations[event.TransformationID] = true
+	entries, err := t.findValidEntries(event.TransformationID)
+	for _, entry := range entries {
+		if entryInputs := listInputIntervals(entry.Event); entry.TransformationID == event.TransformationID && len(entryInputs) > 0 {
+			t.addEntry(entry)
+			inputs = append(inputs, entryInputs...)
+		}
+	}
+	return inputs, err
+}
+
+func listInputIntervals(event *epcis.Event) (inputs []interval) {
+	for _, input := range event.Inputs {
+		inputs = append(inputs, interval{identifier: input, end: event.Time})
+	}
+	for _, input := range event.InputQuantities {
+		inputs = append(inputs, interval{identifier: input.Class, end: event.Time})
+	}
+	return inputs
 }
 
 // findUnpackingTime adds the event that takes child out of container and returns its time, or else container.end.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,9 @@ import (
 
 // maxKeysPerQuery is Cordon's limit for GetAt.
 const maxKeysPerQuery = 256
+
+// positionTimeout bounds the wait for a shared collection, which orders nothing while too many members are offline.
+const positionTimeout = 5 * time.Second
 
 // Entry is an event that Company captured in Collection.
 type Entry struct {
@@ -29,25 +33,60 @@ type View struct {
 	ledger    *client.Client
 	queries   []client.Query
 	onInvalid func(collection, key string)
+	// isStale is aligned with queries.
+	isStale []bool
 }
 
-// OpenView returns a view of every event that was captured before the call.
+// OpenView returns a view of every event that was captured before the call, except in the
+// collections of [View.ListStaleCollections].
 // onInvalid, unless nil, is called for each skipped record, possibly concurrently.
 func OpenView(ctx context.Context, ledger *client.Client, onInvalid func(collection, key string)) (*View, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	collections := ledger.ListCollections()
 	view := &View{ledger: ledger, queries: make([]client.Query, len(collections)), onInvalid: onInvalid}
+	view.isStale = make([]bool, len(collections))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, collection := range collections {
-		group.Go(func() error {
-			// Partners see only this request. Via runs the others in the company's private collection.
-			position, err := ledger.GetPosition(ctx, collection)
-			view.queries[index] = client.Query{Collection: collection, Via: ledger.GetCompany(), At: &position, PageTimeout: requestTimeout}
+		group.Go(func() (err error) {
+			view.queries[index], view.isStale[index], err = buildQuery(ctx, ledger, collection)
 			return err
 		})
 	}
 	return view, group.Wait()
+}
+
+// buildQuery returns a query at the latest position of collection. If a shared collection does not answer, the query
+// is at the last position that the company has received, and isStale is true.
+func buildQuery(ctx context.Context, ledger *client.Client, collection string) (query client.Query, isStale bool, err error) {
+	query = client.Query{Collection: collection, Via: ledger.GetCompany(), PageTimeout: requestTimeout}
+	if collection != query.Via {
+		positionCtx, cancel := context.WithTimeout(ctx, positionTimeout)
+		defer cancel()
+		// Partners see only this request. Via runs the others in the company's private collection.
+		position, err := ledger.GetPosition(positionCtx, collection)
+		if !errors.Is(err, context.DeadlineExceeded) {
+			query.At = &position
+			return query, false, err
+		}
+	}
+	snapshot, err := ledger.GetAt(ctx, query)
+	if err != nil {
+		return query, false, err
+	}
+	query.At = &snapshot.Position
+	return query, collection != query.Via, nil
+}
+
+// ListStaleCollections returns the shared collections that did not answer. The view reads the company's own copy of
+// each, which lacks any event that partners captured while the company was disconnected from them.
+func (v *View) ListStaleCollections() (collections []string) {
+	for index, query := range v.queries {
+		if v.isStale[index] {
+			collections = append(collections, query.Collection)
+		}
+	}
+	return collections
 }
 
 // Find returns the entries that name identifier, in any spelling, ordered by event time.
@@ -86,13 +125,21 @@ func (v *View) findInCollection(ctx context.Context, query client.Query, identif
 		if _, isQueryError := errors.AsType[*client.QueryError](err); isQueryError {
 			return nil, err
 		}
-		if err == nil && event.ID == id && (identifier == "" || slices.Contains(event.ListIdentifiers(), identifier)) {
+		if err == nil && hasID(&event, id) && (identifier == "" || slices.Contains(event.ListIdentifiers(), identifier)) {
 			entries = append(entries, Entry{&event, query.Collection, company})
 		} else if v.onInvalid != nil {
 			v.onInvalid(query.Collection, stored.Key)
 		}
 	}
 	return entries, nil
+}
+
+func hasID(event *epcis.Event, id string) bool {
+	if event.ID == id {
+		return true
+	}
+	legacyID, err := epcis.ComputeLegacyID(event.Original)
+	return err == nil && legacyID == id
 }
 
 // listRecords returns the event records that the index lists for identifier, or all if it is empty.

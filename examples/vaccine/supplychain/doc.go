@@ -6,5 +6,6 @@
 //
 // A rule reads a larger collection at the position in the transaction ID, which may lag
 // behind other clients' latest writes. The steps do not ask for a newer position first:
-// that request would show partners when each private step occurs.
+// that request would show partners when each private step occurs. Shipping and dispensing
+// bound the lag through the periodic [Company.RecordHeartbeat] instead.
 package supplychain

@@ -65,6 +65,11 @@ func (c Company) RecallLot(ctx context.Context, lot Lot, reason string) error {
 	})
 }
 
+// RecordHeartbeat lets the companies that receive it ship and dispense for the next minute.
+func (c Company) RecordHeartbeat(ctx context.Context) error {
+	return c.submitStep(ctx, step{collection: "all", call: client.Call("lots", "record_heartbeat", nil)})
+}
+
 // WaitForRecall follows the change feed until lot is recalled. It reads through the private
 // collection, so no partner sees it, and every later private step of the company sees the recall.
 func (c Company) WaitForRecall(ctx context.Context, lot Lot) (reason string, err error) {
@@ -102,10 +107,13 @@ func (c Company) PackCase(ctx context.Context, shipment Case) error {
 }
 
 // ShipCase tells the receiver what is on its way, and repeats the events that say what the case holds.
-func (c Company) ShipCase(ctx context.Context, shipment Case) error {
+// overrideReason is as in [Company.DispensePack].
+func (c Company) ShipCase(ctx context.Context, shipment Case, overrideReason string) error {
+	arguments := shipment.buildArguments()
+	arguments["override_reason"] = overrideReason
 	return c.submitStep(ctx, step{
 		collection: shipment.getCollection(),
-		call:       client.Call("shipping", "ship", shipment.buildArguments()),
+		call:       client.Call("shipping", "ship", arguments),
 		events: append(shipment.Lot.listCommissioningEvents(shipment.Serials), shipment.buildPackingEvent(),
 			newEvent(epcis.ObjectEvent, "shipping", time.Now(), object{"action": "OBSERVE", "epcList": []string{shipment.getID()}})),
 	})
@@ -130,11 +138,12 @@ func (c Company) UnpackCase(ctx context.Context, shipment Case) error {
 }
 
 // DispensePack records, in the hospital's private collection, that a pack was used. It needs the role "pharmacist".
-func (c Company) DispensePack(ctx context.Context, lot Lot, serial string) error {
+// Without a recent heartbeat it is refused, unless overrideReason is set, which it then records.
+func (c Company) DispensePack(ctx context.Context, lot Lot, serial, overrideReason string) error {
 	pack := lot.GetPackID(serial)
 	return c.submitStep(ctx, step{
 		collection: c.GetCompany(),
-		call:       client.Call("inventory", "dispense", object{"lot": lot.GetID(), "pack": pack}),
+		call:       client.Call("inventory", "dispense", object{"lot": lot.GetID(), "pack": pack, "override_reason": overrideReason}),
 		events:     []object{newEvent(epcis.ObjectEvent, "dispensing", time.Now(), object{"action": "OBSERVE", "epcList": []string{pack}})},
 	})
 }

@@ -18,6 +18,9 @@ const (
 	// ratePerGoroutine is about a fifth of what one goroutine can offer. Each further
 	// goroutine costs wake-ups, and splits the arrivals that could share a write.
 	ratePerGoroutine = 20_000
+	// Drawing and submitting this many keys, or bytes of a value, takes about as long as a small arrival.
+	keysPerArrivalCost       = 8
+	valueBytesPerArrivalCost = 4 << 10
 )
 
 var errPhasesEnded = errors.New("the phases ended early")
@@ -38,7 +41,7 @@ func (r *runner) offerPhases(ctx context.Context, schedules []*workload.Schedule
 		for index := range streams {
 			streams[index] = schedule.NewStream(r.options.Part.Index*streamCount+index, streamCount, r.partition)
 		}
-		goroutineCount := min(max(int(math.Ceil(rate/ratePerGoroutine)), 1), streamCount)
+		goroutineCount := min(max(int(math.Ceil(rate*estimateArrivalCost(schedule.Phase)/ratePerGoroutine)), 1), streamCount)
 		for group := range slices.Chunk(streams, streamCount/goroutineCount) {
 			offerers.Go(func() {
 				if err := r.offerStreams(ctx, group, schedule.Phase.Name, startNs); err != nil && !errors.Is(err, errPhasesEnded) {
@@ -50,6 +53,16 @@ func (r *runner) offerPhases(ctx context.Context, schedules []*workload.Schedule
 		phaseStartNs += int64(schedule.Phase.GetDuration())
 	}
 	_ = r.sleepUntil(ctx, timer, phaseStartNs) // The offerers report the error.
+}
+
+// estimateArrivalCost returns the average time to offer an arrival of phase, as a multiple of that of a small one.
+func estimateArrivalCost(phase *workload.Phase) float64 {
+	var weightedCost, totalWeight float64
+	for _, entry := range phase.Mix {
+		weightedCost += entry.Weight * float64(1+entry.KeyCount/keysPerArrivalCost+entry.ValueBytes/valueBytesPerArrivalCost)
+		totalWeight += entry.Weight
+	}
+	return weightedCost / totalWeight
 }
 
 // offerStreams submits the arrivals of streams in the order of their times.

@@ -1,22 +1,20 @@
 package remote
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 
 	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
-	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/datadir"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/storage/records"
@@ -84,15 +82,11 @@ func buildArtifacts(ctx context.Context, w *workload.Workload, nodeConfig *wire.
 }
 
 func checkRoot(nodeConfig *wire.NodeConfig, collection *ledger.Collection, root records.GenesisRoot) error {
-	index := slices.IndexFunc(nodeConfig.CollectionSecrets, func(secret *wire.CollectionSecret) bool { return secret.Collection == uint64(collection.ID) })
-	if index < 0 {
-		return errors.New("the node configuration lacks its secret")
-	}
-	key, err := seal.NewCollectionKey(nodeConfig.CollectionSecrets[index].Secret)
+	key, err := keyring.LoadKey(nodeConfig, collection.ID, 0)
 	if err != nil {
 		return err
 	}
-	if mac := key.ComputeMAC("genesis", root[:]); !bytes.Equal(mac[:], collection.GenesisMACs[ledger.NodeID(nodeConfig.Node).Cluster().Shard]) {
+	if !key.IsGenesisRoot(collection, ledger.NodeID(nodeConfig.Node).Cluster().Shard, root) {
 		return errors.New("its records differ from the descriptor's genesis; give prepare and preload the same workload and --record-scale")
 	}
 	return nil

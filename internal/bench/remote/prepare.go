@@ -112,15 +112,15 @@ func writeNode(plan *wiring.Plan, machine *wiring.Machine, nodeConfig *wire.Node
 	return config.SaveNodeConfig(filepath.Join(options.Directory, "nodes", machine.NodeName, provision.ConfigName), nodeConfig)
 }
 
-// writeClient writes a complete profile for a company's first client. The others
-// hold only what client.WithProfile reads.
+// writeClient writes a complete profile for a company's first client, and for its second, whose
+// certificate the generator does not use. The others hold only what client.WithProfile reads.
 func writeClient(env provision.Environment, plan *wiring.Plan, member *provision.Member, index int, directory string) error {
 	company := member.Manifest.Name
 	profile, err := member.BuildClientProfile(env, provision.ClientSpec{Name: company + "/" + strconv.Itoa(index)}, plan.GetAddress)
 	if err != nil {
 		return err
 	}
-	if index > 0 {
+	if index > 1 {
 		profile.Directory, profile.Tls, profile.Orderers = &wire.Directory{Parameters: profile.Directory.Parameters}, nil, nil
 	}
 	return config.SaveClientProfile((&local.Deployment{Directory: directory}).GetClientProfilePath(company, index), profile)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"pinegate.example/cordon/internal/require"
 )
 
 // requireFrequency allows five standard deviations.
@@ -31,6 +33,7 @@ func sumZipfWeights(exponent float64, rankCount uint64) (sum float64) {
 }
 
 func TestZipfMatchesItsDistribution(t *testing.T) {
+	require.SkipIfShort(t)
 	const drawCount = 400_000
 	for _, test := range []struct {
 		exponent    float64

@@ -25,6 +25,8 @@ func parseText(t *testing.T, text string) *Workload {
 
 func TestShippedWorkloadsAreFeasible(t *testing.T) {
 	paths, _ := filepath.Glob("../../../workloads/*.json")
+	overloadPaths, _ := filepath.Glob("../../../workloads/overload/*.json")
+	paths = append(paths, overloadPaths...)
 	if len(paths) == 0 {
 		t.Fatal("no workload files found")
 	}

@@ -69,7 +69,9 @@ func (p *Program) DeclareKeys(call *Call, budget *Budget) (keys []Key, failure *
 func (p *Program) Run(call *Call, budget *Budget) (value []byte, events []Event, failure *Error) {
 	failure = runMachine(budget, MaxMemoryBytes, func(m *machine) {
 		run, arguments := p.startCall(m, call)
-		failOnError(call.Records.BindKeys(m.keys))
+		if err := call.Records.BindKeys(m.keys); err != nil {
+			failf("%v", err)
+		}
 		result := m.callEntryPoint(run, (*contextValue)(m), arguments)
 		defer locateResultError(run)
 		value, events = m.encodeJSON(result), m.events
@@ -88,7 +90,7 @@ func locateResultError(callee *starlark.Function) {
 	switch cause := recover().(type) {
 	case nil:
 	case *Error:
-		panic(newError(cause.Kind, callee.Position().String()+": result of "+callee.Name()+": "+cause.Message))
+		panic(cause.addPrefix(callee.Position().String() + ": result of " + callee.Name() + ": "))
 	default:
 		panic(cause)
 	}

@@ -1,8 +1,6 @@
 package script
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"go.starlark.net/starlark"
@@ -44,7 +42,7 @@ func normalizeKey(key starlark.Value) (any, error) {
 			return value, nil
 		}
 	}
-	return nil, fmt.Errorf("a dict key must be a string of at most %d bytes or a 64-bit int, not this %s", maxDictKeyBytes, key.Type())
+	return nil, newStableError("a dict key must be a string of at most %d bytes or a 64-bit int, not this %s", maxDictKeyBytes, key.Type())
 }
 
 func (d *dict) Type() string         { return "dict" }
@@ -90,7 +88,7 @@ func (d *dict) Get(key starlark.Value) (starlark.Value, bool, error) {
 		return nil, false, err
 	}
 	if index < 0 {
-		return nil, false, fmt.Errorf("key %s not in dict", describeKey(key))
+		return nil, false, newStableError("key %s not in dict", describeKey(key))
 	}
 	return d.entries[index].value, true, nil
 }
@@ -104,10 +102,10 @@ func describeKey(key starlark.Value) string {
 
 func (d *dict) checkMutable() error {
 	if d.isFrozen {
-		return errors.New("cannot modify a frozen dict; globals are constants")
+		return stableError("cannot modify a frozen dict; globals are constants")
 	}
 	if d.iteratorCount > 0 {
-		return errors.New("cannot modify a dict during iteration")
+		return stableError("cannot modify a dict during iteration")
 	}
 	return nil
 }

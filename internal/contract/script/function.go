@@ -1,8 +1,6 @@
 package script
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -15,7 +13,7 @@ type opaqueValue struct{}
 func (opaqueValue) String() string        { return "<value>" }
 func (opaqueValue) Freeze()               {}
 func (opaqueValue) Truth() starlark.Bool  { return true }
-func (opaqueValue) Hash() (uint32, error) { return 0, errors.New("unhashable value") }
+func (opaqueValue) Hash() (uint32, error) { return 0, stableError("unhashable value") }
 
 // arguments holds a function's arguments by position. An omitted one is nil or past the end.
 type arguments []starlark.Value
@@ -106,7 +104,7 @@ func (f *function) catchError(err *error) {
 		*err = cause
 	case *Error:
 		if cause.Kind == KindFailure && f.name != "" {
-			cause = newError(KindFailure, f.name+": "+cause.Message)
+			cause = cause.addPrefix(f.name + ": ")
 		}
 		*err = cause
 	default:
@@ -160,7 +158,7 @@ func (m *method) Type() string { return "function" }
 func (m *method) CallInternal(thread *starlark.Thread, positional starlark.Tuple, named []starlark.Tuple) (starlark.Value, error) {
 	index := slices.Index(m.receiverTypes, positional[0].Type())
 	if index < 0 {
-		return nil, fmt.Errorf("%s has no method %s", positional[0].Type(), m.name)
+		return nil, newStableError("%s has no method %s", positional[0].Type(), m.name)
 	}
 	return m.functions[index].CallInternal(thread, positional, named)
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 	"unsafe"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"go.starlark.net/starlark"
 )
 
@@ -179,7 +181,12 @@ func (d *jsonDecoder) decodeValue(depth int) starlark.Value {
 		isFloat = isFloat || d.rest[length] == '.' || d.rest[length] > '9'
 	}
 	if isFloat {
-		return d.parseFloat(d.takeBytes(length))
+		token := d.takeBytes(length)
+		value := d.parseFloat(token)
+		if !d.budget.AllowsLossyJSON && !isExactDecimal(token) {
+			failf("a float cannot hold a decimal number of %d characters without rounding; use a string", length)
+		}
+		return value
 	}
 	return d.parseInteger(d.takeBytes(length), 10)
 }
@@ -197,6 +204,9 @@ func (d *jsonDecoder) decodeString() starlark.Value {
 	}
 	d.chargeSteps(escapedStringSteps + len(quoted))
 	d.chargeMemory(3 * len(quoted))
+	if !d.budget.AllowsLossyJSON && strings.Contains(quoted, `\u`) && !jsontext.Value(quoted).IsValid() {
+		failf("a JSON string has an escape of an unpaired surrogate")
+	}
 	var text string
 	failOnError(json.Unmarshal([]byte(quoted), &text))
 	return starlark.String(text)

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"pinegate.example/cordon/internal/require"
 )
 
 const (
@@ -163,6 +165,7 @@ func measureAllocation(work func()) (byteCount uint64) {
 }
 
 func TestHostileContractsEndWithinLimits(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, c := range listHostileCases() {
 		var failure *Error
 		byteCount := measureAllocation(func() { _, failure, _ = runSource(c.source, c.getArguments()) })
@@ -218,6 +221,7 @@ func FuzzContract(f *testing.F) {
 
 // TestFunctionsAcceptAnyOperands gives every function, method and operator each combination of awkward values.
 func TestFunctionsAcceptAnyOperands(t *testing.T) {
+	require.SkipIfShort(t)
 	const values = "[None, True, 0, -1, 2147483647, 1 << 200, -0.5, '', 'a%s{}', 'é'[0], [], [[1, 2]], ('a', 'b'), {}, {'a': 0}, len, ctx, json, write('w')]"
 	const valueCount = 19
 	expressions := []string{"a[b]", "a[b:c]", "a[::b]", "-a", "~a", "{a: b}", "a(b)", "a.time", "a < 0", "a == 'a'"}

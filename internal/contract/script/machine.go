@@ -1,9 +1,7 @@
 package script
 
 import (
-	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"unsafe"
 
@@ -47,37 +45,12 @@ const (
 	bigIntegerBytes = 96
 )
 
-// ErrorKind classifies an Error.
-type ErrorKind int
-
-// The kinds of Error.
-const (
-	// KindFailure is a defect of the contract or its arguments, or a limit other than steps.
-	KindFailure ErrorKind = iota
-	// KindRefusal is a call of refuse.
-	KindRefusal
-	// KindStepLimit means that the Budget ran out.
-	KindStepLimit
-)
-
-// Error is why a source did not compile or a call did not return.
-type Error struct {
-	Kind ErrorKind
-	// Message is valid UTF-8. Except in a refusal, it begins with the file, line and column, if any.
-	Message string
+// Budget is what a call or a top level is still allowed.
+type Budget struct {
+	Steps int
+	// AllowsLossyJSON rounds JSON decimals and replaces unpaired surrogates, as blocks of format 1 do.
+	AllowsLossyJSON bool
 }
-
-func (e *Error) Error() string { return e.Message }
-
-func newError(kind ErrorKind, message string) *Error {
-	if len(message) > MaxMessageBytes {
-		message = message[:MaxMessageBytes]
-	}
-	return &Error{Kind: kind, Message: strings.Clone(strings.ToValidUTF8(message, "?"))}
-}
-
-// Budget is the work that is still allowed.
-type Budget struct{ Steps int }
 
 // Consume deducts stepCount and reports whether that many steps were left.
 func (b *Budget) Consume(stepCount int) bool {
@@ -145,38 +118,6 @@ func runMachine(budget *Budget, limitBytes int, work func(m *machine)) (failure 
 	}()
 	work(m)
 	return nil
-}
-
-// internalErrorMessage omits the panic's value, which could differ between executors.
-const internalErrorMessage = "internal error in the contract runtime"
-
-func failf(format string, arguments ...any) {
-	panic(newError(KindFailure, fmt.Sprintf(format, arguments...)))
-}
-
-func failOnError(err error) {
-	if err == nil {
-		return
-	}
-	var evaluation *starlark.EvalError
-	if !errors.As(err, &evaluation) {
-		failf("%v", err)
-	}
-	panic(locateError(evaluation))
-}
-
-// locateError prefixes the message with the innermost position in the source.
-func locateError(evaluation *starlark.EvalError) *Error {
-	cause := &Error{Kind: KindFailure, Message: evaluation.Msg}
-	if errors.As(evaluation, &cause) && cause.Kind == KindRefusal {
-		return cause
-	}
-	for index := range evaluation.CallStack {
-		if frame := evaluation.CallStack.At(index); frame.Pos.Line > 0 {
-			return newError(cause.Kind, fmt.Sprintf("%s: in %s: %s", frame.Pos, frame.Name, cause.Message))
-		}
-	}
-	return newError(cause.Kind, cause.Message)
 }
 
 func (m *machine) chargeSteps(stepCount int) {

@@ -119,7 +119,15 @@ func (m *machine) computeNumber(operator syntax.Token, x, y starlark.Value) star
 	if !isSmallInteger(x) || !isSmallInteger(y) || operator == syntax.LTLT || operator == syntax.GTGT {
 		m.chargeSteps(bigIntegerSteps)
 	}
-	return m.checkNumber(starlark.Binary(operator, x, y))
+	value, err := starlark.Binary(operator, x, y)
+	if err != nil && !y.Truth() && zeroDivisorMessages[operator] != "" {
+		panic(&Error{Kind: KindFailure, Message: err.Error(), StableMessage: zeroDivisorMessages[operator]})
+	}
+	return m.checkNumber(value, err)
+}
+
+var zeroDivisorMessages = map[syntax.Token]string{
+	syntax.SLASH: "division by zero", syntax.SLASHSLASH: "floored division by zero", syntax.PERCENT: "modulo by zero",
 }
 
 // checkNumber charges for a new number, and keeps integers bounded and floats finite.

@@ -14,6 +14,7 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 
+	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/contract/script"
 )
 
@@ -23,6 +24,8 @@ const (
 	testPrefix   = "test_"
 	// maxTestSteps ends a test that does not terminate.
 	maxTestSteps = 1 << 30
+	// maxTestFileBytes is above the limit of a contract, because tests contain sample data.
+	maxTestFileBytes = 4 * script.MaxSourceBytes
 )
 
 // Result is the outcome of one test function.
@@ -74,7 +77,7 @@ func FindContracts(paths []string) (contracts []string, err error) {
 // RunTests runs, in source order, the tests of the contract at path whose names match filter.
 // An error means that the contract or its test file did not load.
 func RunTests(ctx context.Context, path string, filter *regexp.Regexp) ([]Result, error) {
-	source, err := os.ReadFile(path)
+	source, err := readSource(path, script.MaxSourceBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +108,16 @@ func RunTests(ctx context.Context, path string, filter *regexp.Regexp) ([]Result
 	return results, ctx.Err()
 }
 
+func readSource(path string, maxBytes int) ([]byte, error) {
+	source, err := boundedfile.Read(path, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	return source, script.CheckSourceText(path, source)
+}
+
 func loadTests(ctx context.Context, path string) (tests []*starlark.Function, err error) {
-	source, err := os.ReadFile(path)
+	source, err := readSource(path, maxTestFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("the contract compiles, but its tests cannot be read: %w", err)
 	}

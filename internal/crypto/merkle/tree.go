@@ -1,10 +1,12 @@
 package merkle
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -73,7 +75,9 @@ func ComputeRoot(leaf []byte, index, leafCount uint64, path []byte) ([32]byte, e
 			len(path), HashSize, maxPathSize)
 	}
 	siblings := slices.AppendSeq(make([][]byte, 0, maxPathSize/HashSize), slices.Chunk(path, HashSize))
-	hasher := &pathHasher{Hasher: rfc6962.DefaultHasher, node: hashLeaf(leaf)}
+	hasher := pathHashers.Get().(*pathHasher)
+	defer pathHashers.Put(hasher)
+	hasher.node, hasher.level = hashLeaf(leaf), 0
 	root, err := proof.RootFromInclusionProof(hasher, index, leafCount, hasher.node[:], siblings)
 	if err != nil {
 		return [32]byte{}, fmt.Errorf("invalid Merkle path for index %d and leafCount %d: %w", index, leafCount, err)
@@ -83,13 +87,30 @@ func ComputeRoot(leaf []byte, index, leafCount uint64, path []byte) ([32]byte, e
 
 // pathHasher is the library's hasher without its allocations per node. Each result overwrites the
 // previous one, which suffices for an inclusion path.
+//
+// It remembers the last hash of each level. A client gets the paths of a bundle in the order of
+// their leaves, and neighboring leaves have most of their ancestors in common.
 type pathHasher struct {
 	*rfc6962.Hasher
-	node [HashSize]byte
+	node       [HashSize]byte
+	level      int
+	lastHashes [maxPathSize / HashSize]innerNode
 }
 
+type innerNode struct {
+	isSet             bool
+	left, right, hash [HashSize]byte
+}
+
+var pathHashers = sync.Pool{New: func() any { return &pathHasher{Hasher: rfc6962.DefaultHasher} }}
+
 func (h *pathHasher) HashChildren(left, right []byte) []byte {
-	h.node = hashChildren(left, right)
+	last := &h.lastHashes[h.level]
+	if !last.isSet || !bytes.Equal(last.left[:], left) || !bytes.Equal(last.right[:], right) {
+		*last = innerNode{true, [HashSize]byte(left), [HashSize]byte(right), hashChildren(left, right)}
+	}
+	h.node = last.hash
+	h.level++
 	return h.node[:]
 }
 

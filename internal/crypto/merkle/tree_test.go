@@ -82,9 +82,36 @@ func BenchmarkNewTree(b *testing.B) {
 
 func BenchmarkComputeRoot(b *testing.B) {
 	leaves := buildLeaves(256)
-	path := NewTree(leaves).BuildPath(0)
+	tree, paths := NewTree(leaves), make([][]byte, len(leaves))
+	for index := range paths {
+		paths[index] = tree.BuildPath(index)
+	}
 	b.ReportAllocs()
-	for b.Loop() {
-		_, _ = ComputeRoot(leaves[0], 0, uint64(len(leaves)), path)
+	for index := 0; b.Loop(); index = (index + 1) % len(leaves) {
+		_, _ = ComputeRoot(leaves[index], uint64(index), uint64(len(leaves)), paths[index])
+	}
+}
+
+func TestRememberedHashesDoNotValidateAlteredInput(t *testing.T) {
+	const leafCount = 13
+	leaves := buildLeaves(leafCount)
+	tree := NewTree(leaves)
+	for index, leaf := range leaves {
+		path := tree.BuildPath(index)
+		leadsToRoot := func(leaf []byte) bool {
+			root, err := ComputeRoot(leaf, uint64(index), leafCount, path)
+			return err == nil && root == tree.GetRoot()
+		}
+		if !leadsToRoot(leaf) || leadsToRoot([]byte("another leaf")) {
+			t.Errorf("path %d rejects its leaf, or accepts another after it", index)
+		}
+		for offset := 0; offset < len(path); offset += HashSize {
+			wasValid := leadsToRoot(leaf)
+			path[offset] ^= 1
+			if !wasValid || leadsToRoot(leaf) {
+				t.Errorf("path %d is rejected, or accepted with byte %d altered", index, offset)
+			}
+			path[offset] ^= 1
+		}
 	}
 }

@@ -3,12 +3,14 @@
 //
 // A session is one HPKE (RFC 9180) base-mode encapsulation to a collection's public key, with
 // DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and AES-128-GCM. Only the HPKE exporter is used. It yields
-// one AES-256-GCM key for requests and one for replies.
+// one AES-256-GCM key for requests, one for replies, a key for the replies' nonces and one for salts.
 //
 // Invariants:
-//   - Keys and sessions are immutable, safe for concurrent use, and deterministic functions of their
+//   - Keys and sessions are safe for concurrent use, and deterministic functions of their
 //     inputs, so all executors produce the same reply bytes.
-//   - Nonces come from the caller. Within a session, a counter must seal only one request and a position
-//     only one reply; sealing two plaintexts under one value discloses their XOR and permits forgery.
+//   - Within a session, a counter must seal only one request. Sealing two plaintexts
+//     under one value discloses their XOR and permits forgery.
+//   - SessionList.SealReply derives each nonce from the plaintext, so it has no such rule.
+//     Session.AppendReply, which only blocks of format 1 use, has it for positions.
 //   - No function panics on bad input, and no error contains plaintext.
 package seal

@@ -13,9 +13,9 @@ const (
 	minPaddingStep = 64
 )
 
-// computePaddedSize returns the size class of a plaintext: the next multiple of 64 bytes or, above
+// ComputePaddedSize returns the size class of a plaintext: the next multiple of 64 bytes or, above
 // 2 KiB, of the larger Padmé step (Nikitin et al., 2019), which adds at most 6.25%.
-func computePaddedSize(plaintextSize int) int {
+func ComputePaddedSize(plaintextSize int) int {
 	size := plaintextSize + 1
 	exponent := bits.Len(uint(size)) - 1
 	step := max(minPaddingStep, 1<<(exponent-bits.Len(uint(exponent))))
@@ -24,14 +24,14 @@ func computePaddedSize(plaintextSize int) int {
 
 // appendPadded appends plaintext and its padding, and leaves capacity for encryption in place.
 func appendPadded(buffer, plaintext []byte) []byte {
-	size := computePaddedSize(len(plaintext))
+	size := ComputePaddedSize(len(plaintext))
 	buffer = append(append(slices.Grow(buffer, size+Overhead), plaintext...), paddingMarker)
 	return append(buffer, make([]byte, size-len(plaintext)-1)...)
 }
 
 func removePadding(padded []byte) ([]byte, error) {
 	plaintext, hasMarker := bytes.CutSuffix(bytes.TrimRight(padded, "\x00"), []byte{paddingMarker})
-	if !hasMarker || len(padded) != computePaddedSize(len(plaintext)) {
+	if !hasMarker || len(padded) != ComputePaddedSize(len(plaintext)) {
 		return nil, errors.New("invalid padding")
 	}
 	return plaintext, nil

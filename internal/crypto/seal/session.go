@@ -17,6 +17,8 @@ const (
 	sessionKeySize  = 32
 	nonceSize       = 12
 	sessionKeyLabel = "cordon v1 session keys"
+	// sessionSecretLabel exports the nonce key and the salt key.
+	sessionSecretLabel = "cordon v2 session secrets"
 )
 
 var (
@@ -29,6 +31,8 @@ var (
 type Session struct {
 	encapsulation              [EncapsulationSize]byte
 	requestCipher, replyCipher cipher.AEAD
+	saltCipher                 cipher.Block
+	nonces                     nonceDeriver
 }
 
 // NewSession creates a client's session with the holders of publicKey, as a deterministic function of
@@ -49,11 +53,21 @@ func NewSession(random io.Reader, publicKey, context []byte) (*Session, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encapsulate session key: %w", err)
 	}
-	return exportSession(exporter, encapsulation)
+	export := func(label string, length int) ([]byte, error) {
+		return exporter.Export([]byte(label), uint(length)), nil
+	}
+	return exportSession(export, encapsulation)
 }
 
-func exportSession(exporter hpke.Context, encapsulation []byte) (*Session, error) {
-	keys := exporter.Export([]byte(sessionKeyLabel), 2*sessionKeySize)
+func exportSession(export func(label string, length int) ([]byte, error), encapsulation []byte) (*Session, error) {
+	keys, err := export(sessionKeyLabel, 2*sessionKeySize)
+	if err != nil {
+		return nil, fmt.Errorf("export session keys: %w", err)
+	}
+	secrets, err := export(sessionSecretLabel, 2*sessionKeySize)
+	if err != nil {
+		return nil, fmt.Errorf("export session secrets: %w", err)
+	}
 	requestCipher, err := newCipher(keys[:sessionKeySize])
 	if err != nil {
 		return nil, fmt.Errorf("create request cipher: %w", err)
@@ -62,7 +76,17 @@ func exportSession(exporter hpke.Context, encapsulation []byte) (*Session, error
 	if err != nil {
 		return nil, fmt.Errorf("create reply cipher: %w", err)
 	}
-	return &Session{[EncapsulationSize]byte(encapsulation), requestCipher, replyCipher}, nil
+	saltCipher, err := aes.NewCipher(secrets[sessionKeySize:])
+	if err != nil {
+		return nil, fmt.Errorf("create salt cipher: %w", err)
+	}
+	return &Session{
+		encapsulation: Encapsulation(encapsulation),
+		requestCipher: requestCipher,
+		replyCipher:   replyCipher,
+		nonces:        nonceDeriver{key: [sessionKeySize]byte(secrets)},
+		saltCipher:    saltCipher,
+	}, nil
 }
 
 func newCipher(key []byte) (cipher.AEAD, error) {
@@ -93,26 +117,6 @@ func (s *Session) OpenRequest(counter uint64, ciphertext, additionalData []byte)
 	plaintext, err := s.requestCipher.Open(nil, buildNonce(counter), ciphertext, additionalData)
 	if err != nil {
 		return nil, fmt.Errorf("open request with counter %d: %w", counter, err)
-	}
-	return plaintext, nil
-}
-
-// AppendReply pads plaintext to a size class, encrypts it deterministically and appends it to buffer.
-// position is the transaction's log position, which must determine plaintext.
-func (s *Session) AppendReply(buffer []byte, position uint64, plaintext []byte) []byte {
-	start := len(buffer)
-	buffer = appendPadded(buffer, plaintext)
-	return s.replyCipher.Seal(buffer[:start], buildNonce(position), buffer[start:], nil)
-}
-
-// OpenReply reverses AppendReply. It does not modify ciphertext.
-func (s *Session) OpenReply(position uint64, ciphertext []byte) ([]byte, error) {
-	plaintext, err := s.replyCipher.Open(nil, buildNonce(position), ciphertext, nil)
-	if err == nil {
-		plaintext, err = removePadding(plaintext)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("open reply at position %d: %w", position, err)
 	}
 	return plaintext, nil
 }

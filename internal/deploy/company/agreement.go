@@ -139,6 +139,9 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 	if err := d.checkOfferedSeat(c.Offer.Seat); err != nil {
 		return err
 	}
+	if err := d.verifyRecords(name); err != nil {
+		return err
+	}
 	terms := provision.Terms{Name: name, Dependencies: c.Offer.Dependencies, GenesisRoots: c.Offer.GenesisRoots}
 	var secret []byte
 	for index, member := range c.Offer.Members {
@@ -213,7 +216,7 @@ func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, er
 	if err := d.generateMessageKey(); err != nil {
 		return nil, err
 	}
-	return pending, d.publishManifest(exchangeDirectory)
+	return pending, d.PublishManifest(exchangeDirectory)
 }
 
 // isPartlyBundled reports whether some, but not all, of the nodes' keys are handed out.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/datadir"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/wiring"
@@ -163,9 +164,11 @@ func (d *Directory) writeBundle(parentDirectory string, member *provision.Member
 		return err
 	}
 	if isFirstBundle {
-		artifacts, err := d.openArtifacts(member, machine.Node)
+		dataDirectory := filepath.Join(path, nodeConfig.DataDirectory)
+		err := datadir.Initialize(dataDirectory, nodeConfig, member.Directory, nil)
 		if err == nil {
-			err = datadir.Initialize(filepath.Join(path, nodeConfig.DataDirectory), nodeConfig, member.Directory, artifacts)
+			// The records stay outside the store, so that the executor verifies them on its own machine.
+			err = d.copyArtifacts(member, machine.Node, func(id ledger.CollectionID) string { return daemon.GetIncomingPath(dataDirectory, id) })
 		}
 		if err != nil {
 			return fmt.Errorf("initialize the store of %s: %w", machine.NodeName, err)

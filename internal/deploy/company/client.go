@@ -1,15 +1,19 @@
 package company
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/submission"
 )
 
 var clientNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.@/-]{0,63}$`)
@@ -31,7 +35,7 @@ func (d *Directory) IssueClient(client provision.ClientSpec, outputPath string) 
 	if client.Lifetime <= 0 {
 		return fmt.Errorf("lifetime %s is not positive", client.Lifetime)
 	}
-	if err := checkAbsent(outputPath); err != nil {
+	if err := durable.CheckAbsent(outputPath); err != nil {
 		return err
 	}
 	member, err := d.join()
@@ -51,6 +55,10 @@ func (d *Directory) IssueClient(client provision.ClientSpec, outputPath string) 
 	if len(scoped.Scopes) == 0 {
 		return errors.New("the company has no collection")
 	}
+	scoped.Format1Keys, err = d.listFormat1Keys(member, client.Name)
+	if err != nil {
+		return err
+	}
 	profile, err := member.BuildClientProfile(d.env, scoped, d.findOrdererAddress)
 	if err != nil {
 		return err
@@ -62,9 +70,34 @@ func (d *Directory) IssueClient(client provision.ClientSpec, outputPath string) 
 	return config.SaveClientProfile(outputPath, profile)
 }
 
-func checkAbsent(outputPath string) error {
-	if _, err := os.Lstat(outputPath); err == nil {
-		return fmt.Errorf("%s already exists; choose a new file", outputPath)
+// format1KeyRetention exceeds the time after a profile's end in which its transactions may be retried.
+const format1KeyRetention = 48 * time.Hour
+
+// listFormat1Keys returns ClientSpec.Format1Keys, with which a new profile finds the outcomes from before the upgrade.
+func (d *Directory) listFormat1Keys(member *provision.Member, name string) (publicKeys [][]byte, _ error) {
+	startedInFormat1 := func(collection *ledger.Collection) bool { return collection.Format == ledger.Format1 }
+	if !slices.ContainsFunc(member.Directory.Collections, startedInFormat1) {
+		return nil, nil
 	}
-	return nil
+	clients, err := d.ListClients()
+	if err != nil {
+		return nil, err
+	}
+	isLongPast := func(end time.Time) bool { return !end.IsZero() && d.env.Now.Sub(end) > format1KeyRetention }
+	for _, client := range clients {
+		if client.Name != name || client.HasNamedOutcomes || isLongPast(client.ExpiresAt) || isLongPast(client.RevokedAt) {
+			continue
+		}
+		publicKey, err := hex.DecodeString(client.Key)
+		if err != nil {
+			return nil, fmt.Errorf("recorded key %.80q of client %q is not hexadecimal", client.Key, name)
+		}
+		publicKeys = append(publicKeys, publicKey)
+	}
+	if len(publicKeys) > submission.MaxFormat1ClientIDs {
+		return nil, fmt.Errorf("client %q has %d profiles from before the upgrade, and a new one can detect the retries of only %d; "+
+			"choose another name, or revoke the unused ones with --key and wait %.0f hours",
+			name, len(publicKeys), submission.MaxFormat1ClientIDs, format1KeyRetention.Hours())
+	}
+	return publicKeys, nil
 }

@@ -178,7 +178,7 @@ func TestInitialVotingStateIsHandedOutOnce(t *testing.T) {
 	c.requireNoError(bundle("first", BundleOptions{NodeNames: []string{orderer, "a-s0-executor0"}}))
 	c.requireError(bundle("second", BundleOptions{}), orderer+" was already bundled")
 	c.requireNoError(bundle("second", BundleOptions{NodeNames: []string{"a-s0-executor1"}}))
-	if executor, err := config.LoadNodeConfig(filepath.Join(c.root, "second/a-s0-executor1/config.json")); err != nil || len(executor.CollectionSecrets[0].Secret) == 0 {
+	if executor, err := config.LoadNodeConfig(filepath.Join(c.root, "second/a-s0-executor1/config.json")); err != nil || executor.CollectionSecrets[0].Share == nil {
 		t.Errorf("a later executor's bundle lacks the collection secrets, error %v", err)
 	}
 

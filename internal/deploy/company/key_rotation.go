@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func (d *Directory) RotateKeys(exchangeDirectory string, names []string) ([]KeyR
 		if exchangeDirectory == "" {
 			return nil, fmt.Errorf("%q needs the new keys; pass --exchange", peer)
 		}
-		if err := checkAbsent(filepath.Join(exchangeDirectory, formatMessageName(keyRound, d.getName(), peer))); err != nil {
+		if !durable.IsAbsent(filepath.Join(exchangeDirectory, formatMessageName(keyRound, d.getName(), peer))) {
 			return nil, fmt.Errorf("%s has the message of an earlier rotation to %q; delete it once that company has accepted it", exchangeDirectory, peer)
 		}
 	}
@@ -103,7 +104,7 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 		err = d.generateMessageKey()
 	}
 	if err == nil {
-		err = d.publishManifest(exchangeDirectory)
+		err = d.PublishManifest(exchangeDirectory)
 	}
 	if err != nil {
 		return nil, err

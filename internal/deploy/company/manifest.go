@@ -68,7 +68,7 @@ func (d *Directory) WriteManifest(inventory *wiring.Inventory, outputDirectory s
 	} else if len(d.state.Manifest.Orderers) == 0 {
 		return "", errors.New("the first manifest needs --inventory")
 	}
-	return d.state.Manifest.computeFingerprint(), d.publishManifest(outputDirectory)
+	return d.state.Manifest.computeFingerprint(), d.PublishManifest(outputDirectory)
 }
 
 func (d *Directory) signManifest() (err error) {
@@ -78,8 +78,9 @@ func (d *Directory) signManifest() (err error) {
 	return err
 }
 
-// publishManifest saves the state first, so that no published key lacks its secret.
-func (d *Directory) publishManifest(outputDirectory string) error {
+// PublishManifest writes the company's current manifest to outputDirectory.
+// It saves the state first, so that no published key lacks its secret.
+func (d *Directory) PublishManifest(outputDirectory string) error {
 	if err := errors.Join(d.signManifest(), os.MkdirAll(outputDirectory, 0o755)); err != nil {
 		return err
 	}

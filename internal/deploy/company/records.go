@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/genesis"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
@@ -24,35 +22,41 @@ func (d *Directory) getRecordsPath(collection string) string {
 
 // ImportRecords makes the records of source, in place of an earlier import, those with which a
 // collection starts. It returns their number and their digest, which Sign compares among the members.
+// After Sign it accepts only the signed records, which repairs a damaged import.
 func (d *Directory) ImportRecords(ctx context.Context, collection string, source genesis.Source, progress genesis.Progress) (recordCount uint64, digest string, err error) {
 	if !slices.ContainsFunc(d.state.Spec.Collections, func(c provision.Collection) bool { return c.Name == collection }) {
 		return 0, "", fmt.Errorf("the company has no collection %q; pass a consortium file that has it as --config", collection)
 	}
-	if c := d.state.Collections[collection]; c != nil && c.Agreement.Descriptor != nil {
-		return 0, "", fmt.Errorf("collection %q is already signed, with its first records; import into a new collection", collection)
-	}
-	path, parameters := d.getRecordsPath(collection), d.company.Parameters
-	stagingPath := path + ".partial"
-	if err := os.RemoveAll(stagingPath); err != nil {
-		return 0, "", err
-	}
-	artifacts, err := genesis.Build(ctx, stagingPath, parameters.ComputeCollectionID(collection), parameters.ShardCount, source, progress)
+	state := d.state.Collections[collection]
+	isSigned := state != nil && state.Agreement.Descriptor != nil
+	parameters := d.company.Parameters
 	var roots []ledger.Hash
-	for index := 0; index < len(artifacts) && err == nil; index++ {
-		recordCount, roots = recordCount+artifacts[index].RecordCount, append(roots, artifacts[index].Root)
-	}
-	if err == nil && recordCount == 0 {
-		err = errors.New("the files have no records; a collection that starts empty needs no import")
-	}
+	err = durable.ReplaceDirectory(d.getRecordsPath(collection), func(stagingPath string) error {
+		artifacts, err := genesis.Build(ctx, stagingPath, parameters.ComputeCollectionID(collection), parameters.ShardCount, source, progress)
+		if err != nil {
+			return err
+		}
+		for _, artifact := range artifacts {
+			recordCount, roots = recordCount+artifact.RecordCount, append(roots, artifact.Root)
+		}
+		if recordCount == 0 {
+			return errors.New("the files have no records; a collection that starts empty needs no import")
+		}
+		if isSigned {
+			if !slices.Equal(roots, state.Offer.GenesisRoots) {
+				return fmt.Errorf("collection %q is already signed with the digest %s, but these records have %s; import them into a new collection",
+					collection, formatDigest(state.Offer.GenesisRoots), formatDigest(roots))
+			}
+			return nil
+		}
+		// An offer must not outlive the records that it describes.
+		delete(d.state.Collections, collection)
+		return d.saveState()
+	})
 	if err != nil {
-		return 0, "", errors.Join(err, os.RemoveAll(stagingPath))
-	}
-	// An offer must not outlive the records that it describes.
-	delete(d.state.Collections, collection)
-	if err := errors.Join(durable.SyncTree(stagingPath), d.saveState()); err != nil {
 		return 0, "", err
 	}
-	return recordCount, formatDigest(roots), errors.Join(os.RemoveAll(path), os.Rename(stagingPath, path), durable.SyncPath(d.path))
+	return recordCount, formatDigest(roots), nil
 }
 
 func formatDigest(roots []ledger.Hash) string {
@@ -65,8 +69,7 @@ func formatDigest(roots []ledger.Hash) string {
 }
 
 func (d *Directory) hasRecords(collection string) bool {
-	_, err := os.Stat(d.getRecordsPath(collection))
-	return !errors.Is(err, fs.ErrNotExist)
+	return !durable.IsAbsent(d.getRecordsPath(collection))
 }
 
 func (d *Directory) listGenesisRoots(collection string) ([]ledger.Hash, error) {
@@ -75,49 +78,76 @@ func (d *Directory) listGenesisRoots(collection string) ([]ledger.Hash, error) {
 		return roots, err
 	}
 	for shard := range roots {
-		artifact, err := records.OpenGenesisArtifact(genesis.GetShardDirectory(d.getRecordsPath(collection), shard))
+		roots[shard], err = records.ReadGenesisRoot(genesis.GetShardDirectory(d.getRecordsPath(collection), shard))
 		if err != nil {
 			return nil, err
 		}
-		roots[shard] = artifact.Root
 	}
 	return roots, nil
 }
 
-// listArtifactPaths returns the imported records that node has not been given, by collection.
-func (d *Directory) listArtifactPaths(member *provision.Member, node ledger.NodeID) (map[ledger.CollectionID]string, error) {
-	paths := map[ledger.CollectionID]string{}
+// verifyRecords reads a collection's imported records, and checks that they are those of the company's offer.
+func (d *Directory) verifyRecords(collection string) error {
+	if err := d.checkGenesisRoots(collection); err != nil || !d.hasRecords(collection) {
+		return err
+	}
+	for shard := range d.state.Spec.ShardCount {
+		if err := d.verifyArtifact(collection, shard, genesis.GetShardDirectory(d.getRecordsPath(collection), shard)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkGenesisRoots reads only the manifests. It also detects an import that is missing altogether.
+func (d *Directory) checkGenesisRoots(collection string) error {
+	roots, err := d.listGenesisRoots(collection)
+	if err == nil && !slices.Equal(roots, d.state.Collections[collection].Offer.GenesisRoots) {
+		err = records.ErrInvalidArtifact
+	}
+	return d.explainRecordsError(collection, err)
+}
+
+// verifyArtifact checks that path holds exactly the offered records of one shard.
+func (d *Directory) verifyArtifact(collection string, shard int, path string) error {
+	artifact, err := records.OpenGenesisArtifact(path)
+	if err == nil && (artifact.Root != d.state.Collections[collection].Offer.GenesisRoots[shard] ||
+		artifact.Collection != uint64(d.company.Parameters.ComputeCollectionID(collection))) {
+		err = records.ErrInvalidArtifact
+	}
+	return d.explainRecordsError(collection, err)
+}
+
+func (d *Directory) explainRecordsError(collection string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s lacks the records with which collection %q was proposed; import the same records again: %w",
+		d.getRecordsPath(collection), collection, err)
+}
+
+// copyArtifacts copies the imported records that node has not been given to getDestination of their collection.
+// It verifies each copy, since the original is deleted once every executor has one.
+func (d *Directory) copyArtifacts(member *provision.Member, node ledger.NodeID, getDestination func(ledger.CollectionID) string) error {
 	for _, collection := range member.Directory.Collections {
 		if node.Role() != ledger.RoleExecutor || member.GetAgreement(collection.ID).Secret == nil {
 			continue
 		}
-		if roots, err := d.listGenesisRoots(collection.Name); err != nil || !slices.Equal(roots, d.state.Collections[collection.Name].Offer.GenesisRoots) {
-			return nil, errors.Join(fmt.Errorf("%s lacks the records with which collection %q was signed", d.getRecordsPath(collection.Name), collection.Name), err)
+		if err := d.checkGenesisRoots(collection.Name); err != nil {
+			return err
 		}
-		if d.hasRecords(collection.Name) {
-			paths[collection.ID] = genesis.GetShardDirectory(d.getRecordsPath(collection.Name), node.Cluster().Shard)
+		if !d.hasRecords(collection.Name) {
+			continue
+		}
+		shard, destination := node.Cluster().Shard, getDestination(collection.ID)
+		if err := os.CopyFS(destination, os.DirFS(genesis.GetShardDirectory(d.getRecordsPath(collection.Name), shard))); err != nil {
+			return err
+		}
+		if err := d.verifyArtifact(collection.Name, shard, destination); err != nil {
+			return err
 		}
 	}
-	return paths, nil
-}
-
-// openArtifacts returns the artifacts for node's first bundle.
-func (d *Directory) openArtifacts(member *provision.Member, node ledger.NodeID) (artifacts []*records.GenesisArtifact, err error) {
-	paths, err := d.listArtifactPaths(member, node)
-	for _, path := range paths {
-		artifact, openErr := records.OpenGenesisArtifact(path)
-		artifacts, err = append(artifacts, artifact), errors.Join(err, openErr)
-	}
-	return artifacts, err
-}
-
-// copyArtifacts adds the artifacts for node to its update.
-func (d *Directory) copyArtifacts(member *provision.Member, node ledger.NodeID, updateDirectory string) error {
-	paths, err := d.listArtifactPaths(member, node)
-	for id, path := range paths {
-		err = errors.Join(err, os.CopyFS(config.GetUpdateGenesisPath(updateDirectory, uint64(id)), os.DirFS(path)))
-	}
-	return err
+	return nil
 }
 
 func (d *Directory) removeIssuedRecords() (err error) {

@@ -30,13 +30,13 @@ func TestExecutorsAreReplacedInTurn(t *testing.T) {
 	for index := range 2 {
 		name, output := fmt.Sprint("a-s0-executor", index), fmt.Sprint("replacement", index)
 		c.requireNoError(replace(output+"-abandoned", name))
-		require.Value(update.AdvanceReshare(configPaths[2], getPath("%s-abandoned/%s", output, TranscriptName)))
+		require.Value(update.AdvanceReshare(t.Context(), configPaths[2], getPath("%s-abandoned/%s", output, TranscriptName)))
 		c.requireNoError(replace(output, name))
 		c.requireError(d.FinishReshare(getPath("%s-abandoned/%s", output, TranscriptName), getPath("unused")), "not the transcript")
 		replacedPath, transcriptPath := configPaths[index], getPath("%s/%s", output, TranscriptName)
 		configPaths[index] = getPath("%s/%s/config.json", output, name)
 		for _, offset := range []int{1, 0, 2, 1, 0, 2} {
-			require.Value(update.AdvanceReshare(configPaths[(index+offset)%3], transcriptPath))
+			require.Value(update.AdvanceReshare(t.Context(), configPaths[(index+offset)%3], transcriptPath))
 		}
 		_, err := d.WriteBundles(BundleOptions{Inventory: &wiring.Inventory{}, OutputDirectory: getPath("unused"), ReusedConfigPath: configPaths[index]})
 		c.requireError(err, "replacement is not finished")

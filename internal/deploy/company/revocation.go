@@ -36,6 +36,8 @@ type IssuedClient struct {
 	AdministersContracts bool      `json:"administers_contracts,omitempty"`
 	IssuedAt             time.Time `json:"issued_at,omitzero"`
 	ExpiresAt            time.Time `json:"expires_at,omitzero"`
+	// HasNamedOutcomes is false for a profile that predates format 2, and so may have outcomes under its key.
+	HasNamedOutcomes bool `json:"has_named_outcomes,omitempty"`
 	// RevokedAt is when the first revocation was signed. The directory cannot know whether that was submitted.
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
 }
@@ -48,6 +50,7 @@ func (d *Directory) recordClient(client provision.ClientSpec, profile *wire.Clie
 	record := IssuedClient{
 		Key: hex.EncodeToString(publicKey), Name: client.Name, ReadOnly: client.ReadOnly, Role: client.Role,
 		AdministersContracts: client.AdministersContracts, IssuedAt: d.env.Now.UTC(), ExpiresAt: d.env.Now.Add(client.Lifetime).UTC(),
+		HasNamedOutcomes: true,
 	}
 	for _, scope := range client.Scopes {
 		record.Scopes = append(record.Scopes, strings.TrimSuffix(scope.Collection+":"+strings.Join(scope.ReadableDependencies, ","), ":"))
@@ -90,7 +93,7 @@ func (d *Directory) ListClients() (clients []IssuedClient, _ error) {
 // RevokeClients writes to outputPath, which must not exist, the signed revocations of every client
 // with one of names or keys, and returns those clients. A key need not have a record.
 func (d *Directory) RevokeClients(names, keys []string, outputPath string) ([]IssuedClient, error) {
-	if err := checkAbsent(outputPath); err != nil {
+	if err := durable.CheckAbsent(outputPath); err != nil {
 		return nil, err
 	}
 	member, err := d.join()

@@ -19,6 +19,11 @@ RequiresMountsFor=/var/lib/cordon
 StartLimitIntervalSec=0
 
 [Service]
+# Root owns config.json and its sticky directory, so the node can neither modify nor replace that file.
+# ReadOnlyPaths would not protect it, because its mount ends when an update replaces the file.
+ExecStartPre=+/bin/chown --no-dereference root:cordon /var/lib/cordon /var/lib/cordon/config.json
+ExecStartPre=+/bin/chmod 1770 /var/lib/cordon
+ExecStartPre=+/bin/chmod 0640 /var/lib/cordon/config.json
 # The prefix + gives this check the raw socket that the node is denied.
 ExecStartPre=+/usr/local/bin/cordon net verify --config /var/lib/cordon/config.json --checks link-layer
 ExecStart=/usr/local/bin/cordon node --config /var/lib/cordon/config.json
@@ -26,9 +31,7 @@ ExecReload=/bin/kill -HUP $MAINPID
 Restart=always
 RestartSec=1
 User=cordon
-StateDirectory=cordon
-StateDirectoryMode=0700
-ReadOnlyPaths=/var/lib/cordon/config.json
+ReadWritePaths=/var/lib/cordon
 UMask=0077
 LimitNOFILE=1048576
 # A core dump or swapped page would hold keys and records.

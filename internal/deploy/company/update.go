@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -63,7 +64,8 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			}
 			update, err := d.buildUpdate(member, plan, node)
 			if path := filepath.Join(stagingDirectory, node.FormatName(d.getName())); err == nil {
-				err = errors.Join(config.SaveNodeUpdate(path, update), d.copyArtifacts(member, node, path))
+				getGenesisPath := func(id ledger.CollectionID) string { return config.GetUpdateGenesisPath(path, uint64(id)) }
+				err = errors.Join(config.SaveNodeUpdate(path, update), d.copyArtifacts(member, node, getGenesisPath))
 			}
 			if err != nil {
 				return err
@@ -96,7 +98,7 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 	}
 	nodeConfig.Revision = d.state.Revision
 	nodeConfig.CollectionSecrets = slices.DeleteFunc(nodeConfig.CollectionSecrets, func(secret *wire.CollectionSecret) bool {
-		return secret.Secret == nil && secret.KeyEpoch == 0
+		return !keyring.HasKey(secret) && secret.KeyEpoch == 0
 	})
 	nodeConfig.Peers = slices.DeleteFunc(nodeConfig.Peers, func(peer *wire.Endpoint) bool {
 		return ledger.NodeID(peer.Node).Cluster().Company == member.GetID()

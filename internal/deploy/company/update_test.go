@@ -45,6 +45,7 @@ func TestOrdererRefusesToSkipUpdateWithNewCollection(t *testing.T) {
 
 // The proposed seat would have too few current keys to commit the change that renews it.
 func TestProposalWithTooManyRetiredKeysIsRefused(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, isSigned := range []bool{false, true} {
 		c := startBundledCeremony(t)
 		c.requireNoError(c.runStep("ac", c.proposePair))

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"pinegate.example/cordon/internal/deploy/local"
@@ -31,10 +29,14 @@ type UpOptions struct {
 // node and returns when all are ready. In the foreground it then waits until ctx
 // ends, and stops all nodes.
 func StartDeployment(ctx context.Context, output, progressOutput io.Writer, options UpOptions) error {
-	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGPIPE)
+	ctx, stop := CancelOnHangup(ctx)
 	defer stop()
 	display := NewProgressDisplay(progressOutput)
 	deployment, err := openOrPrepare(ctx, options, display)
+	isUpgraded := false
+	if err == nil {
+		isUpgraded, err = deployment.UpgradeFormat(ctx)
+	}
 	if err == nil {
 		startOptions := local.StartOptions{Attached: options.Foreground, Timeout: options.Timeout, OnProgress: display.Update}
 		err = startAllNodes(ctx, deployment, startOptions, options.Isolate)
@@ -42,6 +44,9 @@ func StartDeployment(ctx context.Context, output, progressOutput io.Writer, opti
 	display.Finish()
 	if err != nil {
 		return err
+	}
+	if isUpgraded {
+		_, _ = fmt.Fprintln(output, "Upgraded the deployment to this version's format. Earlier versions can no longer open it.")
 	}
 	stopHint := "cordon dev down --dir " + options.Directory
 	if options.Foreground {
@@ -56,7 +61,9 @@ func StartDeployment(ctx context.Context, output, progressOutput io.Writer, opti
 	if !options.Foreground {
 		return err
 	}
-	<-ctx.Done()
+	if err == nil {
+		<-ctx.Done()
+	}
 	return errors.Join(err, StopDeployment(output, deployment))
 }
 

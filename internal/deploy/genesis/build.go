@@ -89,51 +89,78 @@ func Build(ctx context.Context, directory string, id ledger.CollectionID, shardC
 	return artifacts, writers.Wait()
 }
 
+// readPart fills one buffer while a goroutine distributes the previous one, since a file is parsed by one core.
 func (l *collectionLoad) readPart(ctx context.Context, source Source, part int) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	buffers := make([]recordBuffer, len(l.builders))
+	var distributor errgroup.Group
+	filling, distributing, shardCount := new(recordBuffer), new(recordBuffer), len(l.builders)
 	err := source.ReadPart(part, func(key, value []byte) error {
 		if len(key) == 0 || len(key) > ledger.MaxKeyBytes || len(value) > ledger.MaxValueBytes {
 			return fmt.Errorf("record has a key of %d bytes (expected 1 to %d) and a value of %d bytes (expected at most %d)",
 				len(key), ledger.MaxKeyBytes, len(value), ledger.MaxValueBytes)
 		}
-		shard := ledger.ComputeShard(key, len(buffers))
-		buffer := &buffers[shard]
-		buffer.data = append(append(buffer.data, key...), value...)
-		buffer.sizes = append(buffer.sizes, recordSize{len(key), len(value)})
-		if len(buffer.data) < bufferBytes && len(buffer.sizes) < bufferRecordCount {
+		filling.data = append(append(filling.data, key...), value...)
+		filling.sizes = append(filling.sizes, recordSize{len(key), len(value)})
+		if len(filling.data) < bufferBytes*shardCount && len(filling.sizes) < bufferRecordCount*shardCount {
 			return nil
 		}
-		return cmp.Or(l.flushBuffer(shard, buffer), ctx.Err())
+		if err := distributor.Wait(); err != nil {
+			return err
+		}
+		filling, distributing = distributing, filling
+		distributor.Go(func() error { return l.distributeRecords(distributing) })
+		return ctx.Err()
 	})
-	for shard := 0; shard < len(buffers) && err == nil; shard++ {
-		err = l.flushBuffer(shard, &buffers[shard])
+	if err := cmp.Or(distributor.Wait(), err); err != nil {
+		return err
 	}
-	return err
+	return l.distributeRecords(filling)
 }
 
 // recordBuffer holds consecutive keys and values.
 type recordBuffer struct {
 	data  []byte
 	sizes []recordSize
+	// byShard is scratch space of distributeRecords.
+	byShard [][]bufferedRecord
 }
 
 type recordSize struct{ keyBytes, valueBytes int }
 
-func (l *collectionLoad) flushBuffer(shard int, buffer *recordBuffer) error {
-	builder, data := l.builders[shard], buffer.data
-	builder.Lock()
-	defer builder.Unlock()
+type bufferedRecord struct{ key, value []byte }
+
+// distributeRecords moves the records of buffer to the builders of their shards.
+func (l *collectionLoad) distributeRecords(buffer *recordBuffer) error {
+	if buffer.byShard == nil {
+		buffer.byShard = make([][]bufferedRecord, len(l.builders))
+	}
+	data := buffer.data
 	for _, size := range buffer.sizes {
-		end := size.keyBytes + size.valueBytes
-		if err := builder.AddRecord(records.NamespaceUser, data[:size.keyBytes], data[size.keyBytes:end]); err != nil {
+		key, end := data[:size.keyBytes], size.keyBytes+size.valueBytes
+		shard := ledger.ComputeShard(key, len(l.builders))
+		buffer.byShard[shard] = append(buffer.byShard[shard], bufferedRecord{key, data[size.keyBytes:end]})
+		data = data[end:]
+	}
+	for shard, builder := range l.builders {
+		if err := builder.addRecords(buffer.byShard[shard]); err != nil {
 			return err
 		}
-		data = data[end:]
+		buffer.byShard[shard] = buffer.byShard[shard][:0]
 	}
 	l.progress.AddRead(int64(len(buffer.sizes)))
 	buffer.data, buffer.sizes = buffer.data[:0], buffer.sizes[:0]
+	return nil
+}
+
+func (b *lockedBuilder) addRecords(added []bufferedRecord) error {
+	b.Lock()
+	defer b.Unlock()
+	for _, record := range added {
+		if err := b.AddRecord(records.NamespaceUser, record.key, record.value); err != nil {
+			return err
+		}
+	}
 	return nil
 }

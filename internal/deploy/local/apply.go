@@ -15,6 +15,8 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
+var errNoUpdate = errors.New("no update")
+
 // ApplyUpdates applies the nodes' updates in updateDirectory, and returns their number. It takes the
 // innermost tier first, so that an orderer's cluster is ready for whatever it starts to order.
 func (d *Deployment) ApplyUpdates(ctx context.Context, updateDirectory string) (updateCount int, err error) {
@@ -29,7 +31,7 @@ func (d *Deployment) ApplyUpdates(ctx context.Context, updateDirectory string) (
 		}
 	}
 	if updateCount == 0 {
-		return 0, fmt.Errorf("%s has no update for a node of %s", updateDirectory, d.Directory)
+		return 0, fmt.Errorf("%s has %w for a node of %s", updateDirectory, errNoUpdate, d.Directory)
 	}
 	for _, role := range []ledger.Role{ledger.RoleExecutor, ledger.RoleFilter, ledger.RoleOrderer} {
 		if err := applyByCluster(ctx, nodesByRole[role], updateDirectory); err != nil {

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 
+	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/durable"
 )
 
 const (
@@ -48,6 +49,8 @@ type manifest struct {
 	Spec          provision.Spec `json:"spec"`
 }
 
+const maxManifestBytes = 64 << 20
+
 // Open reads the deployment in directory.
 func Open(directory string) (*Deployment, error) {
 	directory, err := filepath.Abs(directory)
@@ -55,7 +58,7 @@ func Open(directory string) (*Deployment, error) {
 		return nil, err
 	}
 	path := filepath.Join(directory, manifestName)
-	content, err := os.ReadFile(path)
+	content, err := boundedfile.Read(path, maxManifestBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w in %s; create one with \"cordon dev up\" or \"cordon bench prepare\"", ErrNoDeployment, directory)
 	}
@@ -92,15 +95,7 @@ func (d *Deployment) saveManifest() error {
 	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Join(d.Directory, nodesDirectoryName), "."+manifestName)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), filepath.Join(d.Directory, manifestName))
+	return durable.ReplaceFile(filepath.Join(d.Directory, manifestName), content, 0o600)
 }
 
 // FindNode returns the node with the given name.

@@ -10,11 +10,11 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
-	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/genesis"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/specfile"
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
@@ -73,7 +73,7 @@ func verifyExecutorStore(t *testing.T, node local.Node) (recordCount int) {
 	require.NoError(t, err)
 	store, shard := records.NewStore(backend), node.ID.Cluster().Shard
 	for _, secret := range nodeConfig.CollectionSecrets {
-		key, err := seal.NewCollectionKey(secret.Secret)
+		key, err := keyring.LoadKey(nodeConfig, ledger.CollectionID(secret.Collection), 0)
 		require.NoError(t, err)
 		root, _, err := store.GetGenesisRoot(secret.Collection)
 		require.NoError(t, errors.Join(err, store.VerifyGenesis(secret.Collection)))

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"syscall"
@@ -46,4 +47,13 @@ func configureThreadScheduling(nodesPerCore int) {
 // session per 100 ms; a refusal only costs latency, and is ignored.
 func lowerSessionPriority(pid int) {
 	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), []byte(sessionNice), 0)
+}
+
+// isKnownToRun reports whether a thread of process has yet to exit. It is false for a zombie, and without a pidfd.
+func isKnownToRun(process *os.Process) (isRunning bool) {
+	_ = process.WithHandle(func(pidfd uintptr) {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, 0)
+		isRunning = readyCount == 0 || errors.Is(err, unix.EINTR)
+	})
+	return isRunning
 }

@@ -2,10 +2,15 @@
 
 package local
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+)
 
 func newProcessAttributes(bool) *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
 
 func configureThreadScheduling(int) {}
 
 func lowerSessionPriority(int) {}
+
+func isKnownToRun(*os.Process) bool { return false }

@@ -78,6 +78,8 @@ func stopProcesses(processes []runningProcess, gracePeriod time.Duration) error 
 	for _, p := range waitForAll(processes, killTimeout, hasExited) {
 		err = errors.Join(err, fmt.Errorf("%s (pid %d) still runs %s after SIGKILL", p.name, p.process.Pid, killTimeout))
 	}
+	// The kernel releases the lock before the listening sockets, and on a busy machine much earlier.
+	waitForAll(processes, stopTimeout, func(p runningProcess) bool { return !isKnownToRun(p.process) })
 	waitForAll(processes, reapTimeout, func(p runningProcess) bool { return p.process.Signal(syscall.Signal(0)) != nil })
 	return err
 }

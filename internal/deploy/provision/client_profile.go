@@ -34,6 +34,8 @@ type ClientSpec struct {
 	AdministersContracts bool
 	// Lifetime of zero means DefaultCredentialLifetime.
 	Lifetime time.Duration
+	// Format1Keys are the public keys of the profiles that Name had in format 1, oldest first.
+	Format1Keys [][]byte
 }
 
 // Scope authorizes transactions in one collection, and reads of the named dependencies from it.
@@ -84,6 +86,7 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 	for _, credential := range credentials {
 		credential.Company, credential.ClientName, credential.PublicKey = profile.Company, client.Name, publicKey
 		credential.ReadOnly, credential.Role, credential.AdministersContracts = client.ReadOnly, client.Role, client.AdministersContracts
+		credential.Format1ClientIds = submission.EncodeFormat1ClientIDs(client.Format1Keys)
 		credential.NotBefore = env.Now.Add(-credentialBackdating).Unix()
 		credential.NotAfter = env.Now.Add(cmp.Or(client.Lifetime, DefaultCredentialLifetime)).Unix()
 		profile.Credentials = append(profile.Credentials, submission.IssueCredential(authority, credential))

@@ -112,7 +112,7 @@ func encodeDescriptor(parameters ledger.Parameters, terms Terms, secret []byte) 
 	if err != nil {
 		return nil, fmt.Errorf("collection %q: %w", terms.Name, err)
 	}
-	descriptor := &wire.Descriptor{Name: terms.Name, PublicKey: key.GetPublicKey()}
+	descriptor := &wire.Descriptor{Name: terms.Name, PublicKey: key.GetPublicKey(), FormatVersion: ledger.CurrentFormat.Encode()}
 	descriptor.Committee = slices.Clone(terms.Committee)
 	slices.SortFunc(descriptor.Committee, func(a, b *wire.Seat) int { return cmp.Compare(a.Company, b.Company) })
 	for _, name := range terms.Dependencies {

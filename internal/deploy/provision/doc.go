@@ -11,6 +11,6 @@
 // ProvisionConsortium runs all steps in one process.
 //
 // Invariants: a company's output names only its own collections and their
-// members; only executors receive collection secrets and threshold shares; all
+// members; only executors receive shares of collection keys and release keys; all
 // randomness and time come from the Environment.
 package provision

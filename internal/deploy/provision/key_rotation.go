@@ -45,7 +45,10 @@ func (m *Member) ApproveKeys(env Environment, secrets ...*wire.CollectionSecret)
 		if err != nil {
 			return nil, fmt.Errorf("collection %q: %w", collection.Name, err)
 		}
-		changes = append(changes, &wire.Change{Collection: secret.Collection, KeyEpoch: secret.KeyEpoch, PublicKey: key.GetPublicKey()})
+		changes = append(changes, &wire.Change{
+			Collection: secret.Collection, KeyEpoch: secret.KeyEpoch, PublicKey: key.GetPublicKey(),
+			FormatVersion: ledger.CurrentFormat.Encode(),
+		})
 	}
 	approved, err := m.ApproveChange(env, changes...)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -54,12 +55,42 @@ func (m *Member) BuildNodeConfig(env Environment, node ledger.NodeID, getAddress
 	}
 	if node.Role() == ledger.RoleExecutor {
 		nodeConfig.ReleaseShare = secrets.ReleaseShares[node.Index()]
-		for _, collection := range m.Directory.Collections {
-			secret := &wire.CollectionSecret{Collection: uint64(collection.ID), Secret: m.agreements[collection.ID].Secret}
-			nodeConfig.CollectionSecrets = append(append(nodeConfig.CollectionSecrets, secret), m.agreements[collection.ID].RotatedSecrets...)
+		if nodeConfig.CollectionSecrets, err = m.DealCollectionKeys(node); err != nil {
+			return nil, err
 		}
 	}
 	slices.Sort(nodeConfig.ListenAddresses)
 	nodeConfig.ListenAddresses = slices.Compact(nodeConfig.ListenAddresses)
 	return nodeConfig, nil
+}
+
+// DealCollectionKeys returns what executor gets of every key epoch of the company's collections.
+// A key epoch whose secret the company has erased is only named.
+func (m *Member) DealCollectionKeys(executor ledger.NodeID) (dealt []*wire.CollectionSecret, err error) {
+	for _, collection := range m.Directory.Collections {
+		agreement := m.agreements[collection.ID]
+		first := &wire.CollectionSecret{Collection: uint64(collection.ID), Secret: agreement.Secret}
+		for _, secret := range append([]*wire.CollectionSecret{first}, agreement.RotatedSecrets...) {
+			if keyring.HasKey(secret) && findKeyFormat(collection, secret.KeyEpoch) != ledger.Format1 {
+				if secret, err = keyring.Deal(secret, executor, m.Parameters.ExecutorCount()); err != nil {
+					return nil, fmt.Errorf("split the key of collection %q: %w", collection.Name, err)
+				}
+			}
+			dealt = append(dealt, secret)
+		}
+	}
+	return dealt, nil
+}
+
+// findKeyFormat returns the format of a key epoch, by the descriptor or by the company's approval of the rotation.
+func findKeyFormat(collection *ledger.Collection, keyEpoch uint32) ledger.Format {
+	if keyEpoch == 0 {
+		return collection.Format
+	}
+	for _, approval := range collection.Approvals {
+		if approval.KeyEpoch == keyEpoch {
+			return approval.GetFormat()
+		}
+	}
+	return ledger.CurrentFormat
 }

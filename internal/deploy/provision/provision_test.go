@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -78,11 +79,20 @@ func TestOnlyMemberExecutorsHoldCollectionSecrets(t *testing.T) {
 		owner := consortium.GetMember(ledger.NodeID(holder.Node).Cluster().Company)
 		for _, secret := range holder.CollectionSecrets {
 			collection := owner.Directory.FindCollection(ledger.CollectionID(secret.Collection))
+			wholeSecret := owner.GetAgreement(collection.ID).Secret
+			// Clamping changes the first and the last byte.
+			privateKey := require.Value(seal.NewCollectionKey(wholeSecret)).GetPrivateKey()[1:31]
 			for _, nodeConfig := range consortium.Nodes {
 				node := ledger.NodeID(nodeConfig.Node)
+				if containsBytes(t, nodeConfig, wholeSecret) || containsBytes(t, nodeConfig, privateKey) {
+					t.Fatalf("%s holds the whole key of %s", node, collection.Name)
+				}
+				if containsBytes(t, nodeConfig, secret.Share.Scalar) != (nodeConfig == holder) {
+					t.Fatalf("%s holds the share of %s that %s has", node, collection.Name, ledger.NodeID(holder.Node))
+				}
 				isExpected := node.Role() == ledger.RoleExecutor && collection.HasMember(node.Cluster().Company)
-				if containsBytes(t, nodeConfig, secret.Secret) != isExpected {
-					t.Fatalf("%s: expected contains(secret of %s) = %t", node, collection.Name, isExpected)
+				if containsBytes(t, nodeConfig, secret.Share.MacKey) != isExpected {
+					t.Fatalf("%s: expected contains(MAC key of %s) = %t", node, collection.Name, isExpected)
 				}
 			}
 		}

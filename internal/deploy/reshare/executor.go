@@ -81,7 +81,8 @@ func (p *participant) publishEncryptionKey() (*seal.CollectionKey, error) {
 			return nil, err
 		}
 		p.config.Reshare = &wire.ReshareState{
-			RequestDigest: p.requestDigest[:], ReplacementSeed: state.GetReplacementSeed(), DecryptionSecret: secret, NextShare: state.GetNextShare(),
+			RequestDigest: p.requestDigest[:], ReplacementSeed: state.GetReplacementSeed(), DecryptionSecret: secret,
+			NextShare: state.GetNextShare(), NextCollectionSecrets: state.GetNextCollectionSecrets(),
 		}
 	}
 	key, err := seal.NewCollectionKey(p.config.Reshare.DecryptionSecret)
@@ -102,15 +103,22 @@ func (p *participant) dealShare() error {
 	if err != nil {
 		return err
 	}
-	return p.publishDealing(commitments, subShares)
+	keys, err := p.dealCollectionKeys()
+	if err != nil {
+		return err
+	}
+	return p.publishDealing(commitments, subShares, keys)
 }
 
-func (p *participant) publishDealing(commitments, subShares [][]byte) error {
+func (p *participant) publishDealing(commitments, subShares [][]byte, keys keyDealings) error {
 	dealing := &wire.ReshareDealing{Commitments: commitments}
+	for _, sharing := range keys.sharings {
+		dealing.KeyDealings = append(dealing.KeyDealings, &wire.KeyDealing{VerificationKeys: sharing.VerificationKeys})
+	}
 	for recipient, entry := range p.entries {
-		payload := &wire.ResharePayload{SubShare: subShares[recipient]}
-		if p.isReplaced(recipient) {
-			payload.CollectionSecrets = p.config.CollectionSecrets
+		payload := &wire.ResharePayload{SubShare: subShares[recipient], CollectionSecrets: keys.secrets}
+		for _, sharing := range keys.sharings {
+			payload.KeySubShares = append(payload.KeySubShares, sharing.Shares[recipient])
 		}
 		session, err := seal.NewSession(p.random, entry.EncryptionKey, p.frameMessage(payloadDomain, p.index, nil))
 		if err != nil {
@@ -125,20 +133,20 @@ func (p *participant) publishDealing(commitments, subShares [][]byte) error {
 	return p.verifyDealings()
 }
 
-// confirmShare stores the new share. A survivor goes on signing with the old one until SwitchShare.
+// confirmShare stores the new shares. A survivor goes on signing with its old release share until SwitchShare.
 func (p *participant) confirmShare(key *seal.CollectionKey) error {
 	var subShares [][]byte
-	var secrets []*wire.CollectionSecret
+	var payloads []*wire.ResharePayload
 	for offset, dealing := range p.dealings {
 		payload, err := p.openPayload(key, dealing, p.encodedDealings[offset])
 		if err != nil {
 			return p.blameDealer(dealing.DealerIndex, err)
 		}
-		// One of the g+1 dealers is honest.
-		if offset > 0 && !slices.EqualFunc(listSortedEncodings(secrets), listSortedEncodings(payload.CollectionSecrets), bytes.Equal) {
-			return fmt.Errorf("%s and %s sent different collection secrets, so one of them is faulty", p.formatName(p.dealings[0].DealerIndex), p.formatName(dealing.DealerIndex))
-		}
-		subShares, secrets = append(subShares, payload.SubShare), payload.CollectionSecrets
+		subShares, payloads = append(subShares, payload.SubShare), append(payloads, payload)
+	}
+	secrets, err := p.combineCollectionKeys(payloads)
+	if err != nil {
+		return err
 	}
 	share, err := crypto.CombineSubShares(p.dealings, subShares)
 	if err != nil {
@@ -148,11 +156,21 @@ func (p *participant) confirmShare(key *seal.CollectionKey) error {
 	if err != nil {
 		return err
 	}
+	// A replacement has no old shares, so it uses the new ones at once.
+	destination := &p.config.Reshare.NextCollectionSecrets
+	if p.isReplaced(p.index) {
+		destination = &p.config.CollectionSecrets
+	}
+	// SwitchShare recognizes the finished resharing by the release share, so that share must determine the others.
+	if bytes.Equal(share, p.config.Reshare.NextShare) && !areSecretsEqual(secrets, *destination) {
+		return errors.New("a dealer has changed its dealing of the collection keys since this executor confirmed it; start a new replacement")
+	}
+	*destination = secrets
 	p.config.Reshare.NextShare, p.entries[p.index].Confirmation = share, signer.Sign(p.frameConfirmation(p.index))
 	if p.isReplaced(p.index) {
 		keys := ledger.FindEncodedClusterKeys(p.config.Directory, p.Cluster)
 		keys.ShareKeys, keys.ShareGeneration = p.NextKeys.ShareKeys, p.NextKeys.ShareGeneration
-		p.config.ReleaseShare, p.config.CollectionSecrets = share, secrets
+		p.config.ReleaseShare = share
 	}
 	return nil
 }
@@ -169,22 +187,15 @@ func (p *participant) openPayload(key *seal.CollectionKey, dealing crypto.Dealin
 	return payload, dealing.CheckSubShare(p.index, payload.SubShare)
 }
 
-func listSortedEncodings(secrets []*wire.CollectionSecret) (encodings [][]byte) {
-	for _, secret := range secrets {
-		encodings = append(encodings, wire.Encode(secret))
-	}
-	slices.SortFunc(encodings, bytes.Compare)
-	return encodings
-}
-
-// SwitchShare makes an executor's share that of the directory in nodeConfig, which an update has just
-// replaced. It erases the old share and the state of the resharing. Other nodes stay unchanged.
+// SwitchShare makes an executor's shares those of the directory in nodeConfig, which an update has just
+// replaced. It erases the old shares and the state of the resharing. Other nodes stay unchanged.
 func SwitchShare(nodeConfig *wire.NodeConfig) error {
 	node := ledger.NodeID(nodeConfig.Node)
 	keys := ledger.FindEncodedClusterKeys(nodeConfig.Directory, node.Cluster())
 	switch nextShare := nodeConfig.Reshare.GetNextShare(); {
 	case node.Role() != ledger.RoleExecutor:
 	case isShareOf(nextShare, keys, node.Index()):
+		switchCollectionKeys(nodeConfig)
 		nodeConfig.ReleaseShare, nodeConfig.Reshare = nextShare, nil
 	case !isShareOf(nodeConfig.ReleaseShare, keys, node.Index()):
 		return fmt.Errorf("this executor has no share of generation %d: it was replaced, or its configuration is an old copy", keys.GetShareGeneration())

@@ -11,6 +11,7 @@ import (
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
@@ -78,6 +79,7 @@ func (c *ceremony) expectError(nodeConfig *wire.NodeConfig, expected string) {
 }
 
 func TestCeremonyReplacesEveryShare(t *testing.T) {
+	require.SkipIfShort(t)
 	for executorFaults, replacedIndexes := range map[int][]int{1: {1}, 2: {0, 3}} {
 		c := startCeremony(t, executorFaults, replacedIndexes...)
 		for visitCount := 0; len(c.verify().ListAwaited()) > 0; visitCount++ {
@@ -93,7 +95,8 @@ func TestCeremonyReplacesEveryShare(t *testing.T) {
 		nextKeys := c.verify().NextKeys
 		for index, nodeConfig := range c.configs {
 			old, state := c.old[index], nodeConfig.Reshare
-			for _, secret := range [][]byte{old.ReleaseShare, state.NextShare, state.DecryptionSecret, old.CollectionSecrets[0].Secret} {
+			oldKey := old.CollectionSecrets[0].Share
+			for _, secret := range [][]byte{old.ReleaseShare, state.NextShare, state.DecryptionSecret, oldKey.Scalar, oldKey.MacKey} {
 				if bytes.Contains(wire.Encode(c.encoded), secret) {
 					t.Errorf("g=%d: the transcript holds a secret of executor %d", executorFaults, index)
 				}
@@ -109,9 +112,7 @@ func TestCeremonyReplacesEveryShare(t *testing.T) {
 			if stored := wire.Encode(nodeConfig); bytes.Contains(stored, old.ReleaseShare) || bytes.Contains(stored, state.DecryptionSecret) || !isShareOf(nodeConfig.ReleaseShare, nextKeys, index) {
 				t.Errorf("g=%d: executor %d keeps an old secret, or lacks its new share", executorFaults, index)
 			}
-			if !slices.EqualFunc(listSortedEncodings(nodeConfig.CollectionSecrets), listSortedEncodings(old.CollectionSecrets), bytes.Equal) {
-				t.Errorf("g=%d: executor %d has other collection secrets", executorFaults, index)
-			}
+			c.requireNewKeyShares(index)
 			stale := proto.CloneOf(old)
 			if stale.Directory = nodeConfig.Directory; SwitchShare(stale) == nil {
 				t.Errorf("g=%d: the old configuration of executor %d accepts the new generation", executorFaults, index)
@@ -129,9 +130,10 @@ func TestAbandonedTranscriptErasesNoConfirmedShare(t *testing.T) {
 	nextKeys := c.verify().NextKeys
 	c.encoded = abandoned
 	c.advance(0, 1)
-	for _, survivor := range c.configs[:2] {
+	for index, survivor := range c.configs[:2] {
 		ledger.FindEncodedClusterKeys(survivor.Directory, testCluster).ShareKeys = nextKeys.ShareKeys
 		require.NoError(t, SwitchShare(survivor))
+		c.requireNewKeyShares(index)
 	}
 }
 
@@ -143,7 +145,7 @@ func TestWrongDealingNamesItsDealer(t *testing.T) {
 		require.NoError(t, err)
 		p := c.getParticipant(proto.CloneOf(c.configs[1]))
 		alter(p, subShares)
-		_ = p.publishDealing(commitments, subShares) // It detects wrong commitments too.
+		_ = p.publishDealing(commitments, subShares, require.Value(p.dealCollectionKeys())) // It detects wrong commitments too.
 	}
 	c := startCeremony(t, 1, 2)
 	deal(c, c.old[2].ReleaseShare, func(*participant, [][]byte) {})
@@ -158,8 +160,11 @@ func TestWrongDealingNamesItsDealer(t *testing.T) {
 	}
 
 	c = startCeremony(t, 1, 2)
-	deal(c, c.old[1].ReleaseShare, func(p *participant, _ [][]byte) { p.config.CollectionSecrets[0].Secret[0] ^= 1 })
-	c.advance(0)
+	deal(c, c.old[1].ReleaseShare, func(p *participant, _ [][]byte) {
+		other := &wire.CollectionSecret{Collection: p.config.CollectionSecrets[0].Collection, Secret: make([]byte, 32)}
+		p.config.CollectionSecrets[0] = require.Value(keyring.Deal(other, testCluster.Executor(1), 3))
+	})
+	require.NoError(t, c.getParticipant(c.configs[0]).dealShare())
 	c.expectError(c.configs[2], "maker-s1-executor0 and maker-s1-executor1 sent different collection secrets")
 }
 

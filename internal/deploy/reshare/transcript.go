@@ -153,9 +153,15 @@ func (t *Transcript) blameDealer(index int, cause error) error {
 	return fmt.Errorf("%s signed a wrong dealing, so treat it as compromised: %w", t.formatName(index), cause)
 }
 
-// frameConfirmation covers all new share keys, so that the executors confirm the same dealings.
+// frameConfirmation covers all new share keys and the dealings of the collection keys, so that the executors confirm the same ones.
 func (t *Transcript) frameConfirmation(index int) []byte {
-	return t.frameMessage(confirmationDomain, index, slices.Concat(t.NextKeys.ShareKeys...))
+	content := slices.Concat(t.NextKeys.ShareKeys...)
+	for offset, dealing := range t.encodedDealings {
+		encoded := wire.Encode(&wire.ReshareDealing{KeyDealings: dealing.KeyDealings})
+		digest := ledger.ComputeHash(dealingDomain, t.frameMessage(dealingDomain, t.dealings[offset].DealerIndex, encoded))
+		content = append(content, digest[:]...)
+	}
+	return t.frameMessage(confirmationDomain, index, content)
 }
 
 // ListAwaited returns the indexes of the executors that can take a step. It is empty once the transcript is complete.

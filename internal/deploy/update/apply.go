@@ -1,11 +1,9 @@
 package update
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -13,7 +11,6 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/wire"
@@ -53,7 +50,10 @@ func Apply(ctx context.Context, configPath, updateDirectory string) (Outcome, er
 	if err := checkNewCollections(stored, update, paths.DataDirectory); err != nil {
 		return "", fmt.Errorf("update %s: %w", updateDirectory, err)
 	}
-	if err := saveConfig(configPath, paths.DataDirectory, updateDirectory, merged, update.NewCollections); err != nil {
+	if err := writeIncoming(paths.DataDirectory, updateDirectory, merged, update.NewCollections); err != nil {
+		return "", err
+	}
+	if err := config.RewriteNodeConfig(configPath, merged); err != nil {
 		return "", err
 	}
 	if err := removeUpdate(updateDirectory, update); err != nil {
@@ -77,42 +77,6 @@ func removeUpdate(directory string, update *wire.NodeUpdate) error {
 	return errors.Join(err, durable.SyncPath(directory))
 }
 
-// saveConfig gives the files that it writes the owner of the earlier configuration, since it may run as root.
-func saveConfig(configPath, dataDirectory, updateDirectory string, merged *wire.NodeConfig, newCollections []uint64) error {
-	info, err := os.Stat(configPath)
-	if err != nil {
-		return err
-	}
-	owner := info.Sys().(*syscall.Stat_t)
-	setOwner := func(path string, _ fs.DirEntry, err error) error {
-		return cmp.Or(err, os.Lchown(path, int(owner.Uid), int(owner.Gid)))
-	}
-	// A node without a data directory treats every collection as lost, which is safe.
-	if _, err := os.Stat(dataDirectory); errors.Is(err, fs.ErrNotExist) {
-		newCollections = nil
-	}
-	for _, id := range newCollections {
-		// The node ignores this directory until its configuration has the collection.
-		path := daemon.GetIncomingPath(dataDirectory, ledger.CollectionID(id))
-		if err := errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)); err != nil {
-			return err
-		}
-		genesisPath := config.GetUpdateGenesisPath(updateDirectory, id)
-		if _, err = os.Stat(genesisPath); !errors.Is(err, fs.ErrNotExist) {
-			if err := os.CopyFS(path, os.DirFS(genesisPath)); err != nil {
-				return err
-			}
-		}
-		if err := errors.Join(filepath.WalkDir(path, setOwner), durable.SyncTree(path)); err != nil {
-			return err
-		}
-	}
-	if err := config.SaveNodeConfig(configPath, merged); err != nil {
-		return err
-	}
-	return errors.Join(setOwner(configPath, nil, nil), durable.SyncPath(filepath.Dir(configPath)))
-}
-
 // reloadNode waits for each collection that the node had. A new one may wait for other companies.
 func reloadNode(ctx context.Context, pid int, socketPath string, revision uint64) error {
 	before, err := host.FetchStatus(ctx, socketPath)
@@ -128,7 +92,9 @@ func reloadNode(ctx context.Context, pid int, socketPath string, revision uint64
 	}
 	wait := "it to load the configuration; see its log"
 	for ctx.Err() == nil {
-		if status, err := host.FetchStatus(ctx, socketPath); err == nil && status.Revision >= revision {
+		status, err := host.FetchStatus(ctx, socketPath)
+		// A resharing changes the configuration, but not its revision.
+		if err == nil && status.Revision >= revision && !status.LoadedAt.Equal(before.LoadedAt) {
 			if wait = removeResumed(heights, status); wait == "" {
 				return nil
 			}

@@ -11,6 +11,7 @@ import (
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/reshare"
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
@@ -30,6 +31,9 @@ func mergeConfig(current, changes *wire.NodeConfig) (*wire.NodeConfig, error) {
 		return nil, errors.New("it is from another company directory")
 	case changes.Revision <= current.Revision:
 		return nil, fmt.Errorf("it has revision %d, and the node is already at revision %d", changes.Revision, current.Revision)
+	}
+	if err := checkConsistency(current, changes, directory); err != nil {
+		return nil, err
 	}
 	merged := proto.CloneOf(current)
 	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, changes.Tls
@@ -88,14 +92,17 @@ func checkSigningKey(merged *wire.NodeConfig, directory *ledger.Directory) error
 // mergeSecrets adds the secrets of changes, and requires that the node has those that changes only names.
 func mergeSecrets(merged, changes *wire.NodeConfig, directory *ledger.Directory) error {
 	for _, secret := range changes.CollectionSecrets {
-		isHeld := func(held *wire.CollectionSecret) bool {
-			return held.GetCollection() == secret.GetCollection() && held.GetKeyEpoch() == secret.GetKeyEpoch()
+		if keyring.FindSecret(merged.CollectionSecrets, secret.GetCollection(), secret.GetKeyEpoch()) != nil {
+			continue
 		}
-		if len(secret.GetSecret()) > 0 {
-			merged.CollectionSecrets = append(merged.CollectionSecrets, secret)
-		} else if !slices.ContainsFunc(merged.CollectionSecrets, isHeld) {
+		if !keyring.HasKey(secret) {
 			return fmt.Errorf("key epoch %d of collection %q is in an earlier update; apply that one first",
 				secret.GetKeyEpoch(), directory.FormatCollectionName(ledger.CollectionID(secret.GetCollection())))
+		}
+		merged.CollectionSecrets = append(merged.CollectionSecrets, secret)
+		if _, err := keyring.LoadKey(merged, ledger.CollectionID(secret.Collection), secret.KeyEpoch); err != nil {
+			return fmt.Errorf("key epoch %d of collection %q is damaged: %w",
+				secret.KeyEpoch, directory.FormatCollectionName(ledger.CollectionID(secret.Collection)), err)
 		}
 	}
 	return nil
@@ -111,16 +118,22 @@ func checkSecrets(merged *wire.NodeConfig, directory *ledger.Directory) error {
 	return nil
 }
 
-// checkNewCollections keeps an orderer from skipping the update which asserts that it has not voted in a collection.
-// It would have to recover there, and that never ends if over f of its cluster do. One without data recovers anyway.
+// checkNewCollections checks the update's assertion that the node has never run, or voted in, its new collections.
+// An orderer must not skip the update with that assertion either. It would have to recover in the collection, and that
+// never ends if over f of its cluster do. One without data recovers anyway.
 func checkNewCollections(current *wire.NodeConfig, update *wire.NodeUpdate, dataDirectory string) error {
-	if entries, _ := os.ReadDir(dataDirectory); len(entries) == 0 || ledger.NodeID(current.Node).Role() != ledger.RoleOrderer {
-		return nil
-	}
 	earlier, earlierErr := ledger.NewDirectory(current.Directory, crypto.NewSuite())
 	later, err := ledger.NewDirectory(update.Config.Directory, crypto.NewSuite())
 	if err := errors.Join(earlierErr, err); err != nil {
 		return err
+	}
+	for _, id := range update.NewCollections {
+		if held := earlier.FindCollection(ledger.CollectionID(id)); held != nil {
+			return explainOldCopy(fmt.Errorf("it introduces collection %q, which the node already has", held.Name))
+		}
+	}
+	if entries, _ := os.ReadDir(dataDirectory); len(entries) == 0 || ledger.NodeID(current.Node).Role() != ledger.RoleOrderer {
+		return nil
 	}
 	for _, collection := range later.Collections {
 		if earlier.FindCollection(collection.ID) == nil && !slices.Contains(update.NewCollections, uint64(collection.ID)) {

@@ -1,18 +1,22 @@
 package update
 
 import (
+	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/ledger"
 )
 
 // AdvanceReshare adds the steps of the executor at configPath to the transcript at transcriptPath, and
-// returns the names of the executors that can take the next. A running executor is not affected.
-func AdvanceReshare(configPath, transcriptPath string) (awaitedNames []string, err error) {
+// returns the names of the executors that can take the next. A running executor that has got new shares of the
+// collection keys loads them, because the replacement can decrypt only together with executors that have those.
+func AdvanceReshare(ctx context.Context, configPath, transcriptPath string) (awaitedNames []string, err error) {
 	nodeConfig, err := config.ReadNodeConfig(configPath)
 	if err != nil {
 		return nil, err
@@ -25,6 +29,7 @@ func AdvanceReshare(configPath, transcriptPath string) (awaitedNames []string, e
 	if err != nil {
 		return nil, err
 	}
+	earlierShare := nodeConfig.Reshare.GetNextShare()
 	transcript, err := reshare.Verify(directory, ledger.NodeID(nodeConfig.Node).Cluster().Company, encoded)
 	if err == nil {
 		err = transcript.Advance(rand.Reader, nodeConfig)
@@ -33,8 +38,26 @@ func AdvanceReshare(configPath, transcriptPath string) (awaitedNames []string, e
 		return nil, fmt.Errorf("%s: %w", transcriptPath, err)
 	}
 	// The transcript must not claim a key or a share that a crash could lose.
-	if err := saveConfig(configPath, "", "", nodeConfig, nil); err != nil {
+	if err := config.RewriteNodeConfig(configPath, nodeConfig); err != nil {
 		return nil, err
 	}
-	return transcript.ListAwaitedNames(), config.SaveReshareTranscript(transcriptPath, encoded)
+	if err := config.SaveReshareTranscript(transcriptPath, encoded); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(earlierShare, nodeConfig.Reshare.GetNextShare()) {
+		err = reloadIfRunning(ctx, configPath)
+	}
+	return transcript.ListAwaitedNames(), err
+}
+
+func reloadIfRunning(ctx context.Context, configPath string) error {
+	paths, err := config.LoadNodeConfig(configPath)
+	if err != nil {
+		return err
+	}
+	pid, err := daemon.FindLockHolder(paths.DataDirectory)
+	if err != nil || pid == 0 {
+		return err
+	}
+	return reloadNode(ctx, pid, paths.AdminSocket, paths.Revision)
 }

@@ -5,17 +5,23 @@ import (
 	"math"
 	"net/netip"
 	"regexp"
+	"sync"
 
 	"go.yaml.in/yaml/v3"
 
 	"pinegate.example/cordon/internal/deploy/yamlfile"
 )
 
-// Names appear in file names, network configuration and diagrams.
+// Names appear in file names, network configuration and diagrams. The patterns are compiled
+// on first use, since their repetitions would add a millisecond to the start of every command.
 var (
-	namePattern          = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.:-]{0,252}$`)
-	interfaceNamePattern = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9_.-]{0,14}$`)
+	getNamePattern          = compileLazily(`^[a-zA-Z0-9][a-zA-Z0-9_.:-]{0,252}$`)
+	getInterfaceNamePattern = compileLazily(`^[a-zA-Z][a-zA-Z0-9_.-]{0,14}$`)
 )
+
+func compileLazily(pattern string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(pattern) })
+}
 
 // Inventory is a parsed inventory file. The zero value leaves everything to the defaults.
 type Inventory struct {
@@ -109,7 +115,7 @@ func (i *Inventory) parseNode(key, value *yaml.Node) error {
 // parseMachine accepts a mapping, or a scalar that is an address or else a machine name.
 func parseMachine(value *yaml.Node) (entry nodeEntry, err error) {
 	entry.line = value.Line
-	parseMachineName := parseMatchInto(&entry.machine, namePattern)
+	parseMachineName := parseMatchInto(&entry.machine, getNamePattern())
 	if value.Kind == yaml.ScalarNode {
 		if _, err := netip.ParseAddr(value.Value); err == nil {
 			err = parseAddressInto(&entry.address)("address", value)
@@ -131,7 +137,7 @@ func parseMachine(value *yaml.Node) (entry nodeEntry, err error) {
 func (i *Inventory) parseSegment(key, value *yaml.Node) error {
 	entry := segmentEntry{line: key.Line, name: key.Value}
 	err := yamlfile.ParseFields(value, map[string]yamlfile.FieldParser{
-		"switch": parseMatchInto(&entry.switchName, namePattern),
+		"switch": parseMatchInto(&entry.switchName, getNamePattern()),
 		"subnet": func(field string, value *yaml.Node) (err error) {
 			if entry.subnet, err = netip.ParsePrefix(value.Value); err != nil || entry.subnet != entry.subnet.Masked() {
 				return yamlfile.NewLineError(value, "%s is %q, expected a network address and prefix length such as 10.1.2.0/24", field, value.Value)
@@ -146,7 +152,7 @@ func (i *Inventory) parseSegment(key, value *yaml.Node) error {
 func parseInterfaceInto(entry *interfaceEntry) yamlfile.FieldParser {
 	return func(_ string, value *yaml.Node) error {
 		return yamlfile.ParseFields(value, map[string]yamlfile.FieldParser{
-			"interface": parseMatchInto(&entry.name, interfaceNamePattern),
+			"interface": parseMatchInto(&entry.name, getInterfaceNamePattern()),
 			"address":   parseAddressInto(&entry.address),
 		})
 	}

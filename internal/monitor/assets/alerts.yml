@@ -1,3 +1,5 @@
+# A failed scrape removes all series of a node. The rules read them through last_over_time(), so that it
+# neither resolves an alert nor starts one.
 groups:
   - name: cordon
     rules:
@@ -8,7 +10,7 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not answer, and counts against its cluster's fault bound."
       - alert: CordonNodeNotReady
-        expr: cordon_ready == 0
+        expr: last_over_time(cordon_ready[1m]) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -21,19 +23,36 @@ groups:
           summary: "{{ $labels.collection }} is stalled at {{ $labels.node }}. cordon status shows what it waits for."
       - alert: CordonNodeLagging
         # The nodes are scraped at different times, so the reference is a minute old.
-        expr: cordon_collection_height < on(company, collection) group_left quantile by(company, collection) (0.5, cordon_collection_height offset 1m)
+        expr: >-
+          last_over_time(cordon_collection_height[30s]) < on(company, collection) group_left
+          quantile by(company, collection) (0.5, last_over_time(cordon_collection_height[30s] offset 1m))
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} is over a minute behind in {{ $labels.collection }}."
       - alert: CordonPeerMisbehaving
-        # A peer's series starts with its first report, which increase() alone would miss.
-        expr: increase(cordon_misbehavior_total{peer!="clients"}[10m]) > 0 or cordon_misbehavior_total{peer!="clients"} unless cordon_misbehavior_total offset 10m
+        # increase() misses a peer's first report, which starts its series, and a report during a long scrape outage.
+        # The second term finds both: the count differs from the last one that was scraped over 10 minutes ago.
+        expr: >-
+          increase(cordon_misbehavior_total{peer!="clients"}[10m]) > 0
+          or (last_over_time(cordon_misbehavior_total{peer!="clients"}[10m])
+          unless last_over_time(cordon_misbehavior_total[10m]) == last_over_time(cordon_misbehavior_total[1d] offset 10m))
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} reports messages from {{ $labels.peer }} that no honest node sends."
+      - alert: CordonPeerAbnormal
+        expr: max_over_time(cordon_peer_abnormal[5m]) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} finds the {{ $labels.kind }} of {{ $labels.peer }} abnormal. It is slow, or uses the timing channel."
+      - alert: CordonTimingChannelOverBudget
+        expr: rate(cordon_timing_channel_bits_total[15m]) > 1.5 * last_over_time(cordon_timing_channel_budget[15m])
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The release times of {{ $labels.node }} can carry {{ $value }} bit/s. Its cluster is overloaded, or an executor uses the timing channel."
       - alert: CordonLinkDown
-        expr: count by(peer) (cordon_peer_down) > 0
+        expr: count by(peer) (last_over_time(cordon_peer_down[30s])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -49,8 +68,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} keeps rejecting submissions. It is overloaded, or its executors have stopped."
+      - alert: CordonClockSkew
+        expr: cordon_collection_clock_skew_seconds > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The block time of {{ $labels.collection }} differs from the clock of {{ $labels.node }}."
       - alert: CordonCertificateExpiring
-        expr: cordon_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        expr: (last_over_time(cordon_certificate_expiry_timestamp_seconds[1h]) - time() >= 0) < 90 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The TLS certificate of {{ $labels.node }} expires within 90 days."
+      - alert: CordonCertificateExpired
+        # Prometheus cannot scrape a node whose certificate has expired, so this reads the last sample of a day.
+        expr: last_over_time(cordon_certificate_expiry_timestamp_seconds[1d]) < time()
+        labels: {severity: critical}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.node }} has expired."

@@ -21,11 +21,13 @@ const maxFlushDelay = 500 * time.Microsecond
 type host struct {
 	self      ledger.NodeID
 	revision  uint64
+	loadedAt  time.Time
 	directory *ledger.Directory
 	logger    *slog.Logger
 	network   *transport.Network
 	machine   node.Machine
-	timers    timerQueue
+
+	timers, preciseTimers timerQueue
 
 	adminHandlers, operatorHandlers map[string]http.Handler
 
@@ -61,6 +63,7 @@ func Run(ctx context.Context, config *wire.NodeConfig, directory *ledger.Directo
 	h := &host{
 		self:        ledger.NodeID(config.GetNode()),
 		revision:    config.GetRevision(),
+		loadedAt:    time.Now(),
 		directory:   directory,
 		logger:      logger,
 		timers:      timerQueue{epoch: time.Now()},
@@ -68,6 +71,7 @@ func Run(ctx context.Context, config *wire.NodeConfig, directory *ledger.Directo
 		misbehavior: map[ledger.NodeID]*misbehaviorLog{},
 		latencies:   map[node.Stage]*stageRecord{},
 	}
+	h.preciseTimers.epoch = h.timers.epoch
 	for _, applyOption := range options {
 		applyOption(h)
 	}
@@ -97,7 +101,7 @@ func (h *host) runMachine(ctx context.Context, config *wire.NodeConfig, newMachi
 		h.machine.Start()
 	}
 	for h.flushOutput(); !h.isStopping; h.flushOutput() {
-		h.network.Wait(h.timers.getNextDeadline())
+		h.network.Wait(h.getWakeUpTime())
 		h.fireTimers()
 	}
 	return h.failure

@@ -245,7 +245,7 @@ func TestAdminSocket(t *testing.T) {
 	}
 }
 
-func TestFilterWritesTimerOutputBeforeItHandlesMoreEvents(t *testing.T) {
+func TestPreciseTimerWritesItsOutputBeforeItHandlesMoreEvents(t *testing.T) {
 	consortium := transporttest.NewConsortium(t)
 	filterID, executorID := maker.Filter(1, 0), maker.Executor(0)
 	filter, executor := newTestHost(t, consortium, filterID), newTestHost(t, consortium, executorID)
@@ -266,7 +266,7 @@ func TestFilterWritesTimerOutputBeforeItHandlesMoreEvents(t *testing.T) {
 			return
 		}
 		retryTimer.Stop()
-		env.NewTimer(func() {
+		env.NewPreciseTimer(func() {
 			env.Send(buildAck(2), executorID)
 			env.RunAsync(func() {}, func() {
 				select {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -47,6 +48,11 @@ func (s snapshot) Collect(metrics chan<- prometheus.Metric) {
 	for _, report := range s.status.Misbehavior {
 		sink.addCounter("misbehavior", "Messages from the peer that no honest one sends.", report.Count, prometheus.Labels{"peer": report.Peer})
 	}
+	sink.addAnomalies(s.status.ObservedPeers, s.status.Anomalies)
+	if channel := s.status.TimingChannel; channel != nil {
+		sink.addCounter("timing_channel_bits", "The information that a filter's late releases can have carried.", channel.BitCount, nil)
+		sink.addGauge("timing_channel_budget", "The filter's part of the budget, in bits per second.", channel.BudgetBitsPerSecond, nil)
+	}
 	for _, collection := range s.status.Collections {
 		sink.addCollection(collection, s.status.Name)
 	}
@@ -71,6 +77,8 @@ func (s metricSink) addCollection(collection node.CollectionStatus, nodeName str
 	s.addGauge("collection_position", "The position of that block's last transaction.", collection.Position, labels)
 	s.addGauge("collection_checkpoint_height", "The height of the stable checkpoint.", collection.CheckpointHeight, labels)
 	s.addGauge("collection_waiting", "1 if the collection waits for another node or collection.", convertCondition(collection.WaitingFor != ""), labels)
+	s.addGauge("collection_clock_skew_seconds", "The distance between block time and the clock, or 0 within the limit.",
+		uint64(max(collection.ClockSkewSeconds, -collection.ClockSkewSeconds)), labels)
 	if collection.Leader != "" {
 		s.addGauge("collection_term", "The consensus term, which rises with each leader change.", collection.Term, labels)
 		s.addGauge("collection_leader", "1 if this orderer leads the collection.", convertCondition(collection.Leader == nodeName), labels)
@@ -105,4 +113,15 @@ func convertCondition(isMet bool) uint64 {
 		return 1
 	}
 	return 0
+}
+
+// addAnomalies gives every peer and kind a series, so that a missing one never means a normal peer.
+func (s metricSink) addAnomalies(peers []string, anomalies []node.Anomaly) {
+	const help = "1 while a filter finds an inner neighbor's traffic or lateness abnormal."
+	for _, peer := range peers {
+		for _, kind := range []node.AnomalyKind{node.AnomalyTraffic, node.AnomalyLateness} {
+			isAbnormal := slices.ContainsFunc(anomalies, func(a node.Anomaly) bool { return a.Peer == peer && a.Kind == kind })
+			s.addGauge("peer_abnormal", help, convertCondition(isAbnormal), prometheus.Labels{"peer": peer, "kind": string(kind)})
+		}
+	}
 }

@@ -25,6 +25,10 @@ type Status struct {
 	PID               int       `json:"pid"`
 	Revision          uint64    `json:"revision"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
+	// Time is the node's clock.
+	Time time.Time `json:"time"`
+	// LoadedAt is the time at which the node last loaded its configuration.
+	LoadedAt time.Time `json:"loaded_at"`
 	// MisbehaviorCount counts the reports about all peers, logged or not.
 	MisbehaviorCount uint64               `json:"misbehavior_count"`
 	Misbehavior      []Misbehavior        `json:"misbehavior,omitempty"`
@@ -37,7 +41,9 @@ func (h *host) getStatus() Status {
 		Name:              h.directory.FormatNodeName(h.self),
 		PID:               os.Getpid(),
 		Revision:          h.revision,
+		LoadedAt:          h.loadedAt,
 		CertificateExpiry: h.network.GetCertificateExpiry(),
+		Time:              h.Now(),
 		Network:           h.network.GetStatistics(),
 	}
 	status.Misbehavior, status.MisbehaviorCount = h.listMisbehavior()

@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 )
 
@@ -32,19 +31,19 @@ func (h *host) NewTimer(fire func()) node.Timer {
 }
 
 // fireTimers fires the timers that are due. One that is reset meanwhile waits for the next call.
-//
-// A filter then writes at once. Otherwise a neighbor that keeps sending would delay
-// its tick's messages by maxFlushDelay, and could signal through the firewall that way.
 func (h *host) fireTimers() {
-	now, hasFired := h.timers.getElapsed(), false
+	h.fireOrdinaryTimers()
+	h.firePreciseTimer()
+}
+
+func (h *host) fireOrdinaryTimers() {
+	now := h.timers.getElapsed()
 	for !h.isStopping && len(h.timers.timers) > 0 && h.timers.timers[0].deadline < now {
-		heap.Pop(&h.timers.timers).(*timer).fire()
-		hasFired = true
-	}
-	if hasFired && h.self.Role() == ledger.RoleFilter && h.failure == nil {
-		h.network.Flush()
+		h.timers.fireFirst()
 	}
 }
+
+func (q *timerQueue) fireFirst() { heap.Pop(&q.timers).(*timer).fire() }
 
 func (q *timerQueue) getElapsed() time.Duration { return time.Since(q.epoch) }
 

@@ -22,6 +22,9 @@ type ClientOptions struct {
 	// GuardedKey is a record of every collection whose changes the test detects. Only
 	// submissions that must not execute write it; the others write keys of their own.
 	GuardedKey []byte
+	// GetMinBlockTime returns a lower bound on the timestamps of a collection's later blocks in its
+	// present clock era. It may be nil if the orderers' clocks are right.
+	GetMinBlockTime func(*ledger.Collection) time.Time
 	// FloodCount is the number of submissions in one flood.
 	FloodCount int
 	Seed       uint64
@@ -179,7 +182,11 @@ func (c *Client) buildOversized(collection *ledger.Collection) []Addressed {
 // buildUnauthorized signs with the wrong key, presents a forged credential, and submits after the expiry.
 func (c *Client) buildUnauthorized(collection *ledger.Collection) []Addressed {
 	expired := c.buildDraft(c.options.GuardedKey)
-	expired.Expiry = c.now.Add(-2 * time.Minute)
+	blockTime := c.now
+	if getMinimum := c.options.GetMinBlockTime; getMinimum != nil && getMinimum(collection).Before(blockTime) {
+		blockTime = getMinimum(collection)
+	}
+	expired.Expiry = blockTime.Add(-2 * time.Minute)
 	return []Addressed{
 		c.sealDraft(c.impostor, collection, c.buildDraft(c.options.GuardedKey)),
 		c.sealDraft(c.forger, collection, c.buildDraft(c.options.GuardedKey)),

@@ -2,8 +2,10 @@ package byzantine
 
 import (
 	"bytes"
+	"slices"
 
-	"pinegate.example/cordon/internal/crypto/seal"
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/keyring/keyringtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
@@ -38,15 +40,10 @@ func (n *Node) editRelease(release *wire.Release, edit func(*wire.Statement)) {
 
 // resultForger seals wrong replies that their clients would accept, given a threshold signature.
 type resultForger struct {
-	node    *Node
-	openers map[openerKey]*submission.Opener
+	node      *Node
+	decryptor *keyringtest.Decryptor
 	// requests holds the recently delivered submissions.
 	requests map[ledger.SubmissionID]deliveredRequest
-}
-
-type openerKey struct {
-	collection ledger.CollectionID
-	keyEpoch   uint32
 }
 
 type deliveredRequest struct {
@@ -55,16 +52,23 @@ type deliveredRequest struct {
 }
 
 func installWrongResults(n *Node) {
-	f := &resultForger{n, map[openerKey]*submission.Opener{}, map[ledger.SubmissionID]deliveredRequest{}}
-	for _, secret := range n.config.CollectionSecrets {
-		if key, err := seal.NewCollectionKey(secret.Secret); err == nil {
-			id := ledger.CollectionID(secret.Collection)
-			f.openers[openerKey{id, secret.KeyEpoch}] = submission.NewOpener(n.Directory, n.Directory.FindCollection(id), key, secret.KeyEpoch)
+	decryptor, _ := keyringtest.NewDecryptor(n.Directory, n.config) // The honest machine reports an invalid key.
+	f := &resultForger{n, decryptor, map[ledger.SubmissionID]deliveredRequest{}}
+	streamed := map[string][]byte{}
+	n.OnReceive = func(from ledger.NodeID, message *wire.Message) bool {
+		decryptor.ObserveMessage(from, message)
+		if batch := message.GetStreamedBatch(); batch != nil {
+			streamed[string(batch.Digest)] = batch.Batch
 		}
-	}
-	n.OnReceive = func(_ ledger.NodeID, message *wire.Message) bool {
 		if collection := n.findCollection(message); collection != nil && message.GetDelivery() != nil {
-			f.noteDelivery(collection, message.GetDelivery())
+			delivery := CloneMessage(message).GetDelivery()
+			for digest := range slices.Chunk(delivery.OmittedDigests, len(ledger.Hash{})) {
+				if batch := streamed[string(digest)]; batch != nil {
+					delivery.CrossBatches = append(delivery.CrossBatches, batch)
+					delete(streamed, string(digest))
+				}
+			}
+			f.noteDelivery(collection, delivery)
 		}
 		return true
 	}
@@ -104,15 +108,15 @@ func (f *resultForger) forgeRelease(release *wire.Release, statement *wire.State
 	_ = bundle.UnmarshalVT(release.Body) // The honest machine encoded it.
 	for _, entry := range bundle.Submissions {
 		request, isKnown := f.requests[ledger.SubmissionID(entry.SubmissionId)]
-		var opener *submission.Opener
-		if isKnown {
-			opener = f.openers[openerKey{ledger.CollectionID(statement.Collection), request.header.KeyEpoch}]
+		var opened *submission.Opened
+		if isKnown && request.header.Height == statement.Height && request.header.KeyEpoch == request.submission.Envelope.KeyEpoch {
+			opened = f.decryptor.Open(request.submission)
 		}
-		if opener == nil || request.header.Height != statement.Height {
+		if opened == nil {
 			entry.Replies[0] = mutateBytes(f.node.Random, entry.Replies[0])
 			continue
 		}
-		opened, sealer := opener.Open(request.submission), opener.NewReplySealer(request.header)
+		sealer := f.decryptor.FindOpener(request.submission).NewReplySealer(request.header)
 		for index, encoded := range entry.Replies {
 			var reply wire.Reply
 			_ = reply.UnmarshalVT(encoded)
@@ -144,10 +148,10 @@ func installWrongValues(n *Node) {
 	}
 }
 
-// installCorruptTransfer changes one bit of each page or genesis part that it serves.
+// installCorruptTransfer changes one bit of each page, genesis part or snapshot part that it serves.
 func installCorruptTransfer(n *Node) {
 	n.OnSend = func(_ ledger.NodeID, message *wire.Message) bool {
-		data := message.GetExecutor().GetGenesisPart().GetData()
+		data := message.GetExecutor().GetStatePart().GetData()
 		if fragments := message.GetExecutor().GetRecordPage().GetFragments(); len(fragments) > 0 {
 			data = drawElement(n.Random, fragments...)
 		}
@@ -191,11 +195,16 @@ func installFalseRequests(n *Node) {
 		collection := drawElement(n.Random, n.Directory.Collections...)
 		slice := &wire.SliceRequest{
 			Height: drawNumber(), Position: drawNumber(), DependencyPositions: make([]uint64, len(collection.Dependencies)),
-			Keys: []*wire.DeclaredKey{{Space: uint32(drawNumber()), Name: drawBytes(n.Random, n.Random.IntN(4)), Needed: true}},
+			LoadList: plan.LoadList{
+				Keys:           []plan.Key{{Space: plan.Space(drawNumber()), Name: drawBytes(n.Random, n.Random.IntN(4))}},
+				ListClientKeys: func() [][]plan.KeyUse { return nil },
+			}.Encode(func(int) bool { return true }),
 		}
 		request := drawElement(n.Random,
 			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_SliceRequest{SliceRequest: slice}},
-			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_GenesisRequest{GenesisRequest: &wire.GenesisRequest{Part: uint32(drawNumber())}}},
+			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_PartRequest{PartRequest: &wire.PartRequest{
+				Part: uint32(drawNumber()), Height: drawElement(n.Random, 0, drawNumber()),
+			}}},
 			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: &wire.RecordRequest{
 				Height: drawNumber(), Offset: drawNumber(), LowestHeight: drawNumber(),
 			}}})

@@ -17,6 +17,7 @@ var leaderVariants = []Variant{
 	{"censor-company", installCompanyCensorship},
 	// The shortest leader timeout is 300 ms.
 	NewSlowLeader(250 * time.Millisecond),
+	{"selectively-slow-leader", func(n *Node) { NewSelectivelySlowLeader(40*time.Millisecond, n.drawHalf()).Install(n) }},
 	{"withhold-batches", installWithheldBatches},
 	{"stale-dependencies", installStaleDependencies},
 	{"non-closed-dependencies", installNonClosedDependencies},
@@ -64,6 +65,7 @@ func installEquivocation(n *Node) {
 		if proposal := message.GetProposal(); proposal != nil {
 			if isInOtherHalf(to) {
 				proposal.Header, proposal.BatchDigests, proposal.Batches = editHeader(proposal.Header, buildConflict), nil, nil
+				proposal.RemoteDigests, proposal.Availability = nil, nil
 			}
 			n.injectBlockVotes(n.findCollection(message), proposal.Header, to)
 		}
@@ -119,18 +121,10 @@ func installClientCensorship(n *Node) {
 func installCompanyCensorship(n *Node) {
 	target := drawElement(n.Random, drawElement(n.Random, n.Directory.Collections...).Committee...).Company
 	NewCensorship(func(s *ledger.Submission) bool { return s.GetReplyingCluster().Company == target }).Install(n)
-}
-
-// NewSlowLeader returns the variant that sends each proposal late by delay.
-func NewSlowLeader(delay time.Duration) Variant {
-	return Variant{"slow-leader", func(n *Node) {
-		n.OnSend = func(to ledger.NodeID, message *wire.Message) bool {
-			if message.GetProposal() != nil {
-				n.InjectLater(delay, message, to)
-			}
-			return message.GetProposal() == nil
-		}
-	}}
+	censorSubmissions := n.OnReceive
+	n.OnReceive = func(from ledger.NodeID, message *wire.Message) bool {
+		return n.DropIf(message.GetAvailability() != nil && from.Cluster().Company == target) && censorSubmissions(from, message)
+	}
 }
 
 // installWithheldBatches sends half of the voters no batch, in any kind of message.

@@ -22,6 +22,8 @@ var encodedTypes = map[protoreflect.FullName]proto.Message{
 	"cordon.v1.Batches.batches":            &wire.Batch{},
 	"cordon.v1.Proposal.header":            &wire.Header{},
 	"cordon.v1.Proposal.batches":           &wire.Batch{},
+	"cordon.v1.Proposal.availability":      &wire.Availability{},
+	"cordon.v1.Availability.summaries":     &wire.BatchSummary{},
 	"cordon.v1.Block.header":               &wire.Header{},
 	"cordon.v1.Block.batches":              &wire.Batch{},
 	"cordon.v1.Delivery.header":            &wire.Header{},

@@ -2,8 +2,10 @@ package byzantine
 
 import (
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -29,6 +31,8 @@ var ordererVariants = []Variant{
 	{"forge-rejections", installForgedRejections},
 	{"forge-receipts", installForgedReceipts},
 	{"complain", installComplaints},
+	{"false-delays", installFalseDelays},
+	NewSlowRelay(40 * time.Millisecond),
 	{"recovery-batches", installRecoveryBatches},
 	{"false-reports", installFalseReports},
 	{"false-attestations", installFalseAttestations},
@@ -172,9 +176,11 @@ func installReplays(n *Node) {
 		}
 		replayed := drawElement(n.Random, seen...)
 		collection := n.Directory.FindCollection(ledger.CollectionID(replayed.Envelope.Collection))
-		n.InjectSubmission(collection, EditEnvelope(replayed.Encoded, func(envelope *wire.Envelope) {
-			envelope.CrossShard = envelope.CrossShard != n.drawOneIn(4)
-		}))
+		encoded := replayed.Encoded
+		if n.drawOneIn(4) {
+			encoded = n.RelabelSubmission(encoded, func(envelope *wire.Envelope) { envelope.CrossShard = !envelope.CrossShard })
+		}
+		n.InjectSubmission(collection, encoded)
 	}
 }
 
@@ -184,6 +190,17 @@ func (n *Node) InjectSubmission(collection *ledger.Collection, encoded []byte) {
 		origin := s.GetReplyingCluster().Orderer(n.ID.Index())
 		n.InjectBatch(collection, &wire.Batch{Origin: uint32(origin), CrossShard: s.Envelope.CrossShard, Submissions: [][]byte{encoded}})
 	}
+}
+
+// RelabelSubmission is EditEnvelope with a new signature by this orderer, so that other orderers accept the result.
+func (n *Node) RelabelSubmission(encoded []byte, edit func(*wire.Envelope)) []byte {
+	body := &wire.Submission{}
+	_ = body.UnmarshalVT(EditEnvelope(encoded, func(envelope *wire.Envelope) { // EditEnvelope's result decodes.
+		edit(envelope)
+		envelope.SigningKey, _ = crypto.DerivePublicKey(n.config.SigningSeed) // The node has started with this seed.
+	}))
+	body.Signature = nil
+	return ledger.SignSubmission(n.signer, body)
 }
 
 // EditEnvelope returns a copy of an encoded submission with edit applied to its envelope.

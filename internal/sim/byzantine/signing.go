@@ -42,10 +42,21 @@ func (n *Node) injectBlockVotes(collection *ledger.Collection, encodedHeader []b
 	}
 }
 
-// InjectBatch offers batch to the committee of collection as overdue.
+// InjectBatch offers batch as overdue to the committee of collection and to this node's cluster. It sets the base height.
 func (n *Node) InjectBatch(collection *ledger.Collection, batch *wire.Batch) {
-	batches := &wire.Batches{Batches: [][]byte{wire.Encode(batch)}, Overdue: true, KnownHeight: 1 << 60}
-	n.Inject(&wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_Batches{Batches: batches}}, n.ListOtherVoters(collection)...)
+	batch.BaseHeight = n.GetDeliveredHeight(collection)
+	n.injectEncodedBatch(collection, wire.Encode(batch))
+}
+
+func (n *Node) injectEncodedBatch(collection *ledger.Collection, encoded []byte) {
+	receivers := n.ListOtherVoters(collection)
+	for _, peer := range n.Directory.ListOrderers(n.ID.Cluster()) {
+		if peer != n.ID && !slices.Contains(receivers, peer) {
+			receivers = append(receivers, peer)
+		}
+	}
+	batches := &wire.Batches{Batches: [][]byte{encoded}, Overdue: true}
+	n.Inject(&wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_Batches{Batches: batches}}, receivers...)
 }
 
 // editHeader returns a copy of an encoded header with edit applied.

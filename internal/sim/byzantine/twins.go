@@ -1,11 +1,13 @@
 package byzantine
 
 import (
+	"errors"
 	"time"
 
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
@@ -54,7 +56,7 @@ func (e *twinEnv) buildTwin() (node.Machine, error) {
 		return true
 	})
 	if err == nil {
-		err = store.Apply(&batch)
+		err = errors.Join(store.Apply(&batch), files.CopyAll(store.GetFiles(), e.node.store.GetFiles()))
 	}
 	if err != nil {
 		return nil, err
@@ -76,6 +78,8 @@ func (e *twinEnv) Send(message *wire.Message, to ...ledger.NodeID) {
 		}
 	}
 }
+
+func (e *twinEnv) NewPreciseTimer(fire func()) node.Timer { return e.NewTimer(fire) }
 
 func (e *twinEnv) NewTimer(fire func()) node.Timer { return e.Env.NewTimer(e.guardCallback(fire)) }
 func (e *twinEnv) RunAsync(work, done func())      { e.Env.RunAsync(work, e.guardCallback(done)) }

@@ -31,6 +31,8 @@ type streamState struct {
 	releasedEnd uint64
 	// deliveredEnd follows the last block that an outer neighbor sent.
 	deliveredEnd uint64
+	// firstBodyHeight is the highest that an outer neighbor sent.
+	firstBodyHeight uint64
 	// checkpoints holds the statements that outer neighbors sent as stable, by height.
 	checkpoints map[uint64]*wire.Statement
 }
@@ -42,7 +44,9 @@ type firewallObserver struct {
 	// expected holds the releases of an all-honest cluster, or is nil while that one runs.
 	expected map[releaseKey][]byte
 	actual   map[releaseKey][]byte
-	states   map[streamKey]*streamState
+	// bodies holds what honest executors sent.
+	bodies map[releaseKey][]byte
+	states map[streamKey]*streamState
 	// The numbers of outward messages of each kind.
 	ackCount, probeCount int
 }
@@ -67,6 +71,7 @@ func (o *firewallObserver) observeMessage(from, to ledger.NodeID, message *wire.
 	}
 	if o.Parameters.GetDepth(to) > o.Parameters.GetDepth(from) {
 		state := o.getState(to, message.Collection)
+		state.firstBodyHeight = max(state.firstBodyHeight, message.GetAck().GetFirstBodyHeight())
 		var header wire.Header
 		if header.UnmarshalVT(message.GetDelivery().GetHeader()) == nil {
 			state.deliveredEnd = max(state.deliveredEnd, header.Height+1)
@@ -76,6 +81,8 @@ func (o *firewallObserver) observeMessage(from, to ledger.NodeID, message *wire.
 			state.checkpoints[statement.Height] = statement
 			state.deliveredEnd = max(state.deliveredEnd, statement.Height+1)
 		}
+	} else if release := message.GetRelease(); from.Role() == ledger.RoleExecutor && len(release.GetBody()) > 0 && !o.GetNode(from).IsByzantine() {
+		o.bodies[releaseKey{message.Collection, parseStatement(release.Statement).Sequence}] = bytes.Clone(release.Body)
 	} else if from.Role() == ledger.RoleFilter && !o.GetNode(from).IsByzantine() {
 		if !o.isExpected(o.getState(from, message.Collection), message) || o.Network.GetElapsed()%(filter.TickPeriod/2) != 0 {
 			o.t.Fatalf("at %v, %s sent outward %v", o.Network.GetElapsed(), from, message)
@@ -101,8 +108,15 @@ func (o *firewallObserver) isExpected(state *streamState, message *wire.Message)
 	encoded, rebuilt := wire.Encode(message), &wire.Message{Collection: message.Collection}
 	switch body := message.Body.(type) {
 	case *wire.Message_Release:
-		key := releaseKey{message.Collection, parseStatement(body.Release.Statement).Sequence}
+		statement := parseStatement(body.Release.Statement)
+		key := releaseKey{message.Collection, statement.Sequence}
 		isInOrder := key.sequence <= state.releasedEnd || followsCheckpoint(key.sequence)
+		if len(body.Release.Body) == 0 && statement.Height < state.firstBodyHeight {
+			// The outer side has declined the body. All other bytes are compared.
+			completed := byzantine.CloneMessage(message)
+			completed.GetRelease().Body = o.bodies[key]
+			encoded = wire.Encode(completed)
+		}
 		o.actual[key], state.releasedEnd = encoded, max(state.releasedEnd, key.sequence+1)
 		return isInOrder && (o.expected == nil || bytes.Equal(encoded, o.expected[key]))
 	case *wire.Message_Probe:
@@ -119,6 +133,8 @@ func (o *firewallObserver) isExpected(state *streamState, message *wire.Message)
 			return false
 		}
 		ack := &wire.Ack{Next: body.Ack.Next, Rewind: body.Ack.Rewind, CheckpointHeight: body.Ack.CheckpointHeight}
+		// TestExecution03 of the filter checks that these two flags depend only on the outer side.
+		ack.OmitBatches, ack.Repeat = body.Ack.OmitBatches, body.Ack.Repeat
 		if proof := body.Ack.Checkpoint; proof != nil {
 			if _, err := o.GetDirectory(1).AdvanceCheckpoint(ledger.CollectionID(message.Collection), firstCluster, ledger.Checkpoint{}, proof); err != nil {
 				return false
@@ -134,6 +150,7 @@ func (o *firewallObserver) isExpected(state *streamState, message *wire.Message)
 func runFirewall(t *testing.T, topology sim.Topology, expected map[releaseKey][]byte, faults map[ledger.NodeID]byzantine.Variant) *firewallObserver {
 	w := newFixedDelayWorld(t, topology)
 	o := &firewallObserver{World: w, t: t, expected: expected, actual: map[releaseKey][]byte{}, states: map[streamKey]*streamState{}}
+	o.bodies = map[releaseKey][]byte{}
 	w.SendObservers = append(w.SendObservers, o.observeMessage)
 	for id, variant := range faults {
 		if !w.GetNode(id).MakeByzantine(byzantine.NewFactory(byzantine.Options{
@@ -158,6 +175,7 @@ func runFirewall(t *testing.T, topology sim.Topology, expected map[releaseKey][]
 
 // TestHonestRowSendsWhatAllHonestClusterSends pairs every filter variant, at every location, with the executor variants in turn.
 func TestHonestRowSendsWhatAllHonestClusterSends(t *testing.T) {
+	require.SkipIfShort(t)
 	filterVariants, executorVariants := byzantine.ListVariants(ledger.RoleFilter), byzantine.ListVariants(ledger.RoleExecutor)
 	topology := sim.NewTopology(2, 1, 1, 1, "a+b", "a")
 	topology.CheckpointBytes = 2 << 10

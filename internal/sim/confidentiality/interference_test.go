@@ -89,6 +89,7 @@ func requireEqualLines(t *testing.T, expected, actual []string) {
 
 // While b's blocks follow each other at the supplier's pace, b sees the volume of a's orders, but nothing of their contents.
 func TestRivalsOrderContentsChangeNoMessage(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	first, second := observeMakerB(t, orders{5, 100, 'x'}, time.Millisecond, "a+s"), observeMakerB(t, orders{5, 100, 'y'}, time.Millisecond, "a+s")
 	requireEqualLines(t, first.messages, second.messages)
@@ -96,6 +97,7 @@ func TestRivalsOrderContentsChangeNoMessage(t *testing.T) {
 }
 
 func TestRivalsOrderVolumeChangesNoUnpacedMessage(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	expected := observeMakerB(t, orders{}, isolatedGap, "a+s")
 	for _, rival := range []orders{{1, 10, 'x'}, {20, 3000, 'y'}} {
@@ -110,6 +112,7 @@ func TestRivalsOrderVolumeChangesNoUnpacedMessage(t *testing.T) {
 
 // The supplier's orderers pace all collections by one latency, so here the times of b's messages do change.
 func TestRivalsOrderVolumeChangesNoPacedResult(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	first, second := observeMakerB(t, orders{}, time.Millisecond, "a+s"), observeMakerB(t, orders{20, 100, 'y'}, time.Millisecond, "a+s")
 	requireEqualLines(t, first.receipts, second.receipts)

@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 )
@@ -25,6 +26,7 @@ const (
 const seedCount = 12
 
 func fuzzMachine(f *testing.F, depth int, isInSeat bool) {
+	require.SkipIfShort(f)
 	for seed := range uint8(seedCount) {
 		f.Add(seed, bytes.Repeat([]byte{seed + 1}, 8))
 	}
@@ -40,6 +42,7 @@ func FuzzExecutor(f *testing.F)       { fuzzMachine(f, executorDepth, true) }
 // FuzzStoredRecords restarts a node whose store has damaged records that pass the
 // storage engine's checksums. The node may fail, but must not panic.
 func FuzzStoredRecords(f *testing.F) {
+	require.SkipIfShort(f)
 	for seed := range uint8(seedCount) {
 		f.Add(seed, uint64(seed))
 	}
@@ -80,4 +83,21 @@ func (r *run) damageRecords(random *rand.Rand) {
 		return true
 	}))
 	require.NoError(r.t, r.target.Store.Apply(&batch))
+	for _, name := range require.Value(r.target.Store.GetFiles().List("")) {
+		r.damageFrames(random, name, period)
+	}
+}
+
+// damageFrames alters one in period frames of a file, and corrects their checksums.
+func (r *run) damageFrames(random *rand.Rand, name string, period int) {
+	var content []byte
+	directory := r.target.Store.GetFiles()
+	require.Value(files.ScanFrames(require.Value(directory.Open(name)), 0, func(_ int64, payload []byte) bool {
+		if len(payload) > 0 && random.IntN(period) == 0 {
+			payload[random.IntN(len(payload))] ^= 1 << random.IntN(8)
+		}
+		content = files.AppendFrame(content, payload)
+		return true
+	}))
+	require.NoError(r.t, require.Value(directory.Create(name)).Append(content))
 }

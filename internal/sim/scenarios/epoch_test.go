@@ -200,6 +200,7 @@ func TestOrdererWithoutItsUpdateStoresNoAttestationsOfNewGeneration(t *testing.T
 
 // The gap is between receipts of any transaction, since the simulated client retries a single one only after up to 2 s.
 func TestChangeOfSeatCausesNoCommitGapOfOneSecond(t *testing.T) {
+	require.SkipIfShort(t)
 	for name, startChange := range map[string]func(*scenario, *ledger.Collection){
 		"move": func(s *scenario, c *ledger.Collection) { s.GetOperator(1).MoveSeat(c, getFollowingCluster(c).Shard) },
 		"replacement": func(s *scenario, c *ledger.Collection) {

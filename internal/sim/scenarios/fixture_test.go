@@ -26,6 +26,8 @@ type scenario struct {
 	// delivered holds the headers that honest orderers have delivered, by collection and height.
 	// World.ListHeaders lags, since it follows their writes.
 	delivered map[ledger.CollectionID][]*ledger.Header
+	// documentBytes, if positive, makes runDenseLoad also write documents of that size.
+	documentBytes int
 	// isDropped, if set, selects the messages that the network loses.
 	isDropped func(to ledger.NodeID, message *wire.Message) bool
 }
@@ -35,20 +37,24 @@ func runScenario(t *testing.T, topology sim.Topology, steps func(*scenario)) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			w, err := sim.NewWorld(seed, topology, sim.Options{})
-			s := &scenario{World: w, t: t, delivered: map[ledger.CollectionID][]*ledger.Header{}}
-			s.requireNoError(err)
-			for _, collection := range w.Collections {
-				s.recordDeliveries(collection)
-			}
-			w.Network.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
-				return s.isDropped == nil || !s.isDropped(to.GetID(), message)
-			}
-			steps(s)
-			s.isDropped = nil
-			s.requireNoError(w.Finish())
+			runSeed(t, seed, topology, steps)
 		})
 	}
+}
+
+func runSeed(t *testing.T, seed uint64, topology sim.Topology, steps func(*scenario)) {
+	w, err := sim.NewWorld(seed, topology, sim.Options{})
+	s := &scenario{World: w, t: t, delivered: map[ledger.CollectionID][]*ledger.Header{}}
+	s.requireNoError(err)
+	for _, collection := range w.Collections {
+		s.recordDeliveries(collection)
+	}
+	w.Network.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
+		return s.isDropped == nil || !s.isDropped(to.GetID(), message)
+	}
+	steps(s)
+	s.isDropped = nil
+	s.requireNoError(w.Finish())
 }
 
 func (s *scenario) recordDeliveries(collection *ledger.Collection) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/byzantine"
 	"pinegate.example/cordon/internal/wire"
@@ -57,6 +58,7 @@ func newFloodTopology(collections ...string) sim.Topology {
 }
 
 func TestFloodingClientDoesNotStarveOtherClients(t *testing.T) {
+	require.SkipIfShort(t)
 	runScenario(t, newFloodTopology("a"), func(s *scenario) {
 		collection := s.FindCollection("a")
 		s.startNodes()
@@ -65,6 +67,7 @@ func TestFloodingClientDoesNotStarveOtherClients(t *testing.T) {
 }
 
 func TestFloodedCollectionDoesNotStarveOtherCollections(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, names := range [][2]string{{"a+b", "a"}, {"a", "a+b"}} {
 		t.Run(names[0]+" is flooded", func(t *testing.T) {
 			runScenario(t, newFloodTopology("a+b", "a"), func(s *scenario) {

@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/byzantine"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -109,6 +110,7 @@ func TestExecution04TwinsInPartitionCommitOneChain(t *testing.T) {
 
 // Two Byzantine orderers from different clusters complain forever. The leader stays.
 func TestExecution13PerpetualComplaintsReplaceNoLeader(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, name := range []string{"a+b", "a+b+c+d"} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newTopology(1, name), func(s *scenario) {
@@ -132,6 +134,7 @@ func TestExecution13PerpetualComplaintsReplaceNoLeader(t *testing.T) {
 }
 
 func TestCensoringLeaderIsReplaced(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, test := range []struct{ collection, target string }{{"a", "client"}, {"a+b", "client"}, {"a+b", "company"}, {"a+b+c+d", "company"}} {
 		t.Run(test.target+" in "+test.collection, func(t *testing.T) {
 			runScenario(t, newTopology(2, test.collection), func(s *scenario) {
@@ -152,6 +155,7 @@ func TestCensoringLeaderIsReplaced(t *testing.T) {
 
 // The leader raises its delay slowly, so that adaptive timeouts could learn to tolerate it.
 func TestPersistentlySlowLeaderIsReplaced(t *testing.T) {
+	require.SkipIfShort(t)
 	const maxToleratedDelay = 700 * time.Millisecond
 	for _, name := range []string{"a", "a+b", "a+b+c+d"} {
 		t.Run(name, func(t *testing.T) {
@@ -178,6 +182,7 @@ func TestPersistentlySlowLeaderIsReplaced(t *testing.T) {
 // The leader commits every block promptly, but holds each batch a little longer
 // than the last. It holds only those of origins outside the committee, which no voter times.
 func TestLeaderThatHoldsBatchesIsReplaced(t *testing.T) {
+	require.SkipIfShort(t)
 	const maxToleratedDelay = time.Second
 	for _, name := range []string{"a", "a+b"} {
 		t.Run(name, func(t *testing.T) {
@@ -189,6 +194,8 @@ func TestLeaderThatHoldsBatchesIsReplaced(t *testing.T) {
 				z.OnReceive = func(from ledger.NodeID, message *wire.Message) bool {
 					batches, _ := s.Parameters.ParseBatches(collection, message.GetBatches().GetBatches())
 					isHeld := slices.ContainsFunc(batches, func(b *ledger.Batch) bool { return !slices.Contains(collection.Committee, b.Origin.Cluster()) })
+					// In a private collection, such batches reach the leader as availability votes.
+					isHeld = isHeld || message.GetAvailability() != nil
 					if isHeld {
 						z.Env.NewTimer(func() { z.Honest.HandleMessage(from, message) }).Reset(delay)
 					}
@@ -207,6 +214,7 @@ func TestLeaderThatHoldsBatchesIsReplaced(t *testing.T) {
 
 // Z claims again and again that a voter has lost its disk, which normally ends the term.
 func TestPerpetualRecoveryBatchesDoNotStallCollection(t *testing.T) {
+	require.SkipIfShort(t)
 	runScenario(t, newTopology(1, "a+b"), func(s *scenario) {
 		collection := s.FindCollection("a+b")
 		s.GetNode(firstCluster.Orderer(0)).RunVariants(0, s.findVariant(ledger.RoleOrderer, "recovery-batches"))

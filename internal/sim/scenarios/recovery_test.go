@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -102,7 +103,7 @@ func TestExecution07ShardsAndDependentReplayFromDifferentPositions(t *testing.T)
 			s.awaitReceipt(s.submitAdd(1, all, 0, 1))
 		}
 		for _, id := range s.Parameters.ListExecutors(firstCluster) {
-			s.requireNoError(s.GetNode(id).Store.Sync())
+			s.requireNoError(records.NewStore(s.GetNode(id).Store).Sync(uint64(all.ID)))
 		}
 
 		s.losePower()

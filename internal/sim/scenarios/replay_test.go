@@ -24,7 +24,7 @@ func TestExecution02InjectedReadOfRivalReturnsNothing(t *testing.T) {
 		// A read that B sealed for its own collection is refused as it is, and does not decrypt once relabeled.
 		sealed := rival.sealDraft(own, rival.newDraft("read", newRead(0, key)))
 		z.InjectBatch(target, &wire.Batch{Origin: uint32(z.ID), Submissions: [][]byte{sealed.Encoded}})
-		relabeled := byzantine.EditEnvelope(sealed.Encoded, func(e *wire.Envelope) { e.Collection, e.Company = uint64(target.ID), supplier })
+		relabeled := z.RelabelSubmission(sealed.Encoded, func(e *wire.Envelope) { e.Collection, e.Company = uint64(target.ID), supplier })
 		z.InjectSubmission(target, relabeled)
 		s.runFor(time.Second)
 		s.requireTrue(s.isReported(z.ID) && s.getTip(target).GetLastPosition() == 2, "expected a report of Z, and only the relabeled read in the log")
@@ -52,14 +52,18 @@ func TestExecution03FutureTimestampAndReplayPayOnce(t *testing.T) {
 		z := s.makeFaulty(s.getLeader(collection, 1))
 		s.startNodes()
 		c := s.newRawClient(1, 0)
-		key := c.findKey(0)
+		// Z can replay a single-shard payment only in its own cluster.
+		key := c.findKey(z.ID.Cluster().Shard)
 		draft := c.newDraft("payment", newPayment(key))
 		draft.Expiry = draft.Expiry.Add(2 * year)
 		payment := c.sendDraft(collection, draft)
 		original := c.awaitApplied(payment, 0)
 
 		proposals := s.recordProposals(collection)
-		z.setVariant(byzantine.NewHeaderForgery(func(_ *ledger.Collection, header *wire.Header) { header.TimestampNs += int64(year) }))
+		z.setVariant(byzantine.NewHeaderForgery(func(_ *ledger.Collection, header *wire.Header) {
+			header.TimestampNs += int64(year)
+			header.LogTimeOffsetNs = s.getTip(collection).GetLogTimeNs() + int64(ledger.MaxLogTimeStep) - header.TimestampNs
+		}))
 		z.InjectSubmission(collection, payment.Encoded)
 		replayed := c.awaitApplied(payment, 1)
 		forged := (*proposals)[0]
@@ -68,7 +72,7 @@ func TestExecution03FutureTimestampAndReplayPayOnce(t *testing.T) {
 		s.requireTrue(replayed.Position == original.Position, "the replay has position %d, expected %d", replayed.Position, original.Position)
 
 		for _, isCrossShard := range []bool{false, true} {
-			draft.Cluster.Shard, draft.IsCrossShard = 1, isCrossShard
+			draft.Cluster.Shard, draft.IsCrossShard = 1-z.ID.Cluster().Shard, isCrossShard
 			c.awaitNotExecuted(c.sendDraft(collection, draft), 0, wire.Reason_REASON_MISPLACED)
 		}
 		c.requireValue(collection, key, "1")
@@ -127,7 +131,7 @@ func TestExecution15ReplayedPaymentIsNeverRefused(t *testing.T) {
 		s.runUntil("Z to withhold the reply", func() bool { return s.countActs(ledger.RoleOrderer) > 0 })
 
 		z.InjectBatch(collection, &wire.Batch{Origin: uint32(z.ID), CrossShard: true, Submissions: [][]byte{payment.Encoded}})
-		relabeled := byzantine.EditEnvelope(payment.Encoded, func(e *wire.Envelope) { e.CrossShard = true })
+		relabeled := z.RelabelSubmission(payment.Encoded, func(e *wire.Envelope) { e.CrossShard = true })
 		z.InjectSubmission(collection, relabeled)
 		s.runFor(6 * time.Second)
 		s.requireTrue(s.isReported(z.ID) && s.getTip(collection).GetLastPosition() == 2, "expected a report of Z, and only the relabeled copy in the log")

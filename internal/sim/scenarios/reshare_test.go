@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
@@ -81,6 +82,11 @@ func (r *resharing) applyNextKeys(n *sim.Node, previousShareKeys [][]byte) {
 
 // listSteps returns the operator's steps, each for one node.
 func (r *resharing) listSteps(replacedIndex int) (steps []func()) {
+	for index, survivor := range r.executors {
+		if index != replacedIndex {
+			steps = append(steps, func() { r.loadConfig(survivor, r.confirmedConfigs[index]) })
+		}
+	}
 	for _, n := range r.lastRow {
 		steps = append(steps, func() { r.applyNextKeys(n, r.oldKeys.ShareKeys) })
 	}
@@ -98,6 +104,7 @@ func (r *resharing) listSteps(replacedIndex int) (steps []func()) {
 
 // The monitor fails the run if a filter reports an executor of the other generation.
 func TestReshareKeepsReceiptsFlowingAndRetiresOldShares(t *testing.T) {
+	require.SkipIfShort(t)
 	for _, executorFaults := range []int{1, 2} {
 		t.Run(fmt.Sprint("g=", executorFaults), func(t *testing.T) {
 			runScenario(t, sim.NewTopology(1, 1, executorFaults, 1, "a"), func(s *scenario) {
@@ -124,12 +131,18 @@ func TestReshareKeepsReceiptsFlowingAndRetiresOldShares(t *testing.T) {
 				s.requireTrue(blocked.Receipt == nil, "the old shares produced a receipt")
 				r.applyNextKeys(r.executors[0], nil)
 				s.awaitReceipt(blocked)
+
+				// The g executors that still have old shares of the collection key cannot decrypt until they are updated.
+				for _, n := range r.executors[1 : executorFaults+1] {
+					r.applyNextKeys(n, nil)
+				}
 			})
 		})
 	}
 }
 
 func TestReshareRacesWithRandomFaults(t *testing.T) {
+	require.SkipIfShort(t)
 	runScenario(t, newTopology(2, "a+b"), func(s *scenario) {
 		replacedIndex := s.Random.IntN(s.Parameters.ExecutorCount())
 		s.startNodes()

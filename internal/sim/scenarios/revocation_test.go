@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
@@ -45,6 +46,7 @@ func TestExecution15PaymentReplayedAfterRevocationIsNeverRefused(t *testing.T) {
 }
 
 func TestRevocationPassesFloodedCollection(t *testing.T) {
+	require.SkipIfShort(t)
 	runScenario(t, newFloodTopology("a"), func(s *scenario) {
 		collection := s.FindCollection("a")
 		s.startNodes()
@@ -60,15 +62,20 @@ func TestRevocationPassesFloodedCollection(t *testing.T) {
 // A client pays on two shards, singly and together, while its revocation races with leader changes, restarts and
 // state copies. Exactly the payments before one position apply. World.Finish compares all executors' states.
 func TestRevocationRacesWithRandomFaults(t *testing.T) {
+	require.SkipIfShort(t)
 	runScenario(t, newTopology(2, "a+b"), func(s *scenario) {
 		collection := s.FindCollection("a+b")
 		s.startNodes()
 		revokedClient, operator := s.newRawClient(1, 0), s.newRawClientWithKey(1, 1, 0)
+		sendDraft := func(c *rawClient, draft *submission.Draft) *submission.Sealed {
+			draft.ClockEra = s.getTip(collection).ClockEra
+			return c.sendDraft(collection, draft)
+		}
 		var payments, revocations []*submission.Sealed
 		sendPayments := func() {
 			first, second := newPayment(revokedClient.findKey(0)), newPayment(revokedClient.findKey(1))
 			for _, operations := range [][]*wire.Operation{{first}, {second}, {first, second}} {
-				payments = append(payments, revokedClient.sendDraft(collection, revokedClient.newDraft(fmt.Sprint(len(payments)), operations...)))
+				payments = append(payments, sendDraft(revokedClient, revokedClient.newDraft(fmt.Sprint(len(payments)), operations...)))
 			}
 		}
 		sendPayments()
@@ -76,7 +83,7 @@ func TestRevocationRacesWithRandomFaults(t *testing.T) {
 		stopLoad, stopFaults := s.StartLoad(300*time.Millisecond), s.StartFaults()
 		for step := range 30 {
 			if sendPayments(); step >= 15 {
-				revocations = append(revocations, operator.sendDraft(collection, operator.newRevocationDraft(revokedClient)))
+				revocations = append(revocations, sendDraft(operator, operator.newRevocationDraft(revokedClient)))
 			}
 			if step == 15 {
 				leader := s.GetNode(s.getLeader(collection, s.getTip(collection).Term))
@@ -91,7 +98,7 @@ func TestRevocationRacesWithRandomFaults(t *testing.T) {
 		s.requireNoError(s.AwaitConvergence())
 		// A lost submission is repeated, as the command would.
 		for len(operator.listOutcomes(revocations)) == 0 {
-			revocations = append(revocations, operator.sendDraft(collection, operator.newRevocationDraft(revokedClient)))
+			revocations = append(revocations, sendDraft(operator, operator.newRevocationDraft(revokedClient)))
 			s.runFor(time.Second)
 		}
 		if erased := s.GetNode(firstCluster.Executor(0)); erased.EraseDisk() {
@@ -123,13 +130,29 @@ type copyOutcome struct {
 	verdict  wire.Verdict
 }
 
-// listOutcomes skips the bundles that a faulty filter forged.
+// isCausedByClock reports whether the time of a verified statement's block explains reason: the
+// submission has expired, or the block is stamped so far from now that the credential may be invalid.
+func (c *rawClient) isCausedByClock(reason wire.Reason, sealed *submission.Sealed, encodedStatement []byte) bool {
+	var statement wire.Statement
+	c.requireNoError(statement.UnmarshalVT(encodedStatement))
+	header := c.delivered[ledger.CollectionID(statement.Collection)][statement.Height]
+	if reason == wire.Reason_REASON_EXPIRED {
+		collection := c.GetDirectory(c.company).FindCollection(ledger.CollectionID(statement.Collection))
+		envelope := &require.Value(ledger.ParseSubmission(collection, sealed.Encoded)).Envelope
+		return envelope.ClockEra != header.ClockEra || time.Unix(0, header.TimestampNs).Unix() > envelope.Expiry
+	}
+	return reason == wire.Reason_REASON_UNAUTHORIZED && header.GetClockOffset(c.Network.Now()).Abs() > time.Hour
+}
+
+// listOutcomes skips the bundles that a faulty filter forged, and the copies that a clock fault has expired.
 func (c *rawClient) listOutcomes(submissions []*submission.Sealed) (outcomes []copyOutcome) {
 	for _, sealed := range submissions {
 		for _, message := range c.listReceipts(sealed.ID) {
 			var reply wire.Reply
 			if receipts, err := sealed.VerifyReceipts(c.GetDirectory(c.company), message); err == nil && reply.UnmarshalVT(message.Replies[0]) == nil {
-				outcomes = append(outcomes, copyOutcome{reply.Position, receipts[0].Result.Verdict})
+				if !c.isCausedByClock(receipts[0].Result.Reason, sealed, message.Statement) {
+					outcomes = append(outcomes, copyOutcome{reply.Position, receipts[0].Result.Verdict})
+				}
 			}
 		}
 	}

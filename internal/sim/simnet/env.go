@@ -119,5 +119,8 @@ func (t *timer) Stop() {
 
 func (t *timer) IsRunning() bool { return t.scheduled != nil }
 
+// NewPreciseTimer implements node.Env. Every simulated timer is precise.
+func (e *hostEnv) NewPreciseTimer(fire func()) node.Timer { return e.NewTimer(fire) }
+
 // RecordLatency implements node.Env. Virtual time says nothing about speed.
 func (e *hostEnv) RecordLatency(node.Stage, time.Duration) {}

@@ -95,6 +95,9 @@ func (n *Network) runNextEvent(deadline time.Duration) bool {
 	n.eventCount++
 	n.mixHash(uint64(n.elapsed))
 	next.run()
+	if n.OnEventEnd != nil && next.owner != nil {
+		n.OnEventEnd(next.owner)
+	}
 	return true
 }
 

@@ -39,6 +39,8 @@ type Network struct {
 	// OnDeliver, if set, observes every decoded message just before its
 	// receiver does. If it returns false, the message is dropped.
 	OnDeliver func(from, to *Host, message *wire.Message) bool
+	// OnEventEnd, if set, runs after each event of a host.
+	OnEventEnd func(host *Host)
 	// Logger is the parent of the logger of each machine started afterwards. The default discards.
 	Logger *slog.Logger
 	// Failures and Misbehaviors are in order of occurrence.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // SyncPath makes one file or directory durable.
@@ -28,11 +29,37 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 
 // ReplaceFileWith is ReplaceFile for the output of write. If write fails, path is unchanged.
 func ReplaceFileWith(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	return replaceFile(path, func(file *os.File) error { return errors.Join(write(file), file.Chmod(mode)) })
+}
+
+// RewriteFile atomically and durably replaces the content of the existing file at path. The new file has the owner,
+// group and mode of the old one before it gets its name, so no crash leaves a file that its user cannot read.
+func RewriteFile(path string, content []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	err = replaceFile(path, func(file *os.File) error {
+		_, err := file.Write(content)
+		return errors.Join(err, file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(info.Mode().Perm()))
+	})
+	if err != nil {
+		return err
+	}
+	return SyncPath(filepath.Dir(path))
+}
+
+func replaceFile(path string, prepare func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(write(file), file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(prepare(file), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

@@ -122,20 +122,15 @@ func (m *storeMachine) SyncStores(t *rapid.T) {
 	m.states = []model{m.getState()}
 }
 
-func (m *storeMachine) LoadEntries(t *rapid.T) {
-	var entries model
-	state := m.getState()
-	for _, key := range rapid.SliceOfN(m.keys, 0, 6).Draw(t, "keys") {
-		operation := kv.Operation{Entry: kv.Entry{Key: key, Version: versionGenerator.Draw(t, "version"), Value: valueGenerator.Draw(t, "value")}}
-		entries, state = entries.applyOperation(operation), state.applyOperation(operation)
+func (m *storeMachine) ExciseRange(t *rapid.T) {
+	start, end := m.keys.Draw(t, "start"), m.keys.Draw(t, "end")
+	if bytes.Compare(start, end) >= 0 {
+		t.Skip("the range is empty")
 	}
 	for _, store := range m.getStores() {
-		if err := store.Load(slices.Values([]kv.Entry{{Version: 7}, {Version: 7}})); !errors.Is(err, kv.ErrUnsorted) {
-			t.Fatalf("%T: Load of a duplicate entry returned %v", store, err)
-		}
-		require.NoError(t, store.Load(slices.Values(entries)))
+		require.NoError(t, store.Excise(start, end))
 	}
-	m.states = []model{state}
+	m.states = []model{m.getState().applyOperation(kv.Operation{Kind: kv.OperationDeleteRange, Entry: kv.Entry{Key: start, Value: end}})}
 }
 
 // CrashStores requires that Pebble recovers a prefix of the unsynced batches,
@@ -173,13 +168,11 @@ func (m *storeMachine) Check(t *rapid.T) {
 				t.Fatalf("%T: Scan = %v, expected %v", store, actual, expected)
 			}
 		}
-		results := make([]string, len(keys))
-		require.NoError(t, store.GetMany(keys, maxVersion, func(index int, entry kv.Entry) { results[index] = formatEntry(entry) }))
-		for index, key := range keys {
+		for _, key := range keys {
 			expected := m.getState().getEntry(key, maxVersion)
 			entry, found, err := store.Get(key, maxVersion)
-			if err != nil || found != (expected != "") || found && formatEntry(entry) != expected || results[index] != expected {
-				t.Fatalf("%T: Get = %s, %v, %v; GetMany = %q; expected %q", store, formatEntry(entry), found, err, results[index], expected)
+			if err != nil || found != (expected != "") || found && formatEntry(entry) != expected {
+				t.Fatalf("%T: Get = %s, %v, %v; expected %q", store, formatEntry(entry), found, err, expected)
 			}
 			clear(entry.Value) // The caller owns the value.
 		}
@@ -201,7 +194,7 @@ func TestStoresMatchModel(t *testing.T) {
 		for _, store := range machine.getStores() {
 			require.NoError(t, store.Close())
 			_, _, getError := store.Get(nil, 0)
-			for _, err := range []error{getError, store.Scan(nil, nil, nil), store.Apply(&kv.Batch{}), store.Sync(), store.Load(slices.Values(model{})), store.Close()} {
+			for _, err := range []error{getError, store.Scan(nil, nil, nil), store.Apply(&kv.Batch{}), store.Sync(), store.Close()} {
 				if !errors.Is(err, kv.ErrClosed) {
 					t.Fatalf("%T: call after Close returned %v", store, err)
 				}

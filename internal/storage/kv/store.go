@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"iter"
 	"math"
+
+	"pinegate.example/cordon/internal/storage/files"
 )
 
 // LatestVersion is the maxVersion that selects the newest version of a key.
@@ -13,10 +14,10 @@ const LatestVersion uint64 = math.MaxUint64
 
 var (
 	// ErrCorrupt marks stored data that fails a checksum or cannot be decoded.
-	ErrCorrupt = errors.New("stored data is corrupt")
+	ErrCorrupt = files.ErrCorrupt
 	// ErrClosed is returned by every method of a closed store.
 	ErrClosed = errors.New("store is closed")
-	// ErrUnsorted is returned by a bulk load whose entries do not strictly ascend.
+	// ErrUnsorted is returned for a table whose entries do not strictly ascend.
 	ErrUnsorted = errors.New("entries are not in strictly ascending order")
 )
 
@@ -44,17 +45,9 @@ type Store interface {
 	// caller owns entry.Value; entry.Key is the key argument.
 	Get(key []byte, maxVersion uint64) (entry Entry, found bool, err error)
 
-	// GetMany does a Get for each key and calls visit, in unspecified order,
-	// with the index and entry of each key that is found.
-	GetMany(keys [][]byte, maxVersion uint64, visit func(index int, entry Entry)) error
-
 	// Scan visits every version of the keys in [start, end), in the order of
 	// CompareEntries, until visit returns false. An empty end means no upper bound.
 	Scan(start, end []byte, visit func(Entry) bool) error
-
-	// Iterate calls read with an Iterator over the keys in [start, end), which is
-	// valid during that call. An empty end means no upper bound.
-	Iterate(start, end []byte, read func(Iterator)) error
 
 	// Apply writes batch atomically. The writes are visible at once and durable
 	// after the next Sync. Apply neither modifies nor retains batch.
@@ -63,10 +56,15 @@ type Store interface {
 	// Sync makes every earlier Apply durable. Concurrent calls share an fsync.
 	Sync() error
 
-	// Load writes entries, which must strictly ascend by CompareEntries,
-	// atomically and durably, and makes every earlier Apply durable. The iterator
-	// may reuse its buffers. Load is cheaper than Apply from a few MiB upward.
-	Load(entries iter.Seq[Entry]) error
+	// Excise durably deletes the entries in [start, end), where start < end, and makes every earlier
+	// Apply durable. It frees their disk space at once, and reads only those at the ends of the range.
+	Excise(start, end []byte) error
+
+	// GetFiles returns the files that share the store's disk, backups and quarantine. Sync does not cover them.
+	GetFiles() files.Directory
+
+	// GetFileMemoryBytes returns how much memory the owner may use to index and cache those files, or 0 for no bound.
+	GetFileMemoryBytes() int64
 
 	// Close waits for running calls, syncs, and releases the store.
 	Close() error

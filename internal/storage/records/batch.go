@@ -2,73 +2,182 @@ package records
 
 import (
 	"encoding/binary"
+	"fmt"
+	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/wire"
 )
 
-// Batch is a list of writes, to any collections and in any order of heights,
-// that Store.Apply makes visible atomically. Its methods copy their arguments.
-// The zero value is an empty batch. A Batch is not safe for concurrent use.
+// A batch is one frame of the value log. Its payload is a sequence of wire.RecordWrite messages,
+// encoded as the field writesField of a wire.BlockRecord. The log therefore holds a block's writes
+// once, as the bytes that its block record has.
+const (
+	writesField = 3
+	writesTag   = writesField<<3 | byte(protowire.BytesType)
+)
+
+// Batch is a list of writes to one collection, in any order of heights, that Store.Update makes
+// visible atomically. Its methods copy their arguments.
 type Batch struct {
-	writes        kv.Batch
-	key, value    []byte // scratch buffers
-	writesGenesis bool   // whether a record version is at position 0
+	frame []byte
+	// bundleFrame is empty unless PutBundle was called, for the block at bundleHeight.
+	bundleFrame   []byte
+	bundleHeight  uint64
+	writesGenesis bool // whether a record version is at position 0
 }
 
-// PutRecord writes data as the version of key at position, which must not be 0.
-func (b *Batch) PutRecord(collection uint64, namespace Namespace, key []byte, position uint64, data []byte) {
-	b.value = append(append(b.value[:0], tagData), data...)
-	b.setVersion(collection, namespace, key, position)
+func (b *Batch) reset() {
+	b.frame = append(b.frame[:0], make([]byte, files.FrameHeaderBytes)...)
+	b.bundleFrame, b.writesGenesis = b.bundleFrame[:0], false
 }
 
-// DeleteRecord writes a tombstone as the version of key at position, which must not be 0.
-func (b *Batch) DeleteRecord(collection uint64, namespace Namespace, key []byte, position uint64) {
-	b.value = append(b.value[:0], tagTombstone)
-	b.setVersion(collection, namespace, key, position)
+// AppendWrite appends write to buffer, as a block record encodes it.
+func AppendWrite(buffer []byte, write *wire.RecordWrite) []byte {
+	size := write.SizeVT()
+	buffer = binary.AppendUvarint(append(buffer, writesTag), uint64(size))
+	start := len(buffer)
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, _ = write.MarshalToSizedBufferVT(buffer[start:]) // It cannot fail with a buffer of the message's size.
+	return buffer
 }
 
-func (b *Batch) setVersion(collection uint64, namespace Namespace, key []byte, position uint64) {
-	b.writesGenesis = b.writesGenesis || position == 0
-	b.key = appendRecordKey(b.key[:0], collection, namespace, key)
-	b.writes.Set(b.key, position, b.value)
+// DecodeFirstWrite reverses AppendWrite into an empty write, which then aliases encoded. It is not for stored or received bytes.
+func DecodeFirstWrite(encoded []byte, write *wire.RecordWrite) {
+	message, _ := protowire.ConsumeBytes(encoded[1:])
+	_ = write.UnmarshalVTUnsafe(message) // AppendWrite has encoded it.
 }
 
-// PutBlock writes the opaque record of the block at height.
-func (b *Batch) PutBlock(collection, height uint64, block []byte) {
-	b.key = appendIndexedKey(b.key[:0], tableBlock, collection, height)
-	b.writes.Set(b.key, 0, block)
+func (b *Batch) appendWrite(write *wire.RecordWrite) { b.frame = AppendWrite(b.frame, write) }
+
+func (b *Batch) appendEntry(namespace Namespace, key []byte, position uint64, data []byte) {
+	b.appendWrite(&wire.RecordWrite{Namespace: uint32(namespace), Key: key, Position: position, Data: data})
+}
+
+// PutWrites writes all record versions of the block at height. No position may be 0.
+func (b *Batch) PutWrites(height uint64, writes []*wire.RecordWrite) {
+	start := len(b.frame)
+	for _, write := range writes {
+		b.writesGenesis = b.writesGenesis || write.Position == 0
+		b.appendWrite(write)
+	}
+	b.finishWrites(height, len(b.frame)-start)
+}
+
+// PutEncodedWrites is PutWrites for the results of AppendWrite. It does not check their positions.
+func (b *Batch) PutEncodedWrites(height uint64, encoded []byte) {
+	b.frame = append(b.frame, encoded...)
+	b.finishWrites(height, len(encoded))
+}
+
+// finishWrites declares the last byteCount bytes to be the writes of the block at height.
+func (b *Batch) finishWrites(height uint64, byteCount int) {
+	if byteCount > 0 {
+		b.appendEntry(namespaceWrites, encodeNumber(height), 0, binary.AppendUvarint(nil, uint64(byteCount)))
+	}
+}
+
+// AppendRecord appends to buffer the encoded wire.BlockRecord with the fields of recordWithoutWrites and encodedWrites.
+func AppendRecord(buffer, recordWithoutWrites, encodedWrites []byte) []byte {
+	start, _ := findWrites(recordWithoutWrites)
+	buffer = slices.Grow(buffer, len(recordWithoutWrites)+len(encodedWrites))
+	return append(append(append(buffer, recordWithoutWrites[:start]...), encodedWrites...), recordWithoutWrites[start:]...)
+}
+
+// GetEncodedWrites returns the part of an encoded wire.BlockRecord that holds its writes.
+func GetEncodedWrites(record []byte) []byte {
+	start, end := findWrites(record)
+	return record[start:end]
+}
+
+// PutBlock writes the encoded wire.BlockRecord of the block at height. It leaves the record's writes
+// out: GetBlock inserts those of the PutWrites for that height, which must not come in a later batch.
+func (b *Batch) PutBlock(height uint64, record []byte) {
+	start, end := findWrites(record)
+	if start < end {
+		record = slices.Concat(record[:start], record[end:])
+	}
+	b.appendEntry(namespaceBlock, encodeNumber(height), 0, record)
+}
+
+// findWrites returns the range that the writes of an encoded wire.BlockRecord have, or would have.
+func findWrites(record []byte) (start, end int) {
+	for end < len(record) {
+		field, _, length := protowire.ConsumeField(record[end:])
+		if length < 0 || field > writesField {
+			break
+		}
+		if end += length; field < writesField {
+			start = end
+		}
+	}
+	return start, end
 }
 
 // PutReleaseHeight maps a release sequence number to its block's height.
-func (b *Batch) PutReleaseHeight(collection, sequence, height uint64) {
-	b.key = appendIndexedKey(b.key[:0], tableRelease, collection, sequence)
-	b.value = binary.BigEndian.AppendUint64(b.value[:0], height)
-	b.writes.Set(b.key, 0, b.value)
+func (b *Batch) PutReleaseHeight(sequence, height uint64) {
+	b.appendEntry(namespaceRelease, encodeNumber(sequence), 0, encodeNumber(height))
 }
 
 // PutDependencyPositions writes the dependency vector of the block that starts at firstPosition.
-func (b *Batch) PutDependencyPositions(collection, firstPosition uint64, positions []uint64) {
-	b.key, b.value = appendTablePrefix(b.key[:0], tableDependencies, collection), b.value[:0]
+func (b *Batch) PutDependencyPositions(firstPosition uint64, positions []uint64) {
+	encoded := make([]byte, 0, len(positions)*binary.MaxVarintLen32)
 	for _, position := range positions {
-		b.value = binary.AppendUvarint(b.value, position)
+		encoded = binary.AppendUvarint(encoded, position)
 	}
-	b.writes.Set(b.key, firstPosition, b.value)
+	b.appendEntry(namespaceDependencies, nil, firstPosition, encoded)
 }
 
-// PutProgress replaces the collection's opaque progress record.
-func (b *Batch) PutProgress(collection uint64, progress []byte) {
-	b.key = appendTablePrefix(b.key[:0], tableProgress, collection)
-	b.writes.Set(b.key, 0, progress)
+// PutProgress replaces the collection's opaque progress record, which must not be empty.
+func (b *Batch) PutProgress(progress []byte) { b.appendEntry(namespaceProgress, nil, 0, progress) }
+
+// logEntry is one write in a frame's payload. Its slices alias the payload.
+type logEntry struct {
+	wire.RecordWrite
+	// start and dataStart are the offsets of the entry and of its Data in the payload.
+	start, dataStart int
 }
 
-// Len returns the number of writes.
-func (b *Batch) Len() int { return b.writes.Len() }
+// appendReference appends the reference of an entry of payload, which begins at payloadOffset in the log.
+func (e *logEntry) appendReference(buffer []byte, payloadOffset int64, payload []byte) []byte {
+	namespace, data, dataStart := Namespace(e.Namespace), e.Data, e.dataStart
+	if namespace == namespaceWrites {
+		length, _ := binary.Uvarint(data)
+		dataStart = e.start - int(min(length, uint64(e.start)))
+		data = payload[dataStart:e.start]
+	}
+	switch {
+	case e.Deleted:
+		return append(buffer, tagTombstone)
+	case len(data) <= maxInlineBytes:
+		return append(append(buffer, tagData), data...)
+	}
+	buffer = newLogPointer(payloadOffset+int64(dataStart), data).appendTo(append(buffer, tagPointer))
+	if namespace == NamespaceExpiring {
+		expirySeconds, _ := CutExpiry(data)
+		buffer = AppendExpiry(buffer, expirySeconds)
+	}
+	return buffer
+}
 
-// GetSizeBytes returns the total length of the encoded keys and values.
-func (b *Batch) GetSizeBytes() int { return b.writes.GetSizeBytes() }
-
-// Reset empties the batch and keeps its memory.
-func (b *Batch) Reset() {
-	b.writes.Reset()
-	b.writesGenesis = false
+// visitLogEntries decodes the payload of a frame. An entry is valid during visit.
+func visitLogEntries(payload []byte, visit func(*logEntry) error) error {
+	entry := &logEntry{}
+	for start := 0; start < len(payload); {
+		encoded, length := protowire.ConsumeBytes(payload[start+1:])
+		*entry = logEntry{start: start}
+		if payload[start] != writesTag || length < 0 || entry.UnmarshalVTUnsafe(encoded) != nil {
+			return fmt.Errorf("%w: a batch of the value log is malformed", kv.ErrCorrupt)
+		}
+		// UnmarshalVTUnsafe slices its input, and keeps the capacity.
+		entry.dataStart = cap(payload) - cap(entry.Data)
+		if err := visit(entry); err != nil {
+			return err
+		}
+		start += 1 + length
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/files"
 )
 
 var (
@@ -45,6 +46,25 @@ func BenchmarkBuildGenesis(b *testing.B) {
 	b.ReportMetric(float64(b.N**benchmarkRecordCount)/b.Elapsed().Seconds(), "records/s")
 }
 
+// BenchmarkUncachedRead reads uniform keys whose pages the kernel has dropped, as with a state larger than memory.
+func BenchmarkUncachedRead(b *testing.B) {
+	const keyCount = 256
+	store, keys := openDiskStore(b), make([][]byte, keyCount)
+	require.NoError(b, store.InstallGenesisArtifact(buildBenchmarkArtifact(b, b.TempDir())))
+	for b.Loop() {
+		b.StopTimer()
+		for _, t := range require.Value(store.getCollection(testCollection)).view.Load().genesis {
+			files.EvictPages(t.GetFile(), 0)
+		}
+		for index := range keys {
+			keys[index] = appendBalanceKey(keys[index][:0], rand.IntN(*benchmarkRecordCount))
+		}
+		b.StartTimer()
+		require.Value(store.PrefetchRecords(testCollection, NamespaceUser, keys))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*keyCount), "ns/key")
+}
+
 func BenchmarkInstalledGenesis(b *testing.B) {
 	artifact, store := buildBenchmarkArtifact(b, b.TempDir()), openDiskStore(b)
 	require.NoError(b, store.InstallGenesisArtifact(artifact))
@@ -75,16 +95,4 @@ func BenchmarkInstalledGenesis(b *testing.B) {
 			})
 		}
 	}
-	b.Run("Apply/keys=100", func(b *testing.B) {
-		var batch Batch
-		var key []byte
-		for position := uint64(1); b.Loop(); position++ {
-			batch.Reset()
-			for range 100 {
-				key = appendBalanceKey(key[:0], rand.IntN(*benchmarkRecordCount))
-				batch.PutRecord(testCollection, NamespaceUser, key, position, []byte("1007"))
-			}
-			require.NoError(b, store.Apply(&batch))
-		}
-	})
 }

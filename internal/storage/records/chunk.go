@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 
 	"pinegate.example/cordon/internal/crypto/merkle"
@@ -36,13 +35,13 @@ var (
 	// ErrGenesisTooLarge is returned for a genesis key, value or chunk count over its limit.
 	ErrGenesisTooLarge = errors.New("genesis exceeds a size limit")
 	// ErrInvalidChunk is returned for a chunk or chunk list that fails verification.
-	ErrInvalidChunk = errors.New("invalid genesis chunk")
+	ErrInvalidChunk = errors.New("invalid chunk")
 )
 
 // GenesisRoot identifies the records of a genesis.
 type GenesisRoot = [sha256.Size]byte
 
-// ChunkList is the concatenated SHA-256 hashes of a genesis's chunks.
+// ChunkList is the concatenated SHA-256 hashes of the chunks of a genesis or a snapshot.
 type ChunkList []byte
 
 // GetChunkCount returns the number of chunks.
@@ -59,8 +58,12 @@ func (l ChunkList) ComputeRoot() (GenesisRoot, error) {
 
 // matchesChunk reports whether index is in range and chunk has the listed hash.
 func (l ChunkList) matchesChunk(index int, chunk []byte) bool {
-	return index >= 0 && index < l.GetChunkCount() && len(chunk) <= MaxChunkBytes &&
-		sha256.Sum256(chunk) == [sha256.Size]byte(l[index*sha256.Size:])
+	return len(chunk) <= MaxChunkBytes && l.hasChunkHash(index, chunk)
+}
+
+// hasChunkHash is matchesChunk without the size limit of a genesis.
+func (l ChunkList) hasChunkHash(index int, chunk []byte) bool {
+	return index >= 0 && index < l.GetChunkCount() && sha256.Sum256(chunk) == [sha256.Size]byte(l[index*sha256.Size:])
 }
 
 func appendChunkHash(list ChunkList, chunk []byte) ChunkList {
@@ -127,24 +130,6 @@ func validateChunk(chunk []byte) (chunkBounds, error) {
 		offset += recordEnd
 	}
 	return chunkBounds{First: bytes.Clone(first), Last: bytes.Clone(last)}, nil
-}
-
-// iterateEntries yields the records of valid chunks as entries at position 0.
-func iterateEntries(collection uint64, chunks [][]byte) iter.Seq[kv.Entry] {
-	return func(yield func(kv.Entry) bool) {
-		entry := kv.Entry{Key: appendTablePrefix(nil, tableRecord, collection), Value: []byte{tagData}}
-		for _, chunk := range chunks {
-			for len(chunk) > 0 {
-				keyStart, keyEnd, recordEnd, _ := decodeRecordHeader(chunk)
-				entry.Key = append(entry.Key[:tablePrefixLength], chunk[keyStart:keyEnd]...)
-				entry.Value = append(entry.Value[:1], chunk[keyEnd:recordEnd]...)
-				if !yield(entry) {
-					return
-				}
-				chunk = chunk[recordEnd:]
-			}
-		}
-	}
 }
 
 // chunker cuts sorted records into chunks and rejects duplicate keys.

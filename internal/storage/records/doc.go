@@ -1,35 +1,28 @@
-// Package records stores an executor's state on a kv.Store: every version of
-// each record, per-block metadata, and each collection's genesis.
+// Package records stores an executor's state: every version of each record, the block records, the
+// bundles that may still be needed, and each collection's genesis. docs/storage.md has the formats.
 //
-// A record's version is the log position of its write. Position 0 is the
-// genesis, and a delete is a tombstone version. The package does not know which
-// positions are complete: callers read only at positions through which they
-// have written every version, and write a progress record with or after the data it covers.
+// Collections share only caches. Each one consists of:
 //
-// Key layout, with big-endian integers and version 0 unless stated:
+//	log.go        the value log, which holds every batch once and is never rewritten
+//	memtable.go   a hash index of the end of that log, rebuilt from the log at a start
+//	runs.go       sorted runs that index the rest; maintenance.go writes and merges them
+//	genesis_*.go  sorted tables of the records at position 0
+//	bundles.go    a second log, whose old segments are deleted
+//	history_*.go  a snapshot from the peers, which stands in for the blocks before it until they are fetched
 //
-//	'b' collection height         block record
-//	'c' collection chunkIndex     first and last key of an installed genesis chunk
-//	'd' collection                at a block's first position: its dependency vector, in uvarints
-//	'e' collection                present from a start with an empty disk until recovery ends
-//	'g' collection                genesis root; present only once it is complete
-//	'l' collection                genesis chunk list; written before any chunk
-//	'p' collection                progress record
-//	'r' collection namespace key  at its position: 0x01 and the data, or 0x00
-//	's' collection sequence       height of a release sequence number
+// read.go and iterator.go combine these parts, and snapshot_*.go compute, serve and receive snapshots.
+// The kv.Store holds only the entries of keys.go.
 //
-// A genesis is the records of one shard of one collection, sorted by namespace
-// and key. Each is encoded as
+// A record's version is the log position of its write. Position 0 is the genesis, and a delete is a
+// tombstone version. The package does not know which positions are complete: callers read only at
+// positions through which they have written every version, and write a progress record with or
+// after the data that it covers.
 //
-//	uvarint(1+len(key)) uvarint(len(value)) namespace key value
+// Invariants:
 //
-// and a chunk ends with the record that brings it to 1 MiB. The root is the RFC
-// 6962 Merkle root over the chunks' SHA-256 hashes, so it depends on the records
-// alone. Chunks are not stored: they are rebuilt from the versions at position 0.
-//
-// GetRecords avoids the backend through cache.go, which holds the newest version
-// of recently read keys, and series.go, which proves ascending keys absent. Both
-// are exact, and start empty.
-//
-// No error contains a key or a value.
+//   - A crash keeps a prefix of a collection's batches, which includes all that were synced.
+//   - An entry of the kv.Store refers only to synced bytes, so any loss of those is kv.ErrCorrupt.
+//   - A Store modifies a collection's files only once it writes to that collection, or to build a lost index.
+//   - A Store starts no goroutine, and its files are a function of the calls that it gets.
+//   - No error contains a key or a value.
 package records

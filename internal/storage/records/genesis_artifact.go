@@ -7,13 +7,17 @@ import (
 	"os"
 	"path/filepath"
 
+	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 )
 
 const (
 	manifestName   = "manifest.json"
-	manifestFormat = "cordon-genesis-1"
+	manifestFormat = "cordon-genesis-2"
+	// maxManifestBytes holds two longest keys for each chunk of the largest shard.
+	maxManifestBytes = 512 << 20
 )
 
 // GenesisArtifact is a built genesis: a directory of sorted tables and a
@@ -36,10 +40,6 @@ type genesisManifest struct {
 	Bounds      []chunkBounds
 }
 
-func getTablePath(directory string, tableIndex int) string {
-	return filepath.Join(directory, fmt.Sprintf("%06d.sst", tableIndex))
-}
-
 // writeManifest makes the artifact durable. The tables must already be synced.
 func writeManifest(directory string, manifest genesisManifest) error {
 	data, err := json.Marshal(manifest)
@@ -53,15 +53,36 @@ func writeManifest(directory string, manifest genesisManifest) error {
 	return errors.Join(durable.SyncPath(path), durable.SyncPath(directory), durable.SyncPath(filepath.Join(directory, "..")))
 }
 
-// OpenGenesisArtifact reads the manifest that a GenesisBuilder wrote to directory.
+// OpenGenesisArtifact reads the whole artifact that a GenesisBuilder wrote to directory. It returns
+// ErrInvalidArtifact unless the records have the artifact's Root, which the caller compares with the agreed one.
 func OpenGenesisArtifact(directory string) (*GenesisArtifact, error) {
-	data, err := os.ReadFile(filepath.Join(directory, manifestName))
+	artifact, err := readManifest(directory)
 	if err != nil {
-		return nil, fmt.Errorf("open genesis artifact: %w", err)
+		return nil, err
 	}
-	artifact, err := decodeManifest(data)
+	if err := artifact.verifyTables(); err != nil {
+		return nil, err
+	}
+	return artifact, nil
+}
+
+// ReadGenesisRoot returns the root that the artifact in directory claims. It does not read the records.
+func ReadGenesisRoot(directory string) (GenesisRoot, error) {
+	artifact, err := readManifest(directory)
 	if err != nil {
-		return nil, fmt.Errorf("open genesis artifact in %s: %w", directory, err)
+		return GenesisRoot{}, err
+	}
+	return artifact.Root, nil
+}
+
+func readManifest(directory string) (*GenesisArtifact, error) {
+	var artifact *GenesisArtifact
+	data, err := boundedfile.Read(filepath.Join(directory, manifestName), maxManifestBytes)
+	if err == nil {
+		artifact, err = decodeManifest(data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %s", ErrInvalidArtifact, directory, err.Error())
 	}
 	artifact.directory = directory
 	return artifact, nil
@@ -73,7 +94,7 @@ func decodeManifest(data []byte) (*GenesisArtifact, error) {
 	if json.Unmarshal(data, &manifest) != nil {
 		return nil, fmt.Errorf("%w: %s cannot be decoded", kv.ErrCorrupt, manifestName)
 	}
-	if manifest.Format != manifestFormat {
+	if manifest.Format != manifestFormat && manifest.Format != format1ManifestFormat {
 		return nil, fmt.Errorf("unknown genesis format %q, this program reads %q", manifest.Format, manifestFormat)
 	}
 	root, err := manifest.ChunkList.ComputeRoot()
@@ -83,28 +104,29 @@ func decodeManifest(data []byte) (*GenesisArtifact, error) {
 	return &GenesisArtifact{Root: root, Collection: manifest.Collection, RecordCount: manifest.RecordCount, manifest: manifest}, nil
 }
 
-// InstallGenesisArtifact durably installs artifact into a store on pebblekv. It
-// hard-links the tables where it can, and does not read them: VerifyGenesis
-// checks an artifact from another party against its root. Installing the same
-// genesis again does nothing; installing another returns ErrGenesisMismatch.
+// InstallGenesisArtifact durably installs artifact. It
+// hard-links the tables where it can, and does not read them again. Installing
+// the same genesis again does nothing; installing another returns ErrGenesisMismatch.
 func (s *Store) InstallGenesisArtifact(artifact *GenesisArtifact) error {
-	ingester, ok := s.backend.(interface{ IngestTables(paths []string) error })
-	if !ok {
-		return fmt.Errorf("store of type %T cannot ingest tables; use InstallGenesisRecords", s.backend)
-	}
 	list := artifact.manifest.ChunkList
 	if complete, err := s.beginGenesis(artifact.Collection, artifact.Root, list); err != nil || complete {
 		return err
 	}
-	var paths []string
-	for chunkIndex := 0; chunkIndex < list.GetChunkCount(); chunkIndex += chunksPerTable {
-		paths = append(paths, getTablePath(artifact.directory, len(paths)))
-	}
-	if err := ingester.IngestTables(paths); err != nil {
-		return fmt.Errorf("install genesis from %s: %w", artifact.directory, err)
+	for firstChunk := 0; firstChunk < list.GetChunkCount(); firstChunk += chunksPerTable {
+		if err := artifact.copyTable(s.backend.GetFiles(), firstChunk); err != nil {
+			return fmt.Errorf("install genesis from %s: %w", artifact.directory, err)
+		}
 	}
 	if err := s.putChunkBounds(artifact.Collection, 0, artifact.manifest.Bounds); err != nil {
 		return err
 	}
-	return s.completeGenesis(artifact.Collection, artifact.Root)
+	return s.completeGenesis(artifact.Collection, artifact.Root, list)
+}
+
+func (a *GenesisArtifact) copyTable(destination files.Directory, firstChunk int) error {
+	if a.manifest.Format == format1ManifestFormat {
+		return a.convertFormat1Table(destination, firstChunk)
+	}
+	name := formatGenesisTableName(a.Collection, firstChunk)
+	return files.Import(destination, name, files.NewDiskDirectory(a.directory), name)
 }

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/files"
 )
 
 const (
@@ -127,7 +127,7 @@ func writeArtifact(directory string, collection uint64, visitSorted func(recordV
 	if err != nil {
 		return nil, fmt.Errorf("build genesis in %s: %w", directory, err)
 	}
-	return OpenGenesisArtifact(directory)
+	return readManifest(directory)
 }
 
 // Close releases the builder's memory and spill files. It may be called repeatedly.
@@ -161,11 +161,9 @@ func writeTables(directory string, collection uint64, visitSorted func(recordVis
 	writers.SetLimit(tableWriterCount)
 	var pendingChunks [][]byte
 	startTable := func() {
-		chunks, path := pendingChunks, getTablePath(directory, (len(manifest.Bounds)-1)/chunksPerTable)
+		chunks, name := pendingChunks, formatGenesisTableName(collection, len(manifest.Bounds)-1)
 		pendingChunks = nil
-		writers.Go(func() error {
-			return pebblekv.WriteTable(path, pebblekv.RecordOptions(), iterateEntries(collection, chunks))
-		})
+		writers.Go(func() error { return writeGenesisTable(files.NewDiskDirectory(directory), name, chunks) })
 	}
 	chunker := chunker{emitChunk: func(chunk []byte) error {
 		bounds, err := validateChunk(chunk)

@@ -15,7 +15,7 @@ import (
 // concurrent use and starts no goroutine; call AddChunk from several goroutines
 // to overlap hashing, table writing and fsync.
 //
-// It buffers chunks until an aligned group of 16 is complete, and loads each
+// It buffers chunks until an aligned group of 16 is complete, and writes each
 // group as one table. Chunks may arrive in any order, but memory is bounded only
 // if the caller requests, and passes on, a window of ascending indexes.
 type GenesisReceiver struct {
@@ -56,14 +56,13 @@ func (s *Store) NewGenesisReceiver(collection uint64, root GenesisRoot, list Chu
 
 func (r *GenesisReceiver) loadInstalledBounds() error {
 	var decodeError error
-	start := appendIndexedKey(nil, tableChunkBounds, r.collection, 0)
-	end := appendIndexedKey(nil, tableChunkBounds, r.collection, uint64(len(r.bounds)))
+	start, end := buildChunkBoundsKey(r.collection, 0), buildChunkBoundsKey(r.collection, len(r.bounds))
 	err := r.store.backend.Scan(start, end, func(entry kv.Entry) bool {
 		if len(entry.Key) != len(start) {
 			decodeError = fmt.Errorf("%w: key of genesis chunk bounds has %d bytes", kv.ErrCorrupt, len(entry.Key))
 			return false
 		}
-		r.bounds[binary.BigEndian.Uint64(entry.Key[tablePrefixLength:])], decodeError = decodeChunkBounds(bytes.Clone(entry.Value))
+		r.bounds[binary.BigEndian.Uint64(entry.Key[len(start)-8:])], decodeError = decodeChunkBounds(bytes.Clone(entry.Value))
 		r.installedCount++
 		return decodeError == nil
 	})
@@ -100,8 +99,8 @@ func (r *GenesisReceiver) AddChunk(index int, chunk []byte) error {
 	if err != nil || group == nil {
 		return err
 	}
-	if err := r.store.backend.Load(iterateEntries(r.collection, group)); err != nil {
-		return fmt.Errorf("load genesis chunks from index %d: %w", groupStart, err)
+	if err := writeGenesisTable(r.store.backend.GetFiles(), formatGenesisTableName(r.collection, groupStart), group); err != nil {
+		return fmt.Errorf("write genesis chunks from index %d: %w", groupStart, err)
 	}
 	// The bounds of a complete group no longer change, so they need no lock.
 	if err := r.store.putChunkBounds(r.collection, groupStart, r.bounds[groupStart:groupStart+len(group)]); err != nil {
@@ -111,6 +110,21 @@ func (r *GenesisReceiver) AddChunk(index int, chunk []byte) error {
 	defer r.mutex.Unlock()
 	r.installedCount += len(group)
 	return nil
+}
+
+// AddSortedRecords is AddChunk for every chunk of the records that visitRecords adds, in ascending
+// order of namespace and key.
+func (r *GenesisReceiver) AddSortedRecords(visitRecords func(add func(GenesisRecord) error) error) error {
+	var c chunker
+	c.emitChunk = func(chunk []byte) error { return r.AddChunk(c.list.GetChunkCount()-1, chunk) }
+	var encoder recordEncoder
+	err := visitRecords(func(record GenesisRecord) error {
+		return c.addRecord(encoder.encodeRecord(record.Namespace, record.Key, record.Value))
+	})
+	if err != nil {
+		return err
+	}
+	return c.flushChunk()
 }
 
 // bufferChunk returns the chunk's group if chunk completes it.
@@ -126,12 +140,17 @@ func (r *GenesisReceiver) bufferChunk(groupStart, index int, chunk []byte, bound
 		return nil, fmt.Errorf("%w: keys of chunk %d overlap an adjacent chunk", ErrInvalidChunk, index)
 	}
 	r.bounds[index], r.buffered[index] = bounds, chunk
-	group := r.buffered[groupStart:min(groupStart+chunksPerTable, len(r.buffered))]
+	return takeCompleteGroup(r.buffered, groupStart), nil
+}
+
+// takeCompleteGroup removes the chunks of one table from buffered and returns them, unless one is missing.
+func takeCompleteGroup(buffered [][]byte, groupStart int) [][]byte {
+	group := buffered[groupStart:min(groupStart+chunksPerTable, len(buffered))]
 	if slices.ContainsFunc(group, func(chunk []byte) bool { return chunk == nil }) {
-		return nil, nil
+		return nil
 	}
 	defer clear(group)
-	return slices.Clone(group), nil
+	return slices.Clone(group)
 }
 
 // Finish durably marks the genesis complete. It returns ErrNoGenesis until every
@@ -142,5 +161,5 @@ func (r *GenesisReceiver) Finish() error {
 	if r.installedCount != len(r.bounds) {
 		return fmt.Errorf("%w: %d of %d chunks are installed", ErrNoGenesis, r.installedCount, len(r.bounds))
 	}
-	return r.store.completeGenesis(r.collection, r.root)
+	return r.store.completeGenesis(r.collection, r.root, r.list)
 }

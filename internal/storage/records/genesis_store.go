@@ -19,7 +19,7 @@ var (
 
 // GetGenesisRoot reports whether the collection has a complete genesis, and its root.
 func (s *Store) GetGenesisRoot(collection uint64) (root GenesisRoot, complete bool, err error) {
-	value, found, err := s.getMetadata(appendTablePrefix(nil, tableGenesisRoot, collection))
+	value, found, err := s.getMetadata(buildMetadataKey(metadataGenesisRoot, collection))
 	if err != nil || !found {
 		return root, false, err
 	}
@@ -36,7 +36,7 @@ func (s *Store) GetChunkList(collection uint64) (ChunkList, error) {
 	} else if !complete {
 		return nil, ErrNoGenesis
 	}
-	list, found, err := s.getMetadata(appendTablePrefix(nil, tableChunkList, collection))
+	list, found, err := s.getMetadata(buildMetadataKey(metadataChunkList, collection))
 	if err == nil && !found {
 		err = fmt.Errorf("%w: genesis chunk list is missing", kv.ErrCorrupt)
 	}
@@ -65,7 +65,7 @@ func (s *Store) ReadChunk(collection uint64, index int) ([]byte, error) {
 	if index < 0 || index >= list.GetChunkCount() {
 		return nil, fmt.Errorf("%w: index %d, chunk count %d", ErrChunkIndex, index, list.GetChunkCount())
 	}
-	encodedBounds, _, err := s.getMetadata(appendIndexedKey(nil, tableChunkBounds, collection, uint64(index)))
+	encodedBounds, _, err := s.getMetadata(buildChunkBoundsKey(collection, index))
 	if err != nil {
 		return nil, err
 	}
@@ -73,14 +73,19 @@ func (s *Store) ReadChunk(collection uint64, index int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	start := append(appendTablePrefix(nil, tableRecord, collection), bounds.First...)
-	end := append(append(appendTablePrefix(nil, tableRecord, collection), bounds.Last...), 0)
-	chunk := make([]byte, 0, targetChunkBytes+4096)
-	err = s.scanValues(start, end, 0, func(key []byte, value Value) bool {
-		chunk = appendRecord(chunk, Namespace(key[tablePrefixLength]), key[tablePrefixLength+1:], value.Data)
-		return len(chunk) <= MaxChunkBytes
-	})
+	c, err := s.getCollection(collection)
 	if err != nil {
+		return nil, err
+	}
+	chunk, iterator := make([]byte, 0, targetChunkBytes+4096), c.view.Load().genesis.NewIterator()
+	for entry := iterator.Seek(bounds.First, 0); entry != nil && len(chunk) <= MaxChunkBytes; entry = iterator.Next() {
+		record, isValid := decodeGenesisEntry(entry)
+		if !isValid || bytes.Compare(entry.Key, bounds.Last) > 0 {
+			break
+		}
+		chunk = appendRecord(chunk, record.Namespace, record.Key, record.Value)
+	}
+	if err := iterator.GetError(); err != nil {
 		return nil, err
 	}
 	if !list.matchesChunk(index, chunk) {
@@ -93,29 +98,10 @@ func (s *Store) ReadChunk(collection uint64, index int) ([]byte, error) {
 // kv.ErrCorrupt unless it has the stored root.
 func (s *Store) VerifyGenesis(collection uint64) error {
 	list, err := s.GetChunkList(collection)
-	if err != nil {
-		return err
+	for index := 0; index < list.GetChunkCount() && err == nil; index++ {
+		_, err = s.ReadChunk(collection, index)
 	}
-	chunker := chunker{emitChunk: func([]byte) error { return nil }}
-	var record []byte
-	var chunkError error
-	prefix := appendTablePrefix(nil, tableRecord, collection)
-	err = s.scanValues(prefix, kv.GetPrefixEnd(prefix), 0, func(key []byte, value Value) bool {
-		if key = key[tablePrefixLength:]; len(key) == 0 {
-			chunkError = kv.ErrCorrupt
-			return false
-		}
-		record = appendRecord(record[:0], Namespace(key[0]), key[1:], value.Data)
-		chunkError = chunker.addRecord(key, record)
-		return chunkError == nil
-	})
-	if err != nil {
-		return err
-	}
-	if chunkError != nil || chunker.flushChunk() != nil || !bytes.Equal(chunker.list, list) {
-		return fmt.Errorf("%w: records at position 0 do not match the genesis root", kv.ErrCorrupt)
-	}
-	return nil
+	return err
 }
 
 // beginGenesis stores list, after it has removed the remains of an incomplete
@@ -128,39 +114,51 @@ func (s *Store) beginGenesis(collection uint64, root GenesisRoot, list ChunkList
 	if err != nil || complete {
 		return complete, err
 	}
-	listKey := appendTablePrefix(nil, tableChunkList, collection)
+	listKey := buildMetadataKey(metadataChunkList, collection)
 	previousList, found, err := s.getMetadata(listKey)
 	if err != nil {
 		return false, err
 	}
 	var batch kv.Batch
 	if found && !bytes.Equal(previousList, list) {
-		for _, table := range []byte{tableChunkBounds, tableRecord} {
-			prefix := appendTablePrefix(nil, table, collection)
-			batch.DeleteRange(prefix, kv.GetPrefixEnd(prefix))
+		prefix := buildMetadataKey(metadataChunkBounds, collection)
+		batch.DeleteRange(prefix, kv.GetPrefixEnd(prefix))
+		if err := s.commitMetadata(&batch); err != nil {
+			return false, err
 		}
+		for index := 0; index < ChunkList(previousList).GetChunkCount(); index += chunksPerTable {
+			if err := s.backend.GetFiles().Remove(formatGenesisTableName(collection, index)); err != nil {
+				return false, err
+			}
+		}
+		batch.Reset()
 	}
 	batch.Set(listKey, 0, list)
 	return false, s.backend.Apply(&batch)
+}
+
+func buildChunkBoundsKey(collection uint64, index int) []byte {
+	return append(buildMetadataKey(metadataChunkBounds, collection), encodeNumber(uint64(index))...)
 }
 
 // putChunkBounds marks consecutive chunks, whose records are durable, as installed.
 func (s *Store) putChunkBounds(collection uint64, firstIndex int, allBounds []chunkBounds) error {
 	var batch kv.Batch
 	for offset, bounds := range allBounds {
-		batch.Set(appendIndexedKey(nil, tableChunkBounds, collection, uint64(firstIndex+offset)), 0, bounds.encode())
+		batch.Set(buildChunkBoundsKey(collection, firstIndex+offset), 0, bounds.encode())
 	}
 	return s.backend.Apply(&batch)
 }
 
-func (s *Store) completeGenesis(collection uint64, root GenesisRoot) error {
-	// The genesis records were loaded without Apply.
-	s.versions.dropAll()
-	s.series.dropAll()
-	var batch kv.Batch
-	batch.Set(appendTablePrefix(nil, tableGenesisRoot, collection), 0, root[:])
-	if err := s.backend.Apply(&batch); err != nil {
-		return err
+// completeGenesis publishes the tables before it stores the root, because a concurrent reader that
+// finds the root expects them in the view. openMutex keeps the collection from being opened in between.
+func (s *Store) completeGenesis(collection uint64, root GenesisRoot, list ChunkList) error {
+	s.openMutex.Lock()
+	defer s.openMutex.Unlock()
+	if c := s.findCollection(collection); c != nil {
+		if err := c.publishGenesis(list); err != nil {
+			return err
+		}
 	}
-	return s.backend.Sync()
+	return s.setMetadata(buildMetadataKey(metadataGenesisRoot, collection), root[:])
 }

@@ -16,6 +16,7 @@ import (
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // generateRecords returns count shuffled records of 1 KB on average.
@@ -85,6 +86,7 @@ func TestGenesisRootMatchesSpecification(t *testing.T) {
 }
 
 func TestEveryInstallationPathYieldsSameGenesis(t *testing.T) {
+	require.SkipIfShort(t)
 	largest := GenesisRecord{Namespace: 0xff, Key: make([]byte, MaxGenesisKeyBytes), Value: make([]byte, MaxGenesisValueBytes)}
 	for _, records := range [][]GenesisRecord{nil, {{}}, append(generateRecords(40_000), largest)} {
 		artifact, err := buildArtifact(t, records, 3<<20)
@@ -98,12 +100,11 @@ func TestEveryInstallationPathYieldsSameGenesis(t *testing.T) {
 		require.NoError(t, err)
 
 		// Later versions and keys must not show in the transferred chunks.
-		var batch Batch
 		for position := uint64(1); position < 200; position++ {
-			batch.DeleteRecord(testCollection, NamespaceUser, []byte("confidential/{5}"), position)
-			batch.PutRecord(testCollection, NamespaceUser, fmt.Appendf(nil, "confidential/{%d}x", position), position, nil)
+			putWrites(t, source, testCollection, position,
+				&wire.RecordWrite{Key: []byte("confidential/{5}"), Position: position, Deleted: true},
+				&wire.RecordWrite{Key: fmt.Appendf(nil, "confidential/{%d}x", position), Position: position})
 		}
-		require.NoError(t, source.Apply(&batch))
 		transferGenesis(t, source, target)
 		for _, store := range []*Store{source, sibling, memoryStore, target} {
 			requireGenesis(t, store, artifact.Root, records)
@@ -139,7 +140,7 @@ func TestReceiverRejectsBadInputAndResumesAfterCrash(t *testing.T) {
 	}
 	receiver, err := store.NewGenesisReceiver(testCollection, root, list)
 	require.NoError(t, err)
-	for _, index := range []int{-1, 1, len(chunks)} {
+	for _, index := range []int{1, -1, len(chunks)} {
 		require.ErrorIs(t, receiver.AddChunk(index, chunks[0]), ErrInvalidChunk)
 	}
 	for index := range 2 * (chunksPerTable + 3) {
@@ -176,9 +177,10 @@ func TestAlteredGenesisIsReportedAsCorrupt(t *testing.T) {
 	store, records := NewStore(memorykv.New()), generateRecords(10)
 	_, err := store.InstallGenesisRecords(testCollection, records)
 	require.NoError(t, err)
-	var batch kv.Batch
-	batch.Set(appendRecordKey(nil, testCollection, records[0].Namespace, records[0].Key), 0, []byte{tagData, 'x'})
-	require.NoError(t, store.backend.Apply(&batch))
+	records[0].Value = []byte("altered")
+	_, chunks, err := buildChunks(records)
+	require.NoError(t, errors.Join(err, writeGenesisTable(store.backend.GetFiles(), formatGenesisTableName(testCollection, 0), chunks)))
+	store = NewStore(store.backend)
 	_, err = store.ReadChunk(testCollection, 0)
 	require.ErrorIs(t, err, kv.ErrCorrupt)
 	require.ErrorIs(t, store.VerifyGenesis(testCollection), kv.ErrCorrupt)
@@ -222,9 +224,10 @@ func FuzzDecodeStoredData(f *testing.F) {
 		if bounds, err := decodeChunkBounds(data); err == nil && !bytes.Equal(bounds.encode(), data) {
 			t.Fatal("chunk bounds do not round-trip")
 		}
-		if value, err := decodeValue(kv.Entry{Value: data}); err == nil && len(value.Data) != len(data)-1 {
-			t.Fatal("decoded value has the wrong length")
+		if pointer, err := decodeLogPointer(data); err == nil && (pointer.offset < 0 || pointer.offset+pointer.length < 0) {
+			t.Fatal("decoded pointer overflows")
 		}
+		_ = newMemtable(0, nil).addFrame(0, data)
 	})
 }
 

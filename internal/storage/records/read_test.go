@@ -6,125 +6,115 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/kv/kvtest"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/wire"
 )
 
-// observedBackend counts reads, and calls afterRead between a read and the use of its result.
-type observedBackend struct {
-	kv.Store
-	readCount int
-	afterRead func()
-}
-
-func (b *observedBackend) finishRead() {
-	b.readCount++
-	if b.afterRead != nil {
-		b.afterRead()
-	}
-}
-
-func (b *observedBackend) GetMany(keys [][]byte, maxVersion uint64, visit func(int, kv.Entry)) error {
-	entries := map[int]kv.Entry{}
-	err := b.Store.GetMany(keys, maxVersion, func(index int, entry kv.Entry) {
-		entries[index] = kv.Entry{Key: keys[index], Version: entry.Version, Value: bytes.Clone(entry.Value)}
-	})
-	b.finishRead()
-	for index, entry := range entries {
-		visit(index, entry)
-	}
-	return err
-}
-
-func (b *observedBackend) Scan(start, end []byte, visit func(kv.Entry) bool) error {
-	defer b.finishRead()
-	return b.Store.Scan(start, end, visit)
-}
-
-func formatSeriesKey(series int, suffix string) []byte {
-	return fmt.Appendf(nil, "%0*d%s", SeriesPrefixBytes, series, suffix)
-}
-
-func putVersion(t *testing.T, store *Store, namespace Namespace, key []byte, position uint64, data []byte) {
-	t.Helper()
-	var batch Batch
-	if batch.PutRecord(1, namespace, key, position, data); len(data) == 0 {
-		batch.DeleteRecord(1, namespace, key, position)
-	}
-	if err := store.Apply(&batch); err != nil {
-		t.Fatal(err)
-	}
-}
-
-// checkCachedRead compares GetRecords with GetRecord, which always reads the backend.
-func checkCachedRead(t *testing.T, store *Store, namespace Namespace, key []byte, position uint64) {
-	t.Helper()
-	expected, expectedErr := store.GetRecord(1, namespace, key, position)
-	actual, err := store.GetRecords(1, namespace, [][]byte{key}, position)
-	if err != nil || expectedErr != nil {
-		t.Fatal(err, expectedErr)
-	}
-	if actual[0].Exists != expected.Exists || actual[0].Position != expected.Position || !bytes.Equal(actual[0].Data, expected.Data) {
-		t.Fatalf("key %q at position %d has version %d, expected %d", key, position, actual[0].Position, expected.Position)
-	}
-}
-
-// TestCachedReadsMatchBackend writes versions in any order and during reads, with evictions and restarts.
-func TestCachedReadsMatchBackend(t *testing.T) {
-	random, backend := rand.New(rand.NewPCG(1, 1)), &observedBackend{Store: memorykv.New()}
-	store := NewStore(backend)
-	for step := range 60_000 {
-		suffix := []string{"", "\x00", fmt.Sprintf("%06d", max(step/20-random.IntN(5), 0)), fmt.Sprintf("%030d", random.IntN(9)), fmt.Sprintf("%06d", random.IntN(3000))}[random.IntN(5)]
-		namespace, key := Namespace(random.IntN(2)), formatSeriesKey(step/500+random.IntN(3), suffix)
-		position := uint64(1 + random.IntN(step+1))
-		writeKey := func() {
-			putVersion(t, store, namespace, key, position, bytes.Repeat([]byte{byte(step)}, []int{0, 5, 1000, 1000, 2000}[random.IntN(5)]))
-		}
-		switch kind := random.IntN(20_000); {
-		case kind == 0:
-			store = NewStore(backend)
-		case kind < 6000:
-			writeKey()
-		case kind < 9000:
-			backend.afterRead = writeKey
-			if _, err := store.GetRecords(1, namespace, [][]byte{formatSeriesKey(step/500, suffix[:len(suffix)/2]), key}, kv.LatestVersion); err != nil {
-				t.Fatal(err)
-			}
-			backend.afterRead = nil
-		}
-		checkCachedRead(t, store, namespace, key, []uint64{position, kv.LatestVersion}[random.IntN(2)])
-	}
-}
-
 func TestCacheEvictsWithoutStaleVersions(t *testing.T) {
-	store := NewStore(memorykv.New())
-	const keyCount = 3 * generationBytes / 2 / 1000
-	random := rand.New(rand.NewPCG(2, 2))
-	for position := range uint64(8 * keyCount) {
-		putVersion(t, store, NamespaceUser, formatSeriesKey(random.IntN(keyCount), ""), position+1, make([]byte, 900+random.IntN(150)))
-		checkCachedRead(t, store, NamespaceUser, formatSeriesKey(random.IntN(keyCount), ""), position+1)
+	store := NewStoreWithLimits(memorykv.New(), Limits{MemtableBytes: 32 << 10, TableCacheBytes: 1 << 20, VersionCacheBytes: 512 << 10})
+	var positions [2][1000]uint64
+	for collection := range uint64(len(positions)) {
+		require.Value(store.InstallGenesisRecords(collection, nil))
 	}
-}
-
-func TestAscendingAndHotKeysNeedNoRead(t *testing.T) {
-	backend := &observedBackend{Store: memorykv.New()}
-	store := NewStore(backend)
-	for position := uint64(1); position < 100; position++ {
-		for namespace, key := range [][]byte{NamespaceUser: []byte("hot"), NamespaceSystem: formatSeriesKey(1, fmt.Sprintf("%03d", position))} {
-			checkCachedRead(t, store, Namespace(namespace), key, position-1)
-			putVersion(t, store, Namespace(namespace), key, position, []byte("value"))
+	buildData := func(position uint64) []byte { return bytes.Repeat([]byte{byte(position)}, int(position%2100)) }
+	random := rand.New(rand.NewPCG(2, 2))
+	for position := uint64(1); position < 60_000; position++ {
+		collection, index := random.Uint64N(2), random.Uint64N(1000)
+		if position%4 == 0 {
+			putWrites(t, store, collection, position, &wire.RecordWrite{Key: encodeNumber(index), Position: position, Data: buildData(position)})
+			positions[collection][index] = position
+			finishMaintenance(t, store)
+		}
+		expected, actual := positions[collection][index], require.Value(store.GetRecord(collection, NamespaceUser, encodeNumber(index), position))
+		if actual.Position != expected || !bytes.Equal(actual.Data, buildData(expected)) {
+			t.Fatalf("key %d has version %d, expected %d", index, actual.Position, expected)
 		}
 	}
-	if backend.readCount != 2 {
-		t.Fatalf("%d reads of the backend, expected 2", backend.readCount)
+}
+
+func TestFlushKeepsTheNewestVersionCached(t *testing.T) {
+	backend, key := &kvtest.ObservedStore{Store: memorykv.New()}, []byte("key")
+	store := NewStoreWithLimits(backend, Limits{MemtableBytes: 1, TableCacheBytes: 1 << 20})
+	require.Value(store.InstallGenesisRecords(testCollection, nil))
+	// A state transfer writes the lower position last.
+	for _, position := range []uint64{5, 7, 6} {
+		before := require.Value(store.GetRecord(testCollection, NamespaceUser, key, kv.LatestVersion))
+		putWrites(t, store, testCollection, position, &wire.RecordWrite{Key: key, Position: position})
+		finishMaintenance(t, store)
+		backend.FileReadCount = 0
+		after := require.Value(store.GetRecord(testCollection, NamespaceUser, key, kv.LatestVersion))
+		if after.Position != max(before.Position, position) || after.Position == position && backend.FileReadCount > 0 {
+			t.Errorf("after position %d, a read found version %d with %d reads of files", position, after.Position, backend.FileReadCount)
+		}
 	}
 }
 
-func TestGenesisReplacesCachedAbsence(t *testing.T) {
-	store, key := NewStore(memorykv.New()), []byte("key")
-	checkCachedRead(t, store, NamespaceUser, key, 0)
-	if _, err := store.InstallGenesisRecords(1, []GenesisRecord{{Key: key, Value: key}}); err != nil {
-		t.Fatal(err)
+func TestSecondStartDoesNotReplayTheLogAgain(t *testing.T) {
+	const batchCount = 1000
+	backend, limits := &kvtest.ObservedStore{Store: memorykv.New()}, Limits{MemtableBytes: 512 << 10}
+	store := NewStoreWithLimits(backend, limits)
+	for position := uint64(1); position <= batchCount; position++ {
+		putWrites(t, store, testCollection, position, &wire.RecordWrite{Key: encodeNumber(position), Position: position})
 	}
-	checkCachedRead(t, store, NamespaceUser, key, 0)
+	for _, isFirst := range []bool{true, false} {
+		store, backend.FileReadCount = NewStoreWithLimits(backend, limits), 0
+		value := require.Value(store.GetRecord(testCollection, NamespaceUser, encodeNumber(batchCount), kv.LatestVersion))
+		if !value.Exists || backend.FileReadCount >= batchCount != isFirst {
+			t.Errorf("first start %t: %d reads of files, and the last record exists: %t", isFirst, backend.FileReadCount, value.Exists)
+		}
+		finishMaintenance(t, store)
+	}
+}
+
+func TestNewOutcomesAndCachedRecordsNeedNoRead(t *testing.T) {
+	const keyCount = 20_000
+	backend := &kvtest.ObservedStore{Store: memorykv.New()}
+	store := NewStoreWithLimits(backend, Limits{MemtableBytes: 256 << 10, TableCacheBytes: 1 << 20})
+	require.Value(store.InstallGenesisRecords(testCollection, generateGenesis()))
+	formatOutcomeKey := func(time uint64) []byte {
+		return fmt.Appendf(nil, "%04d%016x", time/100*7919%10_000, time*0x9e3779b97f4a7c15)
+	}
+	for position := uint64(1); position < keyCount; position++ {
+		putWrites(t, store, testCollection, position, &wire.RecordWrite{Namespace: 1, Key: formatOutcomeKey(position), Position: position})
+		finishMaintenance(t, store)
+	}
+	backend.FileReadCount = 0
+	for time := uint64(keyCount); time < 2*keyCount; time++ {
+		require.Value(store.GetRecord(testCollection, NamespaceSystem, formatOutcomeKey(time), kv.LatestVersion))
+		require.Value(store.GetRecord(testCollection, NamespaceUser, []byte("key/1"), kv.LatestVersion))
+	}
+	if backend.FileReadCount > keyCount/200 {
+		t.Errorf("%d reads of files, expected only those of filters and of false positives", backend.FileReadCount)
+	}
+}
+
+func TestLargeValueIsStoredOnce(t *testing.T) {
+	backend, data := memorykv.New(), []byte("a value that is longer than maxInlineBytes")
+	store := NewStoreWithLimits(backend, Limits{MemtableBytes: 100})
+	record := &wire.BlockRecord{Header: []byte("header"), Writes: []*wire.RecordWrite{{Position: 1, Data: data}}, Sequence: 1}
+	putWrites(t, store, testCollection, 1, record.Writes...)
+	require.NoError(t, store.Update(testCollection, func(batch *Batch) { batch.PutBlock(1, wire.Encode(record)) }))
+	finishMaintenance(t, store)
+	copyCount := 0
+	for _, name := range require.Value(backend.GetFiles().List("")) {
+		file := require.Value(backend.GetFiles().Open(name))
+		content := make([]byte, file.GetSize())
+		require.NoError(t, file.ReadAt(content, 0))
+		copyCount += bytes.Count(content, data)
+	}
+	if copyCount != 1 {
+		t.Errorf("the files hold %d copies of the value, expected 1", copyCount)
+	}
+}
+
+func TestGenesisReplacesEarlierAbsence(t *testing.T) {
+	store, key := NewStore(memorykv.New()), []byte("key")
+	before := require.Value(store.GetRecord(1, NamespaceUser, key, 0))
+	require.Value(store.InstallGenesisRecords(1, []GenesisRecord{{Key: key, Value: key}}))
+	if after := require.Value(store.GetRecord(1, NamespaceUser, key, 0)); before.Exists || !after.Exists {
+		t.Errorf("the record exists: %v before the genesis and %v after it", before.Exists, after.Exists)
+	}
 }

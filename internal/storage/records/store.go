@@ -1,133 +1,170 @@
 package records
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"hash/maphash"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/table"
 )
 
-// ErrGenesisPosition is returned by Apply for a record version at position 0.
+// ErrGenesisPosition is returned by Update for a record version at position 0.
 var ErrGenesisPosition = errors.New("position 0 is reserved for the genesis")
 
-// Value is the state of a record at some position.
-type Value struct {
-	Data   []byte
-	Exists bool
-	// Position is that of the last write, also of a delete. It is 0 for a genesis
-	// record and for a key that was never written.
-	Position uint64
+// Limits sizes a Store. They affect no result of a read, and may differ between starts.
+type Limits struct {
+	// MemtableBytes is the size at which a memtable is written to a run. All memtables together hold
+	// about three times as much. The sizes of files and of maintenance steps are proportional to it.
+	MemtableBytes int64
+	// TableCacheBytes bounds the cached indexes and filters of tables, and VersionCacheBytes the
+	// cached records. Both caches grow only as they are used.
+	TableCacheBytes, VersionCacheBytes int
 }
+
+// DefaultLimits returns limits whose table cache holds the indexes of about 15 GB of tables.
+func DefaultLimits() Limits {
+	return Limits{MemtableBytes: 32 << 20, TableCacheBytes: 192 << 20, VersionCacheBytes: 32 << 20}
+}
+
+// GetMemoryBytes returns the most that the memtables and caches hold. The version cache adds a quarter for its slots.
+func (l Limits) GetMemoryBytes() int64 {
+	return l.getTotalMemtableBytes() + int64(l.TableCacheBytes+l.VersionCacheBytes*5/4)
+}
+
+// ComputeLimits shrinks the default limits in proportion, to at most memoryBytes. Zero means no bound.
+func ComputeLimits(memoryBytes int64) Limits {
+	limits := DefaultLimits()
+	defaultBytes := limits.GetMemoryBytes()
+	if memoryBytes == 0 || memoryBytes >= defaultBytes {
+		return limits
+	}
+	scale := func(byteCount int) int { return int(int64(byteCount) * memoryBytes / defaultBytes) }
+	return Limits{int64(scale(int(limits.MemtableBytes))), scale(limits.TableCacheBytes), scale(limits.VersionCacheBytes)}
+}
+
+func (l Limits) getTotalMemtableBytes() int64 { return 3 * l.MemtableBytes }
+func (l Limits) getSegmentBytes() int64       { return 8 * l.MemtableBytes }
+func (l Limits) getBundleSegmentBytes() int64 { return l.MemtableBytes / 2 }
+func (l Limits) getTableBytes() int64         { return 2 * l.MemtableBytes }
+
+// getWritebackBytes returns how much of a log is left for the sync of a checkpoint to write.
+func (l Limits) getWritebackBytes() int64 { return max(l.MemtableBytes/16, 16<<10) }
+
+// getStepEntryCount returns how many entries a maintenance step sorts or writes: by default, about 2 ms of work.
+func (l Limits) getStepEntryCount() int { return int(max(l.MemtableBytes>>12, 16)) }
 
 // Store reads and writes an executor's state. It is safe for concurrent use.
 // Callers own the byte slices that it returns.
 type Store struct {
-	backend  kv.Store
-	versions versionCache
-	series   seriesIndex
+	backend    kv.Store
+	limits     Limits
+	tableCache *table.Cache
+	versions   versionCache
 	// chunkLists maps a collection to its ChunkList, once a chunk of it was read.
 	chunkLists sync.Map
+
+	openMutex sync.Mutex
+	// collections points to an immutable list, in the order of opening.
+	collections atomic.Pointer[[]*collection]
+
+	maintenance maintenance
 }
 
-// NewStore returns a Store on backend. The caller closes backend. GetRecords
-// caches, so from its first call all writes must go through this Store.
-func NewStore(backend kv.Store) *Store {
-	return &Store{backend: backend, versions: versionCache{seed: maphash.MakeSeed()}}
+// NewStore returns a Store with the default limits.
+func NewStore(backend kv.Store) *Store { return NewStoreWithLimits(backend, DefaultLimits()) }
+
+// NewStoreWithLimits returns a Store on backend and its files. The caller closes backend. The Store
+// opens a collection at its first use, and does not see what another Store writes to it afterwards.
+func NewStoreWithLimits(backend kv.Store, limits Limits) *Store {
+	s := &Store{backend: backend, limits: limits, tableCache: table.NewCache(limits.TableCacheBytes)}
+	s.versions.maxRingBytes = limits.VersionCacheBytes
+	s.collections.Store(new([]*collection))
+	return s
 }
 
-// Apply writes batch atomically. It is visible at once and durable after Sync;
-// a crash keeps a prefix of the applied batches.
-func (s *Store) Apply(batch *Batch) error {
-	if batch.writesGenesis {
-		return ErrGenesisPosition
-	}
-	if err := s.backend.Apply(&batch.writes); err != nil {
-		return err
-	}
-	for write := range batch.writes.All() {
-		if write.Key[0] == tableRecord {
-			s.versions.noteWrite(write.Entry)
-			s.series.noteWrite(write.Key)
+func (s *Store) listCollections() []*collection { return *s.collections.Load() }
+
+func (s *Store) findCollection(id uint64) *collection {
+	for _, c := range s.listCollections() {
+		if c.id == id {
+			return c
 		}
 	}
 	return nil
 }
 
+func (s *Store) getCollection(id uint64) (*collection, error) {
+	if c := s.findCollection(id); c != nil {
+		return c, nil
+	}
+	s.openMutex.Lock()
+	defer s.openMutex.Unlock()
+	if c := s.findCollection(id); c != nil {
+		return c, nil
+	}
+	c, err := openCollection(s, id)
+	if err != nil {
+		return nil, err
+	}
+	s.collections.Store(new(append(slices.Clip(s.listCollections()), c)))
+	s.maintenance.isDue.Store(true)
+	return c, nil
+}
+
 var batchPool = sync.Pool{New: func() any { return new(Batch) }}
 
-// Update is Apply for the batch that fill writes. It reuses the batch's memory, so fill must not retain it.
-func (s *Store) Update(fill func(*Batch)) error {
+// Update atomically writes the batch that fill builds, and that fill must not retain. The batch is
+// visible at once and durable after Sync.
+func (s *Store) Update(collection uint64, fill func(*Batch)) error {
+	c, err := s.getCollection(collection)
+	if err != nil {
+		return err
+	}
 	batch := batchPool.Get().(*Batch)
 	defer batchPool.Put(batch)
-	batch.Reset()
-	fill(batch)
-	return s.Apply(batch)
-}
-
-// Sync makes every earlier Apply durable.
-func (s *Store) Sync() error { return s.backend.Sync() }
-
-// GetRecord returns the value of key after the transaction at position.
-func (s *Store) GetRecord(collection uint64, namespace Namespace, key []byte, position uint64) (Value, error) {
-	buffer := make([]byte, 0, tablePrefixLength+1+len(key))
-	entry, found, err := s.backend.Get(appendRecordKey(buffer, collection, namespace, key), position)
-	if err != nil || !found {
-		return Value{}, err
+	batch.reset()
+	if fill(batch); batch.writesGenesis {
+		return ErrGenesisPosition
 	}
-	return decodeValue(entry)
-}
-
-// decodeValue returns a Value whose Data aliases entry.Value.
-func decodeValue(entry kv.Entry) (Value, error) {
-	switch {
-	case len(entry.Value) >= 1 && entry.Value[0] == tagData:
-		return Value{Data: entry.Value[1:], Exists: true, Position: entry.Version}, nil
-	case len(entry.Value) == 1 && entry.Value[0] == tagTombstone:
-		return Value{Position: entry.Version}, nil
+	// A writer that outruns the maintenance does some of it, which bounds memory and the cost of a read.
+	for err = c.appendBatch(batch); err == nil && c.view.Load().isOverdue(); {
+		err = s.Maintain()
 	}
-	return Value{}, fmt.Errorf("%w: record version at position %d has an invalid tag", kv.ErrCorrupt, entry.Version)
+	return err
 }
 
-// GetBlock returns the block record at height.
-func (s *Store) GetBlock(collection, height uint64) (block []byte, found bool, err error) {
-	return s.getMetadata(appendIndexedKey(nil, tableBlock, collection, height))
-}
-
-// GetReleaseHeight returns the height that a release sequence number maps to.
-func (s *Store) GetReleaseHeight(collection, sequence uint64) (height uint64, found bool, err error) {
-	value, found, err := s.getMetadata(appendIndexedKey(nil, tableRelease, collection, sequence))
-	if err != nil || !found {
-		return 0, false, err
+// Sync makes every earlier Update of the collection durable, also those of an earlier process.
+func (s *Store) Sync(collection uint64) error {
+	c, err := s.getCollection(collection)
+	if err != nil {
+		return err
 	}
-	if len(value) != 8 {
-		return 0, false, fmt.Errorf("%w: height of release %d has %d bytes", kv.ErrCorrupt, sequence, len(value))
-	}
-	return binary.BigEndian.Uint64(value), true, nil
-}
-
-// GetDependencyPositions returns the last dependency vector that was written at
-// or before position, or nil if there is none.
-func (s *Store) GetDependencyPositions(collection, position uint64) (positions []uint64, err error) {
-	entry, _, err := s.backend.Get(appendTablePrefix(nil, tableDependencies, collection), position)
-	for encoded := entry.Value; len(encoded) > 0; {
-		value, length := binary.Uvarint(encoded)
-		if length <= 0 {
-			return nil, fmt.Errorf("%w: dependency vector of position %d", kv.ErrCorrupt, entry.Version)
-		}
-		positions, encoded = append(positions, value), encoded[length:]
-	}
-	return positions, err
-}
-
-// GetProgress returns the collection's progress record.
-func (s *Store) GetProgress(collection uint64) (progress []byte, found bool, err error) {
-	return s.getMetadata(appendTablePrefix(nil, tableProgress, collection))
+	return c.syncAndRecordEnd()
 }
 
 func (s *Store) getMetadata(key []byte) ([]byte, bool, error) {
 	entry, found, err := s.backend.Get(key, 0)
 	return entry.Value, found, err
+}
+
+// commitMetadata makes batch durable, with every earlier write to the kv.Store.
+func (s *Store) commitMetadata(batch *kv.Batch) error {
+	if err := s.backend.Apply(batch); err != nil {
+		return err
+	}
+	return s.backend.Sync()
+}
+
+func (s *Store) setMetadata(key, value []byte) error {
+	var batch kv.Batch
+	batch.Set(key, 0, value)
+	return s.commitMetadata(&batch)
+}
+
+func (s *Store) setUnsyncedMetadata(key, value []byte) error {
+	var batch kv.Batch
+	batch.Set(key, 0, value)
+	return s.backend.Apply(&batch)
 }

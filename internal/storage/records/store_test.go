@@ -1,22 +1,25 @@
 package records
 
 import (
-	"fmt"
-	"maps"
-	"slices"
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
-	"pgregory.net/rapid"
+	"golang.org/x/sync/errgroup"
 
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/damagetest"
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/wire"
 )
 
-const testCollection = 7
-
-// requireError fails unless err matches expected; nil matches only nil.
 func openDiskStore(t testing.TB) *Store {
 	backend, err := pebblekv.Open(t.TempDir(), pebblekv.RecordOptions())
 	require.NoError(t, err)
@@ -24,100 +27,135 @@ func openDiskStore(t testing.TB) *Store {
 	return NewStore(backend)
 }
 
-func formatValue(key string, value Value) string {
-	return fmt.Sprintf("%q=%q,%v@%d", key, value.Data, value.Exists, value.Position)
+func finishMaintenance(t testing.TB, store *Store) {
+	for store.NeedsMaintenance() {
+		require.NoError(t, store.Maintain())
+	}
 }
 
-func TestReadsMatchReplayedHistory(t *testing.T) {
-	keys := []string{"", "a", "a\x00", "b", "\xff"}
-	rapid.Check(t, func(t *rapid.T) {
-		store := NewStore(memorykv.New())
-		// The counts straddle maxSteppedVersions per key.
-		writeCount := rapid.SampledFrom([]int{3, 64, 65, 66, 400}).Draw(t, "writeCount")
-		writtenKeys := rapid.SliceOfN(rapid.SampledFrom(keys), 1, 4).Draw(t, "writtenKeys")
-		readPosition := uint64(rapid.IntRange(0, writeCount).Draw(t, "readPosition"))
-		expected := map[string]Value{}
-		var batch Batch
-		for position := uint64(1); position <= uint64(writeCount); position++ {
-			key, value := rapid.SampledFrom(writtenKeys).Draw(t, "key"), Value{Position: position}
-			if value.Exists = rapid.Bool().Draw(t, "exists"); value.Exists {
-				value.Data = []byte("data")[:position%4]
-				batch.PutRecord(testCollection, NamespaceUser, []byte(key), position, value.Data)
-			} else {
-				batch.DeleteRecord(testCollection, NamespaceUser, []byte(key), position)
-			}
-			if position <= readPosition {
-				expected[key] = value
-			}
-		}
-		batch.PutRecord(testCollection, NamespaceSystem, nil, 1, []byte("other namespace"))
-		batch.PutRecord(testCollection+1, NamespaceUser, nil, 1, []byte("other collection"))
-		require.NoError(t, store.Apply(&batch))
+func putWrites(t testing.TB, store *Store, collection, height uint64, writes ...*wire.RecordWrite) {
+	require.NoError(t, store.Update(collection, func(batch *Batch) { batch.PutWrites(height, writes) }))
+}
 
-		for _, key := range keys {
-			value, err := store.GetRecord(testCollection, NamespaceUser, []byte(key), readPosition)
-			require.NoError(t, err)
-			values, err := store.GetRecords(testCollection, NamespaceUser, [][]byte{[]byte("z"), []byte(key)}, readPosition)
-			require.NoError(t, err)
-			if text := formatValue(key, expected[key]); formatValue(key, value) != text || formatValue(key, values[1]) != text || values[0].Exists {
-				t.Fatalf("GetRecord = %v, GetRecords = %v, expected %s", value, values, text)
+func scrubAll(store *Store) (err error) {
+	scrubber := store.NewScrubber()
+	for isFinished := false; !isFinished && err == nil; {
+		isFinished, err = scrubber.VerifyNext(4 << 10)
+	}
+	return err
+}
+
+func TestUpdateRefusesGenesisPosition(t *testing.T) {
+	store := NewStore(memorykv.New())
+	err := store.Update(testCollection, func(batch *Batch) { batch.PutWrites(1, []*wire.RecordWrite{{Deleted: true}}) })
+	require.ErrorIs(t, err, ErrGenesisPosition)
+	putWrites(t, store, testCollection, 1, &wire.RecordWrite{Position: 1})
+}
+
+func TestReadsDuringWritesAndMaintenanceMatchModel(t *testing.T) {
+	const blockCount = 1500
+	store := NewStoreWithLimits(memorykv.New(), tinyLimits)
+	require.Value(store.InstallGenesisRecords(testCollection, generateGenesis()))
+	var batches []modelBatch
+	for height := range uint64(blockCount) {
+		batches = append(batches, modelBatch{height + 1, true})
+	}
+	m := buildModel(batches)
+	var writtenCount atomic.Uint64
+	workers, ctx := errgroup.WithContext(t.Context())
+	repeatStep := func(step func(height uint64) error) {
+		workers.Go(func() (err error) {
+			for height := uint64(0); err == nil && height < blockCount && ctx.Err() == nil; height = writtenCount.Load() {
+				err = step(height)
 			}
-		}
-		limit := rapid.IntRange(1, 5).Draw(t, "limit")
-		var scanned, expectedScan []string
-		for _, key := range slices.Sorted(maps.Keys(expected)) {
-			if expected[key].Exists && len(expectedScan) < limit {
-				expectedScan = append(expectedScan, formatValue(key, expected[key]))
-			}
-		}
-		require.NoError(t, store.ScanRecords(testCollection, NamespaceUser, nil, nil, readPosition, func(key []byte, value Value) bool {
-			scanned = append(scanned, formatValue(string(key), value))
-			return len(scanned) < limit
-		}))
-		if !slices.Equal(scanned, expectedScan) {
-			t.Fatalf("ScanRecords = %v, expected %v", scanned, expectedScan)
-		}
+			return err
+		})
+	}
+	repeatStep(func(height uint64) error {
+		defer writtenCount.Add(1)
+		return batches[height].writeBatch(store, 1)
 	})
-}
-
-func TestMetadataSurvivesCrashOnlyAfterSync(t *testing.T) {
-	backend := memorykv.New()
-	store := NewStore(backend)
-	for _, height := range []uint64{5, 4} {
-		require.NoError(t, store.Sync())
-		var batch Batch
-		batch.PutBlock(testCollection, height, fmt.Append(nil, "block ", height))
-		batch.PutReleaseHeight(testCollection, height*10, height)
-		batch.PutProgress(testCollection, fmt.Append(nil, "progress ", height))
-		require.NoError(t, store.Apply(&batch))
+	repeatStep(func(height uint64) error {
+		return errors.Join(store.Maintain(), store.Sync(testCollection), store.DropBundlesBefore(testCollection, height))
+	})
+	repeatStep(func(uint64) error { return scrubAll(store) })
+	for seed := range uint64(2) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		repeatStep(func(height uint64) error {
+			target := &wire.RecordWrite{Namespace: random.Uint32N(2), Key: drawKey(random), Position: (height+1)*positionsPerBlock - 1}
+			scanError := store.ScanRecords(testCollection, NamespaceUser, target.Key, nil, 0, func([]byte, Value) bool { return false })
+			return errors.Join(scanError, m.checkGet(store, target), m.checkMoves(store, nil, target, append(bytes.Clone(target.Key), 0), 9))
+		})
 	}
-	backend.Crash(0)
-	actual := fmt.Sprintln(store.GetReleaseHeight(testCollection, 50)) + fmt.Sprintln(store.GetReleaseHeight(testCollection, 40))
-	block, _, _ := store.GetBlock(testCollection, 5)
-	_, foundLostBlock, _ := store.GetBlock(testCollection, 4)
-	progress, _, _ := store.GetProgress(testCollection)
-	if actual != "5 true <nil>\n0 false <nil>\n" || string(block) != "block 5" || foundLostBlock || string(progress) != "progress 5" {
-		t.Fatalf("releases %q, block %q, foundLostBlock %v, progress %q", actual, block, foundLostBlock, progress)
+	require.NoError(t, workers.Wait())
+}
+
+func TestScanRecordsReturnsStateAtPosition(t *testing.T) {
+	store := NewStoreWithLimits(memorykv.New(), tinyLimits)
+	for position := uint64(1); position <= 900; position++ {
+		key := []byte{'a' + byte(position%3)}
+		putWrites(t, store, testCollection, position, &wire.RecordWrite{Key: key, Position: position, Deleted: position == 400})
+	}
+	var positions [3]uint64
+	require.NoError(t, store.ScanRecords(testCollection, NamespaceUser, nil, nil, 401, func(key []byte, value Value) bool {
+		positions[key[0]-'a'] += value.Position
+		return true
+	}))
+	if expected := [3]uint64{399, 0, 401}; positions != expected {
+		t.Errorf("the versions are %v, expected %v", positions, expected)
 	}
 }
 
-func TestApplyRefusesGenesisPosition(t *testing.T) {
-	store := NewStore(memorykv.New())
-	var batch Batch
-	batch.DeleteRecord(testCollection, NamespaceUser, []byte("key"), 0)
-	require.ErrorIs(t, store.Apply(&batch), ErrGenesisPosition)
-	batch.Reset()
-	require.NoError(t, store.Apply(&batch))
+func TestMemtablesOfManyCollectionsStayBounded(t *testing.T) {
+	store := NewStoreWithLimits(memorykv.New(), tinyLimits)
+	for position := uint64(1); position < 3000; position++ {
+		putWrites(t, store, position%30, position, &wire.RecordWrite{Key: []byte("hot"), Position: position})
+		finishMaintenance(t, store)
+		var totalCharge int64
+		for _, c := range store.listCollections() {
+			totalCharge += c.view.Load().memtables[0].getCharge()
+		}
+		if limit := tinyLimits.getTotalMemtableBytes(); totalCharge > limit {
+			t.Fatalf("the memtables hold %d bytes, expected at most %d", totalCharge, limit)
+		}
+	}
 }
 
-func TestReadsReportInvalidTag(t *testing.T) {
-	store := NewStore(memorykv.New())
-	var batch kv.Batch
-	batch.Set(appendRecordKey(nil, testCollection, NamespaceUser, nil), 1, []byte{2})
-	require.NoError(t, store.backend.Apply(&batch))
-	_, err := store.GetRecord(testCollection, NamespaceUser, nil, 1)
-	require.ErrorIs(t, err, kv.ErrCorrupt)
-	_, err = store.GetRecords(testCollection, NamespaceUser, [][]byte{nil}, 1)
-	require.ErrorIs(t, err, kv.ErrCorrupt)
-	require.ErrorIs(t, store.ScanRecords(testCollection, NamespaceUser, nil, nil, 1, nil), kv.ErrCorrupt)
+// filesOnDisk keeps its entries in memory. Package pebblekv tests damage to their files.
+type filesOnDisk struct {
+	kv.Store
+	path string
+}
+
+func (f filesOnDisk) GetFiles() files.Directory { return files.NewDiskDirectory(f.path) }
+
+func TestDamagedFileGivesNoWrongValueAndFailsScrub(t *testing.T) {
+	require.SkipIfShort(t)
+	entries, original := memorykv.New(), t.TempDir()
+	store := NewStoreWithLimits(filesOnDisk{entries, original}, tinyLimits)
+	require.Value(store.InstallGenesisRecords(testCollection, generateGenesis()))
+	var batches []modelBatch
+	for height := range uint64(21) {
+		finishMaintenance(t, store)
+		batches = append(batches, modelBatch{height + 1, true})
+		require.NoError(t, batches[height].writeBatch(store, len(batches)))
+	}
+	require.NoError(t, errors.Join(store.Sync(testCollection), scrubAll(store)))
+	for _, name := range require.Value(damagetest.ListFiles(original)) {
+		for _, damage := range damagetest.ListDamages() {
+			t.Run(name+" "+damage.Name, func(t *testing.T) {
+				backend := copyDisk(t, entries, original)
+				require.NoError(t, damage.Apply(filepath.Join(backend.path, name)))
+				damaged := NewStoreWithLimits(backend, tinyLimits)
+				err := checkStore(damaged, batches, 0, rand.New(rand.NewPCG(1, 4)), 100)
+				if err != nil && !errors.Is(err, kv.ErrCorrupt) {
+					t.Error(err)
+				}
+				err = errors.Join(damaged.Sync(testCollection), scrubAll(damaged))
+				if !errors.Is(err, kv.ErrCorrupt) && !strings.HasPrefix(name, "bundles") {
+					t.Errorf("a start and a scrub returned %v", err)
+				}
+			})
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package submissiontest
 
 import (
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -27,6 +28,7 @@ type Cluster struct {
 	// SubmissionCount counts the submissions that all orderers received.
 	SubmissionCount atomic.Int64
 	behavior        atomic.Pointer[Behavior]
+	verifier        *ledger.SubmissionVerifier
 }
 
 // Orderer is a mock orderer.
@@ -41,6 +43,7 @@ type Orderer struct {
 func StartCluster(t testing.TB) *Cluster {
 	consortium := transporttest.NewConsortium(t)
 	c := &Cluster{Executor: NewExecutor(t, consortium.Consortium, transporttest.Maker.Company), Consortium: consortium}
+	c.verifier = ledger.NewSubmissionVerifier(c.Directory.Suite)
 	c.SetBehavior(AnswerCorrectly)
 	for _, id := range c.Directory.ListOrderers(transporttest.Maker) {
 		c.Orderers = append(c.Orderers, c.startOrderer(id))
@@ -103,17 +106,28 @@ func WithholdReply(orderer *Orderer, received *ledger.Submission) *wire.Message 
 
 // HandleMessage implements transport.Handler.
 func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
-	c := o.cluster
-	received, err := ledger.ParseSubmission(c.Directory.FindCollection(ledger.CollectionID(message.Collection)), message.GetSubmission())
-	if err == nil {
-		c.SubmissionCount.Add(1)
-		if answer := (*c.behavior.Load())(o, received); answer != nil {
-			err = o.network.Send(answer, from)
-		}
+	answer, err := o.AnswerSubmission(message)
+	if answer != nil {
+		err = o.network.Send(answer, from)
 	}
 	if err != nil {
-		c.t.Errorf("mock orderer: %v", err)
+		o.cluster.t.Errorf("mock orderer: %v", err)
 	}
+}
+
+// AnswerSubmission verifies and counts the submission in message, and returns the answer of the cluster's Behavior.
+func (o *Orderer) AnswerSubmission(message *wire.Message) (*wire.Message, error) {
+	c := o.cluster
+	collection := c.Directory.FindCollection(ledger.CollectionID(message.Collection))
+	received, err := ledger.ParseSubmission(collection, message.GetSubmission())
+	if err != nil {
+		return nil, err
+	}
+	if !c.verifier.VerifySubmissions([]*ledger.Submission{received})[0] {
+		return nil, errors.New("invalid signature or sizes")
+	}
+	c.SubmissionCount.Add(1)
+	return (*c.behavior.Load())(o, received), nil
 }
 
 // HandleLinkUp implements transport.Handler.

@@ -25,6 +25,8 @@ type Executor struct {
 	Openers   map[ledger.CollectionID]*submission.Opener
 	// Intercept, if set, may return a reason for not executing an admitted transaction.
 	Intercept func(*submission.Opened) wire.Reason
+	// ClockEra is that of every block.
+	ClockEra uint32
 
 	t       testing.TB
 	signers map[ledger.ClusterID][]crypto.Signer
@@ -59,12 +61,10 @@ func NewExecutor(t testing.TB, consortium *provision.Consortium, company ledger.
 		signer, err := e.Directory.Suite.NewShareSigner(config.ReleaseShare)
 		transporttest.RequireNoError(t, err)
 		e.signers[id.Cluster()] = append(e.signers[id.Cluster()], signer)
-		for _, secret := range config.CollectionSecrets {
-			key, err := seal.NewCollectionKey(secret.Secret)
-			transporttest.RequireNoError(t, err)
-			collection := e.Directory.FindCollection(ledger.CollectionID(secret.Collection))
-			e.Openers[collection.ID] = submission.NewOpener(e.Directory, collection, key, secret.KeyEpoch)
-		}
+	}
+	for _, collection := range e.Directory.Collections {
+		key := require.Value(seal.NewCollectionKey(consortium.GetMember(company).GetAgreement(collection.ID).Secret))
+		e.Openers[collection.ID] = submission.NewOpener(e.Directory, collection, key, 0)
 	}
 	return e
 }
@@ -90,11 +90,11 @@ func (e *Executor) ExecuteBlock(submissions ...*ledger.Submission) []*wire.Recei
 	for index := range submissions {
 		opened[index] = opener.Open(submissions[index])
 	}
-	opener.Authenticate(opened)
 
 	e.mutex.Lock()
 	header := &ledger.Header{Dependencies: collection.Dependencies}
-	header.TimestampNs = time.Now().UnixNano()
+	header.TimestampNs, header.ClockEra = time.Now().UnixNano(), e.ClockEra
+	header.FormatVersion = collection.Format.Encode()
 	for _, id := range collection.Dependencies {
 		header.DependencyPositions = append(header.DependencyPositions, e.positions[id])
 	}

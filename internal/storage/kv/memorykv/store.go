@@ -3,12 +3,12 @@ package memorykv
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"slices"
 	"sync"
 
 	"github.com/google/btree"
 
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 )
 
@@ -22,6 +22,7 @@ type Store struct {
 	closeError error        // kv.ErrClosed after Close
 	writeError error
 	syncError  error
+	files      *files.MemoryDirectory
 }
 
 var _ kv.Store = (*Store)(nil)
@@ -35,8 +36,14 @@ type undoStep struct {
 // New returns an empty store.
 func New() *Store {
 	isLess := func(a, b *kv.Entry) bool { return kv.CompareEntries(*a, *b) < 0 }
-	return &Store{tree: btree.NewG(treeDegree, isLess)}
+	return &Store{tree: btree.NewG(treeDegree, isLess), files: files.NewMemoryDirectory()}
 }
+
+// GetFiles implements kv.Store.
+func (s *Store) GetFiles() files.Directory { return s.files }
+
+// GetFileMemoryBytes implements kv.Store.
+func (*Store) GetFileMemoryBytes() int64 { return 0 }
 
 // Get implements kv.Store.
 func (s *Store) Get(key []byte, maxVersion uint64) (kv.Entry, bool, error) {
@@ -50,26 +57,6 @@ func (s *Store) Get(key []byte, maxVersion uint64) (kv.Entry, bool, error) {
 		return kv.Entry{}, false, nil
 	}
 	return kv.Entry{Key: key, Version: entry.Version, Value: bytes.Clone(entry.Value)}, true, nil
-}
-
-// GetMany implements kv.Store.
-func (s *Store) GetMany(keys [][]byte, maxVersion uint64, visit func(int, kv.Entry)) error {
-	entries := make([]*kv.Entry, len(keys))
-	s.mutex.Lock()
-	err := s.closeError
-	for index, key := range keys {
-		entries[index] = s.findEntry(key, maxVersion)
-	}
-	s.mutex.Unlock()
-	if err != nil {
-		return err
-	}
-	for index, entry := range entries {
-		if entry != nil {
-			visit(index, *entry)
-		}
-	}
-	return nil
 }
 
 func (s *Store) findEntry(key []byte, maxVersion uint64) (result *kv.Entry) {
@@ -156,27 +143,11 @@ func (s *Store) syncLocked() error {
 	return nil
 }
 
-// Load implements kv.Store.
-func (s *Store) Load(entries iter.Seq[kv.Entry]) error {
-	var copies []*kv.Entry
-	for entry := range entries {
-		if len(copies) > 0 && kv.CompareEntries(*copies[len(copies)-1], entry) >= 0 {
-			return kv.ErrUnsorted
-		}
-		copies = append(copies, copyEntry(entry))
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.writeError != nil {
-		return s.writeError
-	}
-	if err := s.syncLocked(); err != nil {
-		return err
-	}
-	for _, entry := range copies {
-		s.tree.ReplaceOrInsert(entry)
-	}
-	return nil
+// Excise implements kv.Store.
+func (s *Store) Excise(start, end []byte) error {
+	var batch kv.Batch
+	batch.DeleteRange(start, end)
+	return cmp.Or(s.Apply(&batch), s.Sync())
 }
 
 // Close implements kv.Store. Crash reopens a closed store.

@@ -11,8 +11,8 @@ import (
 	"pinegate.example/cordon/internal/storage/kv"
 )
 
-// backupMarker names a format that Open refuses, so that no node starts on an unprepared backup.
-const backupMarker = formatMarkerPrefix + formatVersion + "-backup"
+// backupSuffix turns a format marker into one that Open refuses, so that no node starts on an unprepared backup.
+const backupSuffix = "-backup"
 
 // WriteBackup creates directory with a consistent copy of the store. On the store's
 // own file system the copy consists mostly of hard links.
@@ -21,21 +21,24 @@ func (s *Store) WriteBackup(directory string) error {
 		return kv.ErrClosed
 	}
 	defer s.closeLock.RUnlock()
-	if err := s.database.Checkpoint(directory, pebble.WithFlushedWAL()); err != nil {
-		return convertError(err)
+	// The files are append-only, so their links hold every byte that the copied entries refer to.
+	copyEntries := func() error { return convertError(s.database.Checkpoint(directory, pebble.WithFlushedWAL())) }
+	if err := s.files.LinkAll(directory, copyEntries); err != nil {
+		return err
 	}
-	return os.WriteFile(filepath.Join(directory, backupMarker), nil, 0o600)
+	return os.WriteFile(filepath.Join(directory, formatMarker+backupSuffix), nil, 0o600)
 }
 
 // OpenBackup turns a directory from WriteBackup into a store, and opens it.
 func OpenBackup(directory string, options Options) (*Store, error) {
-	err := os.Rename(filepath.Join(directory, backupMarker), filepath.Join(directory, formatMarkerPrefix+formatVersion))
-	if errors.Is(err, os.ErrNotExist) {
-		markers, _ := filepath.Glob(filepath.Join(directory, formatMarkerPrefix+"*"))
-		err = fmt.Errorf("%w: found the markers %q, this program restores %q", ErrUnknownFormat, markers, backupMarker)
+	for _, marker := range []string{formatMarker, format1Marker} {
+		// A backup has no synced prefixes. Open records them for a store without a marker.
+		if err := os.Remove(filepath.Join(directory, marker+backupSuffix)); err == nil {
+			return Open(directory, options)
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return Open(directory, options)
+	markers, _ := filepath.Glob(filepath.Join(directory, formatMarkerPrefix+"*"))
+	return nil, fmt.Errorf("%w: found the markers %q, this program restores %q", ErrUnknownFormat, markers, formatMarker+backupSuffix)
 }

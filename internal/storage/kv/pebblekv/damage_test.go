@@ -20,6 +20,7 @@ const damagedStoreDirectory = "/store"
 // TestOneDamagedByteNeverChangesAnswer flips single bytes throughout a table and
 // a blob file. Each store must report corruption or return every entry unchanged.
 func TestOneDamagedByteNeverChangesAnswer(t *testing.T) {
+	require.SkipIfShort(t)
 	const dataStrideBytes, metadataStrideBytes, metadataBytes, footerBytes = 499, 17, 1200, 64
 	var keys, values [][]byte
 	var batch kv.Batch
@@ -29,6 +30,7 @@ func TestOneDamagedByteNeverChangesAnswer(t *testing.T) {
 		batch.Set(keys[index], 1, values[index])
 	}
 	original, options := vfs.NewMem(), RecordOptions()
+	options.blobValueBytes = 2 << 10
 	options.FileSystem, options.Logger = original, slog.New(slog.DiscardHandler)
 	store := openTestStore(t, damagedStoreDirectory, options)
 	require.NoError(t, errors.Join(store.Apply(&batch), store.database.Flush(), store.Close()))
@@ -93,7 +95,12 @@ func checkEntries(options Options, keys, values [][]byte) error {
 				matchCount++
 			}
 		}
-		if err = store.GetMany(keys, kv.LatestVersion, countMatch); err == nil && matchCount == len(keys) {
+		for index := 0; index < len(keys) && err == nil; index++ {
+			var entry kv.Entry
+			entry, _, err = store.Get(keys[index], kv.LatestVersion)
+			countMatch(index, entry)
+		}
+		if err == nil && matchCount == len(keys) {
 			err = store.Scan(nil, nil, func(entry kv.Entry) bool {
 				countMatch(scannedCount, entry)
 				scannedCount++

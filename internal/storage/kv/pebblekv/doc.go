@@ -14,12 +14,12 @@
 //     every earlier batch.
 //   - A failed write or fsync never reaches Pebble or the caller: it goes to
 //     Options.OnFatal, and the failed call does not return.
-//   - Open returns kv.ErrCorrupt if the log lacks batches that the file SYNCED
-//     records as durable. A directory must therefore not be copied while in use.
+//   - Open returns kv.ErrCorrupt if a manifest or a log lacks bytes that the file
+//     SYNCED-PREFIXES records as durable. A directory must therefore not be copied
+//     while in use. Damage to a table or a blob file gives kv.ErrCorrupt when it is read.
 //   - Errors and log lines are redacted.
 //   - An idle store runs no timer.
 //
-// Besides Pebble's files, the directory holds SYNCED, an empty file
-// CORDON-FORMAT-<n> that names the format version, and incoming/, which holds
-// tables awaiting ingestion and is emptied by Open.
+// Besides Pebble's files, the directory holds those of GetFiles, SYNCED-PREFIXES, and
+// an empty file CORDON-FORMAT-<n> that names the format version.
 package pebblekv

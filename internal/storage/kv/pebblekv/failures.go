@@ -4,15 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/redact"
 
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 )
 
@@ -22,7 +25,10 @@ func convertError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if pebble.IsCorruptionError(err) {
+	if corruption, ok := errors.AsType[*files.CorruptionError](err); ok {
+		return corruption
+	}
+	if isCorruption(err) {
 		return fmt.Errorf("%w: %s", kv.ErrCorrupt, formatRedacted("%v", err))
 	}
 	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
@@ -34,18 +40,11 @@ func convertError(err error) error {
 	return errors.New(formatRedacted("%v", err))
 }
 
-// blobCorruptionPanic is Pebble v2.1's panic while it reports a blob file with a corrupt footer.
-const blobCorruptionPanic = "unknown metadata type: <nil>"
-
-// recoverBlobCorruption must be deferred. It turns blobCorruptionPanic into kv.ErrCorrupt.
-func recoverBlobCorruption(err *error) {
-	switch cause := recover(); cause {
-	case nil:
-	case blobCorruptionPanic:
-		*err = fmt.Errorf("%w: a blob file has an invalid footer", kv.ErrCorrupt)
-	default:
-		panic(cause)
-	}
+// isCorruption reports whether err means that a file is invalid, missing, too short or unreadable.
+// Pebble marks only the first as corruption, and has no error value for a table of the wrong size.
+func isCorruption(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) ||
+		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || strings.Contains(err.Error(), "object size mismatch")
 }
 
 // formatRedacted omits every argument that Pebble has not marked as safe.
@@ -70,6 +69,13 @@ func (r *reporter) Errorf(format string, arguments ...any) { r.Infof(format, arg
 
 func (r *reporter) Fatalf(format string, arguments ...any) {
 	r.reportFatal(errors.New(formatRedacted(format, arguments...)))
+}
+
+// stopOnError returns only if err is nil.
+func (r *reporter) stopOnError(err error) {
+	if err != nil {
+		r.reportFatal(err)
+	}
 }
 
 // reportFatal never returns: Pebble would continue as if the operation had succeeded.

@@ -1,21 +1,51 @@
 package pebblekv
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"path/filepath"
+	"strings"
 
-// failStopFS reports every failure to create, write or sync a file as fatal.
-// Pebble answers such a failure on its log with a panic while it holds locks,
-// and a retried fsync can succeed although the kernel has dropped the data.
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// failStopFS reports every failure to create, write or sync one of the store's files as fatal.
+// Pebble answers such a failure on its log with a panic while it holds locks, and a retried fsync
+// can succeed although the kernel has dropped the data. Files in other directories, such as those of
+// a backup, return their errors. It also keeps the synced prefixes up to date.
 type failStopFS struct {
 	vfs.FS
-	reporter *reporter
+	// directory is the store's, in its shortest form.
+	directory string
+	reporter  *reporter
+	prefixes  *syncedPrefixes
+}
+
+func (f failStopFS) isInStore(path string) bool { return filepath.Dir(path) == f.directory }
+
+func (f failStopFS) findLog(path string) (id logID, isLog bool) {
+	id, isLog = parseLogName(filepath.Base(path))
+	return id, isLog && f.isInStore(path)
 }
 
 func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.wrapFile(f.FS.Create(name, category))
+	file, err := f.FS.Create(name, category)
+	return f.wrapNewFile(name, file, err)
 }
 
 func (f failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.wrapFile(f.FS.ReuseForWrite(oldName, newName, category))
+	f.prepareRemoval(oldName)
+	file, err := f.FS.ReuseForWrite(oldName, newName, category)
+	return f.wrapNewFile(newName, file, err)
+}
+
+func (f failStopFS) Remove(name string) error {
+	f.prepareRemoval(name)
+	return f.FS.Remove(name)
+}
+
+func (f failStopFS) prepareRemoval(path string) {
+	if id, isLog := f.findLog(path); isLog {
+		f.reporter.stopOnError(f.prefixes.recordRemoval(id))
+	}
 }
 
 func (f failStopFS) OpenDir(name string) (vfs.File, error) {
@@ -23,39 +53,74 @@ func (f failStopFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f.wrapFile(directory, nil)
+	if strings.HasPrefix(filepath.Clean(name), f.directory+string(filepath.Separator)) {
+		return temporaryDirectory{directory}, nil
+	}
+	return &failStopFile{File: directory, fileSystem: f}, nil
 }
+
+// temporaryDirectory is a subdirectory of the store, whose content no restart uses. Pebble would
+// panic if a sync of it failed.
+type temporaryDirectory struct{ vfs.File }
+
+func (temporaryDirectory) Sync() error { return nil }
 
 func (f failStopFS) Unwrap() vfs.FS { return f.FS }
 
-func (f failStopFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
-	wrapped := failStopFile{File: file, reporter: f.reporter}
-	return wrapped, wrapped.checkError(err)
+func (f failStopFS) wrapNewFile(path string, file vfs.File, err error) (vfs.File, error) {
+	if !f.isInStore(path) {
+		return file, err
+	}
+	f.reporter.stopOnError(err)
+	wrapped := &failStopFile{File: file, fileSystem: f}
+	if id, isLog := f.findLog(path); isLog {
+		wrapped.written = &logPrefix{ID: id}
+		// Pebble syncs the directory before it writes to a log, but only after it has synced a manifest.
+		if id.IsManifest {
+			f.reporter.stopOnError(syncPath(f.FS, f.directory))
+		}
+	}
+	return wrapped, nil
 }
 
 type failStopFile struct {
 	vfs.File
-	reporter *reporter
+	fileSystem failStopFS
+	// written is nil unless the file is a manifest or a log, whose writes and syncs never overlap.
+	written *logPrefix
 }
 
-func (f failStopFile) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data)
-	return count, f.checkError(err)
-}
-
-func (f failStopFile) Sync() error { return f.checkError(f.File.Sync()) }
-
-func (f failStopFile) SyncData() error { return f.checkError(f.File.SyncData()) }
-
-func (f failStopFile) SyncTo(length int64) (bool, error) {
-	fullSync, err := f.File.SyncTo(length)
-	return fullSync, f.checkError(err)
-}
-
-// checkError returns only if err is nil.
-func (f failStopFile) checkError(err error) error {
-	if err != nil {
-		f.reporter.reportFatal(err)
+func (f *failStopFile) Write(data []byte) (int, error) {
+	// This comes first, because a vfs.File may modify data.
+	if f.written != nil {
+		_, _ = f.written.Write(data) // It cannot fail.
 	}
+	count, err := f.File.Write(data)
+	f.fileSystem.reporter.stopOnError(err)
+	return count, nil
+}
+
+func (f *failStopFile) Sync() error {
+	f.finishSync(f.File.Sync())
 	return nil
+}
+
+func (f *failStopFile) SyncData() error {
+	f.finishSync(f.File.SyncData())
+	return nil
+}
+
+func (f *failStopFile) finishSync(err error) {
+	if err == nil && f.written != nil {
+		err = f.fileSystem.prefixes.recordSync(*f.written)
+	}
+	f.fileSystem.reporter.stopOnError(err)
+}
+
+func (f *failStopFile) SyncTo(length int64) (bool, error) {
+	isFullSync, err := f.File.SyncTo(length)
+	if isFullSync || err != nil {
+		f.finishSync(err)
+	}
+	return isFullSync, nil
 }

@@ -4,20 +4,23 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 )
 
 const (
 	formatMarkerPrefix = "CORDON-FORMAT-"
-	formatVersion      = "1"
+	formatVersion      = "2"
+	formatMarker       = formatMarkerPrefix + formatVersion
 )
 
 // ErrUnknownFormat is returned by Open for a store in another format version.
@@ -25,85 +28,114 @@ var ErrUnknownFormat = errors.New("unknown storage format")
 
 // Open opens the store in directory, creating both if necessary.
 func Open(directory string, options Options) (*Store, error) {
-	store, err := openStore(directory, options)
-	if err != nil {
-		return nil, fmt.Errorf("open store in %s: %w", directory, err)
-	}
-	return store, nil
-}
-
-func openStore(directory string, options Options) (*Store, error) {
-	fileSystem := cmp.Or(options.FileSystem, vfs.Default)
-	hasMarker, err := checkFormatMarker(fileSystem, directory)
-	if err != nil {
-		return nil, err
-	}
-	reporter := &reporter{logger: cmp.Or(options.Logger, slog.Default()), onFatal: options.OnFatal}
-	pebbleOptions := options.buildPebbleOptions()
-	pebbleOptions.FS = failStopFS{FS: fileSystem, reporter: reporter}
-	pebbleOptions.Logger = reporter
-	pebbleOptions.EventListener = reporter.buildEventListener()
-	// A store that has lost its manifest must not pass for a new one.
-	pebbleOptions.ErrorIfNotExists = hasMarker
-	database, err := pebble.Open(directory, pebbleOptions)
-	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return nil, fmt.Errorf("%w: the manifest is missing", kv.ErrCorrupt)
-	}
-	if errors.Is(err, syscall.EAGAIN) {
-		return nil, fmt.Errorf("another process holds the directory lock: %w", syscall.EAGAIN)
-	}
-	if err != nil {
-		return nil, convertError(err)
-	}
-	watermark, err := openWatermark(fileSystem, directory, database)
-	if err != nil {
-		return nil, errors.Join(err, convertError(database.Close()))
-	}
 	store := &Store{
-		watermark:         watermark,
-		database:          database,
-		fileSystem:        fileSystem,
-		incomingDirectory: fileSystem.PathJoin(directory, "incoming"),
-		writerOptions:     buildWriterOptions(pebbleOptions),
+		fileSystem:      cmp.Or(options.FileSystem, vfs.Default),
+		files:           files.NewDiskDirectory(directory),
+		fileMemoryBytes: options.FileMemoryBytes,
 	}
-	err = errors.Join(fileSystem.RemoveAll(store.incomingDirectory), fileSystem.MkdirAll(store.incomingDirectory, 0o700))
-	if err == nil && !hasMarker {
-		err = writeFormatMarker(fileSystem, directory)
-	}
-	if err != nil {
-		return nil, errors.Join(err, store.Close())
+	if err := store.openDirectory(filepath.Clean(directory), options); err != nil {
+		return nil, fmt.Errorf("open store in %s: %w", directory, errors.Join(err, store.Close()))
 	}
 	return store, nil
 }
 
-// checkFormatMarker reports whether directory has the current format's marker,
-// and returns ErrUnknownFormat if it has another.
-func checkFormatMarker(fileSystem vfs.FS, directory string) (found bool, err error) {
-	names, err := fileSystem.List(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
+func (s *Store) openDirectory(directory string, options Options) (err error) {
+	if err := s.lockDirectory(directory); err != nil {
+		return err
 	}
+	names, err := s.fileSystem.List(directory)
+	if err != nil {
+		return err
+	}
+	marker, err := findFormatMarker(names)
+	if err != nil {
+		return err
+	}
+	if s.prefixes, err = openSyncedPrefixes(s.fileSystem, directory, names, marker == formatMarker); err != nil {
+		return err
+	}
+	// Pebble writes its options without a checksum, needs nothing from them, and fails if it cannot parse them.
 	for _, name := range names {
-		version, isMarker := strings.CutPrefix(name, formatMarkerPrefix)
-		if isMarker && version != formatVersion {
-			return false, fmt.Errorf("%w: found version %q, this program reads version %q", ErrUnknownFormat, version, formatVersion)
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, s.fileSystem.Remove(s.fileSystem.PathJoin(directory, name)))
 		}
-		found = found || isMarker
 	}
-	return found, nil
+	if err != nil {
+		return err
+	}
+	if err := s.openDatabase(directory, options); err != nil || marker == formatMarker {
+		return err
+	}
+	// The marker asserts that SYNCED-PREFIXES exists.
+	if err := syncPath(s.fileSystem, directory); err != nil {
+		return err
+	}
+	if marker == format1Marker {
+		err = s.upgradeFormat1(directory)
+	} else {
+		err = s.createFormatMarker(directory)
+	}
+	return errors.Join(err, syncPath(s.fileSystem, directory))
 }
 
-func writeFormatMarker(fileSystem vfs.FS, directory string) error {
-	marker, err := fileSystem.Create(fileSystem.PathJoin(directory, formatMarkerPrefix+formatVersion), vfs.WriteCategoryUnspecified)
+func (s *Store) lockDirectory(directory string) (err error) {
+	if err := createDirectory(s.fileSystem, directory); err != nil {
+		return err
+	}
+	if s.lock, err = pebble.LockDirectory(directory, s.fileSystem); errors.Is(err, syscall.EAGAIN) {
+		return fmt.Errorf("another process holds the directory lock: %w", syscall.EAGAIN)
+	}
+	return err
+}
+
+// createDirectory durably creates directory and its missing parents.
+func createDirectory(fileSystem vfs.FS, directory string) error {
+	parent := filepath.Dir(directory)
+	if _, err := fileSystem.Stat(directory); err == nil || parent == directory {
+		return err
+	}
+	if err := createDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.MkdirAll(directory, 0o700), syncPath(fileSystem, parent))
+}
+
+func (s *Store) openDatabase(directory string, options Options) (err error) {
+	reporter := &reporter{logger: cmp.Or(options.Logger, slog.Default()), onFatal: options.OnFatal}
+	fileSystem := failStopFS{FS: s.fileSystem, directory: directory, reporter: reporter, prefixes: s.prefixes}
+	pebbleOptions := options.buildPebbleOptions()
+	pebbleOptions.FS, pebbleOptions.Lock, pebbleOptions.Logger = fileSystem, s.lock, reporter
+	pebbleOptions.EventListener = reporter.buildEventListener()
+	pebbleOptions.EventListener.CompactionBegin = fileSystem.checkCompactionInputs
+	s.database, err = pebble.Open(directory, pebbleOptions)
+	return convertError(err)
+}
+
+// findFormatMarker returns the name of the format marker, or "" if the store's creation has not finished.
+// It returns kv.ErrCorrupt if one of Pebble's markers is missing, without which the store would pass for a new one.
+func findFormatMarker(names []string) (marker string, err error) {
+	for _, name := range names {
+		if version, isMarker := strings.CutPrefix(name, formatMarkerPrefix); name == formatMarker || name == format1Marker {
+			// If a power loss has left both names of the renamed marker, the upgrade runs again.
+			if marker != format1Marker {
+				marker = name
+			}
+		} else if isMarker {
+			return "", fmt.Errorf("%w: found version %q, this program reads versions up to %q", ErrUnknownFormat, version, formatVersion)
+		}
+	}
+	for _, prefix := range []string{"marker.manifest.", "marker.format-version."} {
+		if marker != "" && !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) }) {
+			return "", fmt.Errorf("%w: the file %s* is missing", kv.ErrCorrupt, prefix)
+		}
+	}
+	return marker, nil
+}
+
+func (s *Store) createFormatMarker(directory string) error {
+	marker, err := s.fileSystem.Create(s.fileSystem.PathJoin(directory, formatMarker), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(marker.Sync(), marker.Close()); err != nil {
-		return err
-	}
-	parent, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(marker.Sync(), marker.Close())
 }

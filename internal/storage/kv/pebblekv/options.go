@@ -2,6 +2,7 @@ package pebblekv
 
 import (
 	"log/slog"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -24,6 +25,8 @@ type Options struct {
 	// MemTableBytes limits one memtable. Memtables start at 256 KiB and double
 	// as they fill. Two are resident under load, and four before writes stall.
 	MemTableBytes int64
+	// FileMemoryBytes is the result of GetFileMemoryBytes.
+	FileMemoryBytes int64
 	// Logger receives Pebble's messages at debug level. Nil means slog.Default().
 	Logger *slog.Logger
 	// OnFatal is called once, on any goroutine, after a failed write or fsync, a
@@ -33,45 +36,32 @@ type Options struct {
 	OnFatal func(error)
 	// FileSystem holds the store's files. Nil means that of the operating system.
 	FileSystem vfs.FS
+	// DisablesCompactions suits a store that is opened only to move its entries elsewhere.
+	DisablesCompactions bool
 
 	blockBytes int
-	// compactionCount limits concurrent compactions. Only one runs unless they fall behind.
-	compactionCount int
 	// levelZeroDepth is how many overlapping flushes accumulate before they are compacted.
 	// Each adds a bloom filter to a read, and divides the rewriting of the next level.
 	levelZeroDepth int
 	// blobValueBytes is the size from which a value goes to a blob file.
 	blobValueBytes int
-	// writebackBytes, if not 0, is how much of the log accumulates before its
-	// writeback starts, so that a rare Sync finds little left to write.
-	writebackBytes int
 }
 
 // LogOptions suits an orderer: large incompressible values under ascending keys,
 // frequent syncs and rare reads.
 func LogOptions() Options {
 	return Options{
-		CacheBytes:      8 << 20,
-		MemTableBytes:   8 << 20,
-		blockBytes:      32 << 10,
-		blobValueBytes:  512,
-		compactionCount: 1,
-		levelZeroDepth:  2,
+		CacheBytes:     8 << 20,
+		MemTableBytes:  8 << 20,
+		blockBytes:     32 << 10,
+		blobValueBytes: 512,
+		levelZeroDepth: 2,
 	}
 }
 
-// RecordOptions suits an executor: point reads of small records. The cache holds the
-// indexes of 15 GB of tables; data blocks are cheaper to keep in the kernel's page cache.
+// RecordOptions suits an executor, whose records are in the files of GetFiles: a few small entries.
 func RecordOptions() Options {
-	return Options{
-		CacheBytes:      192 << 20,
-		MemTableBytes:   32 << 20,
-		blockBytes:      4 << 10,
-		compactionCount: 2,
-		levelZeroDepth:  8,
-		blobValueBytes:  2 << 10,
-		writebackBytes:  512 << 10,
-	}
+	return Options{CacheBytes: 8 << 20, MemTableBytes: 1 << 20, blockBytes: 4 << 10, levelZeroDepth: 2}
 }
 
 // buildPebbleOptions returns the settings that determine table layout and
@@ -85,11 +75,9 @@ func (o Options) buildPebbleOptions() *pebble.Options {
 		MemTableSize:                uint64(o.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
 		// Pebble compacts at half of this many sublevels.
-		L0CompactionThreshold:      2 * o.levelZeroDepth,
-		L0StopWritesThreshold:      48,
-		WALBytesPerSync:            o.writebackBytes,
-		MaxOpenFiles:               8192,
-		CompactionConcurrencyRange: func() (int, int) { return 1, max(o.compactionCount, 1) },
+		L0CompactionThreshold: 2 * o.levelZeroDepth,
+		L0StopWritesThreshold: 48,
+		MaxOpenFiles:          8192,
 		// A nil FS would add Pebble's disk health checks, which poll.
 		FS: vfs.Default,
 	}
@@ -98,7 +86,7 @@ func (o Options) buildPebbleOptions() *pebble.Options {
 	// a flush or a compaction ends, and either wakes it.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Experimental.FileCacheShards = 4
-	// Reads must not trigger compactions, which would rewrite the genesis tables.
+	// Reads must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		// Compactions move references to blob files instead of the values. A blob
@@ -112,6 +100,9 @@ func (o Options) buildPebbleOptions() *pebble.Options {
 			Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
 		options.TargetFileSizes[level] = min(int64(4<<20)<<level, maxTableBytes)
+	}
+	if o.DisablesCompactions {
+		options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, math.MaxInt32
 	}
 	options.EnsureDefaults()
 	return options

@@ -3,14 +3,15 @@ package pebblekv
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 )
 
@@ -19,12 +20,12 @@ const keyBufferBytes = 96
 
 // Store is a kv.Store on disk.
 type Store struct {
-	database          *pebble.DB
-	watermark         *watermark
-	fileSystem        vfs.FS
-	writerOptions     sstable.WriterOptions
-	incomingDirectory string
-	incomingCount     atomic.Uint64
+	database        *pebble.DB
+	lock            *pebble.Lock
+	prefixes        *syncedPrefixes
+	fileSystem      vfs.FS
+	files           *files.DiskDirectory
+	fileMemoryBytes int64
 
 	// Every call holds closeLock for reading, through TryRLock. Close takes it
 	// for writing and keeps it, so later calls fail instead of panicking in Pebble.
@@ -34,42 +35,23 @@ type Store struct {
 
 var _ kv.Store = (*Store)(nil)
 
+// GetFiles implements kv.Store. The files are those of the operating system, whatever Options.FileSystem is.
+func (s *Store) GetFiles() files.Directory { return s.files }
+
+// GetFileMemoryBytes implements kv.Store.
+func (s *Store) GetFileMemoryBytes() int64 { return s.fileMemoryBytes }
+
 // Get implements kv.Store.
 func (s *Store) Get(key []byte, maxVersion uint64) (entry kv.Entry, found bool, err error) {
-	err = s.GetMany([][]byte{key}, maxVersion, func(_ int, stored kv.Entry) {
-		entry, found = kv.Entry{Key: key, Version: stored.Version, Value: bytes.Clone(stored.Value)}, true
+	err = s.runWithIterator(nil, func(iterator *pebble.Iterator) error {
+		if !iterator.SeekPrefixGE(appendKey(make([]byte, 0, keyBufferBytes), key, maxVersion)) {
+			return nil
+		}
+		stored, err := readEntry(iterator)
+		entry, found = kv.Entry{Key: key, Version: stored.Version, Value: bytes.Clone(stored.Value)}, err == nil
+		return err
 	})
 	return entry, found, err
-}
-
-// GetMany implements kv.Store. It seeks in key order, which lets Pebble reuse
-// open tables and index blocks. It ignores the lowest level's bloom filters, which
-// take 1.25 bytes of cache per key, so an absent key costs as much as a present one.
-func (s *Store) GetMany(keys [][]byte, maxVersion uint64, visit func(int, kv.Entry)) error {
-	order := make([]int, len(keys))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
-	return s.runWithIterator(nil, func(iterator *pebble.Iterator) error {
-		encoded := make([]byte, 0, keyBufferBytes)
-		for _, index := range order {
-			encoded = appendKey(encoded[:0], keys[index], maxVersion)
-			if !iterator.SeekPrefixGE(encoded) {
-				// The next seek would clear the error.
-				if err := iterator.Error(); err != nil {
-					return convertError(err)
-				}
-				continue
-			}
-			entry, err := readEntry(iterator)
-			if err != nil {
-				return err
-			}
-			visit(index, entry)
-		}
-		return nil
-	})
 }
 
 // Scan implements kv.Store.
@@ -82,6 +64,15 @@ func (s *Store) Scan(start, end []byte, visit func(kv.Entry) bool) error {
 		}
 		return nil
 	})
+}
+
+func buildBounds(start, end []byte) *pebble.IterOptions {
+	options := &pebble.IterOptions{LowerBound: appendPrefix(nil, start)}
+	if len(end) > 0 {
+		// Pebble requires UpperBound >= LowerBound.
+		options.UpperBound = slices.MaxFunc([][]byte{options.LowerBound, appendPrefix(nil, end)}, bytes.Compare)
+	}
+	return options
 }
 
 // runWithIterator returns the error of read, or else that of the iterator.
@@ -119,11 +110,6 @@ func (s *Store) Apply(batch *kv.Batch) error {
 	if err == nil {
 		err = pebbleBatch.Commit(pebble.NoSync)
 	}
-	// Pebble assigns no sequence number to an empty batch, and clears that of a
-	// batch too large for a memtable.
-	if sequence := uint64(pebbleBatch.SeqNum()); err == nil && sequence != 0 {
-		s.watermark.recordApplied(sequence + uint64(batch.Len()))
-	}
 	return convertError(cmp.Or(err, pebbleBatch.Close()))
 }
 
@@ -152,12 +138,21 @@ func (s *Store) Sync() error {
 		return kv.ErrClosed
 	}
 	defer s.closeLock.RUnlock()
-	sequence := s.watermark.getAppliedSequence()
 	// Pebble skips an empty batch, sync included; a log-only record is not empty.
-	if err := s.database.LogData(nil, pebble.Sync); err != nil {
-		return convertError(err)
+	return convertError(s.database.LogData(nil, pebble.Sync))
+}
+
+// Excise implements kv.Store.
+func (s *Store) Excise(start, end []byte) error {
+	if !s.closeLock.TryRLock() {
+		return kv.ErrClosed
 	}
-	return s.watermark.recordSynced(sequence)
+	defer s.closeLock.RUnlock()
+	// An excise can bypass the log, and could otherwise outlive earlier batches.
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	return convertError(s.database.Excise(context.Background(), pebble.KeyRange{Start: appendPrefix(nil, start), End: appendPrefix(nil, end)}))
 }
 
 // Close implements kv.Store.
@@ -166,5 +161,16 @@ func (s *Store) Close() error {
 		return kv.ErrClosed
 	}
 	s.closeLock.Lock()
-	return cmp.Or(convertError(s.database.Close()), s.watermark.file.Close())
+	// Open also closes a store that it has opened only in part.
+	var err error
+	if s.database != nil {
+		err = convertError(s.database.Close())
+	}
+	if s.prefixes != nil {
+		err = cmp.Or(err, s.prefixes.Close())
+	}
+	if s.lock != nil {
+		err = cmp.Or(err, s.lock.Close())
+	}
+	return err
 }

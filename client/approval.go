@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// continuation is the rest of an operation that takes several transactions, given the receipt of the last one so far.
+type continuation func(ctx context.Context, receipt *Receipt) (*Receipt, error)
+
+// continueAfter runs next, which may be nil, if a transaction applied. After an unknown outcome, Resolve runs it.
+func (next continuation) continueAfter(ctx context.Context, receipt *Receipt, err error) (*Receipt, error) {
+	if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
+		unknown.next = next
+	}
+	if err != nil || next == nil || receipt.Status != StatusApplied {
+		return receipt, err
+	}
+	return next(ctx, receipt)
+}
+
+// reviewedApproval approves only if nothing was written under the newly protected prefixes since the review.
+// A tentative approval makes the executors watch them, and the change feed covers the time before it.
+type reviewedApproval struct {
+	client   *Client
+	target   *collectionState
+	approved Contract
+}
+
+func (a reviewedApproval) submitStep(ctx context.Context, body *wire.Transaction, next continuation) (*Receipt, error) {
+	receipt, err := a.client.submitBody(ctx, a.target, body)
+	return next.continueAfter(ctx, receipt, err)
+}
+
+// submitApproval returns the receipt of the last of its transactions.
+func (a reviewedApproval) submitApproval(ctx context.Context) (*Receipt, error) {
+	if a.approved.ReviewedPosition == nil {
+		return a.submitStep(ctx, &wire.Transaction{Inspection: &wire.Inspection{}}, a.submitAsOfReceipt)
+	}
+	tentative := &wire.Approval{Contract: a.approved.Name, Source: a.approved.Source, Tentative: true}
+	return a.submitStep(ctx, &wire.Transaction{Approval: tentative}, a.confirmApproval)
+}
+
+func (a reviewedApproval) submitAsOfReceipt(ctx context.Context, receipt *Receipt) (*Receipt, error) {
+	a.approved.ReviewedPosition = &receipt.ID.Position
+	return a.submitApproval(ctx)
+}
+
+// confirmApproval takes the receipt of the tentative approval.
+func (a reviewedApproval) confirmApproval(ctx context.Context, receipt *Receipt) (*Receipt, error) {
+	entry, err := decodeContractEntry(receipt)
+	if err != nil {
+		return nil, err
+	}
+	position, reviewedPosition := receipt.ID.Position, *a.approved.ReviewedPosition
+	index := slices.IndexFunc(entry.Approvals, func(p *wire.PendingApproval) bool { return p.Tentative && p.Position == position })
+	if index < 0 {
+		return receipt, nil // The source protects no new prefix, so the approval counts already.
+	}
+	if reviewedPosition < position {
+		hasWrite, err := a.client.findUnreviewedWrite(ctx, a.target, entry, entry.Approvals[index], reviewedPosition)
+		if err != nil {
+			return nil, &NotSentError{Cause: fmt.Errorf("check the records that the source would protect: %w", err)}
+		}
+		if !hasWrite {
+			reviewedPosition = position
+		}
+	}
+	// The executors refuse any other position than that of the tentative approval.
+	confirmation := &wire.Approval{Contract: a.approved.Name, Source: a.approved.Source, ReviewedPosition: &reviewedPosition}
+	return a.submitStep(ctx, &wire.Transaction{Approval: confirmation}, nil)
+}
+
+// decodeContractEntry takes the receipt of an approval that applied.
+func decodeContractEntry(receipt *Receipt) (*wire.ContractEntry, error) {
+	entry := &wire.ContractEntry{}
+	if len(receipt.Values) != 1 || entry.UnmarshalVT(receipt.Values[0].Data) != nil {
+		return nil, errUnexpectedResult
+	}
+	return entry, nil
+}
+
+// findUnreviewedWrite reports whether a key that tentative would newly protect was written between reviewedPosition and it.
+func (c *Client) findUnreviewedWrite(
+	ctx context.Context,
+	target *collectionState,
+	entry *wire.ContractEntry,
+	tentative *wire.PendingApproval,
+	reviewedPosition uint64,
+) (bool, error) {
+	installed := &script.Program{}
+	if version := contract.GetInstalledVersion(entry); version != nil {
+		source, err := c.inspectContracts(ctx, target, version.SourceDigest)
+		if err != nil {
+			return false, err
+		}
+		if installed, err = compileInstalled(entry.Name, source); err != nil {
+			return false, err
+		}
+	}
+	installedPosition := contract.GetInstalledVersion(entry).GetPosition()
+	isUnprotected := func(write Record) bool {
+		return !slices.ContainsFunc(
+			installed.ProtectedPrefixes,
+			func(prefix string) bool { return strings.HasPrefix(write.Key, prefix) },
+		)
+	}
+	for _, prefix := range tentative.AddedPrefixes {
+		for change, err := range c.Watch(ctx, Query{Collection: target.Name, At: &tentative.Position}, string(prefix), reviewedPosition) {
+			if err != nil {
+				return false, err
+			}
+			if change.ID.Position < installedPosition || slices.ContainsFunc(change.Writes, isUnprotected) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}

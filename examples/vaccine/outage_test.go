@@ -1,0 +1,81 @@
+package main
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"testing"
+
+	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/examples/vaccine/epcis"
+	"pinegate.example/cordon/examples/vaccine/supplychain"
+	"pinegate.example/cordon/test/harness"
+)
+
+// testDeployment is a maker and a hospital that have approved their contracts.
+type testDeployment struct {
+	*harness.Deployment
+	maker, hospital supplychain.Company
+}
+
+func startTestDeployment(t *testing.T) *testDeployment {
+	d := &testDeployment{Deployment: harness.Start(t, harness.NewWorkload(harness.Topology{
+		Companies: []string{"maker", "hospital-a"}, ShardCount: 1, SharedCollections: [][]string{{"maker", "hospital-a"}},
+	}))}
+	for name, company := range map[string]*supplychain.Company{"maker": &d.maker, "hospital-a": &d.hospital} {
+		ledger, err := client.Open(d.GetClientProfilePath(name, 0))
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = ledger.Close() })
+		company.Client = ledger
+		requireNoError(t, company.ApproveContracts(t.Context()))
+	}
+	return d
+}
+
+func (d *testDeployment) runAsMaker(t *testing.T, arguments ...string) (stdout, stderr string) {
+	t.Helper()
+	stdout, stderr, err := runVaccine(append(arguments, "--as", "maker", "--dir", d.Directory)...)
+	requireNoError(t, err)
+	return stdout, stderr
+}
+
+func TestTraceWhileAPartnerIsOffline(t *testing.T) {
+	const pack = "urn:epc:id:sgtin:9521234.000017.A2"
+	d := startTestDeployment(t)
+	d.runAsMaker(t, "capture", "maker+hospital-a", xmlPath)
+	expected, _ := d.runAsMaker(t, "trace", pack)
+	d.KillNodes(d.ListCompanyNodes("hospital-a")...)
+	stdout, stderr := d.runAsMaker(t, "trace", pack)
+	if stdout != expected || !strings.Contains(stderr, "warning: maker+hospital-a did not answer") {
+		t.Errorf("the trace is %q with the warnings %q, expected %q with a warning", stdout, stderr, expected)
+	}
+}
+
+func TestEventUnderItsLegacyIDIsReadOnceAndRetracted(t *testing.T) {
+	// The first version of the package epcis computed legacyID for event.
+	const legacyID = "ea47d0e0f9a4683945e6351da9c300d34372184558fbad83e0311aa70c36a151"
+	const event = `{"type":"ObjectEvent","eventTime":"2026-01-01T00:00:00Z","eventTimeZoneOffset":"+00:00","action":"ADD",` +
+		`"epcList":["urn:example:pack"],"sensorElementList":[{"sensorReport":[{"type":"gs1:Temperature","value":26.0}]}]}`
+	d := startTestDeployment(t)
+	call := client.Call("events", "capture", map[string]any{
+		"name": "maker/" + legacyID, "digests": []string{fmt.Sprintf("%.16x", sha256.Sum256([]byte("urn:example:pack")))},
+		"record": fmt.Sprintf(`{"format":%q,"text":%q}`, epcis.FormatJSON, event),
+	})
+	_, err := d.maker.Submit(t.Context(), client.Transaction{Collection: "maker", Operations: []client.Operation{call}})
+	requireNoError(t, err)
+	checkSingleEvent := func() {
+		t.Helper()
+		if stdout, stderr := d.runAsMaker(t, "trace", "urn:example:pack"); strings.Count(stdout, "ObjectEvent") != 1 {
+			t.Fatalf("the trace is %q with the warnings %q, expected one event", stdout, stderr)
+		}
+	}
+	checkSingleEvent()
+	respelled := strings.Replace(event, "26.0", "26", 1)
+	d.runAsMaker(t, "capture", "maker", writeFile(t, respelled))
+	checkSingleEvent()
+	d.runAsMaker(t, "capture", "maker", writeFile(t, `{"errorDeclaration":{"declarationTime":"2026-03-02T00:00:00Z"},`+respelled[1:]))
+	stdout, _, err := runVaccine("trace", "urn:example:pack", "--as", "maker", "--dir", d.Directory)
+	if err == nil || !strings.Contains(err.Error(), "holds no event") {
+		t.Errorf("after the retraction the trace is %q with the error %v, expected no event", stdout, err)
+	}
+}

@@ -1,0 +1,33 @@
+// Command sampler explains a benchmark run on separate Linux machines.
+//
+// On each node's machine, "sampler record" notes the CPU time, memory, traffic and stage latencies of every phase of
+// the workload. "sampler summarize" prints the collected records as one table per phase.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+)
+
+func main() {
+	err := errors.New("usage: sampler record FLAGS, or sampler summarize [-traffic] FILE")
+	if len(os.Args) > 1 && os.Args[1] == "record" {
+		err = recordPhases(os.Args[2:])
+	} else if len(os.Args) > 1 && os.Args[1] == "summarize" {
+		err = summarizeRecords(os.Args[2:])
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "sampler:", err)
+		os.Exit(1)
+	}
+}
+
+// record holds one node's figures for one phase, by name.
+type record struct {
+	Node, Phase string
+	Figures     map[string]float64
+}
+
+// trafficPrefix starts the names of the figures per message type.
+const trafficPrefix = "traffic "

@@ -1,0 +1,53 @@
+package clientjson
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pinegate.example/cordon/client"
+)
+
+// invisibleDifferences lists what can distinguish two sources that look alike. Each entry applies after those before it.
+var invisibleDifferences = []struct {
+	description string
+	normalizer  *strings.Replacer
+}{
+	{"line endings (CRLF, LF or CR)", strings.NewReplacer("\r\n", "\n", "\r", "\n")},
+	{"a byte-order mark, and possibly line endings", strings.NewReplacer("\uFEFF", "")},
+	{"whitespace", strings.NewReplacer(" ", "", "\t", "", "\n", "")},
+}
+
+// ExplainProposals returns advice if members have approved different sources of contract, and otherwise "".
+func ExplainProposals(ctx context.Context, ledger *client.Client, collection string, contract *client.Contract) string {
+	if len(contract.Proposals) < 2 {
+		return ""
+	}
+	own, other := contract.Proposals[0], contract.Proposals[1]
+	for _, proposal := range contract.Proposals[1:] {
+		if slices.Contains(proposal.ApprovedBy, ledger.GetCompany()) {
+			own, other = proposal, contract.Proposals[0]
+		}
+	}
+	// Without the sources, the advice is only less specific.
+	difference := ""
+	ownSource, ownErr := ledger.GetContractSource(ctx, collection, own.Digest)
+	otherSource, otherErr := ledger.GetContractSource(ctx, collection, other.Digest)
+	if ownErr == nil && otherErr == nil {
+		difference = describeDifference(string(ownSource), string(otherSource))
+	}
+	return fmt.Sprintf("the source of %s that %s approved differs from that of %s%s. Every member must approve the same "+
+		"bytes; to get the latter, run: cordon contract show %s %[1]s --raw --digest %[6]s",
+		contract.Name, strings.Join(own.ApprovedBy, ", "), strings.Join(other.ApprovedBy, ", "), difference, collection, other.Digest)
+}
+
+func describeDifference(first, second string) string {
+	for _, difference := range invisibleDifferences {
+		first, second = difference.normalizer.Replace(first), difference.normalizer.Replace(second)
+		if first == second {
+			return " only in " + difference.description
+		}
+	}
+	return ""
+}

@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
+)
+
+const (
+	// A voter complains about speed only once a term has lasted for its minimum duration. That doubles
+	// with each term, and resets once a leader has been fast for stablePeriod.
+	minTermDuration = 500 * time.Millisecond
+	maxTermDuration = time.Minute
+	stablePeriod    = 10 * time.Second
+	// leadingMargin is added to twice the excess that the work of leading has caused.
+	leadingMargin = 5 * time.Millisecond
+	// A complaint about speed is repeated with a backoff between these periods.
+	minSpeedComplaintPeriod = 250 * time.Millisecond
+	maxSpeedComplaintPeriod = complaintLifetime / 2
+)
+
+// leaderSpeedState decides when a leader that still commits blocks is too slow. See journal/leader-speed.md.
+type leaderSpeedState struct {
+	turnaround   turnaroundMonitor
+	termDuration timing.Backoff
+	repetition   timing.Backoff
+	// slowAt is when the leader was last found slow, or when its term started.
+	termStartedAt, slowAt time.Time
+	// outlierTerm is the last term with a commit whose leader was an outlier, at outlierAt.
+	outlierTerm uint64
+	outlierAt   time.Time
+	// toleratedExcess is positive if the work of leading explains that much of this leader's round trip.
+	toleratedExcess time.Duration
+}
+
+func (r *Replica) initializeLeaderSpeed() {
+	r.speed = leaderSpeedState{
+		turnaround:   newTurnaroundMonitor(),
+		termDuration: timing.Backoff{Initial: minTermDuration, Max: maxTermDuration},
+		repetition:   timing.Backoff{Initial: minSpeedComplaintPeriod, Max: maxSpeedComplaintPeriod},
+	}
+}
+
+func (s *leaderSpeedState) resetTermDurationIfStable(now time.Time) {
+	if timing.GetRemaining(stablePeriod, s.slowAt, now) == 0 {
+		s.termDuration.Reset()
+	}
+}
+
+// startTerm counts every term that had a commit, whatever ended it, so that all voters back off together.
+func (s *leaderSpeedState) startTerm(now time.Time, hadCommit bool) {
+	s.resetTermDurationIfStable(now)
+	if hadCommit {
+		s.termDuration.IncreaseDelay()
+	}
+	s.termStartedAt, s.slowAt, s.toleratedExcess = now, now, 0
+	s.repetition.Reset()
+	s.turnaround.startTerm()
+}
+
+// TimeBatch may measure how long the leader takes to commit a batch that this voter got from sender. The voter
+// must just have sent the leader all that it needs to order the batch. blockInterval is the pacing that an
+// honest leader may be applying.
+func (r *Replica) TimeBatch(sender ledger.NodeID, digest ledger.Hash, blockInterval time.Duration) {
+	if r.IsVoting() && r.GetLeader() != r.Self {
+		r.speed.turnaround.startSample(sender, digest, blockInterval, r.env.Now())
+	}
+}
+
+// isLeaderOutlier reports whether the leader's round trip is slow, and another orderer would do better. If
+// a leader becomes slow just after it has replaced a slow one, the cause is the work of leading.
+func (r *Replica) isLeaderOutlier() bool {
+	s, leader := &r.speed, r.GetLeader()
+	if isSlow := r.Speeds.IsSlow(leader); !isSlow || r.rules.Term > r.getCommittedTerm() {
+		return isSlow
+	}
+	now, excess := r.env.Now(), r.Speeds.GetExcess(leader)
+	followsOutlier := s.outlierTerm < r.rules.Term && timing.GetRemaining(stablePeriod, s.outlierAt, now) > 0
+	if followsOutlier && s.toleratedExcess == 0 {
+		s.toleratedExcess = 2*excess + leadingMargin
+	}
+	if s.toleratedExcess > 0 && excess <= s.toleratedExcess+r.Speeds.GetRoundTrip() {
+		return false
+	}
+	s.outlierTerm, s.outlierAt = r.rules.Term, now
+	return true
+}
+
+// checkLeaderSpeed complains about a leader that is slower than its cluster's other orderers, or that delays batches.
+func (r *Replica) checkLeaderSpeed() {
+	s := &r.speed
+	isOutlier := r.isLeaderOutlier()
+	if !isOutlier && !s.turnaround.isSlow {
+		return
+	}
+	s.turnaround.isSlow = false
+	now := r.env.Now()
+	s.resetTermDurationIfStable(now)
+	s.slowAt = now
+	// A slow successor is skipped at once. Of more successors than may be faulty, each gets its timeout.
+	failedTermCount := r.rules.Term - r.getCommittedTerm()
+	switch {
+	case failedTermCount > uint64(r.committee.countSeats()*r.committee.faults):
+	case failedTermCount == 0 && timing.GetRemaining(s.termDuration.GetDelay(), s.termStartedAt, now) > 0:
+	case timing.GetRemaining(s.repetition.GetDelay(), r.complainedAt, now) > 0:
+	default:
+		if r.complainedAt.IsZero() {
+			r.env.Logger().Info("slow leader", "collection", r.Collection.Name,
+				"leader", r.Directory.FormatNodeName(r.GetLeader()), "by_round_trip", isOutlier)
+		}
+		s.repetition.IncreaseDelay()
+		r.Complain()
+	}
+}

@@ -1,0 +1,72 @@
+package daemon_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/damagetest"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/transport/transporttest"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// writeColdData fills a table of Pebble, or the indexed part of a value log, with several scrub steps of values.
+func (n testNode) writeColdData(isInValueLog bool) {
+	nodeConfig := require.Value(config.LoadNodeConfig(n.getPath("config.json")))
+	collection := uint64(require.Value(ledger.NewDirectory(nodeConfig.Directory, crypto.NewSuite())).Collections[0].ID)
+	options := pebblekv.RecordOptions()
+	options.MemTableBytes = 64 << 20
+	backend := require.Value(pebblekv.Open(n.getPath("data"), options))
+	store := records.NewStoreWithLimits(backend, records.Limits{MemtableBytes: 384 << 10})
+	var entries kv.Batch
+	for position := uint64(1); position <= 6; position++ {
+		write := &wire.RecordWrite{Key: []byte{0xf0, byte(position / 3)}, Position: position, Data: make([]byte, 512<<10)}
+		if isInValueLog {
+			requireNoError(n.t, store.Update(collection, func(batch *records.Batch) { batch.PutWrites(position, []*wire.RecordWrite{write}) }))
+		} else {
+			entries.Set(write.Key, position, write.Data)
+		}
+	}
+	for store.NeedsMaintenance() {
+		requireNoError(n.t, store.Maintain())
+	}
+	requireNoError(n.t, errors.Join(backend.Apply(&entries), backend.Close()))
+	// A start moves the write-ahead log into tables.
+	requireNoError(n.t, require.Value(pebblekv.Open(n.getPath("data"), options)).Close())
+}
+
+func TestScrubFindsDamageThatNothingReads(t *testing.T) {
+	for pattern, id := range map[string]ledger.NodeID{"*.sst": maker.Orderer(0), "values-*": maker.Executor(0)} {
+		n := provisionNode(t, id)
+		n.writeColdData(id.Role() == ledger.RoleExecutor)
+		requireNoError(t, damagetest.NewBitFlip(90).Apply(require.Value(filepath.Glob(n.getPath("data/" + pattern)))[0]))
+		isQuarantined := func() bool { return len(require.Value(filepath.Glob(n.getPath("data.corrupt-*")))) > 0 }
+		if n.stopProcess(n.startProcess(noFault)); isQuarantined() {
+			t.Fatalf("the damage to %s was found without a scrub", pattern)
+		}
+		process := n.startProcess(immediateScrub)
+		transporttest.WaitUntil(t, "the store is quarantined", isQuarantined)
+		n.stopProcess(process)
+	}
+}
+
+func TestNodeStopsInsteadOfKeepingNinthCorruptStore(t *testing.T) {
+	n := provisionNode(t, maker.Orderer(0))
+	n.writeMarker()
+	for index := range 8 {
+		requireNoError(t, os.Mkdir(n.getPath(fmt.Sprint("data.corrupt-", index)), 0o700))
+	}
+	// The second failure shows that the first kept the store.
+	for range 2 {
+		n.expectFailure(corruptReadFault, "8 corrupt stores")
+	}
+}

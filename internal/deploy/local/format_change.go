@@ -1,0 +1,116 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/company"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/durable"
+)
+
+// upgradeDirectoryName holds the messages and updates of a format change, and exists until that is complete.
+const upgradeDirectoryName = "upgrade"
+
+// UpgradeFormat does for every company what docs/upgrade.md asks of its operator, if a collection has an earlier
+// format. The orderers then commit the format change. A call after an interruption continues with the remaining steps.
+func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err error) {
+	workDirectory := filepath.Join(d.Directory, upgradeDirectoryName)
+	if durable.IsAbsent(workDirectory) {
+		if isApproved, err := d.isFormatApproved(); isApproved || err != nil {
+			return false, err
+		}
+	}
+	// A company replaces its message key in each agreement, so its partners' copies of its manifest may be stale.
+	exchangeDirectory := filepath.Join(workDirectory, "exchange")
+	for _, name := range d.Spec.Companies {
+		if err := d.useCompany(name, func(directory *company.Directory) error {
+			return directory.PublishManifest(exchangeDirectory)
+		}); err != nil {
+			return false, err
+		}
+	}
+	for _, sender := range d.Spec.Companies {
+		if err := d.exchangeKeys(exchangeDirectory, sender); err != nil {
+			return false, fmt.Errorf("approve the format change: %w", err)
+		}
+	}
+	for _, name := range d.Spec.Companies {
+		if err := d.updateCompany(ctx, name, filepath.Join(workDirectory, "updates-"+name)); err != nil {
+			return false, fmt.Errorf("update the nodes for the format change: %w", err)
+		}
+	}
+	return true, os.RemoveAll(workDirectory)
+}
+
+// isFormatApproved reads the configuration of one node of each company.
+func (d *Deployment) isFormatApproved() (bool, error) {
+	for _, node := range slices.CompactFunc(slices.Clone(d.Nodes), func(a, b Node) bool { return a.Company == b.Company }) {
+		nodeConfig, err := config.ReadNodeConfig(node.GetConfigPath())
+		if err != nil {
+			return false, err
+		}
+		directory, err := ledger.NewDirectory(nodeConfig.Directory, crypto.NewSuite())
+		if err != nil {
+			return false, fmt.Errorf("%s: %w", node.GetConfigPath(), err)
+		}
+		if slices.ContainsFunc(directory.Collections, func(c *ledger.Collection) bool { return !c.IsFormatApproved() }) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// exchangeKeys makes sender propose its new keys, and every recipient accept them.
+func (d *Deployment) exchangeKeys(exchangeDirectory, sender string) error {
+	err := d.useCompany(sender, func(directory *company.Directory) error {
+		_, err := directory.UpgradeCollections(exchangeDirectory)
+		return err
+	})
+	for _, recipient := range d.Spec.Companies {
+		if err != nil {
+			break
+		}
+		err = d.useCompany(recipient, func(directory *company.Directory) (err error) {
+			if directory.HasKeyMessage(exchangeDirectory, sender) {
+				_, err = directory.AcceptKeys(exchangeDirectory, sender)
+			}
+			return err
+		})
+	}
+	return err
+}
+
+func (d *Deployment) updateCompany(ctx context.Context, name, updateDirectory string) error {
+	if durable.IsAbsent(updateDirectory) {
+		if err := d.useCompany(name, func(directory *company.Directory) error {
+			_, err := directory.WriteUpdates(company.UpdateOptions{OutputDirectory: updateDirectory})
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	if _, err := d.ApplyUpdates(ctx, updateDirectory); !errors.Is(err, errNoUpdate) {
+		return err
+	}
+	return nil
+}
+
+// useCompany calls use with the locked directory of the named company.
+func (d *Deployment) useCompany(name string, use func(*company.Directory) error) error {
+	directory, err := company.Open(d.GetCompanyDirectory(name))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := use(directory); err != nil {
+		return fmt.Errorf("company %s: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package update
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/keyring"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// checkConsistency returns an error if changes, whose directory is later, omits or contradicts something that the node
+// holds. A company directory only ever gains collections, approvals and generations of keys, so such an update comes
+// from an old copy of it. The revision does not show that, because the copy counts on from its own.
+func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory) error {
+	earlier, err := ledger.NewDirectory(current.Directory, crypto.NewSuite())
+	if err != nil {
+		return err
+	}
+	if !proto.Equal(current.Directory.Parameters, changes.Directory.Parameters) {
+		return errors.New("it has other consortium parameters than the node")
+	}
+	for _, err := range []error{
+		checkCollectionsKept(earlier, later),
+		checkCompaniesKept(current.Directory.Companies, changes.Directory.Companies),
+		checkSecretsKept(current.CollectionSecrets, changes.CollectionSecrets, earlier),
+	} {
+		if err != nil {
+			return explainOldCopy(err)
+		}
+	}
+	return nil
+}
+
+func explainOldCopy(cause error) error {
+	return fmt.Errorf("%w, so it was written from an old copy of the company directory; "+
+		"apply it to no node, and restore the latest copy", cause)
+}
+
+func checkCollectionsKept(earlier, later *ledger.Directory) error {
+	for _, held := range earlier.Collections {
+		updated := later.FindCollection(held.ID)
+		if updated == nil || updated.GenesisHash != held.GenesisHash {
+			return fmt.Errorf("it lacks the node's descriptor of collection %q", held.Name)
+		}
+		for _, approval := range held.Approvals {
+			isKept := slices.ContainsFunc(updated.Approvals, func(other *ledger.Approval) bool {
+				isLaterSeat := approval.Seat != nil && other.Seat.GetRevision() > approval.Seat.Revision
+				return isLaterSeat || bytes.Equal(other.Encoded, approval.Encoded)
+			})
+			if !isKept {
+				return fmt.Errorf("it lacks the node's approval of %s in collection %q", describeChange(approval.Change), held.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func describeChange(change *ledger.Change) string {
+	switch {
+	case change.KeyEpoch != 0:
+		return fmt.Sprintf("key epoch %d", change.KeyEpoch)
+	case change.Seat != nil:
+		return fmt.Sprintf("seat revision %d", change.Seat.Revision)
+	default:
+		return "a dependency"
+	}
+}
+
+func checkCompaniesKept(earlier, later []*wire.Company) error {
+	for _, held := range earlier {
+		index := slices.IndexFunc(later, func(company *wire.Company) bool { return company.Id == held.Id })
+		if index < 0 || !bytes.Equal(later[index].AuthorityKey, held.AuthorityKey) ||
+			!bytes.Equal(later[index].TlsAuthority, held.TlsAuthority) || len(later[index].Clusters) != len(held.Clusters) {
+			return fmt.Errorf("it lacks the node's keys of company %q", held.Name)
+		}
+		updated := later[index]
+		if !extendsOrdererKeys(held, updated) {
+			return fmt.Errorf("it lacks the replacement of an orderer of %q", held.Name)
+		}
+		for shard, keys := range held.Clusters {
+			if !extendsShareKeys(keys, updated.Clusters[shard]) {
+				return fmt.Errorf("it lacks share generation %d of shard %d of %q", keys.ShareGeneration, shard, held.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// extendsOrdererKeys reports whether updated has the retired keys of held, and has kept or retired each current one.
+func extendsOrdererKeys(held, updated *wire.Company) bool {
+	retiredCount := len(held.RetiredKeys)
+	isEqual := func(a, b *wire.RetiredKey) bool { return proto.Equal(a, b) }
+	if len(updated.RetiredKeys) < retiredCount || !slices.EqualFunc(held.RetiredKeys, updated.RetiredKeys[:retiredCount], isEqual) {
+		return false
+	}
+	for shard, cluster := range held.Clusters {
+		for index, key := range cluster.OrdererKeys {
+			isRetired := slices.ContainsFunc(updated.RetiredKeys, func(retired *wire.RetiredKey) bool { return bytes.Equal(retired.Key, key) })
+			if !isRetired && !bytes.Equal(updated.Clusters[shard].OrdererKeys[index], key) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func extendsShareKeys(held, updated *wire.ClusterKeys) bool {
+	if !bytes.Equal(held.ReleaseKey, updated.ReleaseKey) || updated.ShareGeneration < held.ShareGeneration {
+		return false
+	}
+	return updated.ShareGeneration > held.ShareGeneration || slices.EqualFunc(held.ShareKeys, updated.ShareKeys, bytes.Equal)
+}
+
+// checkSecretsKept relies on every update of an executor naming all key epochs but the first.
+func checkSecretsKept(earlier, later []*wire.CollectionSecret, directory *ledger.Directory) error {
+	for _, held := range earlier {
+		updated := keyring.FindSecret(later, held.GetCollection(), held.GetKeyEpoch())
+		isOmitted := updated == nil && held.GetKeyEpoch() > 0
+		if isOmitted || keyring.HasKey(updated) && !proto.Equal(updated, held) {
+			return fmt.Errorf("it lacks the node's key of key epoch %d in collection %q",
+				held.GetKeyEpoch(), directory.FormatCollectionName(ledger.CollectionID(held.GetCollection())))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package apply
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// An outcome record or a read marker is absent for a block whose log time exceeds its expiry. The store drops it from its
+// index once this cluster has no such earlier block left to execute. A sibling shard may lag by any amount, and still ask
+// for the values of an earlier cross section. That answer must not depend on the index. A block therefore writes a
+// load record, in records.NamespaceExchange, for each unexpired record that its cross section loads: it has the same
+// key, the section's first position, and as its data the position of the loaded record. Only a repetition causes one.
+
+// hideExpired replaces the loaded values that are expired for the section's block.
+func (s *Snapshot) hideExpired(keys []plan.Key, values []*wire.Value) {
+	for index, value := range values {
+		switch {
+		case keys[index].Space != plan.SpaceExpiring || !value.Exists:
+		case records.IsExpired(value.Data, s.logSeconds):
+			values[index] = unwrittenValue
+		case s.unexpiredPositions != nil:
+			s.unexpiredPositions[string(keys[index].Name)] = value.Position
+		}
+	}
+}
+
+// loadUnexpiredRecord returns an expiring record as a block with the log time logSeconds reads it at position.
+func (l Loader) loadUnexpiredRecord(name []byte, position, logSeconds uint64) (records.Value, error) {
+	stored, err := l.Store.GetRecord(uint64(l.Collection), records.NamespaceExpiring, name, position)
+	if err == nil {
+		err = l.Store.CheckExpiryHorizon(uint64(l.Collection), logSeconds)
+	}
+	if err != nil || records.IsExpired(stored.Data, logSeconds) {
+		return records.Value{}, err
+	}
+	return stored, nil
+}
+
+// addLoadRecords writes the load records of a cross section that has loaded keys from state.
+func (r *Run) addLoadRecords(keys []plan.Key, state Snapshot) {
+	if len(state.unexpiredPositions) == 0 {
+		return
+	}
+	sectionStart := r.Block.Header.GetSectionStart(r.Block.ShardCount)
+	for _, key := range keys {
+		if position, found := state.unexpiredPositions[string(key.Name)]; found && key.Space == plan.SpaceExpiring {
+			r.addWrite(records.NamespaceExchange, key.Name, sectionStart, binary.AppendUvarint(nil, position))
+		}
+	}
+}
+
+// reloadExpiring sets the values of the expiring keys to what the executed cross section after position has loaded.
+func (l Loader) reloadExpiring(keys []plan.Key, values []*wire.Value, position uint64) error {
+	for index, key := range keys {
+		if key.Space != plan.SpaceExpiring {
+			continue
+		}
+		loadRecord, err := l.Store.GetRecord(uint64(l.Collection), records.NamespaceExchange, key.Name, position+1)
+		values[index] = unwrittenValue
+		if err == nil && loadRecord.Position == position+1 {
+			loadedPosition, _ := binary.Uvarint(loadRecord.Data)
+			values[index], err = l.loadExpiringVersion(key.Name, loadedPosition)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadExpiringVersion returns the version of an expiring record that was written at position.
+func (l Loader) loadExpiringVersion(name []byte, position uint64) (*wire.Value, error) {
+	indexed, err := l.Store.GetRecord(uint64(l.Collection), records.NamespaceExpiring, name, position)
+	if err != nil || indexed.Position == position {
+		return &wire.Value{Exists: true, Data: indexed.Data, Position: position}, err
+	}
+	writes, err := l.loadWritesOfPosition(position)
+	if err != nil {
+		return nil, err
+	}
+	for _, write := range writes {
+		isExpiring := records.Namespace(write.Namespace) == records.NamespaceExpiring
+		if isExpiring && write.Position == position && bytes.Equal(write.Key, name) {
+			return &wire.Value{Exists: true, Data: bytes.Clone(write.Data), Position: position}, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: no block record has the expiring record of position %d", kv.ErrCorrupt, position)
+}
+
+// loadWritesOfPosition returns the writes of the block with position, by a binary search of the stored block records.
+func (l Loader) loadWritesOfPosition(position uint64) ([]*wire.RecordWrite, error) {
+	// The height in a request is untrusted, so it does not bound the search.
+	low, high := uint64(1), uint64(math.MaxInt64)
+	for low < high {
+		middle := high - (high-low)/2
+		header, found, err := l.loadHeader(middle)
+		if err != nil {
+			return nil, err
+		}
+		if found && header.FirstPosition <= position {
+			low = middle
+		} else {
+			high = middle - 1
+		}
+	}
+	encoded, _, err := l.Store.GetBlock(uint64(l.Collection), low)
+	var record wire.BlockRecord
+	if err == nil && record.UnmarshalVTUnsafe(encoded) != nil {
+		err = fmt.Errorf("%w: record of block %d", kv.ErrCorrupt, low)
+	}
+	return record.Writes, err
+}
+
+// loadHeader returns the header of the stored block at height, without its derived fields.
+func (l Loader) loadHeader(height uint64) (header *ledger.Header, found bool, err error) {
+	encoded, found, err := l.Store.GetBlockWithoutWrites(uint64(l.Collection), height)
+	if err != nil || !found {
+		return nil, false, err
+	}
+	var record wire.BlockRecord
+	header = &ledger.Header{}
+	if record.UnmarshalVTUnsafe(encoded) != nil || header.UnmarshalVTUnsafe(record.Header) != nil {
+		return nil, false, fmt.Errorf("%w: header of block %d", kv.ErrCorrupt, height)
+	}
+	return header, true, nil
+}

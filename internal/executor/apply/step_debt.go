@@ -1,0 +1,97 @@
+package apply
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// The rate limit of a client's steps, a leaky bucket over log time. A client has one
+// debt for each shard's sections, and one for the cross sections. See journal/contracts.md.
+const (
+	// FreeSteps is what a transaction may use whatever the debt. Only further steps add to it.
+	FreeSteps = 4_000
+	// stepsPerSecond is the rate at which a debt decreases.
+	stepsPerSecond = 4_000_000
+	StepDuration   = time.Second / stepsPerSecond
+	// MaxDebtSteps is the debt from which a client gets only FreeSteps. Below it a transaction gets all
+	// that the block allows, since parts of the remainder could be too small for any call to complete.
+	MaxDebtSteps = 6_000_000
+)
+
+// debtValueBytes is the size of a debt record: the log time at which the debt reaches zero, in big-endian nanoseconds.
+const debtValueBytes = 8
+
+// executeWithinRate runs an admitted transaction with the steps that both the block and its client's debt allow.
+func (r *Run) executeWithinRate(s *sectionRun, t *plan.Transaction) (contract.Effect, error) {
+	debt := s.findDebt(t)
+	if debt == nil {
+		// Most transactions end here, and neither read nor write a debt.
+		effect, err := r.executeBody(s, t, FreeSteps)
+		if err != nil || s.IsCross || effect.Result.Reason != wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED {
+			return effect, err
+		}
+		// The transaction runs again, and only that run counts against the section.
+		s.usedSteps -= r.environment.UsedSteps
+		if debt, err = r.loadShardDebt(s, t); err != nil {
+			return effect, err
+		}
+	}
+	nowNs := r.Block.Header.GetLogTimeNs()
+	repaidAtNs := nowNs
+	if debt.Exists {
+		if len(debt.Data) != debtValueBytes {
+			return contract.Effect{}, fmt.Errorf("%w: step debt of %d bytes", kv.ErrCorrupt, len(debt.Data))
+		}
+		repaidAtNs = max(nowNs, int64(binary.BigEndian.Uint64(debt.Data)))
+	}
+	if time.Duration(repaidAtNs-nowNs) >= MaxDebtSteps*StepDuration {
+		return r.executeBody(s, t, FreeSteps)
+	}
+	effect, err := r.executeBody(s, t, script.MaxSteps)
+	if chargedSteps := r.environment.UsedSteps - FreeSteps; chargedSteps > 0 {
+		r.storeDebt(s, t, repaidAtNs+int64(chargedSteps)*int64(StepDuration))
+	}
+	return effect, err
+}
+
+// findDebt returns the debt record of t's client, or nil if the section has not loaded it for t.
+func (s *sectionRun) findDebt(t *plan.Transaction) *wire.Value {
+	if t.DebtSlot != plan.NoSlot {
+		return s.values[t.DebtSlot]
+	}
+	return s.shardDebts[t.Opened.ClientHash]
+}
+
+func (r *Run) loadShardDebt(s *sectionRun, t *plan.Transaction) (*wire.Value, error) {
+	data, exists, err := r.loader.newSystemLoader(r.Block.Header.FirstPosition - 1)(plan.BuildShardDebtKey(t.Opened))
+	if err != nil {
+		return nil, fmt.Errorf("load step debt: %w", err)
+	}
+	if s.shardDebts == nil {
+		s.shardDebts = map[ledger.Hash]*wire.Value{}
+	}
+	debt := &wire.Value{Exists: exists, Data: data}
+	s.shardDebts[t.Opened.ClientHash] = debt
+	return debt, nil
+}
+
+// storeDebt is outside the write budget, which a client could exhaust to avoid the charge.
+// The steps of a block bound these writes to a few megabytes.
+func (r *Run) storeDebt(s *sectionRun, t *plan.Transaction, repaidAtNs int64) {
+	debt := &wire.Value{Exists: true, Data: binary.BigEndian.AppendUint64(nil, uint64(repaidAtNs)), Position: t.Position}
+	if s.IsCross {
+		r.setValue(s, t.DebtSlot, debt)
+		return
+	}
+	s.shardDebts[t.Opened.ClientHash] = debt
+	r.addWrite(records.NamespaceSystem, plan.BuildShardDebtKey(t.Opened), debt.Position, debt.Data)
+}

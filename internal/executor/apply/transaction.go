@@ -1,0 +1,180 @@
+package apply
+
+import (
+	"fmt"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func (r *Run) executeSection(s *sectionRun) error {
+	for index := range s.Transactions {
+		t := &s.Transactions[index]
+		if t.IsOutsideSlice {
+			continue
+		}
+		answer, err := r.executeTransaction(s, t)
+		if err != nil {
+			return err
+		}
+		if t.Opened.Submission.GetReplyingCluster() == r.state.cluster {
+			// Applying the budget now releases the results of calls, which alias no loaded value.
+			r.replyBudget.ChargeReply(&answer)
+			r.Answers = append(r.Answers, answer)
+		}
+	}
+	r.storeMarkers(s)
+	return nil
+}
+
+func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, error) {
+	if !t.IsAdmitted() {
+		return buildNotExecuted(t, t.Rejection), nil
+	}
+	// This precedes the outcome record, whose values a revoked client must not read again.
+	if r.state.revocations.isRevoked(t.Opened) {
+		return buildNotExecuted(t, wire.Reason_REASON_UNAUTHORIZED), nil
+	}
+	if record := s.findRepeatRecord(t); record == nil {
+		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
+	} else if record.Exists {
+		return answerRepetition(t, record, r.hasFormat1Outcome(s, t))
+	}
+	var effect contract.Effect
+	switch loadedBytes, isComplete := r.collectArguments(s, t); {
+	case t.HasInvalidRead:
+		effect.Result = buildRefusal(wire.Reason_REASON_NOT_A_DEPENDENCY)
+	case loadedBytes > contract.MaxLoadedBytes && !r.environment.IsFormat1:
+		effect.Result = buildRefusal(wire.Reason_REASON_RESULT_TOO_LARGE)
+		effect.Result.Message = fmt.Sprintf("the values that the transaction reads exceed %d bytes", contract.MaxLoadedBytes)
+	case !isComplete:
+		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
+	default:
+		var err error
+		if effect, err = r.executeWithinRate(s, t); err != nil {
+			return Answer{}, err
+		}
+	}
+	switch {
+	case t.RepeatSlot == plan.NoSlot || !contract.IsRecorded(effect.Result):
+	case t.Body.IsReadOnly():
+		r.setReadMarker(s, t)
+	case !r.applyWrites(s, t, &effect):
+		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
+	}
+	return Answer{t, effect.Result, t.Position}, nil
+}
+
+// collectArguments sets r.arguments to the values of t's keys, and returns the size of the loaded data that t needs.
+func (r *Run) collectArguments(s *sectionRun, t *plan.Transaction) (loadedBytes int, isComplete bool) {
+	r.arguments, isComplete = r.arguments[:0], true
+	for index, slot := range t.Slots {
+		value := s.values[slot]
+		r.arguments = append(r.arguments, value)
+		switch need := plan.ComputeNeed(&t.Body.Keys[index], r.environment.IsFormat1); {
+		case need == plan.NeedNothing && !r.environment.IsFormat1:
+		case !isLoaded(value, need):
+			isComplete = false
+		case need == plan.NeedData:
+			loadedBytes += len(value.Data)
+		}
+	}
+	return loadedBytes, isComplete
+}
+
+// executeBody runs an admitted transaction on r.arguments with at most maxSteps, and changes no record.
+func (r *Run) executeBody(s *sectionRun, t *plan.Transaction, maxSteps int) (effect contract.Effect, err error) {
+	env := &r.environment
+	env.Position, env.Caller, env.Steps, env.UsedSteps = t.Position, t.Opened.GetCredential(), min(
+		maxSteps,
+		s.getBlockSteps(t),
+	), 0
+	switch {
+	case t.Body.Query != nil:
+		effect.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED} // The page is computed when the block is signed.
+	case t.Body.Revocation != nil:
+		effect.Result = r.applyRevocation(t)
+	case t.Body.Approval != nil:
+		var hasMarkers bool
+		if effect, hasMarkers = r.executeApproval(s, t); !hasMarkers {
+			effect.Result = buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE).Result
+		}
+	case t.Body.Inspection != nil:
+		effect.Result, err = t.Body.Inspect(env, r.loader.newSystemLoader(r.Block.Header.FirstPosition-1))
+	default:
+		effect.Result, effect.Writes = t.Body.Execute(env, r.arguments)
+	}
+	s.usedSteps += env.UsedSteps
+	return effect, err
+}
+
+// getBlockSteps returns the most steps that the block allows t.
+func (s *sectionRun) getBlockSteps(t *plan.Transaction) int {
+	steps := int(t.Steps)
+	if !s.IsCross {
+		steps = max(steps, plan.SectionSteps-s.usedSteps)
+	}
+	return min(steps, script.MaxSteps)
+}
+
+// applyWrites applies effect and the outcome record, unless they exceed the write budget.
+func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.Effect) bool {
+	encodedOutcome := r.encodeOutcome(t, effect.Result)
+	byteCount := valueChargeBytes + len(s.Keys[t.RepeatSlot].Name) + len(encodedOutcome)
+	for _, write := range effect.Writes {
+		byteCount += valueChargeBytes + len(t.Body.Keys[write.KeyIndex].Name) + len(write.Value.Data)
+	}
+	for _, record := range effect.SystemRecords {
+		byteCount += valueChargeBytes + len(record.Key) + len(record.Data)
+	}
+	if !r.takeWriteBytes(s, t, byteCount) {
+		return false
+	}
+	hasOwnWrite := false
+	for _, write := range effect.Writes {
+		if slot := t.Slots[write.KeyIndex]; r.setValue(s, slot, write.Value) {
+			hasOwnWrite = true
+			r.updateMarkers(s, s.Keys[slot].Name, t.Position)
+		}
+	}
+	if effect.Registry != nil {
+		r.applyApproval(t, effect)
+	}
+	// The change feed has the transaction on each shard that it writes, and with events also on its home shard.
+	if isHomeShard := r.setRepeatRecord(s, t, encodedOutcome); hasOwnWrite || isHomeShard && len(effect.Result.Events) > 0 {
+		r.changes.AddTransaction(
+			t.Position,
+			t.Opened.Submission.Envelope.Company,
+			t.Opened.GetCredential().ClientName,
+			effect.Result.Events,
+		)
+	}
+	return true
+}
+
+// setValue reports whether this shard stores the slot's key.
+func (r *Run) setValue(s *sectionRun, slot int32, value *wire.Value) (isStored bool) {
+	s.values[slot] = value
+	return r.writeValue(&s.Keys[slot], value)
+}
+
+// writeValue is setValue for a value that no later transaction of the section reads.
+func (r *Run) writeValue(key *plan.Key, value *wire.Value) (isStored bool) {
+	if int(key.Shard) != r.Block.Shard {
+		return false
+	}
+	r.writes.appendWrite(&wire.RecordWrite{
+		Namespace: uint32(key.Space.GetNamespace()), Key: key.Name, Position: value.Position, Deleted: !value.Exists, Data: value.Data,
+	})
+	return true
+}
+
+func buildRefusal(reason wire.Reason) *wire.Result {
+	return &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: reason}
+}
+
+func buildNotExecuted(t *plan.Transaction, reason wire.Reason) Answer {
+	return Answer{Transaction: t, Result: &wire.Result{Verdict: wire.Verdict_VERDICT_NOT_EXECUTED, Reason: reason}}
+}

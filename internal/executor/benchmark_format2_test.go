@@ -1,0 +1,35 @@
+package executor
+
+import (
+	"bytes"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func init() {
+	// The SDK converges on about these reservations.
+	adjustBenchmarkDraft = func(draft *submission.Draft) {
+		integerCount, recordCount := draft.Transactions[0].CountReturnedValues()
+		draft.ResultBytes = []int{12 + 32*integerCount + (*benchmarkValueBytes*9/8+32)*recordCount}
+	}
+	streamBenchmarkBatches = separateBatches
+}
+
+func buildStreamedMessage(collection uint64, batch *ledger.Batch) *wire.Message {
+	streamed := &wire.StreamedBatch{Batch: batch.Encoded, Digest: bytes.Clone(batch.Digest[:]), Origin: uint32(batch.Origin)}
+	return &wire.Message{Collection: collection, Body: &wire.Message_StreamedBatch{StreamedBatch: streamed}}
+}
+
+// separateBatches replaces all batches of a delivery by their digests, and returns the messages that stream them.
+func separateBatches(message *wire.Message, batches []*ledger.Batch) (streamed []*wire.Message) {
+	delivery := message.GetDelivery()
+	clear(delivery.ShardBatches)
+	clear(delivery.CrossBatches)
+	for _, batch := range batches {
+		delivery.OmittedDigests = append(delivery.OmittedDigests, batch.Digest[:]...)
+		streamed = append(streamed, buildStreamedMessage(message.Collection, batch))
+	}
+	return streamed
+}

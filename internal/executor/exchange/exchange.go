@@ -1,0 +1,242 @@
+package exchange
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
+	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	minTimeout = 250 * time.Millisecond
+	maxTimeout = 2 * time.Second
+	// MaxEarlyBytes bounds one sibling's values for the blocks after the next one.
+	MaxEarlyBytes         = 16 << 20
+	earlyValueChargeBytes = 1 << 10
+)
+
+// sibling is an executor of another shard of this company.
+type sibling struct {
+	// values holds its values by height, and byteCount is their charge.
+	values    map[uint64]receivedValues
+	byteCount int
+	// executedHeight is its latest unverified claim.
+	executedHeight uint64
+	requests       requestQueue
+}
+
+type receivedValues struct {
+	encoded     []byte
+	isReplanned bool
+}
+
+func (s *sibling) findValues(b *plan.Block) (encoded []byte, found bool) {
+	values, found := s.values[b.Header.Height]
+	return values.encoded, found && values.isReplanned == b.Cross.IsReplanned
+}
+
+func (s *sibling) dropValues(height uint64) {
+	if values, found := s.values[height]; found {
+		s.byteCount -= earlyValueChargeBytes + len(values.encoded)
+		delete(s.values, height)
+	}
+}
+
+// pushedValues are this executor's values for one block's slice at shard.
+type pushedValues struct {
+	shard  int
+	values *wire.SliceValues
+}
+
+// Exchange is the exchange of one collection at one executor.
+type Exchange struct {
+	env        node.Env
+	parameters ledger.Parameters
+	collection *ledger.Collection
+	cluster    ledger.ClusterID
+	storage    Storage
+	throttle   *peers.Throttle
+	// executors and siblings are indexed by shard and executor index.
+	executors [][]ledger.NodeID
+	siblings  [][]sibling
+
+	// baseHeight is the last block whose values are not needed, and storedHeight the last one that storage has.
+	baseHeight, storedHeight uint64
+	// round is the block between its two sections, if any.
+	round *plan.Block
+	// pushed holds the values that were sent for the blocks after storedHeight.
+	pushed  []pushedValues
+	timer   node.Timer
+	backoff timing.Backoff
+}
+
+// New returns the exchange of an executor of cluster that has executed the blocks through height.
+// All collections of an executor pass the same throttle.
+func New(
+	env node.Env,
+	parameters ledger.Parameters,
+	collection *ledger.Collection,
+	cluster ledger.ClusterID,
+	storage Storage,
+	throttle *peers.Throttle,
+	height uint64,
+) *Exchange {
+	e := &Exchange{
+		env: env, parameters: parameters, collection: collection, cluster: cluster, storage: storage, throttle: throttle.ShareRate(),
+		baseHeight: height, storedHeight: height, backoff: timing.Backoff{Initial: minTimeout, Max: maxTimeout},
+	}
+	for shard := range parameters.ShardCount {
+		executors := parameters.ListExecutors(ledger.ClusterID{Company: cluster.Company, Shard: shard})
+		e.executors, e.siblings = append(e.executors, executors), append(e.siblings, make([]sibling, len(executors)))
+	}
+	e.timer = env.NewTimer(e.handleTimeout)
+	return e
+}
+
+// findSibling returns nil unless id is an executor of another shard of this company.
+func (e *Exchange) findSibling(id ledger.NodeID) *sibling {
+	cluster := id.Cluster()
+	if cluster.Company != e.cluster.Company || cluster == e.cluster || id.Role() != ledger.RoleExecutor ||
+		!e.parameters.IsNode(id) {
+		return nil
+	}
+	return &e.siblings[cluster.Shard][id.Index()]
+}
+
+// StartRound pushes outgoing, which is indexed by shard, for a block whose shard section is executed.
+func (e *Exchange) StartRound(b *plan.Block, outgoing [][]byte) {
+	e.round = b
+	for shard, executors := range e.executors {
+		if b.Targets.HasShard(shard) {
+			values := &wire.SliceValues{Height: b.Header.Height, Values: outgoing[shard], Replanned: b.Cross.IsReplanned}
+			e.pushed = append(e.pushed, pushedValues{shard, values})
+			e.sendValues(values, executors...)
+		}
+	}
+	if b.Sources != 0 {
+		e.RequestOverdueValues(b)
+		e.backoff.Reset()
+		e.timer.Reset(e.backoff.GetNextDelay())
+	}
+}
+
+func (e *Exchange) sendValues(values *wire.SliceValues, receivers ...ledger.NodeID) {
+	values.ExecutedHeight = e.storedHeight
+	e.sendMessage(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_SliceValues{SliceValues: values}}, receivers...)
+}
+
+func (e *Exchange) sendMessage(message *wire.ExecutorMessage, receivers ...ledger.NodeID) {
+	e.env.Send(&wire.Message{Collection: uint64(e.collection.ID), Body: &wire.Message_Executor{Executor: message}}, receivers...)
+}
+
+// HandleValues stores a sibling's values, and reports whether they are for the current round.
+func (e *Exchange) HandleValues(from ledger.NodeID, message *wire.SliceValues) (isForRound bool) {
+	sender := e.findSibling(from)
+	if sender == nil {
+		return false
+	}
+	sender.executedHeight = message.GetExecutedHeight()
+	height, nextHeight := message.GetHeight(), e.baseHeight+1
+	if earlier, found := sender.values[height]; found {
+		// A request that preceded the block's execution may have been for its first plan.
+		if earlier.isReplanned || !message.GetReplanned() {
+			return false
+		}
+		sender.dropValues(height)
+	}
+	byteCount := sender.byteCount + earlyValueChargeBytes + len(message.GetValues())
+	if height < nextHeight || height > nextHeight && byteCount > MaxEarlyBytes {
+		return false
+	}
+	if sender.values == nil {
+		sender.values = make(map[uint64]receivedValues)
+	}
+	sender.values[height] = receivedValues{e.copyValues(from.Cluster().Shard, message), message.Replanned}
+	sender.byteCount = byteCount
+	return height == nextHeight && e.round != nil
+}
+
+// copyValues returns a copy that does not retain the frame, whose size the sender chose. Equal values share one.
+func (e *Exchange) copyValues(shard int, message *wire.SliceValues) []byte {
+	for index := range e.siblings[shard] {
+		if held := e.siblings[shard][index].values[message.Height].encoded; bytes.Equal(held, message.Values) {
+			return held
+		}
+	}
+	return bytes.Clone(message.Values)
+}
+
+// FindMissingShards returns the sources of the current round on whose values fewer than g+1 executors agree so far.
+func (e *Exchange) FindMissingShards() (missing plan.ShardSet) {
+	for shard := range e.siblings {
+		if !e.round.Sources.HasShard(shard) {
+			continue
+		}
+		if _, found := e.findAgreedValues(e.round, shard); !found {
+			missing |= 1 << shard
+		}
+	}
+	return missing
+}
+
+// CollectValues returns the agreed values of the current round by shard. No shard may be missing.
+func (e *Exchange) CollectValues() [][]byte {
+	incoming := make([][]byte, len(e.siblings))
+	for shard := range incoming {
+		if e.round.Sources.HasShard(shard) {
+			incoming[shard], _ = e.findAgreedValues(e.round, shard)
+		}
+	}
+	return incoming
+}
+
+func (e *Exchange) findAgreedValues(b *plan.Block, shard int) (values []byte, found bool) {
+	siblings := e.siblings[shard]
+	for index := range siblings {
+		if values, found = siblings[index].findValues(b); !found {
+			continue
+		}
+		matchCount := 1
+		for other := index + 1; other < len(siblings); other++ {
+			if otherValues, found := siblings[other].findValues(b); found && bytes.Equal(values, otherValues) {
+				matchCount++
+			}
+		}
+		if matchCount > e.parameters.ExecutorFaults {
+			return values, true
+		}
+	}
+	return nil, false
+}
+
+// DropThrough ends the current round, and forgets the values of the blocks through height.
+func (e *Exchange) DropThrough(height uint64) {
+	e.timer.Stop()
+	for _, siblings := range e.siblings {
+		for index := range siblings {
+			s := &siblings[index]
+			if height == e.baseHeight+1 {
+				s.dropValues(height)
+				continue
+			}
+			for storedHeight := range s.values {
+				if storedHeight <= height {
+					s.dropValues(storedHeight)
+				}
+			}
+		}
+	}
+	e.baseHeight, e.round = height, nil
+}
+
+// SetStoredHeight announces that storage has the versions of the blocks through height.
+func (e *Exchange) SetStoredHeight(height uint64) {
+	e.storedHeight = height
+	e.pushed = slices.DeleteFunc(e.pushed, func(pushed pushedValues) bool { return pushed.values.Height <= height })
+}

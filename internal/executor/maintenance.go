@@ -1,0 +1,78 @@
+package executor
+
+import (
+	"fmt"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/storage/records"
+)
+
+// computeStoreLimits sizes memtables by the checkpoint interval. A start then reads about as much of the
+// value log as it may have to execute again, and a deployment with a tiny interval exercises every merge.
+// The executors of a cluster get different sizes, so that they flush and merge at different times.
+// The others then reply for the one that is busy.
+func computeStoreLimits(parameters ledger.Parameters, self ledger.NodeID, memoryBytes int64) records.Limits {
+	limits := records.ComputeLimits(memoryBytes)
+	limits.MemtableBytes = min(limits.MemtableBytes, 2*int64(parameters.CheckpointBytes))
+	limits.MemtableBytes -= limits.MemtableBytes * int64(self.Index()) / int64(4*parameters.ExecutorCount()+1)
+	return limits
+}
+
+// maintainer runs the store's maintenance in short jobs, one at a time, so that blocks run between them.
+type maintainer struct {
+	env       node.Env
+	store     *records.Store
+	isRunning bool
+}
+
+// startIfNeeded must be called after writes to the store.
+func (m *maintainer) startIfNeeded() {
+	if m.isRunning || !m.store.NeedsMaintenance() {
+		return
+	}
+	m.isRunning = true
+	var err error
+	m.env.RunAsync(func() { err = m.store.Maintain() }, func() {
+		if err != nil {
+			m.env.Fail(fmt.Errorf("maintain the store: %w", err))
+			return
+		}
+		m.isRunning = false
+		m.startIfNeeded()
+	})
+}
+
+// NewScrubber implements node.FileOwner.
+func (e *Executor) NewScrubber() node.Scrubber { return e.store.NewScrubber() }
+
+// dropReleasedBundles deletes bundles once the stable checkpoint's block is stored, and so synced. It
+// keeps those since the previous stable checkpoint, as a margin for orderers that lose the last one.
+// The queries in those bundles may be answered again, so the outcomes that they can find stay too.
+func (p *pipeline) dropReleasedBundles() {
+	previousHeight, height := p.storedCheckpointHeight, p.inbox.checkpoint.Height
+	if height <= previousHeight || height > p.progress.height {
+		return
+	}
+	p.storedCheckpointHeight = height
+	if previousHeight > 0 {
+		// If that block is in a history gap, the next checkpoint does the work.
+		p.runRepeatableJob(func() error { return p.worker.dropStateBefore(previousHeight) }, func(uint64) {})
+	}
+}
+
+// dropStateBefore deletes the bundles, snapshots and expired records that neither the checkpoint at height nor a later block needs.
+func (w *worker) dropStateBefore(height uint64) error {
+	record, err := w.loadRecordWithoutWrites(height)
+	if err != nil {
+		return err
+	}
+	id, certified := uint64(w.collection.ID), record.Snapshots.GetCertified()
+	if err := w.store.DropSnapshotsBefore(id, certified.GetHeight()); err != nil {
+		return err
+	}
+	if err := w.store.SetExpiryHorizon(id, record.ParsedHeader.GetLogSeconds(), certified, record.Snapshots.GetPending()); err != nil {
+		return err
+	}
+	return w.store.DropBundlesBefore(id, height)
+}

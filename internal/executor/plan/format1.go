@@ -1,0 +1,29 @@
+package plan
+
+import "pinegate.example/cordon/internal/contract"
+
+// BuildFormat1OutcomeKey returns the key of an outcome record that a block of format 1 wrote.
+func BuildFormat1OutcomeKey(client contract.ClientID, idempotencyKey []byte) []byte {
+	return buildClientKey(format1OutcomeTag, client, idempotencyKey)
+}
+
+// isPlannedInFormat1 reports whether t declares its keys. In a cross section, a rejected transaction does too.
+func isPlannedInFormat1(t *Transaction, isCross bool) bool {
+	return t.IsAdmitted() || isCross && t.Body != nil
+}
+
+// declareFormat1Outcomes declares the outcome records under the client's keys. A block of format 1 has one of them,
+// and writes it. A later block of the same collection only reads them.
+func (s *Section) declareFormat1Outcomes(t *Transaction) {
+	if t.Body.IsReadOnly() {
+		return
+	}
+	for _, id := range t.Opened.ListFormat1ClientIDs() {
+		slot := s.declareSystemKey(t.getHomeShard(), BuildFormat1OutcomeKey(id, t.Body.IdempotencyKey))
+		if s.isFormat1 {
+			t.RepeatSlot = slot
+		} else {
+			t.Format1OutcomeSlots = append(t.Format1OutcomeSlots, slot)
+		}
+	}
+}

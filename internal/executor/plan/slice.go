@@ -1,0 +1,65 @@
+package plan
+
+// selectSlice finds the slice of each shard: the approvals, the revocations, the transactions that write to it or
+// reply from it and, transitively, the earlier ones that may write a key that they load.
+func (b *Block) selectSlice() {
+	s := &b.Cross
+	b.Readers, b.Sources, b.Targets = make([]ShardSet, len(s.Keys)), 0, 0
+	for index := len(s.Transactions) - 1; index >= 0; index-- {
+		t := &s.Transactions[index]
+		shards := b.findExecutingShards(t)
+		t.IsOutsideSlice = !shards.HasShard(b.Shard)
+		b.visitSlots(t, func(slot int32, _ Need) {
+			if s.Keys[slot].Need != NeedNothing {
+				b.Readers[slot] |= shards
+			}
+		})
+	}
+	for slot, readers := range b.Readers {
+		if shard := int(s.Keys[slot].Shard); shard == b.Shard {
+			b.Targets |= readers &^ (1 << shard)
+		} else if readers.HasShard(b.Shard) {
+			b.Sources |= 1 << shard
+		}
+	}
+}
+
+// findExecutingShards requires that b.Readers covers the transactions after t.
+func (b *Block) findExecutingShards(t *Transaction) ShardSet {
+	if t.Body != nil && t.Body.ConcernsAllShards() {
+		return ShardSet(1)<<b.ShardCount - 1
+	}
+	keys, readers, shards := b.Cross.Keys, b.Readers, ShardSet(1)<<t.getHomeShard()
+	for index, slot := range t.Slots {
+		if t.Body.Keys[index].IsWritten {
+			shards |= readers[slot] | 1<<keys[slot].Shard
+		}
+	}
+	if t.DebtSlot != NoSlot {
+		shards |= readers[t.DebtSlot] | 1<<keys[t.DebtSlot].Shard
+	}
+	if t.RepeatSlot != NoSlot {
+		shards |= readers[t.RepeatSlot]
+	}
+	return shards
+}
+
+// visitSlots calls visit with every slot that t declares, those of system records first.
+func (b *Block) visitSlots(t *Transaction, visit func(slot int32, need Need)) {
+	for _, slot := range [...]int32{t.RepeatSlot, t.DebtSlot} {
+		if slot != NoSlot {
+			visit(slot, NeedData)
+		}
+	}
+	for _, slot := range t.Format1OutcomeSlots {
+		visit(slot, NeedData)
+	}
+	if t.FirstMarkerSlot != NoSlot {
+		for shard := range int32(b.ShardCount) {
+			visit(t.FirstMarkerSlot+shard, NeedData)
+		}
+	}
+	for index, slot := range t.Slots {
+		visit(slot, ComputeNeed(&t.Body.Keys[index], b.Cross.isFormat1))
+	}
+}

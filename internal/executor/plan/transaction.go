@@ -1,0 +1,93 @@
+package plan
+
+import (
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// NoSlot stands for a record that a transaction does not declare.
+const NoSlot = -1
+
+// Submission is a submission of a section.
+type Submission struct {
+	Source *ledger.Submission
+	// Opened is nil if Source does not decrypt. Such a submission only consumes positions.
+	Opened *submission.Opened
+	// repeatKeys is aligned with Opened.Transactions. SetOpened sets both.
+	repeatKeys []repeatKey
+}
+
+// Transaction is one entry of a section. A slot is an index into Section.Keys.
+type Transaction struct {
+	// Opened is the transaction's submission, and Index its index there.
+	Opened *submission.Opened
+	Index  int
+	// Body is nil if the transaction is malformed.
+	Body     *contract.Transaction
+	Position uint64
+	// Slots is aligned with Body.Keys. It is empty if the transaction is not admitted or HasInvalidRead.
+	Slots []int32
+	// Format1OutcomeSlots are the outcome records that the transaction only reads.
+	Format1OutcomeSlots []int32
+	// Rejection is the reason why the transaction is not admitted, if any.
+	Rejection wire.Reason
+	// RepeatSlot is the outcome record or the read marker that the transaction reads and writes.
+	RepeatSlot int32
+	// DebtSlot is its client's step debt. Only a transaction of a cross section may have one.
+	DebtSlot int32
+	// FirstMarkerSlot is the first of an approval's write markers, which have one consecutive slot per shard.
+	FirstMarkerSlot int32
+	// Steps is a metered transaction's share of the section's steps.
+	Steps int32
+	// WriteAllowance is the most bytes that a transaction of a cross section may write.
+	WriteAllowance int32
+	// HasInvalidRead is true if a key's collection is not a dependency.
+	HasInvalidRead bool
+	// IsOutsideSlice is true if this shard does not execute the transaction.
+	IsOutsideSlice bool
+
+	repeatKey *repeatKey
+}
+
+// IsAdmitted reports whether t has no Rejection.
+func (t *Transaction) IsAdmitted() bool { return t.Rejection == wire.Reason_REASON_UNSPECIFIED }
+
+// getHomeShard returns the shard that replies. Admission requires that it has all keys of a single-shard transaction.
+func (t *Transaction) getHomeShard() int { return int(t.Opened.Submission.Envelope.Shard) }
+
+// admitTransactions lists the transactions of a section that starts at position. isRevoked may be nil.
+func admitTransactions(header *ledger.Header, submissions []Submission, position uint64, isRevoked RevokedFunc) []Transaction {
+	count := 0
+	for _, entry := range submissions {
+		if entry.Opened != nil {
+			count += len(entry.Opened.Transactions)
+		}
+	}
+	transactions := make([]Transaction, 0, count)
+	for _, entry := range submissions {
+		if opened := entry.Opened; opened != nil {
+			isExcluded := isRevoked != nil && isRevoked(opened)
+			for index, body := range opened.Transactions {
+				t := Transaction{
+					Opened:          opened,
+					Index:           index,
+					Body:            body,
+					Position:        position + uint64(index),
+					Rejection:       opened.Admit(index, header),
+					RepeatSlot:      NoSlot,
+					DebtSlot:        NoSlot,
+					FirstMarkerSlot: NoSlot,
+					repeatKey:       &entry.repeatKeys[index],
+				}
+				if isExcluded && t.IsAdmitted() {
+					t.Rejection = wire.Reason_REASON_UNAUTHORIZED
+				}
+				transactions = append(transactions, t)
+			}
+		}
+		position += uint64(entry.Source.Envelope.TransactionCount)
+	}
+	return transactions
+}

@@ -1,0 +1,147 @@
+package release
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/executor/apply"
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/query"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// isOpenQuery reports whether a is for an admitted query, whose page is still missing.
+func isOpenQuery(a apply.Answer) bool {
+	return a.Result.Verdict == wire.Verdict_VERDICT_APPLIED && a.Transaction.Body.Query != nil
+}
+
+func listOpenQueries(answers []apply.Answer) (queries []*apply.Answer) {
+	for index, a := range answers {
+		if isOpenQuery(a) {
+			queries = append(queries, &answers[index])
+		}
+	}
+	return queries
+}
+
+// interleaveClients returns every client's first query, then every client's second one, and so
+// on, so that one client's many queries do not use up the block's work before another's first.
+// The height selects the client that starts.
+func interleaveClients(height uint64, queries []*apply.Answer) []*apply.Answer {
+	var rounds [][]*apply.Answer
+	queryCounts := map[ledger.Hash]int{}
+	for _, a := range queries {
+		round := queryCounts[a.Transaction.Opened.ClientHash]
+		queryCounts[a.Transaction.Opened.ClientHash]++
+		if round == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[round] = append(rounds[round], a)
+	}
+	first := plan.SelectByHeight(height, len(rounds[0]))
+	rounds[0] = slices.Concat(rounds[0][first:], rounds[0][:first])
+	return slices.Concat(rounds...)
+}
+
+// answerQueries sets the results of a block's queries. It runs when the block is signed: all earlier
+// blocks are then stored, later ones execute meanwhile, and only the replying company does the work.
+func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) (err error) {
+	if header.GetFormat() != ledger.Format1 && len(queries) > 1 {
+		queries = interleaveClients(header.Height, queries)
+	}
+	budget := query.NewBudget(len(queries))
+	for _, a := range queries {
+		request := a.Transaction.Body.Query
+		storage := &queryStorage{builder: b, header: header, collection: b.Collection, submission: a.Transaction.Opened}
+		source := query.Source{Storage: storage, Horizon: header.FirstPosition - 1, TimestampNs: header.TimestampNs}
+		if index, isDependency := header.FindDependency(ledger.CollectionID(request.Collection)); isDependency {
+			storage.collection, source.Horizon = b.Directory.FindCollection(
+				header.Dependencies[index],
+			), header.DependencyPositions[index]
+		}
+		a.Result, err = budget.Answer(request, source)
+		if errors.Is(err, apply.ErrOutsideScope) {
+			a.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_NOT_EXECUTED, Reason: wire.Reason_REASON_UNAUTHORIZED}
+		} else if err != nil {
+			return fmt.Errorf("query at position %d: %w", a.Position, err)
+		}
+	}
+	return nil
+}
+
+// queryStorage is the query.Storage of one collection, as the signer of submission may see it.
+type queryStorage struct {
+	builder *Builder
+	// header is that of the query's block.
+	header     *ledger.Header
+	collection *ledger.Collection
+	submission *submission.Opened
+	// blocks is nil until the first LoadChanges.
+	blocks *records.BlockReader
+}
+
+func (s *queryStorage) iterateVersions(namespace records.Namespace, start, end []byte, read func(query.Iterator)) error {
+	return s.builder.Store.IterateVersions(
+		uint64(s.collection.ID),
+		namespace,
+		start,
+		end,
+		func(iterator *records.VersionIterator) { read(iterator) },
+	)
+}
+
+func (s *queryStorage) IterateRecords(start, end []byte, read func(query.Iterator)) error {
+	return s.iterateVersions(records.NamespaceUser, start, end, read)
+}
+
+func (s *queryStorage) GetRecord(key []byte, position uint64) (query.Row, error) {
+	value, err := s.builder.Store.GetRecord(uint64(s.collection.ID), records.NamespaceUser, key, position)
+	return query.NewVersionRow(value.Position, value.Data, value.Exists), err
+}
+
+func (s *queryStorage) IterateSummaries(read func(query.Iterator)) error {
+	return s.iterateVersions(records.NamespaceSummary, nil, nil, read)
+}
+
+func (s *queryStorage) LoadChanges(height uint64) (query.BlockChanges, error) {
+	if s.blocks == nil {
+		s.blocks = s.builder.Store.NewBlockReader(uint64(s.collection.ID))
+	}
+	encoded, found, err := s.blocks.GetBlock(height)
+	var record wire.BlockRecord
+	if err == nil && (!found || record.UnmarshalVTUnsafe(encoded) != nil) {
+		err = fmt.Errorf("%w: record of block %d of %q", kv.ErrCorrupt, height, s.collection.Name)
+	}
+	writes := slices.DeleteFunc(
+		record.Writes,
+		func(write *wire.RecordWrite) bool { return records.Namespace(write.Namespace) != records.NamespaceUser },
+	)
+	return query.BlockChanges{Writes: writes, Events: record.Events, ByteCount: len(encoded)}, err
+}
+
+func (s *queryStorage) LoadOutcome(idempotencyKey []byte, position uint64) ([]byte, error) {
+	outcome, err := apply.Loader{
+		Store:      s.builder.Store,
+		Collection: s.collection.ID,
+	}.LoadOutcome(
+		s.header,
+		s.submission,
+		idempotencyKey,
+		position,
+	)
+	if outcome == nil {
+		return nil, err
+	}
+	positions, err := s.builder.loadDependencyPositions(outcome.Position, s.header)
+	return wire.Encode(&wire.Outcome{
+		Result:              outcome.Result,
+		Position:            outcome.Position,
+		DependencyPositions: positions,
+		AddedDependencies:   s.header.ListAddedDependencies(len(positions)),
+	}), err
+}

@@ -1,0 +1,137 @@
+package release
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"pinegate.example/cordon/internal/executor/apply"
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// ReadsEarlierBlocks reports whether the reply to one of answers can be sealed only once all blocks before header are stored.
+func ReadsEarlierBlocks(header *ledger.Header, answers []apply.Answer) bool {
+	return slices.ContainsFunc(answers, func(a apply.Answer) bool {
+		return isOpenQuery(a) || hasStoredVector(a.Position, header)
+	})
+}
+
+// replyBuffers holds the sealed replies of one block until its bundle is encoded.
+type replyBuffers struct {
+	// encoded backs replies, which is aligned with the block's answers, and the submission IDs of entries.
+	encoded []byte
+	replies [][]byte
+	entries []wire.SubmissionReplies
+	bundle  wire.Bundle
+}
+
+var replyBufferPool = sync.Pool{New: func() any { return new(replyBuffers) }}
+
+// Bundle is the replies of one block on their way to a signed release. One job at a time may use it.
+type Bundle struct {
+	builder *Builder
+	block   *plan.Block
+	// budget is set in a block with queries. It is applied again, since their pages were not known during execution.
+	budget *apply.Budget
+	// sealer and buffers are set from the first reply until Sign.
+	sealer  *submission.ReplySealer
+	buffers *replyBuffers
+	// stored has the bundle's fields of the block record, after Sign.
+	stored wire.BlockRecord
+}
+
+// NewBundle returns the empty bundle of block.
+func (b *Builder) NewBundle(block *plan.Block) *Bundle {
+	return &Bundle{builder: b, block: block}
+}
+
+// SealReplies seals those of the block's first answers that are not sealed yet. They must include no open query.
+func (b *Bundle) SealReplies(answers []apply.Answer) error {
+	header := b.block.Header
+	if b.sealer == nil {
+		b.sealer, b.buffers = b.builder.Keys.GetOpener(header).NewReplySealer(header), replyBufferPool.Get().(*replyBuffers)
+		b.buffers.encoded, b.buffers.replies = b.buffers.encoded[:0], b.buffers.replies[:0]
+	}
+	buffers := b.buffers
+	var outcome wire.Outcome
+	for _, answer := range answers[len(buffers.replies):] {
+		if b.budget != nil {
+			b.budget.ChargeReply(&answer)
+		}
+		outcome.Result, outcome.Position = answer.Result, answer.Position
+		if err := b.builder.setDependencyPositions(&outcome, header); err != nil {
+			return err
+		}
+		t, start := answer.Transaction, len(buffers.encoded)
+		buffers.encoded = b.sealer.AppendReply(buffers.encoded, t.Opened, t.Index, t.Position, &outcome)
+		buffers.replies = append(buffers.replies, buffers.encoded[start:])
+	}
+	return nil
+}
+
+// Sign completes the bundle with all of the block's answers, which must not be empty, and returns the message with this
+// executor's share. sequence is the bundle's release number. See ReadsEarlierBlocks.
+func (b *Bundle) Sign(answers []apply.Answer, sequence uint64) (*wire.Message, error) {
+	queries := listOpenQueries(answers)
+	if len(queries) > 0 {
+		b.budget = new(apply.NewReplyBudget(b.block))
+		if err := b.builder.answerQueries(b.block.Header, queries); err != nil {
+			return nil, err
+		}
+	}
+	if err := b.SealReplies(answers); err != nil {
+		return nil, err
+	}
+	bundle, statement := b.buffers.groupReplies(answers), b.builder.newStatement(b.block.Header, sequence)
+	body := submission.BuildBundle(bundle, statement)
+	b.stored.BundleStatement, b.stored.BundleBody = wire.Encode(statement), body
+	omitPages(&b.stored, bundle, answers, queries)
+	replyBufferPool.Put(b.buffers)
+	b.sealer, b.buffers = nil, nil
+	return b.builder.signRelease(b.stored.BundleStatement, body), nil
+}
+
+// groupReplies relies on a slice holding every transaction of the submissions that its shard answers.
+func (b *replyBuffers) groupReplies(answers []apply.Answer) *wire.Bundle {
+	b.entries, b.bundle.Submissions = slices.Grow(b.entries[:0], len(answers))[:len(answers)], b.bundle.Submissions[:0]
+	for index, answer := range answers {
+		if t := answer.Transaction; t.Index == 0 {
+			id, entry := t.Opened.GetID(), &b.entries[index]
+			b.encoded = append(b.encoded, id[:]...)
+			entry.SubmissionId, entry.Replies = b.encoded[len(b.encoded)-len(id):], b.replies[index:][:len(t.Opened.Transactions)]
+			b.bundle.Submissions = append(b.bundle.Submissions, entry)
+		}
+	}
+	return &b.bundle
+}
+
+// hasStoredVector reports whether the dependency vector of an answer's position is that of a block before header.
+func hasStoredVector(position uint64, header *ledger.Header) bool {
+	return position != 0 && position < header.FirstPosition && len(header.DependencyPositions) > 0
+}
+
+// setDependencyPositions completes the transaction ID. That of a retry may be from a block before header.
+func (b *Builder) setDependencyPositions(outcome *wire.Outcome, header *ledger.Header) (err error) {
+	outcome.DependencyPositions = header.DependencyPositions
+	if !hasStoredVector(outcome.Position, header) {
+		return nil
+	}
+	outcome.DependencyPositions, err = b.loadDependencyPositions(outcome.Position, header)
+	return err
+}
+
+// loadDependencyPositions returns the vector of an outcome record's position, in a block before header.
+func (b *Builder) loadDependencyPositions(position uint64, header *ledger.Header) ([]uint64, error) {
+	if len(header.Dependencies) == 0 {
+		return nil, nil
+	}
+	positions, err := b.Store.GetDependencyPositions(uint64(b.Collection.ID), position)
+	if err == nil && (len(positions) < len(b.Collection.Dependencies) || len(positions) > len(header.Dependencies)) {
+		return nil, fmt.Errorf("%w: dependency vector of position %d", kv.ErrCorrupt, position)
+	}
+	return positions, err
+}

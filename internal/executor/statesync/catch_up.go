@@ -1,0 +1,128 @@
+package statesync
+
+import (
+	"fmt"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	// A snapshot is abandoned after failuresPerPeer timeouts, refusals or invalid parts in a row for each peer, and one
+	// more for each costPerFailure of its cost. A peer may have to pass all later keys in order to read one chunk.
+	failuresPerPeer, costPerFailure = 2, 64 << 20
+	// After maxSnapshotAttempts abandoned snapshots in a row, a transfer copies every record instead.
+	maxSnapshotAttempts = 3
+	// snapshotRetryDelay lets the stable checkpoint arrive that has replaced an abandoned snapshot.
+	snapshotRetryDelay = 250 * time.Millisecond
+)
+
+// CatchUp is a transfer from the stored progress to a stable checkpoint.
+type CatchUp struct {
+	// Stored is the progress, and StoredLogCost the cost of the log through it.
+	Stored        *wire.ChainPoint
+	StoredLogCost uint64
+	// CheckpointHeight is the height whose digest Sink certifies.
+	CheckpointHeight uint64
+	Sink             RecordSink
+}
+
+// FetchState copies the checkpoint's record, then the snapshot that it certifies if that saves work, and then the
+// records after the snapshot or after the progress. If no peer supplies the snapshot, it calls done without a
+// commit, and the caller must start again with its latest checkpoint.
+func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
+	r.isFetching = true
+	r.finishCatchUp = func(isCommitted bool) {
+		r.isFetching = false
+		done(isCommitted)
+	}
+	probe := &scheduleSink{RecordSink: c.Sink}
+	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, func() {
+		certified := probe.schedule.GetCertified()
+		installedHeight := r.scope.getHistoryGap().GetSnapshot().GetHeight()
+		isSmaller := c.Stored.Height == 0 || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
+		switch {
+		case certified.GetHeight() > max(c.Stored.Height, installedHeight) && isSmaller && r.abandonedCount < maxSnapshotAttempts:
+			r.fetchSnapshot(c, certified)
+		case c.Stored.Height < installedHeight && installedHeight < c.CheckpointHeight:
+			// A crash came between the installation and the commit.
+			r.fetchLastRecords(recordSpan{baseHeight: installedHeight, lastHeight: c.CheckpointHeight}, c.Sink)
+		default:
+			r.fetchLastRecords(recordSpan{c.Stored.Height, c.CheckpointHeight, c.Stored.Digest}, c.Sink)
+		}
+	})
+}
+
+func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot) {
+	logger := r.scope.env.Logger().With("collection", r.scope.collection.Name, "height", certified.Height)
+	logger.Info("fetching a snapshot", "cost", certified.Cost)
+	sink := &installingSink{RecordSink: c.Sink, stored: c.Stored}
+	maxAttemptCount := failuresPerPeer*len(r.scope.peers) + int(certified.Cost/costPerFailure)
+	r.fetchParts(certified.Height, maxAttemptCount, func(list records.ChunkList) (_ chunkReceiver, err error) {
+		sink.receiver, err = r.scope.store.NewSnapshotReceiver(r.scope.getID(), certified, list)
+		return sink.receiver, err
+	}, func(isComplete bool) {
+		if isComplete {
+			logger.Info("fetched a snapshot")
+			r.fetchLastRecords(recordSpan{baseHeight: certified.Height, lastHeight: c.CheckpointHeight}, sink)
+			return
+		}
+		logger.Info("abandoned a snapshot")
+		r.abandonedCount++
+		r.retryTimer.Reset(snapshotRetryDelay)
+	})
+}
+
+func (r *Replica) fetchLastRecords(span recordSpan, sink RecordSink) {
+	r.fetchRecords(span, sink, func() {
+		r.abandonedCount = 0
+		removeAbandoned := func() error { return r.scope.store.RemoveReceivedSnapshots(r.scope.getID(), span.lastHeight) }
+		r.scope.runJob(removeAbandoned, func() { r.finishCatchUp(true) })
+	})
+}
+
+func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, done func()) {
+	r.recordTransfer = startRecordTransfer(r.source, span, sink, r.scope.runJob, func() {
+		r.recordTransfer = nil
+		done()
+	})
+}
+
+// scheduleSink reads the schedule of a checkpoint's record, and stores nothing.
+type scheduleSink struct {
+	RecordSink
+	schedule *wire.SnapshotSchedule
+}
+
+func (s *scheduleSink) StoreRecord(encoded []byte, _ ledger.Hash) (*wire.ChainPoint, error) {
+	var record wire.BlockRecord
+	if record.UnmarshalVT(encoded) != nil {
+		return nil, fmt.Errorf("a certified block record of %d bytes cannot be decoded", len(encoded))
+	}
+	s.schedule = record.Snapshots
+	return &wire.ChainPoint{Digest: record.PreviousDigest}, nil
+}
+
+func (*scheduleSink) CommitRecords() error { return nil }
+
+// installingSink installs a received snapshot before it commits the records after it.
+type installingSink struct {
+	RecordSink
+	receiver *records.SnapshotReceiver
+	// parent is that of the last stored record, and finally the snapshot's block.
+	stored, parent *wire.ChainPoint
+}
+
+func (s *installingSink) StoreRecord(encoded []byte, digest ledger.Hash) (_ *wire.ChainPoint, err error) {
+	s.parent, err = s.RecordSink.StoreRecord(encoded, digest)
+	return s.parent, err
+}
+
+func (s *installingSink) CommitRecords() error {
+	if err := s.receiver.Install(s.stored, s.parent.Digest); err != nil {
+		return err
+	}
+	return s.RecordSink.CommitRecords()
+}

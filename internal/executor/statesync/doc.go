@@ -1,0 +1,19 @@
+// Package statesync copies state between the executors of one cluster.
+//
+//	service.go    what the collections of a node share; replica.go is one collection's part
+//	genesis.go    fetches a genesis
+//	catch_up.go   fetches a snapshot and the later block records, through a stable checkpoint
+//	history.go    fetches the block records before that snapshot, in the background
+//	parts.go      copies chunks, and records.go block records
+//	snapshots.go  computes snapshots, in the background
+//	pacer.go      keeps background work behind live traffic
+//	source.go     chooses the peer to fetch from; page_latency.go compares their speeds
+//	server.go     answers peers, within a budget
+//	readiness.go  decides when an executor that has started has what its peers have
+//
+// Invariants:
+//
+//   - Nothing that a peer sent is stored before it is verified against the descriptor or a stable checkpoint.
+//   - A node serves its peers with one job at a time, at a bounded rate.
+//   - Every pair of a peer and a collection gets its turn, so no transfer can block another.
+package statesync

@@ -1,0 +1,48 @@
+package statesync
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"pinegate.example/cordon/internal/storage/records"
+)
+
+// LoadGenesisRoot returns the root of the stored genesis. An empty genesis needs
+// no peer, so it is installed here.
+func (r *Replica) LoadGenesisRoot() (root records.GenesisRoot, isComplete bool, err error) {
+	store, id := r.scope.store, r.scope.getID()
+	if root, isComplete, err = store.GetGenesisRoot(id); err != nil {
+		return root, false, err
+	}
+	if isComplete {
+		if !r.isGenesisRoot(root) {
+			return root, false, errors.New("stored genesis does not match the descriptor; the data directory belongs to another cluster or consortium")
+		}
+		return root, true, nil
+	}
+	if root, err = records.ComputeGenesisRoot(nil); err != nil || !r.isGenesisRoot(root) {
+		return root, false, err
+	}
+	root, err = store.InstallGenesisRecords(id, nil)
+	return root, err == nil, err
+}
+
+// FetchGenesis copies the genesis, and passes its root to done once it is durable.
+func (r *Replica) FetchGenesis(done func(records.GenesisRoot)) {
+	var root records.GenesisRoot
+	var receiver *records.GenesisReceiver
+	r.isFetching = true
+	r.fetchParts(genesisHeight, math.MaxInt, func(list records.ChunkList) (_ chunkReceiver, err error) {
+		if root, err = list.ComputeRoot(); err != nil || !r.isGenesisRoot(root) {
+			return nil, fmt.Errorf("%w: chunk list does not match the descriptor", records.ErrInvalidChunk)
+		}
+		receiver, err = r.scope.store.NewGenesisReceiver(r.scope.getID(), root, list)
+		return receiver, err
+	}, func(bool) {
+		r.scope.runJob(receiver.Finish, func() {
+			r.isFetching = false
+			done(root)
+		})
+	})
+}

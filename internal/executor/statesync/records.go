@@ -1,0 +1,200 @@
+package statesync
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"pinegate.example/cordon/internal/executor/apply"
+	"pinegate.example/cordon/internal/executor/statedigest"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	// pageBytes keeps a page from delaying other messages on its link by more than a few milliseconds.
+	pageBytes = 1 << 20
+	// maxQueuedPages is how far requests run ahead of verification and storage.
+	maxQueuedPages = 4
+)
+
+// ErrDiverged stops an executor whose records do not lead to a stable checkpoint.
+var ErrDiverged = errors.New("stored state differs from the cluster's stable checkpoint; restart with an empty data directory")
+
+// recordSpan is the block records after baseHeight, through lastHeight.
+type recordSpan struct {
+	baseHeight, lastHeight uint64
+	// baseDigest is the stored state digest at baseHeight, or nil if that block is not stored.
+	baseDigest []byte
+}
+
+// RecordSink receives the records of a transfer. Its methods run in jobs, one at a time.
+type RecordSink interface {
+	// IsCertified reports whether the stable checkpoint certifies digest.
+	IsCertified(digest ledger.Hash) bool
+	// StoreRecord stores a verified record, and returns the end of its parent. Records come in descending order of height.
+	StoreRecord(encoded []byte, digest ledger.Hash) (parent *wire.ChainPoint, err error)
+	// CommitRecords durably advances the collection to the end of the span, all of which is stored.
+	CommitRecords() error
+}
+
+// receivedPage holds the unverified records that a page completed, in descending height.
+type receivedPage struct {
+	peer    ledger.NodeID
+	records [][]byte
+}
+
+// chainCursor is the verified part of a transfer.
+type chainCursor struct {
+	// height is the next record to verify, and digest its hash unless it is the checkpoint's.
+	height uint64
+	digest []byte
+}
+
+// recordTransfer copies block records backwards, from a certified one. Each record holds the hash of the
+// next one to arrive, so each is verified on arrival and stored at once.
+type recordTransfer struct {
+	source     *source
+	span       recordSpan
+	runPageJob jobRunner
+	sink       RecordSink
+	done       func()
+	verified   chainCursor
+
+	// requestHeight is the first record that is not completely received, and partial its prefix.
+	requestHeight uint64
+	partial       []byte
+	isRequested   bool
+	requestedAt   time.Time
+	// The first of pages is being stored.
+	pages []receivedPage
+}
+
+// startRecordTransfer copies span to sink, in jobs that it passes to runPageJob, and then calls done.
+func startRecordTransfer(source *source, span recordSpan, sink RecordSink, runPageJob jobRunner, done func()) *recordTransfer {
+	t := &recordTransfer{
+		source: source, span: span, sink: sink, runPageJob: runPageJob, done: done,
+		verified: chainCursor{height: span.lastHeight}, requestHeight: span.lastHeight,
+	}
+	source.startTransfer(func() {
+		// One peer supplies all of a record, so that an invalid one names its sender.
+		t.partial, t.isRequested = nil, false
+		t.requestPage()
+	})
+	return t
+}
+
+func (t *recordTransfer) buildRequest() *wire.RecordRequest {
+	return &wire.RecordRequest{Height: t.requestHeight, Offset: uint64(len(t.partial)), LowestHeight: t.span.baseHeight + 1}
+}
+
+func (t *recordTransfer) requestPage() {
+	if !t.isRequested && t.requestHeight > t.span.baseHeight && len(t.pages) < maxQueuedPages {
+		t.isRequested, t.requestedAt = true, t.source.env.Now()
+		t.source.sendRequest(t.source.current, &wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: t.buildRequest()}})
+	}
+}
+
+func (t *recordTransfer) handlePage(from ledger.NodeID, page *wire.RecordPage) {
+	source, actual, expected := t.source, page.GetRequest(), t.buildRequest()
+	if !t.isRequested || from != source.current || actual.GetHeight() != expected.Height ||
+		actual.GetOffset() != expected.Offset || actual.GetLowestHeight() != expected.LowestHeight {
+		return
+	}
+	if err := t.checkPage(page); err != nil {
+		source.rejectPeer(from, err)
+		return
+	}
+	var complete [][]byte
+	for index, fragment := range page.Fragments {
+		t.partial = append(t.partial, fragment...)
+		if index < len(page.Fragments)-1 || !page.Truncated {
+			complete, t.partial = append(complete, t.partial), nil
+		}
+	}
+	t.requestHeight -= uint64(len(complete))
+	t.isRequested = false
+	source.noteAnswer(from, false)
+	source.latencies.addSample(source.env.Now().Sub(t.requestedAt))
+	if len(complete) > 0 {
+		if t.pages = append(t.pages, receivedPage{from, complete}); len(t.pages) == 1 {
+			t.storeFirstPage()
+		}
+		// A change discards partial, which is now at most one page.
+		source.replaceSlowPeer()
+	}
+	t.requestPage()
+}
+
+// checkPage requires full pages, so that a peer cannot
+// avoid the timeout by sending a few bytes at a time.
+func (t *recordTransfer) checkPage(page *wire.RecordPage) error {
+	byteCount := 0
+	for _, fragment := range page.Fragments {
+		byteCount += len(fragment)
+	}
+	fragmentCount, remainingCount := uint64(len(page.Fragments)), t.requestHeight-t.span.baseHeight
+	isFinal := fragmentCount == remainingCount && !page.Truncated
+	if fragmentCount > remainingCount || byteCount > pageBytes || byteCount < pageBytes && !isFinal || len(t.partial) > apply.MaxRecordBytes {
+		return fmt.Errorf("page at block %d, offset %d has %d fragments of %d bytes", t.requestHeight, len(t.partial), fragmentCount, byteCount)
+	}
+	return nil
+}
+
+func (t *recordTransfer) storeFirstPage() {
+	page, cursor := t.pages[0], t.verified
+	var isValid bool
+	t.runPageJob(func() (err error) {
+		isValid, err = t.storeRecords(&cursor, page.records)
+		return err
+	}, func() {
+		t.pages[0] = receivedPage{}
+		t.pages, t.verified = t.pages[1:], cursor
+		switch {
+		case !isValid:
+			t.pages, t.requestHeight = nil, cursor.height
+			t.source.rejectPeer(page.peer, fmt.Errorf("record of block %d does not match the checkpoint at block %d", cursor.height, t.span.lastHeight))
+		case cursor.height == t.span.baseHeight:
+			t.source.finishTransfer()
+			t.done()
+		default:
+			if len(t.pages) > 0 {
+				t.storeFirstPage()
+			}
+			t.requestPage()
+		}
+	})
+}
+
+// storeRecords stores the valid prefix of encodedRecords and advances cursor past
+// it. With the lowest record it commits the span. It runs off the event loop.
+func (t *recordTransfer) storeRecords(cursor *chainCursor, encodedRecords [][]byte) (isValid bool, err error) {
+	for _, encoded := range encodedRecords {
+		digest, isMatched := t.matchRecord(cursor, encoded)
+		if !isMatched {
+			return false, nil
+		}
+		parent, err := t.sink.StoreRecord(encoded, digest)
+		if err != nil {
+			return false, err
+		}
+		*cursor = chainCursor{cursor.height - 1, parent.Digest}
+	}
+	if cursor.height > t.span.baseHeight {
+		return true, nil
+	}
+	if t.span.baseDigest != nil && !bytes.Equal(cursor.digest, t.span.baseDigest) {
+		return false, ErrDiverged
+	}
+	return true, t.sink.CommitRecords()
+}
+
+// matchRecord reports whether encoded is the record at cursor.
+func (t *recordTransfer) matchRecord(cursor *chainCursor, encoded []byte) (digest ledger.Hash, isMatched bool) {
+	digest, err := statedigest.Compute(encoded)
+	if cursor.height == t.span.lastHeight {
+		return digest, err == nil && t.sink.IsCertified(digest)
+	}
+	return digest, err == nil && bytes.Equal(digest[:], cursor.digest)
+}

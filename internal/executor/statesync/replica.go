@@ -1,0 +1,117 @@
+package statesync
+
+import (
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// scope is what every part of a Replica needs in order to act on its collection.
+type scope struct {
+	*Service
+	collection *ledger.Collection
+}
+
+func (s scope) getID() uint64 { return uint64(s.collection.ID) }
+
+func (s scope) sendMessage(message *wire.ExecutorMessage, peers ...ledger.NodeID) {
+	s.env.Send(&wire.Message{Collection: s.getID(), Body: &wire.Message_Executor{Executor: message}}, peers...)
+}
+
+func (s scope) getHistoryGap() *wire.HistoryGap { return s.store.GetHistoryGap(s.getID()) }
+
+// jobRunner is the type of runJob.
+type jobRunner func(work func() error, done func())
+
+// runJob runs work off the event loop, then done, and stops the node if work fails.
+func (s scope) runJob(work func() error, done func()) {
+	var err error
+	s.env.RunAsync(func() { err = work() }, func() {
+		if err != nil {
+			s.env.Fail(fmt.Errorf("state transfer of collection %q: %w", s.collection.Name, err))
+		} else {
+			done()
+		}
+	})
+}
+
+// Replica fetches and serves the state of one collection. It belongs to the event loop.
+type Replica struct {
+	scope         scope
+	isGenesisRoot func(records.GenesisRoot) bool
+	source        *source
+	// queues is aligned with the peers.
+	queues    []requestQueue
+	history   *historyFetcher
+	snapshots *snapshotRunner
+
+	// While isFetching is true, at most one transfer is set.
+	isFetching     bool
+	partTransfer   *partTransfer
+	recordTransfer *recordTransfer
+	// finishCatchUp ends the current FetchState. retryTimer calls it after an abandoned snapshot.
+	finishCatchUp  func(isCommitted bool)
+	retryTimer     node.Timer
+	abandonedCount int
+}
+
+// NewReplica returns the replica of collection. isGenesisRoot checks a root against the descriptor, also in jobs.
+// The StoreRecord of historySink gets the records before an installed snapshot.
+func (s *Service) NewReplica(collection *ledger.Collection, isGenesisRoot func(records.GenesisRoot) bool, historySink RecordSink) *Replica {
+	r := &Replica{scope: scope{s, collection}, isGenesisRoot: isGenesisRoot}
+	r.source = newSource(r.scope)
+	r.history = &historyFetcher{scope: r.scope, source: newSource(r.scope), pacer: newPacer(r.scope), sink: historySink}
+	r.snapshots = &snapshotRunner{scope: r.scope, pacer: newPacer(r.scope)}
+	r.retryTimer = s.env.NewTimer(func() { r.finishCatchUp(false) })
+	for _, peer := range s.peers {
+		r.queues = append(r.queues, requestQueue{scope: r.scope, peer: peer})
+	}
+	return r
+}
+
+// HandleMessage takes a request for state or an answer to one, and ignores any other message.
+func (r *Replica) HandleMessage(from ledger.NodeID, message *wire.ExecutorMessage) {
+	index := slices.Index(r.scope.peers, from)
+	switch {
+	case index < 0:
+	case message.GetRecordPage() != nil:
+		for _, transfer := range [...]*recordTransfer{r.recordTransfer, r.history.transfer} {
+			if transfer != nil {
+				transfer.handlePage(from, message.GetRecordPage())
+			}
+		}
+	case message.GetStatePart() != nil && r.partTransfer != nil:
+		r.partTransfer.handlePart(from, message.GetStatePart())
+	default:
+		r.scope.server.addRequest(&r.queues[index], message)
+	}
+}
+
+// HandleLinkDown moves the transfers away from peer.
+func (r *Replica) HandleLinkDown(peer ledger.NodeID) {
+	r.source.handleLinkDown(peer)
+	r.history.source.handleLinkDown(peer)
+}
+
+// AdvanceBackgroundWork fetches missing history, and computes the snapshots of schedule. The arguments are
+// those of the stored progress, whose last checkpoint is synced.
+func (r *Replica) AdvanceBackgroundWork(schedule *wire.SnapshotSchedule, logCost uint64) {
+	r.snapshots.schedule, r.snapshots.logCost = schedule, logCost
+	r.snapshots.advance()
+	r.history.advance()
+}
+
+// IsFetching reports whether FetchGenesis or FetchState has yet to call its done. Neither may be called until then.
+func (r *Replica) IsFetching() bool { return r.isFetching }
+
+// DescribeSource names the peer that a transfer asks.
+func (r *Replica) DescribeSource() string {
+	if len(r.scope.peers) == 0 {
+		return "a backup, since the cluster has no other executor"
+	}
+	return r.scope.directory.FormatNodeName(r.source.current)
+}

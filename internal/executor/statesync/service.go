@@ -1,0 +1,52 @@
+package statesync
+
+import (
+	"slices"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/storage/records"
+)
+
+// Service is the state that all collections of an executor share. It belongs to the event loop.
+type Service struct {
+	env       node.Env
+	directory *ledger.Directory
+	store     *records.Store
+	// peers are the cluster's other executors, starting with the next one. There are none if g is 0.
+	peers  []ledger.NodeID
+	server *server
+	// answerCounts counts, by peer, the answers to this executor's requests.
+	answerCounts map[ledger.NodeID]int
+	// revision is the result of GetRevision. isAwaited is true if a block waits for the next one.
+	revision       uint64
+	isAwaited      bool
+	handleRevision func()
+}
+
+// NewService returns the service of the executor self. It calls handleRevision after each change of GetRevision.
+func NewService(env node.Env, directory *ledger.Directory, self ledger.NodeID, store *records.Store, handleRevision func()) *Service {
+	executors := directory.ListExecutors(self.Cluster())
+	return &Service{
+		env: env, directory: directory, store: store, server: newServer(env), answerCounts: map[ledger.NodeID]int{},
+		peers:    slices.Concat(executors[self.Index()+1:], executors[:self.Index()]),
+		revision: 1, handleRevision: handleRevision,
+	}
+}
+
+// GetRevision returns a positive number that increases after a snapshot is computed and after history is stored. A job
+// that failed with records.ErrNoSnapshot or records.ErrHistoryMissing may succeed in a later revision than it started in.
+func (s *Service) GetRevision() uint64 { return s.revision }
+
+// AwaitRevisionAfter reports whether revision is still the current one. If so, background work stops pausing until the next.
+func (s *Service) AwaitRevisionAfter(revision uint64) (mustWait bool) {
+	mustWait = revision == s.revision
+	s.isAwaited = s.isAwaited || mustWait
+	return mustWait
+}
+
+func (s *Service) advanceRevision() {
+	s.revision++
+	s.isAwaited = false
+	s.handleRevision()
+}

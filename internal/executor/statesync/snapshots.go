@@ -1,0 +1,115 @@
+package statesync
+
+import (
+	"bytes"
+	"errors"
+
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/storage/snapshot"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	// snapshotPauseFactor limits a snapshot that is on schedule to an eighth of a core.
+	snapshotPauseFactor = 7
+	// A snapshot is on schedule while it advances minScanFactor times as fast as the log. It is then
+	// complete after at most two thirds of the time that the schedule allows.
+	minScanFactor = snapshot.ScanFactor * 3 / 2
+	// A job of a snapshot that is behind runs up to maxLateStepCount steps, since on a busy node each job waits for a core.
+	maxLateStepCount = 4
+)
+
+// snapshotRunner computes the pending snapshot of the schedule. If a state transfer has passed the certified
+// one, it computes that too, in order to serve it.
+type snapshotRunner struct {
+	scope
+	pacer *pacer
+	// schedule and logCost are those of the stored progress.
+	schedule *wire.SnapshotSchedule
+	logCost  uint64
+	// The last pending snapshot that was computed, and the last certified one that was compared with its root.
+	computedHeight, checkedHeight uint64
+	// builder is that of builderHeight. It belongs to the job while isBusy is true.
+	builder       *records.SnapshotBuilder
+	builderHeight uint64
+	isBusy        bool
+}
+
+// selectSnapshot returns nil if there is nothing to compute now.
+func (r *snapshotRunner) selectSnapshot() *wire.Snapshot {
+	pending, certified, gap := r.schedule.GetPending(), r.schedule.GetCertified(), r.getHistoryGap()
+	switch {
+	case pending.GetHeight() > r.computedHeight && pending.Height >= gap.GetSnapshot().GetHeight():
+		return pending
+	case certified.GetHeight() > r.checkedHeight && gap == nil:
+		return certified
+	}
+	return nil
+}
+
+func isCertified(s *wire.Snapshot) bool { return len(s.Root) > 0 }
+
+// isBehind reports whether target may miss its checkpoint. No job may be running.
+func (r *snapshotRunner) isBehind(target *wire.Snapshot) bool {
+	if isCertified(target) || r.builderHeight != target.Height {
+		return false
+	}
+	return r.isAwaited || r.builder.GetCost() < minScanFactor*(r.logCost-target.LogCost)
+}
+
+func (r *snapshotRunner) advance() {
+	target := r.selectSnapshot()
+	if r.isBusy || target == nil {
+		return
+	}
+	r.isBusy = true
+	var computed *wire.Snapshot
+	stepCount := 1
+	if r.isBehind(target) {
+		stepCount = maxLateStepCount
+	}
+	r.pacer.runJob(func() (err error) {
+		for ; stepCount > 0 && computed == nil && err == nil; stepCount-- {
+			computed, err = r.runStep(target)
+		}
+		return err
+	}, func() (pauseFactor int) {
+		switch {
+		case computed != nil && isCertified(target):
+			r.checkedHeight = target.Height
+		case computed != nil:
+			r.computedHeight = target.Height
+			r.env.Logger().Info("computed a snapshot", "collection", r.collection.Name,
+				"height", target.Height, "cost", computed.Cost, "was_awaited", r.isAwaited)
+			r.advanceRevision()
+		case !r.isBehind(target):
+			return snapshotPauseFactor
+		}
+		return 0
+	}, func() {
+		r.isBusy = false
+		r.advance()
+	})
+}
+
+// runStep runs in a job. It returns the snapshot once that is complete.
+func (r *snapshotRunner) runStep(target *wire.Snapshot) (computed *wire.Snapshot, err error) {
+	if r.builderHeight != target.Height {
+		if r.builder, err = r.store.NewSnapshotBuilder(r.getID(), target); err != nil {
+			return nil, err
+		}
+		r.builderHeight = target.Height
+	}
+	computed, err = r.builder.RunStep()
+	if errors.Is(err, records.ErrHistoryMissing) {
+		return nil, nil // selectSnapshot will see the gap too.
+	}
+	if err != nil || computed == nil {
+		return nil, err
+	}
+	r.builder, r.builderHeight = nil, 0
+	if isCertified(target) && !bytes.Equal(computed.Root, target.Root) {
+		return nil, ErrDiverged
+	}
+	return computed, nil
+}

@@ -1,0 +1,142 @@
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
+	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	minTransferTimeout = time.Second
+	maxTransferTimeout = 8 * time.Second
+)
+
+// source chooses the peer from which a transfer copies. It changes the peer
+// after a timeout, a broken link or invalid data, and if another may be much faster.
+type source struct {
+	scope
+	// current is 0 if there is no peer.
+	current  ledger.NodeID
+	rotation peers.Rotation
+	// failureCount is the number of peer changes in this transfer.
+	failureCount int
+	// repeatRequests asks the new peer for what is outstanding. It is nil between transfers.
+	repeatRequests func()
+
+	timer node.Timer
+	// When timer started, the transfer had been waiting for waited, and current had sent answerCount answers.
+	waited      time.Duration
+	answerCount int
+	latencies   pageLatencies
+}
+
+func newSource(scope scope) *source {
+	s := &source{scope: scope, latencies: pageLatencies{byPeer: map[ledger.NodeID]latencyMeasurement{}}}
+	s.timer = s.env.NewTimer(s.handleTimeout)
+	s.current = s.rotation.SelectNext(s.peers, func(ledger.NodeID) bool { return false })
+	return s
+}
+
+func (s *source) startTransfer(repeatRequests func()) {
+	s.repeatRequests, s.failureCount = repeatRequests, 0
+	if s.current != 0 && s.env.IsLinkDown(s.current) {
+		s.current = s.rotation.SelectNext(s.peers, s.env.IsLinkDown)
+	}
+	repeatRequests()
+}
+
+func (s *source) finishTransfer() {
+	s.repeatRequests = nil
+	s.timer.Stop()
+}
+
+// sendRequest starts the timeout unless it is running.
+func (s *source) sendRequest(peer ledger.NodeID, message *wire.ExecutorMessage) {
+	if peer == 0 {
+		return
+	}
+	s.sendMessage(message, peer)
+	if !s.timer.IsRunning() {
+		s.startTimer(0)
+	}
+}
+
+// getTimeout doubles the timeout whenever every peer has failed.
+func (s *source) getTimeout() time.Duration {
+	return timing.ComputeBackoff(minTransferTimeout, maxTransferTimeout, s.failureCount/len(s.peers))
+}
+
+func (s *source) startTimer(waited time.Duration) {
+	s.waited, s.answerCount = waited, s.answerCounts[s.current]
+	s.timer.Reset(s.getTimeout())
+}
+
+// noteAnswer restarts the timeout, or stops it if no request is outstanding.
+func (s *source) noteAnswer(from ledger.NodeID, isWaiting bool) {
+	s.answerCounts[from]++
+	if isWaiting {
+		s.startTimer(0)
+	} else {
+		s.timer.Stop()
+	}
+}
+
+// handleTimeout waits longer, up to maxTransferTimeout, for a peer that is answering other collections.
+func (s *source) handleTimeout() {
+	if waited := s.waited + s.getTimeout(); s.answerCounts[s.current] > s.answerCount && waited < maxTransferTimeout {
+		s.startTimer(waited)
+	} else {
+		s.changePeer()
+	}
+}
+
+// rejectPeer reports invalid data from peer, and repeats the requests at another one.
+func (s *source) rejectPeer(peer ledger.NodeID, cause error) {
+	s.env.ReportMisbehavior(peer, cause)
+	s.skipPeer(peer)
+}
+
+// skipPeer repeats the requests at another peer.
+func (s *source) skipPeer(peer ledger.NodeID) {
+	if peer == s.current {
+		s.changePeer()
+	} else {
+		s.repeatRequests()
+	}
+}
+
+func (s *source) handleLinkDown(peer ledger.NodeID) {
+	if s.repeatRequests != nil && peer == s.current {
+		s.changePeer()
+	}
+}
+
+// replaceSlowPeer changes to a peer that may be twice as fast as a slow current one. No request may be outstanding.
+func (s *source) replaceSlowPeer() {
+	if s.latencies.totalLatency < latencyWindow {
+		return
+	}
+	now := s.env.Now()
+	latency := s.latencies.closeWindow(s.current, now)
+	isFaster := func(peer ledger.NodeID) bool {
+		return !s.env.IsLinkDown(peer) && s.latencies.getLatency(peer, now) < latency/2
+	}
+	if latency > slowPageLatency && slices.ContainsFunc(s.peers, isFaster) {
+		s.current = s.rotation.SelectNext(s.peers, func(peer ledger.NodeID) bool { return !isFaster(peer) })
+		s.repeatRequests()
+	}
+}
+
+// changePeer follows a failure, which counts as one page that took the whole timeout.
+func (s *source) changePeer() {
+	s.timer.Stop()
+	s.latencies.recordFailure(s.current, s.waited+s.getTimeout(), s.env.Now())
+	s.failureCount++
+	s.current = s.rotation.SelectNext(s.peers, s.env.IsLinkDown)
+	s.repeatRequests()
+}

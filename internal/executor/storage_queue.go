@@ -1,0 +1,110 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/executor/release"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// An executed block is signed, sent and then stored, while later blocks execute. A bundle may leave before its block is
+// stored because it is a function of the log: an executor that restarts without the block signs the same bytes again.
+
+// minEarlySeals is the number of replies from which sealing them during the exchange saves more time than its job costs.
+const minEarlySeals = 48
+
+// queueState is what the event loop knows about a blockRun.
+type queueState struct {
+	// hasJob is true while a job seals, signs or stores the block.
+	hasJob bool
+	// failedRevision is what runRepeatableJob reported for the last job.
+	failedRevision uint64
+	// sealedCount is the number of answers that startEarlySealing has taken.
+	sealedCount int
+	// isSigned follows blockRun.isSigned. unsentShares holds the releases that wait for those of an earlier block.
+	isSigned     bool
+	unsentShares []*wire.Message
+	// The block arrived at arrivalTime, and entered its current stage at stageStart.
+	arrivalTime, stageStart time.Time
+}
+
+// startEarlySealing seals the replies of the shard section while run waits for the exchange and executes its slice.
+func (p *pipeline) startEarlySealing(run *blockRun) {
+	answers := run.Answers
+	savesTime := len(answers) > maxInlineSeals || len(answers) >= minEarlySeals && p.exchange.FindMissingShards() != 0
+	if !savesTime || release.ReadsEarlierBlocks(run.Block.Header, answers) {
+		return
+	}
+	run.queued.hasJob, run.queued.sealedCount = true, len(answers)
+	p.runJob(func() error { return run.bundle.SealReplies(answers) }, func() {
+		run.queued.hasJob = false
+		p.advanceUnstoredBlocks()
+	})
+}
+
+// queueExecutedBlock takes a block from the job that completed it.
+func (p *pipeline) queueExecutedBlock(run *blockRun, arrivalTime time.Time) {
+	run.queued.arrivalTime, run.queued.stageStart = arrivalTime, p.env.Now()
+	p.unstored = append(p.unstored, run)
+	p.collectResults(run)
+}
+
+// advanceUnstoredBlocks starts the jobs that sign blocks, in any order, and the one that stores the first.
+func (p *pipeline) advanceUnstoredBlocks() {
+	for index, run := range p.unstored {
+		switch {
+		case run.queued.hasJob, p.transfers.AwaitRevisionAfter(run.queued.failedRevision):
+		case !run.queued.isSigned && (index == 0 || !run.readsEarlierBlocks):
+			p.startQueueJob(run, node.StageSigning, run.signBundle)
+		case index == 0:
+			p.startStorage(run)
+		}
+	}
+}
+
+// startStorage stores the first unstored block, which is signed.
+func (p *pipeline) startStorage(run *blockRun) {
+	parent := p.progress
+	p.startQueueJob(run, node.StageStorage, func() error { return run.storeBlock(parent) })
+}
+
+func (p *pipeline) startQueueJob(run *blockRun, stage node.Stage, work func() error) {
+	run.queued.hasJob = true
+	p.runRepeatableJob(work, func(failedRevision uint64) {
+		run.queued.failedRevision = failedRevision
+		now := p.env.Now()
+		p.env.RecordLatency(stage, now.Sub(run.queued.stageStart))
+		run.queued.hasJob, run.queued.stageStart = false, now
+		p.collectResults(run)
+	})
+}
+
+// collectResults publishes what the last job has signed and stored of an executed block.
+func (p *pipeline) collectResults(run *blockRun) {
+	if run.isSigned && !run.queued.isSigned && len(run.Answers) > 0 {
+		p.env.RecordLatency(node.StageExecutorTotal, p.env.Now().Sub(run.queued.arrivalTime))
+	}
+	run.queued.isSigned, run.queued.unsentShares = run.isSigned, append(run.queued.unsentShares, run.newShares...)
+	run.newShares = nil
+	p.sendShares()
+	if run.stored == nil {
+		p.advance()
+		return
+	}
+	p.unstored = slices.Delete(p.unstored, 0, 1)
+	p.outbox.SetLastStored(run.sequence)
+	p.publishProgress(*run.stored)
+}
+
+// sendShares sends the signed releases up to the first one that is missing.
+func (p *pipeline) sendShares() {
+	for _, run := range p.unstored {
+		if p.outbox.GetLastSequence() < run.parentSequence {
+			return
+		}
+		p.outbox.AddReleases(run.queued.unsentShares)
+		run.queued.unsentShares = nil
+	}
+}

@@ -1,0 +1,67 @@
+package filter
+
+import (
+	"time"
+
+	"pinegate.example/cordon/internal/filter/deadline"
+)
+
+// planDeparture returns the next release in sequence and its departure, or nil if that release cannot leave yet.
+// After a backward step of the clock, the departure is the zero value, which is due at once.
+func (r *releaseRelay) planDeparture() (*pendingRelease, deadline.Departure) {
+	entry := r.pending.getFirstEntry()
+	if entry == nil || entry.certified == nil || entry.isVerifying || r.isWindowFull() {
+		return nil, deadline.Departure{}
+	}
+	height := entry.certified.statement.Height
+	blockDeadline, isDelivered := r.findDeadline(height)
+	if !isDelivered {
+		return nil, deadline.Departure{}
+	}
+	now := r.ticker.getWallTime()
+	if now.Before(blockDeadline.AcceptedAt) || now.Before(entry.certifiedAt) || now.Before(r.lastDeparture.SendAt) {
+		return entry, deadline.Departure{}
+	}
+	departure := r.policy.PlanDeparture(blockDeadline, r.lastDeparture, entry.certifiedAt)
+	if departure.MissCount == 0 && height >= r.firstBodyHeight && entry.certified.lacksBody() {
+		// The body has to be fetched, which the outer side notices, so the release counts as late.
+		departure = r.policy.PlanDeparture(blockDeadline, r.lastDeparture, departure.DueAt.Add(1))
+	}
+	return entry, departure
+}
+
+// requestTick requests the tick at which the next release leaves, if that release is certified.
+func (r *releaseRelay) requestTick() {
+	if entry, departure := r.planDeparture(); entry != nil {
+		r.ticker.requestTickAt(departure.SendAt)
+	}
+}
+
+// sendDueReleases sends outward the certified releases that are next in sequence and due.
+// It runs only at a tick, since a Probe shows the end of the cache.
+func (r *releaseRelay) sendDueReleases(now time.Time) (hasReleased bool) {
+	for {
+		entry, departure := r.planDeparture()
+		if entry == nil || departure.SendAt.After(now) {
+			return hasReleased
+		}
+		hasReleased, r.lastDeparture = true, departure
+		released := *entry.certified
+		r.announcedHeight = max(r.announcedHeight, released.statement.Height)
+		if released.statement.Height < r.firstBodyHeight {
+			released.body = nil
+		}
+		if !departure.SendAt.IsZero() {
+			r.policy.NoteDeparture(released.statement, departure)
+			r.anomalies.noteDeparture(departure)
+		}
+		r.anomalies.noteRelease(entry)
+		if released.statement.IsCheckpoint() {
+			r.releasedLogBytes = released.statement.LogBytes
+		}
+		r.cache.addRelease(released)
+		r.pending.advanceTo(r.cache.GetEnd())
+		r.receiver.NoteProgress(entry.receivedBytes)
+		r.verifier.scheduleRechecks(r)
+	}
+}

@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+
+	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/require"
+)
+
+func TestFailedLinesAreNoSuccessOverHTTP10(t *testing.T) {
+	iterateUntilError := func(context.Context, client.Query, string) iter.Seq2[int, error] {
+		return func(yield func(int, error) bool) {
+			for index := range writeChunkBytes {
+				yield(index, nil)
+			}
+			yield(0, errors.New("no reply"))
+		}
+	}
+	g := &gateway{stopping: t.Context(), streamSlots: semaphore.NewWeighted(1)}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		e := &exchange{gateway: g, writer: writer, request: request}
+		if err := sendLines(e, "", iterateUntilError, func(item int) int { return item }); err != nil {
+			sendProblem(writer, convertError(err))
+		}
+	}))
+	defer server.Close()
+	connection := require.Value(net.Dial("tcp", server.Listener.Addr().String()))
+	defer connection.Close()
+	require.Value(io.WriteString(connection, "GET / HTTP/1.0\r\n\r\n"))
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	if body := string(require.Value(io.ReadAll(response.Body))); response.StatusCode != http.StatusBadRequest || !strings.Contains(body, "HTTP/1.1") {
+		t.Errorf("got %d %.40q, expected 400 with the cause", response.StatusCode, body)
+	}
+}

@@ -1,0 +1,103 @@
+package importer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+)
+
+// maxColumnCount is the limit of a spreadsheet.
+const maxColumnCount = 16384
+
+var errInvalidQuote = errors.New(`extraneous or missing " in a quoted cell; write a quote inside such a cell as ""`)
+
+// rowParser splits CSV text into cells. It replaces encoding/csv, which changes a quoted CRLF to LF, ends no row at
+// a CR, and accepts a quote in an unquoted cell only in a mode that also accepts an unclosed quote.
+type rowParser struct {
+	separator byte
+	// isPadded drops the spaces before an unquoted cell. Those around a quoted cell are always dropped.
+	isPadded bool
+	// cells is the last row. It aliases the parsed text.
+	cells [][]byte
+}
+
+// splitRow is a bufio.SplitFunc that yields a row with its line ending, and sets p.cells.
+func (p *rowParser) splitRow(data []byte, atEOF bool) (length int, row []byte, err error) {
+	if len(data) == 0 {
+		return 0, nil, nil
+	}
+	p.cells = p.cells[:0]
+	for rest := bytes.TrimPrefix(data, byteOrderMark); ; rest = rest[1:] {
+		var isClosed bool
+		rest, isClosed = p.appendCell(rest)
+		switch {
+		case len(rest) <= 1 && !atEOF:
+			// The next byte may continue the cell, an escaped quote or a CRLF.
+			return 0, nil, nil
+		case len(p.cells) > maxColumnCount:
+			return 0, nil, fmt.Errorf("the row has more than %d columns", maxColumnCount)
+		case !isClosed || len(rest) > 0 && !p.isDelimiter(rest[0]):
+			return 0, nil, errInvalidQuote
+		case len(rest) == 0 || rest[0] != p.separator:
+			endingLength, _, _ := splitLine(rest, true)
+			length = len(data) - len(rest) + endingLength
+			return length, data[:length], nil
+		}
+	}
+}
+
+// appendCell consumes the cell at the start of text. isClosed is false if text ends inside quotes.
+func (p *rowParser) appendCell(text []byte) (rest []byte, isClosed bool) {
+	if trimmed := p.skipSpaces(text); len(trimmed) > 0 && trimmed[0] == '"' {
+		return p.appendQuotedCell(trimmed[1:])
+	} else if p.isPadded {
+		text = trimmed
+	}
+	end := 0
+	for end < len(text) && !p.isDelimiter(text[end]) {
+		end++
+	}
+	p.cells = append(p.cells, text[:end])
+	return text[end:], true
+}
+
+// appendQuotedCell is appendCell for the text after an opening quote.
+func (p *rowParser) appendQuotedCell(text []byte) (rest []byte, isClosed bool) {
+	for start := 0; ; {
+		index := bytes.IndexByte(text[start:], '"')
+		if index < 0 {
+			return nil, false
+		}
+		end := start + index
+		if end+1 < len(text) && text[end+1] == '"' {
+			start = end + 2
+			continue
+		}
+		cell := text[:end]
+		if start > 0 {
+			cell = bytes.ReplaceAll(cell, []byte(`""`), []byte(`"`))
+		}
+		p.cells = append(p.cells, cell)
+		return p.skipSpaces(text[end+1:]), true
+	}
+}
+
+func (p *rowParser) isDelimiter(character byte) bool {
+	return character == p.separator || character == '\n' || character == '\r'
+}
+
+func (p *rowParser) skipSpaces(text []byte) []byte {
+	for len(text) > 0 && (text[0] == ' ' || text[0] == '\t') && text[0] != p.separator {
+		text = text[1:]
+	}
+	return text
+}
+
+func countNonemptyCells(cells [][]byte) (cellCount int) {
+	for _, cell := range cells {
+		if len(bytes.TrimSpace(cell)) > 0 {
+			cellCount++
+		}
+	}
+	return cellCount
+}

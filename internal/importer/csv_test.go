@@ -1,0 +1,59 @@
+package importer
+
+import (
+	"bufio"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"pgregory.net/rapid"
+)
+
+func TestHeaderLineResolvesAnAmbiguousHeader(t *testing.T) {
+	for headerLine, expected := range map[int]string{
+		1:  `Lot={"Lot":"Lot","2027":"Qty"}` + "\n" + `A1={"Lot":"A1","2027":"5"}` + "\n",
+		2:  `A1={"Lot":"A1","Qty":"5"}` + "\n",
+		3:  "",
+		-1: "",
+	} {
+		options := Options{KeyColumns: []string{"lot"}, HeaderLine: headerLine}
+		records, err := readRecords(writeFiles(t, options, "a.csv", "Lot,2027\nLot,Qty\nA1,5\n"))
+		if records != expected || (err != nil) != (expected == "") {
+			t.Errorf("header line %d gives the records %q and the error %v, expected %q", headerLine, records, err, expected)
+		}
+	}
+}
+
+// Reading one byte at a time puts a buffer boundary at every offset.
+func TestRowsRoundTripAcrossBufferBoundaries(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cellGenerator := rapid.StringOfN(rapid.RuneFrom([]rune("aé ,\"\r\n")), 0, 5, -1)
+		expected := rapid.SliceOf(rapid.SliceOfN(cellGenerator, 2, 4)).Draw(t, "rows")
+		var text strings.Builder
+		for _, row := range expected {
+			cells := slices.Clone(row)
+			for index, cell := range cells {
+				needsQuotes := strings.ContainsAny(cell, ",\r\n") || strings.HasPrefix(strings.TrimSpace(cell), `"`)
+				if needsQuotes || rapid.Bool().Draw(t, "isQuoted") {
+					cells[index] = `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+				}
+			}
+			text.WriteString(strings.Join(cells, ",") + rapid.SampledFrom([]string{"\n", "\r", "\r\n"}).Draw(t, "ending"))
+		}
+		parser := rowParser{separator: ','}
+		scanner := bufio.NewScanner(iotest.OneByteReader(strings.NewReader(text.String())))
+		scanner.Split(parser.splitRow)
+		var actual [][]string
+		for scanner.Scan() {
+			var row []string
+			for _, cell := range parser.cells {
+				row = append(row, string(cell))
+			}
+			actual = append(actual, row)
+		}
+		if scanner.Err() != nil || !slices.EqualFunc(actual, expected, slices.Equal) {
+			t.Fatalf("%q has the rows %q and the error %v, expected %q", &text, actual, scanner.Err(), expected)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A block has two times. Its timestamp follows the voters' clocks, and since format 2 also follows
+// them back after an error. Its log time always increases, and a clock error barely moves it, so
+// retention periods and rates use that. docs/protocol.md has the rules and their reasons.
+const (
+	// MaxClockError bounds the difference between a block's timestamp and a voter's clock.
+	MaxClockError = 30 * time.Second
+	// MinClockStepBack is the least amount by which a timestamp may precede its parent's. A
+	// faulty leader cannot find two acceptable timestamps so far apart while the clocks are right.
+	MinClockStepBack = 2*MaxClockError + time.Second
+	// MaxLogTimeStep is the most that one block adds to the log time.
+	MaxLogTimeStep = 10 * time.Minute
+	// RetryPeriod is how long after its first send a transaction may be sent again without executing twice.
+	RetryPeriod = 24 * time.Hour
+	// OutcomeRetention is the log time for which an outcome record outlives the submission that wrote it.
+	// The additional hour allows for clock errors, each of which costs at most MaxLogTimeStep.
+	OutcomeRetention = RetryPeriod + time.Hour
+)
+
+// GetLogTimeNs returns the block's log time, which is later than its parent's. In format 1 it is the timestamp.
+func (h *Header) GetLogTimeNs() int64 { return h.TimestampNs + h.LogTimeOffsetNs }
+
+// GetLogSeconds returns the block's log time in whole seconds, which is compared with the expiry of a record.
+func (h *Header) GetLogSeconds() uint64 { return uint64(h.GetLogTimeNs() / int64(time.Second)) }
+
+// ConvertToLogTime takes the expiry, in Unix seconds, of a submission that h executes. A later
+// block whose log time, in whole seconds, exceeds the result does not execute that submission.
+func (h *Header) ConvertToLogTime(expiry int64) int64 {
+	return min(expiry, math.MaxInt64/2) + h.LogTimeOffsetNs/int64(time.Second) + 1
+}
+
+// IsExpired reports whether a submission has expired by this block. It then has by every later block of its clock era.
+func (h *Header) IsExpired(envelope *wire.Envelope) bool {
+	isOfAnotherEra := h.GetFormat() != Format1 && envelope.ClockEra != h.ClockEra
+	return isOfAnotherEra || h.TimestampNs/int64(time.Second) > envelope.Expiry
+}
+
+// GetClockOffset returns how far the block's timestamp is ahead of now.
+func (h *Header) GetClockOffset(now time.Time) time.Duration {
+	return time.Unix(0, h.TimestampNs).Sub(now)
+}
+
+// ChooseTimestampNs returns the timestamp that a leader whose clock shows now gives a child of parent.
+func ChooseTimestampNs(parent *Header, now time.Time) int64 {
+	if parent.GetFormat() != Format1 && parent.GetClockOffset(now) >= MinClockStepBack {
+		return now.UnixNano()
+	}
+	return max(now.UnixNano(), parent.TimestampNs+1)
+}
+
+// CheckTimestamp decides whether a voter whose clock showed now may vote for header, a child of parent.
+func CheckTimestamp(header, parent *Header, now time.Time) error {
+	offset, maxOffset := header.GetClockOffset(now), MaxClockError
+	if header.TimestampNs == parent.TimestampNs+1 {
+		// The parent may be ahead of the leader's clock, but too little for a step back.
+		maxOffset += MinClockStepBack
+		if parent.GetFormat() == Format1 {
+			maxOffset = math.MaxInt64
+		}
+	}
+	if offset < -MaxClockError || offset > maxOffset {
+		return fmt.Errorf("timestamp of block %d is %v from this node's clock; the limit is %v",
+			header.Height, offset, MaxClockError)
+	}
+	return nil
+}
+
+// deriveClock returns the clock era and the log time offset of a child of parent with the given timestamp.
+func deriveClock(parent *Header, timestampNs int64) (era uint32, logTimeOffsetNs int64) {
+	if parent.Height == 0 || parent.GetFormat() == Format1 {
+		return 0, 0
+	}
+	era, stepNs := parent.ClockEra, min(timestampNs-parent.TimestampNs, int64(MaxLogTimeStep))
+	if timestampNs < parent.TimestampNs {
+		era, stepNs = era+1, 1
+	}
+	return era, parent.GetLogTimeNs() + stepNs - timestampNs
+}
+
+// checkClock verifies the timestamp of header against that of parent, and the fields that follow from the two.
+func checkClock(header, parent *Header) error {
+	isStepBack := parent.GetFormat() != Format1 && header.TimestampNs > 0 &&
+		header.TimestampNs <= parent.TimestampNs-int64(MinClockStepBack)
+	if header.TimestampNs <= parent.TimestampNs && !isStepBack {
+		return fmt.Errorf("timestamp of block %d is not after its parent's", header.Height)
+	}
+	era, logTimeOffsetNs := deriveClock(parent, header.TimestampNs)
+	if header.ClockEra != era || header.LogTimeOffsetNs != logTimeOffsetNs {
+		return fmt.Errorf("clock era or log time of block %d does not follow from its parent", header.Height)
+	}
+	return nil
+}

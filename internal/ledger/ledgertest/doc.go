@@ -1,0 +1,2 @@
+// Package ledgertest builds signed submissions for the tests of roles that decrypt nothing.
+package ledgertest

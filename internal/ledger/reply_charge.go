@@ -1,0 +1,27 @@
+package ledger
+
+import "pinegate.example/cordon/internal/wire"
+
+// An executor keeps replies until a checkpoint covers them, and a small request can have a large reply. Since format 2,
+// a block therefore adds its fixed charge to LogBytes once more for each reservedBytesPerCharge of reserved results.
+// One checkpoint interval then has about 256 MiB of results at most.
+const (
+	reservedBytesPerCharge = 1 << 20
+	// maxCountedReservedBytes is the budget for the results in one bundle.
+	maxCountedReservedBytes = 16 << 20
+)
+
+func addReservedBytes(a, b uint32) uint32 {
+	return uint32(min(uint64(a)+uint64(b), maxCountedReservedBytes))
+}
+
+func countReplyCharges(header *wire.Header) uint64 {
+	if header.FormatVersion == Format1.Encode() {
+		return 0
+	}
+	var reservedBytes uint32
+	for _, summary := range header.Sections {
+		reservedBytes = addReservedBytes(reservedBytes, summary.ReservedBytes)
+	}
+	return uint64(reservedBytes / reservedBytesPerCharge)
+}

@@ -1,0 +1,17 @@
+package monitor
+
+import (
+	"os/exec"
+	"testing"
+)
+
+func TestAlertRules(t *testing.T) {
+	executable, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip("promtool, which is part of Prometheus, is not on the PATH")
+	}
+	output, err := exec.CommandContext(t.Context(), executable, "test", "rules", "testdata/alerts_test.yml").CombinedOutput()
+	if err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}

@@ -1,0 +1,43 @@
+# "stale" is a failed scrape. Each test counts the evaluations at which an alert fired.
+rule_files: [../assets/alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: one report fires for ten minutes, whichever scrapes fail
+    interval: 10s
+    input_series:
+      - {series: 'cordon_misbehavior_total{peer="no failure"}', values: 1+0x400}
+      - {series: 'cordon_misbehavior_total{peer="failure while firing"}', values: 1+0x20 stale 1+0x380}
+      - {series: 'cordon_misbehavior_total{peer="later failure"}', values: 1+0x120 stale 1+0x280}
+      - {series: 'cordon_misbehavior_total{peer="long outage"}', values: 1+0x120 stale _x100 1+0x180}
+      - {series: 'cordon_misbehavior_total{peer="report in an outage"}', values: 1+0x120 stale _x100 2+0x180}
+      - {series: 'cordon_misbehavior_total{peer="second report"}', values: 1+0x120 2+0x280}
+      - {series: 'cordon_misbehavior_total{peer="clients"}', values: 1+1x400}
+    promql_expr_test:
+      - expr: sum by(peer) (count_over_time(ALERTS[2h]))
+        eval_time: 1h
+        exp_samples:
+          - {labels: '{peer="no failure"}', value: 60}
+          - {labels: '{peer="failure while firing"}', value: 60}
+          - {labels: '{peer="later failure"}', value: 60}
+          - {labels: '{peer="long outage"}', value: 60}
+          - {labels: '{peer="report in an outage"}', value: 120}
+          - {labels: '{peer="second report"}', value: 120}
+  - name: a failed scrape resolves no alert
+    interval: 10s
+    input_series:
+      - {series: 'cordon_ready{node="a"}', values: 0+0x100 stale 0+0x30}
+      - {series: 'cordon_peer_down{node="a",peer="b"}', values: 1+0x100 stale 1+0x30}
+      - {series: 'cordon_certificate_expiry_timestamp_seconds{node="a"}', values: 86400+0x100 stale 86400+0x30}
+      - {series: 'cordon_certificate_expiry_timestamp_seconds{node="b"}', values: 300+0x30 stale}
+      - {series: 'cordon_collection_height{node="a"}', values: 1+0x100 stale 1+0x30}
+      - {series: 'cordon_collection_height{node="b"}', values: 1+1x130}
+      - {series: 'cordon_collection_height{node="c"}', values: 1+1x130}
+    promql_expr_test:
+      - expr: sum by(alertname) (count_over_time(ALERTS{alertstate="firing"}[295s]))
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="CordonNodeNotReady"}', value: 30}
+          - {labels: '{alertname="CordonLinkDown"}', value: 30}
+          - {labels: '{alertname="CordonCertificateExpiring"}', value: 30}
+          - {labels: '{alertname="CordonCertificateExpired"}', value: 30}
+          - {labels: '{alertname="CordonNodeLagging"}', value: 30}

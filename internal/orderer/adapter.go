@@ -1,0 +1,137 @@
+package orderer
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/orderer/rejoin"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// logAdapter shows a log to the packages below it. It implements the Log interface of each.
+type logAdapter struct{ log *collectionLog }
+
+func (a logAdapter) GetCommittee() *consensus.Committee { return a.log.committee }
+
+func (a logAdapter) FindCommittee(height uint64) *consensus.Committee {
+	return a.log.findCommittee(height)
+}
+
+func (a logAdapter) GetLeader() ledger.NodeID { return a.log.getLeader() }
+
+func (a logAdapter) GetCommitted() *ledger.Header { return a.log.history.committed }
+
+func (a logAdapter) GetDelivered() *ledger.Header { return a.log.history.delivered }
+
+func (a logAdapter) GetHeader(height uint64) *ledger.Header { return a.log.history.getHeader(height) }
+
+func (a logAdapter) GetFirstHeight() uint64 { return a.log.store.firstHeight }
+
+func (a logAdapter) PrependBlocks(blocks []*rejoin.Block, then func()) {
+	a.log.prependBlocks(blocks, then)
+}
+
+func (a logAdapter) ReadShardBatches(heights []uint64, maxBytes int, done func([]*ledger.Batch)) {
+	heights = slices.DeleteFunc(heights, func(height uint64) bool { return height < a.GetFirstHeight() })
+	isFull := func(_, byteCount int) bool { return byteCount >= maxBytes }
+	a.log.store.readBlocks(blockSelection{heights, a.log.self.Cluster().Shard, isFull}, func(blocks []*committedBlock) {
+		var batches []*ledger.Batch
+		for _, block := range blocks {
+			batches = append(batches, block.Batches...)
+		}
+		done(batches)
+	})
+}
+
+func (a logAdapter) KnowsGeneration(generation uint32) bool { return a.log.knowsGeneration(generation) }
+
+func (a logAdapter) HoldsMinimum(id ledger.CollectionID, position uint64) bool {
+	return a.log.collection.HasSuperset(id) && a.log.frontiers.HoldsPosition(id, position)
+}
+
+func (a logAdapter) DemandNextBlock() { a.log.deliverer.DemandNextBlock() }
+
+func (a logAdapter) GetBlockInterval() time.Duration { return a.log.schedule.GetInterval() }
+
+func (a logAdapter) GetToleratedInterval() time.Duration {
+	return a.log.schedule.GetToleratedInterval()
+}
+
+func (a logAdapter) NoteOrderable(transactionCount int) {
+	a.log.schedule.NoteOrderable(transactionCount)
+}
+
+func (a logAdapter) GetBatchInterval() time.Duration { return a.log.intake.GetBatchInterval() }
+
+func (a logAdapter) IsAdmitting() bool {
+	return a.log.isReady() && a.log.history.delivered.GetFormat() == ledger.CurrentFormat
+}
+
+func (a logAdapter) CanVouch() bool { return !a.log.isRecoveringFollower() && a.log.isKeyCommitted() }
+
+func (a logAdapter) GetCongestion() admission.Congestion {
+	switch log := a.log; {
+	case log.mempool.IsFull() || log.firewall.window.IsStalled(log.env.Now()):
+		return admission.CongestionFull
+	case log.mempool.IsOverloaded() || log.firewall.window.IsFull():
+		return admission.CongestionOverloaded
+	default:
+		return admission.CongestionNone
+	}
+}
+
+func (a logAdapter) SubmitBatch(submissions []*ledger.Submission, onDelivered func(height uint64)) {
+	a.log.mempool.SubmitBatch(submissions, onDelivered)
+}
+
+func (a logAdapter) HandleBody(batch *ledger.Batch) { a.log.firewall.handleBatch(batch) }
+
+func (a logAdapter) SaveUnordered(batch *ledger.Batch, then func()) {
+	a.log.store.saveUnordered(batch)
+	a.Sync(then)
+}
+
+func (a logAdapter) DeleteUnordered(digest ledger.Hash) { a.log.store.deleteUnordered(digest) }
+
+func (a logAdapter) EncodeDelivery(height uint64, shard int) *wire.Message {
+	return a.log.history.buildDelivery(a.log.history.loadBlock(height, shard), shard)
+}
+
+func (a logAdapter) NewCatchUpReader(shard int, resume func()) func(height uint64) *wire.Message {
+	return a.log.newFollowerReader(shard, resume)
+}
+
+func (a logAdapter) ResolveSection(header *ledger.Header, digests []byte, onComplete func([]*ledger.Batch)) {
+	a.log.mempool.ResolveSection(header, digests, onComplete)
+}
+
+func (a logAdapter) CommitFollowedBlock(block *consensus.Block) { a.log.commitFollowedBlock(block) }
+
+func (a logAdapter) DeliverBlock(header *ledger.Header, attestations []*wire.Signature) {
+	a.log.deliver(header, attestations)
+}
+
+func (a logAdapter) SaveCheckpointVote(vote *wire.StableCheckpoint) {
+	a.log.disk.SetRecord(a.log.store.buildKey(keyCheckpointVote), 0, wire.Encode(vote))
+}
+
+func (a logAdapter) SaveStableCheckpoint(proof *wire.StableCheckpoint) {
+	a.log.disk.SetRecord(a.log.store.buildKey(keyCheckpoint), 0, wire.Encode(proof))
+}
+
+func (a logAdapter) Sync(then func()) { a.log.store.Sync(then) }
+
+func (a logAdapter) HandleStableCheckpoint(stable ledger.Checkpoint) {
+	a.log.handleStableCheckpoint(stable)
+}
+
+func (a logAdapter) ReportSlowPeers(to ledger.NodeID) {
+	a.log.speedReports.SendReport(a.log.collection.ID, to)
+}
+
+func (a logAdapter) IsReportedSlow(id ledger.NodeID) bool {
+	return a.log.speedReports.IsReportedSlow(id)
+}

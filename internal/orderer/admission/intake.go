@@ -1,0 +1,281 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// MinimumTimeout is how long a submission waits for its minimum positions.
+const MinimumTimeout = 500 * time.Millisecond
+
+// submittedBytesPerTransaction of a block count as one transaction at the pacer, so that the
+// time to transfer large values is not taken for queueing.
+const submittedBytesPerTransaction = 2 << 10
+
+const reasonNone = wire.RejectionReason_REJECTION_REASON_UNSPECIFIED
+
+// Log is the collection's log, as far as admission needs it.
+type Log interface {
+	// IsAdmitting reports whether this orderer can take submissions at all.
+	IsAdmitting() bool
+	// HoldsMinimum reports whether a block proposed now could record position of a larger collection.
+	HoldsMinimum(id ledger.CollectionID, position uint64) bool
+	GetCongestion() Congestion
+	// SubmitBatch has verified submissions ordered as one batch, and calls onDelivered with the height of its block.
+	SubmitBatch(submissions []*ledger.Submission, onDelivered func(height uint64))
+}
+
+// Config identifies an orderer in one collection.
+type Config struct {
+	Self       ledger.NodeID
+	Directory  *ledger.Directory
+	Collection *ledger.Collection
+	// Pacer and Verifier are shared by the orderer's collections.
+	Pacer    *Pacer
+	Verifier *ledger.SubmissionVerifier
+	// MaxClockError is how long after its expiry a submission may still execute.
+	MaxClockError time.Duration
+}
+
+// Intake admits clients' submissions to one collection, and remembers who awaits their replies.
+type Intake struct {
+	Config
+	env node.Env
+	log Log
+
+	waiters         *waiters
+	backlog         backlog
+	admittedAt      time.Time
+	deliveredHeight uint64
+
+	shardBatcher, crossBatcher *batcher
+	leaderClock                leaderClock
+	// verifyingCount is the number of submissions whose signatures are being checked.
+	verifyingCount int
+
+	awaitingDependency []deferredSubmission
+	dependencyTimer    node.Timer
+}
+
+// deferredSubmission waits until this orderer holds its minimum positions.
+type deferredSubmission struct {
+	submission *ledger.Submission
+	waiter     *waiter
+	receivedAt time.Time
+}
+
+// NewIntake returns an intake without unanswered submissions, for a log that is delivered through deliveredHeight.
+func NewIntake(env node.Env, config Config, log Log, deliveredHeight uint64) *Intake {
+	in := &Intake{Config: config, env: env, log: log, waiters: newWaiters(env), deliveredHeight: deliveredHeight}
+	in.shardBatcher, in.crossBatcher = newBatcher(env, in.verifyBatch), newBatcher(env, in.verifyBatch)
+	in.dependencyTimer = env.NewTimer(in.RetryDeferred)
+	return in
+}
+
+// SendRejection tells a client that its submission was not admitted.
+func SendRejection(
+	env node.Env, client ledger.NodeID, collection ledger.CollectionID, id ledger.SubmissionID, reason wire.RejectionReason,
+) {
+	rejection := &wire.Rejection{SubmissionId: id[:], Reason: reason}
+	env.Send(&wire.Message{Collection: uint64(collection), Body: &wire.Message_Rejection{Rejection: rejection}}, client)
+}
+
+// HandleSubmission admits an encoded submission, or sends client a rejection.
+func (in *Intake) HandleSubmission(client ledger.NodeID, encoded []byte) {
+	id := ledger.ComputeSubmissionID(encoded)
+	submission, err := ledger.ParseSubmission(in.Collection, encoded)
+	reason := wire.RejectionReason_REJECTION_REASON_MALFORMED
+	if err == nil {
+		reason = in.findRejectionReason(client, submission)
+	}
+	if reason != reasonNone {
+		SendRejection(in.env, client, in.Collection.ID, id, reason)
+		return
+	}
+	admitted := &waiter{
+		client: client, id: id, usage: getUsage(submission), reservedBytes: int(submission.Envelope.ResultBytes),
+	}
+	in.waiters.add(admitted)
+	in.admittedAt = in.env.Now()
+	if in.holdsMinimums(submission) {
+		in.addToBatch(submission, admitted)
+		return
+	}
+	in.awaitingDependency = append(in.awaitingDependency, deferredSubmission{submission, admitted, in.env.Now()})
+	node.StartTimer(in.dependencyTimer, MinimumTimeout)
+}
+
+func getUsage(submission *ledger.Submission) usage {
+	return usage{int(submission.Envelope.TransactionCount), len(submission.Encoded)}
+}
+
+func (in *Intake) findRejectionReason(client ledger.NodeID, submission *ledger.Submission) wire.RejectionReason {
+	switch {
+	case slices.ContainsFunc(submission.Envelope.Minimums, func(minimum *wire.MinimumPosition) bool {
+		return !in.Collection.HasSuperset(ledger.CollectionID(minimum.Collection))
+	}):
+		return wire.RejectionReason_REJECTION_REASON_MALFORMED
+	case submission.GetReplyingCluster() != in.Self.Cluster():
+		return wire.RejectionReason_REJECTION_REASON_WRONG_CLUSTER
+	case submission.Envelope.Expiry < in.env.Now().Add(-in.MaxClockError).Unix():
+		return wire.RejectionReason_REJECTION_REASON_EXPIRED
+	case !in.log.IsAdmitting():
+		return wire.RejectionReason_REJECTION_REASON_NOT_READY
+	case !in.canAdmit(client, submission):
+		return wire.RejectionReason_REJECTION_REASON_OVERLOADED
+	default:
+		return reasonNone
+	}
+}
+
+func (in *Intake) rejectWaiter(rejected *waiter, reason wire.RejectionReason) {
+	if !rejected.isRemoved {
+		in.waiters.remove(rejected)
+		SendRejection(in.env, rejected.client, in.Collection.ID, rejected.id, reason)
+	}
+}
+
+func (in *Intake) holdsMinimums(submission *ledger.Submission) bool {
+	for _, minimum := range submission.Envelope.Minimums {
+		if !in.log.HoldsMinimum(ledger.CollectionID(minimum.Collection), minimum.Position) {
+			return false
+		}
+	}
+	return true
+}
+
+// RetryDeferred admits the submissions whose minimums have come, and rejects those that timed out.
+func (in *Intake) RetryDeferred() {
+	pending := in.awaitingDependency
+	in.awaitingDependency = nil
+	for _, deferred := range pending {
+		switch {
+		case in.holdsMinimums(deferred.submission):
+			in.addToBatch(deferred.submission, deferred.waiter)
+		case timing.GetRemaining(MinimumTimeout, deferred.receivedAt, in.env.Now()) == 0:
+			in.rejectWaiter(deferred.waiter, wire.RejectionReason_REJECTION_REASON_MINIMUM_NOT_REACHED)
+		default:
+			in.awaitingDependency = append(in.awaitingDependency, deferred)
+			node.StartTimer(in.dependencyTimer, MinimumTimeout/4)
+		}
+	}
+}
+
+func (in *Intake) addToBatch(submission *ledger.Submission, admitted *waiter) {
+	target := in.shardBatcher
+	if submission.Envelope.CrossShard {
+		target = in.crossBatcher
+	}
+	target.addSubmission(submission, admitted, in.leaderClock.getPhase(), in.GetBatchInterval())
+}
+
+// GetBatchInterval returns the time between this orderer's batches for one section.
+func (in *Intake) GetBatchInterval() time.Duration { return in.leaderClock.getBatchInterval(in.Pacer) }
+
+// verifyBatch checks the batch's remaining signatures off the event loop.
+func (in *Intake) verifyBatch(batch *pendingBatch) {
+	firstIndex := len(batch.verdicts)
+	submissions := batch.submissions[firstIndex:]
+	if len(submissions) == 0 {
+		in.submitIfVerified(batch)
+		return
+	}
+	batch.verdicts = append(batch.verdicts, make([]bool, len(submissions))...)
+	batch.runningJobCount++
+	in.verifyingCount += len(submissions)
+	var verdicts []bool
+	in.env.RunAsync(func() { verdicts = in.Verifier.VerifySubmissions(submissions) }, func() {
+		copy(batch.verdicts[firstIndex:], verdicts)
+		batch.runningJobCount--
+		in.verifyingCount -= len(submissions)
+		in.submitIfVerified(batch)
+	})
+}
+
+// submitIfVerified has the valid submissions of a closed batch ordered, once all have a verdict.
+func (in *Intake) submitIfVerified(batch *pendingBatch) {
+	if !batch.isClosed || batch.runningJobCount > 0 {
+		return
+	}
+	submissions, admitted := batch.submissions[:0], batch.waiters[:0]
+	for index, isValid := range batch.verdicts {
+		if isValid {
+			submissions, admitted = append(submissions, batch.submissions[index]), append(admitted, batch.waiters[index])
+		} else {
+			in.rejectWaiter(batch.waiters[index], wire.RejectionReason_REJECTION_REASON_MALFORMED)
+		}
+	}
+	if len(submissions) > 0 {
+		in.log.SubmitBatch(submissions, func(height uint64) { in.waiters.noteDelivered(admitted, height) })
+	}
+}
+
+// NoteDelivered takes each delivered block, with the batches that this orderer holds of it.
+func (in *Intake) NoteDelivered(header *ledger.Header, batches []*ledger.Batch) {
+	in.deliveredHeight = header.Height
+	in.leaderClock.noteDelivered(header, in.env.Now())
+	block := unansweredBlock{height: header.Height, deliveredAt: in.env.Now()}
+	batchCount := 0
+	for _, section := range []int{in.Self.Cluster().Shard, in.Directory.ShardCount} {
+		batchCount += len(ledger.SelectSection(batches, section))
+		summary := header.Sections[section]
+		block.usage = block.usage.add(usage{int(summary.TransactionCount), int(summary.ByteCount)})
+	}
+	in.Pacer.runQueue.startSample(in.env)
+	in.Pacer.countBlock(batchCount, block.usage.transactionCount, block.deliveredAt)
+	if slices.ContainsFunc(batches, func(batch *ledger.Batch) bool {
+		return batch.Origin.Cluster() == in.Self.Cluster() && batch.TransactionCount > 0
+	}) {
+		in.backlog.addBlock(block)
+	}
+}
+
+// NoteBundle takes a verified bundle of byteCount bytes, whose first copy arrived at receivedAt.
+func (in *Intake) NoteBundle(height uint64, byteCount int, receivedAt time.Time) {
+	if block, found := in.backlog.removeThrough(height); found && receivedAt.After(block.deliveredAt) {
+		latency := receivedAt.Sub(block.deliveredAt)
+		transactionCount := max(block.usage.transactionCount, block.usage.byteCount/submittedBytesPerTransaction)
+		in.Pacer.addSample(latency, max(transactionCount, byteCount/replyBytesPerTransaction))
+		in.env.RecordLatency(node.StageFirewall, latency)
+	}
+	in.waiters.noteAnswered(height)
+}
+
+// NoteCheckpoint takes the height of a verified checkpoint, which proves that the executors have passed it.
+func (in *Intake) NoteCheckpoint(height uint64) {
+	in.backlog.removeThrough(height)
+	in.waiters.noteAnswered(height)
+}
+
+// GetAnsweredHeight returns the highest argument of NoteBundle and NoteCheckpoint.
+func (in *Intake) GetAnsweredHeight() uint64 { return in.backlog.answeredHeight }
+
+// GetFirstAwaitedHeight returns the lowest block that can hold a submission whose replies a client awaits.
+func (in *Intake) GetFirstAwaitedHeight() uint64 {
+	if delivered := in.waiters.delivered; len(delivered) > 0 {
+		return delivered[0].height
+	}
+	return in.deliveredHeight + 1
+}
+
+// HasWaiters reports whether any client awaits replies.
+func (in *Intake) HasWaiters() bool { return len(in.waiters.waitersByID) > 0 }
+
+// IsAwaited reports whether a client awaits the replies to a submission.
+func (in *Intake) IsAwaited(id ledger.SubmissionID) bool { return in.waiters.waitersByID[id] != nil }
+
+// RemoveWaiters returns the connections that await the replies to a submission, and frees their quota.
+func (in *Intake) RemoveWaiters(id ledger.SubmissionID) (clients []ledger.NodeID) {
+	for in.IsAwaited(id) {
+		answered := in.waiters.waitersByID[id][0]
+		in.waiters.remove(answered)
+		clients = append(clients, answered.client)
+	}
+	slices.Sort(clients)
+	return slices.Compact(clients)
+}

@@ -1,0 +1,126 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/timing"
+)
+
+const (
+	// The cost model: the time that a block, a batch and a transaction take at the cluster's
+	// busiest node, when it uses all the cores that the kernel leaves it.
+	blockCost       = time.Millisecond
+	batchCost       = 100 * time.Microsecond
+	transactionCost = 15 * time.Microsecond
+	costPeriod      = 200 * time.Millisecond
+	maxUtilization  = 0.9
+
+	minBlockInterval = 3 * time.Millisecond
+	// saturatedInterval is the longest interval that the cost model or the firewall latency sets.
+	saturatedInterval = 32 * time.Millisecond
+	maxBlockInterval  = 125 * time.Millisecond
+	maxSharedInterval = 2 * maxBlockInterval
+	// sharedIntervalFactor accounts for the many shared collections, whose blocks every member pays for.
+	sharedIntervalFactor = 2.5
+	// From minAlignedInterval, shared blocks are proposed at multiples of their interval on the clock. The blocks of
+	// different leaders then share wake-ups, socket writes, syncs and pairings. See journal/one-machine.md.
+	minAlignedInterval = 120 * time.Millisecond
+
+	// latencySampleCount is the number of recent blocks whose median is medianFirewallLatency.
+	latencySampleCount = 64
+	// doublingCount transactions take an idle executor as long as an empty block takes the whole firewall.
+	doublingCount = 200
+	// replyBytesPerTransaction of query pages count as one transaction, so that a scan is not taken for queueing.
+	replyBytesPerTransaction = 512
+	// An empty block that takes longer than maxUnloadedLatency has waited for a core. The interval
+	// is at least queueingWeight times the excess. The limit covers the filters' deadlines on unloaded machines.
+	maxUnloadedLatency = 80 * time.Millisecond
+	queueingWeight     = 5
+
+	// A timer that is on average later than maxUnloadedLateness has waited for a core. The interval is at least
+	// latenessWeight times the excess.
+	maxUnloadedLateness = 1500 * time.Microsecond
+	latenessWeight      = 20
+
+	// pairingTime is about what a pairing takes on a busy machine.
+	pairingTime = 1500 * time.Microsecond
+
+	// With amortizingCount transactions per shard, a block's fixed cost is about a tenth of its total.
+	amortizingCount = 256
+)
+
+// Pacer sets the minimum time between the blocks of an orderer's collections. See journal/pacing.md.
+//
+// Most of a small block's cost is fixed, so fewer blocks free CPU time for transactions. The
+// interval grows with the utilization that the delivered blocks and transactions imply.
+// The firewall latency matters only on machines that are much slower than the cost model,
+// where it exceeds what a network within one site can explain.
+//
+// The zero value is the pacer of an idle cluster.
+type Pacer struct {
+	// utilization is the smoothed fraction of time that the delivered work takes.
+	utilization float64
+	// countedCost is the cost of the work that was delivered after countedSince.
+	countedCost  time.Duration
+	countedSince time.Time
+
+	// samples holds firewall latencies, each scaled to that of an empty block.
+	samples               [latencySampleCount]time.Duration
+	sampleCount           int
+	medianFirewallLatency time.Duration
+
+	runQueue runQueueProbe
+}
+
+// countBlock records a delivered block, of which this cluster executes the given batches and transactions.
+func (p *Pacer) countBlock(batchCount, transactionCount int, now time.Time) {
+	p.countedCost += blockCost + time.Duration(batchCount)*batchCost + time.Duration(transactionCount)*transactionCost
+	if timing.GetRemaining(costPeriod, p.countedSince, now) > 0 {
+		return
+	}
+	// The previous estimate has the weight of one period, so a long pause replaces it.
+	elapsed := max(now.Sub(p.countedSince), costPeriod)
+	busySeconds := p.utilization*costPeriod.Seconds() + p.countedCost.Seconds()
+	p.utilization = min(busySeconds/(costPeriod.Seconds()+elapsed.Seconds()), maxUtilization)
+	p.countedCost, p.countedSince = 0, now
+}
+
+// addSample records the time from the delivery of a block with transactionCount transactions to its bundle.
+func (p *Pacer) addSample(latency time.Duration, transactionCount int) {
+	scaled := min(latency, time.Minute) * doublingCount / time.Duration(doublingCount+transactionCount)
+	p.samples[p.sampleCount%latencySampleCount] = scaled
+	p.sampleCount++
+	// A median ignores a stall, which fewer blocks would not shorten.
+	sorted := p.samples
+	slices.Sort(sorted[:])
+	p.medianFirewallLatency = sorted[latencySampleCount/2]
+}
+
+// GetBlockInterval returns the interval that this cluster needs in a private or a shared collection.
+func (p *Pacer) GetBlockInterval(isShared bool) time.Duration {
+	idleFraction := 1 - p.utilization
+	costInterval := time.Duration(float64(minBlockInterval) / (idleFraction * idleFraction))
+	interval := min(max(costInterval, queueingWeight*(p.medianFirewallLatency-maxUnloadedLatency)), saturatedInterval)
+	interval = max(interval, latenessWeight*(p.runQueue.averageLateness-maxUnloadedLateness))
+	if isShared {
+		return min(time.Duration(sharedIntervalFactor*float64(interval)), maxSharedInterval)
+	}
+	return min(interval, maxBlockInterval)
+}
+
+// GetBatchInterval returns the time between an origin's batches for one section. It is
+// a power of two of milliseconds, so that orderers with similar estimates agree on it.
+func (p *Pacer) GetBatchInterval() time.Duration {
+	interval, limit := saturatedInterval, p.GetBlockInterval(false)*4/3
+	for interval > limit {
+		interval /= 2
+	}
+	return interval
+}
+
+// GetGracePeriod returns how long to wait for a message that would save a signature check. It is zero in an idle cluster.
+func (p *Pacer) GetGracePeriod() time.Duration {
+	interval := p.GetBlockInterval(false)
+	return min(interval-minBlockInterval, pairingTime+interval/8)
+}

@@ -1,0 +1,101 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func getTestTime(milliseconds int) time.Time {
+	return time.Unix(1000, 0).Add(time.Duration(milliseconds) * time.Millisecond)
+}
+
+func addSamples(p *Pacer, sampleCount int, latency time.Duration, transactionCount int) {
+	for range sampleCount {
+		p.addSample(latency, transactionCount)
+	}
+}
+
+// deliverLoad counts three seconds of blocks with two batches each, from test time zero.
+func deliverLoad(p *Pacer, blockRate, transactionRate int) {
+	for index := range 3 * blockRate {
+		p.countBlock(2, transactionRate/blockRate, getTestTime(index*1000/blockRate))
+	}
+}
+
+func TestIntervalsFollowTheDeliveredCost(t *testing.T) {
+	for _, test := range []struct{ blockRate, transactionRate, expectedPrivateMs, expectedSharedMs int }{
+		{0, 0, 3, 7},
+		{150, 6000, 5, 14},
+		{400, 4000, 14, 35},
+		{100, 40_000, 32, 80},
+		{1000, 1_000_000, 32, 80},
+	} {
+		p := &Pacer{}
+		deliverLoad(p, test.blockRate, test.transactionRate)
+		private, shared := p.GetBlockInterval(false), p.GetBlockInterval(true)
+		if private.Milliseconds() != int64(test.expectedPrivateMs) || shared.Milliseconds() != int64(test.expectedSharedMs) {
+			t.Errorf("%+v: private interval = %v, shared interval = %v", test, private, shared)
+		}
+	}
+}
+
+func TestPauseResetsTheCost(t *testing.T) {
+	p := &Pacer{}
+	deliverLoad(p, 100, 40_000)
+	p.countBlock(2, 1, getTestTime(60_000))
+	if actual := p.GetBlockInterval(false); actual.Milliseconds() != minBlockInterval.Milliseconds() {
+		t.Errorf("block interval = %v, expected %v", actual, minBlockInterval)
+	}
+}
+
+func TestOnlyLastingQueueingLengthensTheInterval(t *testing.T) {
+	for name, test := range map[string]struct {
+		sampleCount, transactionCount int
+		latency, expected             time.Duration
+	}{
+		"network delay":     {latencySampleCount, 0, maxUnloadedLatency, minBlockInterval},
+		"release deadlines": {latencySampleCount, 0, 56 * time.Millisecond, minBlockInterval},
+		"large blocks":      {latencySampleCount, 3 * doublingCount, 4 * maxUnloadedLatency, minBlockInterval},
+		"stall":             {latencySampleCount / 3, 0, time.Second, minBlockInterval},
+		"queueing":          {latencySampleCount, 0, maxUnloadedLatency + 4*time.Millisecond, 20 * time.Millisecond},
+		"stopped executors": {latencySampleCount, 0, time.Hour, saturatedInterval},
+	} {
+		p := &Pacer{}
+		addSamples(p, test.sampleCount, test.latency, test.transactionCount)
+		if actual := p.GetBlockInterval(false); actual != test.expected {
+			t.Errorf("%s: block interval = %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestLeaderFollowsTheSlowestClusterButNoSingleOrderer(t *testing.T) {
+	requests, now := newIntervalRequests(ledger.Parameters{OrdererFaults: 1}, intervalRequestTimeout), getTestTime(0)
+	first, second := ledger.ClusterID{Company: 2}, ledger.ClusterID{Company: 3}
+	for _, step := range []struct {
+		sender                       ledger.NodeID
+		stepCount, expectedStepCount uint32
+	}{
+		{first.Orderer(0), maxIntervalSteps, 0},
+		{second.Orderer(1), maxIntervalSteps, 0},
+		{first.Orderer(1), 2, 2},
+		{second.Orderer(2), 5, 5},
+		{second.Orderer(2), 1, 2},
+	} {
+		now = now.Add(intervalRequestPeriod / 4)
+		if err := requests.handleRequest(step.sender, &wire.IntervalRequest{StepCount: step.stepCount}, now); err != nil {
+			t.Fatal(err)
+		}
+		if actual := requests.getInterval(now); actual != time.Duration(step.expectedStepCount)*intervalStep {
+			t.Errorf("%+v: interval = %v", step, actual)
+		}
+	}
+	if actual := requests.getInterval(now.Add(intervalRequestTimeout)); actual != 0 {
+		t.Errorf("interval after intervalRequestTimeout = %v, expected 0", actual)
+	}
+	if requests.handleRequest(first.Orderer(0), &wire.IntervalRequest{StepCount: maxIntervalSteps + 1}, now) == nil {
+		t.Error("a request above maxIntervalSteps was accepted")
+	}
+}

@@ -1,0 +1,41 @@
+package admission
+
+import (
+	"time"
+
+	"pinegate.example/cordon/internal/timing"
+)
+
+// periodMultiple is a common multiple of all periods. Its divisors are at most a factor of 1.5 apart.
+const periodMultiple = 96 * time.Millisecond
+
+// roundUpToPeriod returns the shortest period of at least interval, or else the longest one.
+func roundUpToPeriod(interval time.Duration) time.Duration {
+	period := minBlockInterval
+	for period < min(interval, saturatedInterval) || periodMultiple%period != 0 {
+		period += time.Millisecond
+	}
+	return period
+}
+
+// periodSelector chooses the time between the proposals of a private collection.
+//
+// A leader can propose only once its previous block is notarized. With a shorter period than that takes, it would miss
+// the ends of the bursts, and the additional batches would only slow it down. See journal/critical-path.md.
+type periodSelector struct {
+	notarizationTime timing.LatencyEstimator
+	period           time.Duration
+}
+
+func (s *periodSelector) addNotarizationTime(sample time.Duration) {
+	s.notarizationTime.AddSample(min(sample, 2*s.period))
+}
+
+// selectPeriod keeps the last period while that is near the ideal one, since a change takes the origins a few blocks.
+func (s *periodSelector) selectPeriod(costInterval time.Duration) time.Duration {
+	ideal := max(costInterval, s.notarizationTime.GetSmoothed()*3/2)
+	if s.period < ideal*5/6 || s.period > ideal*3/2 {
+		s.period = roundUpToPeriod(ideal * 5 / 6)
+	}
+	return s.period
+}

@@ -1,0 +1,110 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+)
+
+// skippedTimeout is the least time for which a waiter outlives a release of a later block. A
+// faulty filter can send that release early, while an honest one still has the waiter's bundle.
+const skippedTimeout = 10 * time.Second
+
+// waiter is a client connection that expects the replies to a submission.
+type waiter struct {
+	client ledger.NodeID
+	id     ledger.SubmissionID
+	usage  usage
+	// reservedBytes is what the submission reserves for its results.
+	reservedBytes int
+	// height is the block that holds the submission, or zero until that is delivered.
+	height    uint64
+	isRemoved bool
+}
+
+// waiters holds the unanswered submissions. No timeout removes one that executors may still
+// answer. One that they have passed without a reply, because it does not decrypt, is forgotten.
+type waiters struct {
+	waitersByID   map[ledger.SubmissionID][]*waiter
+	usageByClient map[ledger.NodeID]usage
+	totalUsage    usage
+	reservations  reservations
+
+	// delivered is in ascending height. Its first element is never a removed one.
+	delivered []*waiter
+	// timedHeight was answeredHeight when timer started.
+	answeredHeight, timedHeight uint64
+	timer                       node.Timer
+}
+
+func newWaiters(env node.Env) *waiters {
+	w := &waiters{waitersByID: map[ledger.SubmissionID][]*waiter{}, usageByClient: map[ledger.NodeID]usage{}}
+	w.reservations.bytesByClient = map[ledger.NodeID]int{}
+	w.timer = env.NewTimer(w.removeSkipped)
+	return w
+}
+
+func (w *waiters) add(added *waiter) {
+	client := added.client.GetClient()
+	w.waitersByID[added.id] = append(w.waitersByID[added.id], added)
+	w.usageByClient[client] = w.usageByClient[client].add(added.usage)
+	w.totalUsage = w.totalUsage.add(added.usage)
+	w.reservations.addBytes(client, added.reservedBytes)
+}
+
+func (w *waiters) remove(removed *waiter) {
+	removed.isRemoved = true
+	w.totalUsage = w.totalUsage.subtract(removed.usage)
+	if others := w.waitersByID[removed.id]; len(others) == 1 {
+		delete(w.waitersByID, removed.id)
+	} else {
+		// Waiters usually leave in order, so the search ends at the first element.
+		others[slices.Index(others, removed)] = others[0]
+		w.waitersByID[removed.id] = others[1:]
+	}
+	client := removed.client.GetClient()
+	w.reservations.addBytes(client, -removed.reservedBytes)
+	if remaining := w.usageByClient[client].subtract(removed.usage); remaining.transactionCount == 0 {
+		delete(w.usageByClient, client)
+	} else {
+		w.usageByClient[client] = remaining
+	}
+	for len(w.delivered) > 0 && w.delivered[0].isRemoved {
+		w.delivered[0] = nil
+		w.delivered = w.delivered[1:]
+	}
+	if len(w.delivered) == 0 {
+		w.timer.Stop()
+	}
+}
+
+func (w *waiters) noteDelivered(delivered []*waiter, height uint64) {
+	for _, each := range delivered {
+		if !each.isRemoved {
+			each.height = height
+			w.delivered = append(w.delivered, each)
+		}
+	}
+	w.scheduleRemoval()
+}
+
+func (w *waiters) noteAnswered(height uint64) {
+	w.answeredHeight = max(w.answeredHeight, height)
+	w.scheduleRemoval()
+}
+
+func (w *waiters) scheduleRemoval() {
+	if len(w.delivered) > 0 && w.delivered[0].height <= w.answeredHeight && !w.timer.IsRunning() {
+		w.timedHeight = w.answeredHeight
+		w.timer.Reset(skippedTimeout)
+	}
+}
+
+func (w *waiters) removeSkipped() {
+	for len(w.delivered) > 0 && w.delivered[0].height <= w.timedHeight {
+		w.remove(w.delivered[0])
+	}
+	w.scheduleRemoval()
+}

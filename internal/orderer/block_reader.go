@@ -1,0 +1,162 @@
+package orderer
+
+import (
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// blockSelection names committed blocks, all of which the store must hold.
+type blockSelection struct {
+	heights []uint64
+	// shard is the argument of readBlock.
+	shard int
+	// isFull ends the selection early. It runs off the event loop, after each block.
+	isFull func(blockCount, byteCount int) bool
+}
+
+// maxListedHeights is at least the number of blocks in any response.
+const maxListedHeights = 128
+
+// listHeights returns up to maxListedHeights heights from start to stop inclusive, in either direction.
+func listHeights(start, stop uint64) []uint64 {
+	heights := []uint64{start}
+	for height := start; height != stop && len(heights) < maxListedHeights; {
+		if height < stop {
+			height++
+		} else {
+			height--
+		}
+		heights = append(heights, height)
+	}
+	return heights
+}
+
+// flushedRecords reads the store behind the buffered writes, and may be used off the event loop.
+type flushedRecords struct{ store kv.Store }
+
+func (r flushedRecords) GetRecord(key []byte, version uint64) (value []byte, found bool, err error) {
+	entry, found, err := r.store.Get(key, version)
+	return entry.Value, found && entry.Version == version, err
+}
+
+// locatedBlock is a block whose records have been read, and whose bodies have not.
+type locatedBlock struct {
+	content      *wire.StoredBlock
+	certificate  *wire.Votes
+	attestations []*wire.Signature
+	readBodies   []func() ([]byte, error)
+}
+
+// readBlocks calls done with the selected blocks, unless the node fails. It waits for the disk only off the event loop.
+func (s *logStore) readBlocks(selected blockSelection, done func([]*committedBlock)) {
+	var located []*locatedBlock
+	var blocks []*committedBlock
+	locateBlocks := func() (err error) {
+		located, err = s.locateBlocks(selected)
+		return err
+	}
+	decodeBlocks := func() error {
+		for _, each := range located {
+			block, err := s.decodeContent(each.content, each.readBodies)
+			if err != nil {
+				return err
+			}
+			block.Certificate = each.certificate
+			blocks = append(blocks, &committedBlock{*block, each.attestations})
+		}
+		return nil
+	}
+	s.awaitFlush(selected.heights, func() {
+		s.runRead(locateBlocks, func() {
+			for _, each := range located {
+				each.readBodies = s.prepareReads(each.content)
+			}
+			s.runRead(decodeBlocks, func() { done(blocks) })
+		})
+	})
+}
+
+// awaitFlush calls then once the records of heights have left the write buffer. The steps of a long catch-up wait for no sync.
+func (s *logStore) awaitFlush(heights []uint64, then func()) {
+	if !slices.ContainsFunc(heights, func(height uint64) bool { return height > s.flushedHeight }) {
+		then()
+		return
+	}
+	deliveredHeight := s.deliveredHeight
+	s.Sync(func() {
+		s.flushedHeight = max(s.flushedHeight, deliveredHeight)
+		then()
+	})
+}
+
+func (s *logStore) runRead(read func() error, then func()) {
+	var err error
+	s.env.RunAsync(func() { err = read() }, func() {
+		if err != nil {
+			s.env.Fail(fmt.Errorf("read stored blocks of collection %s: %w", s.collection.Name, err))
+			return
+		}
+		then()
+	})
+}
+
+// locateBlocks runs off the event loop, once the blocks' records have been flushed.
+func (s *logStore) locateBlocks(selected blockSelection) (located []*locatedBlock, err error) {
+	reader := recordReader{flushedRecords{s.records}, s.parameters, s.collection}
+	byteCount := 0
+	for _, height := range selected.heights {
+		block, err := reader.locateBlock(height, selected.shard)
+		if err != nil {
+			return nil, err
+		}
+		located, byteCount = append(located, block), byteCount+block.content.SizeVT()
+		for _, location := range block.content.Locations {
+			byteCount += int(location.ByteCount)
+		}
+		if selected.isFull(len(located), byteCount) {
+			break
+		}
+	}
+	return located, nil
+}
+
+// locateBlock leaves out the certificate at a follower, and the attestations of a block that is not delivered.
+func (r recordReader) locateBlock(height uint64, shard int) (*locatedBlock, error) {
+	header, err := r.readHeader(height)
+	if err != nil {
+		return nil, err
+	}
+	block, certificate, delivery := &locatedBlock{}, &wire.Votes{}, &wire.Delivery{}
+	if block.content, err = r.readContent(header, shard); err != nil {
+		return nil, err
+	}
+	isCertified, err := r.readVersion(r.buildBlockKey(header), versionBlockCertificate, certificate)
+	if err != nil {
+		return nil, err
+	}
+	if isCertified {
+		block.certificate = certificate
+	}
+	_, err = r.readVersion(r.buildKey(keyAttestations), height, delivery)
+	block.attestations = delivery.Attestations
+	return block, err
+}
+
+func (s *logStore) ReadCommitted(
+	firstHeight, lastHeight uint64, isFull func(blockCount, byteCount int) bool, done func([]*wire.Block),
+) {
+	if firstHeight < s.firstHeight {
+		done(nil)
+		return
+	}
+	s.readBlocks(blockSelection{listHeights(firstHeight, lastHeight), allSections, isFull}, func(blocks []*committedBlock) {
+		encoded := make([]*wire.Block, len(blocks))
+		for index, block := range blocks {
+			encoded[index] = block.Encode()
+		}
+		done(encoded)
+	})
+}

@@ -1,0 +1,189 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
+	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	// maxAttestationsPerStep bounds the signatures that a request causes in one event. A follower gets
+	// only one step, since its stream also brings attestations.
+	maxAttestationsPerStep = 32
+	// signatureCostBytes is charged to the throttle for each attestation.
+	signatureCostBytes = 8 << 10
+	// From maxDirectInterval between the blocks of a shared collection, socket writes matter more than one hop.
+	maxDirectInterval = 16 * time.Millisecond
+)
+
+// backupPeriod is how long after its request a follower gets the attestations of its backup voters.
+const backupPeriod = 5 * time.Second
+
+// attester delivers the blocks that this cluster has ordered.
+type attester struct {
+	*member
+	deliverBlock func(*ledger.Header, []*wire.Signature)
+	// clusterPeers starts after this orderer's index. The first 2f get each attestation, so every voter hears f honest peers.
+	clusterPeers []ledger.NodeID
+	// followers get the attestations while isDirect holds. Otherwise they get them, like backupFollowers, only on request.
+	followers, backupFollowers []ledger.NodeID
+
+	// attestedHeight is the last committed block that is known to be durable here.
+	attestedHeight uint64
+	// received includes this orderer's own signatures.
+	received receivedAttestations
+	// next is the tally of the next block to deliver, or of an earlier one.
+	next tally
+	// answeredAt holds when each orderer's last request was answered.
+	answeredAt map[ledger.NodeID]time.Time
+	throttle   *peers.Throttle
+	timer      node.Timer
+}
+
+func newAttester(m *member, deliverBlock func(*ledger.Header, []*wire.Signature)) *attester {
+	a := &attester{
+		member: m, deliverBlock: deliverBlock, attestedHeight: m.log.GetCommitted().Height,
+		received: newReceivedAttestations(m), answeredAt: map[ledger.NodeID]time.Time{}, throttle: m.CatchUpThrottle.ShareRate(),
+	}
+	a.timer = m.env.NewTimer(a.requestAttestations)
+	own := m.Self.Cluster()
+	for offset := 1; offset < m.Directory.OrdererCount(); offset++ {
+		a.clusterPeers = append(a.clusterPeers, own.Orderer((m.Self.Index()+offset)%m.Directory.OrdererCount()))
+	}
+	// Each follower hears f+1 voters, among them its primary source, and has f more as a backup.
+	for shard := range m.Directory.ShardCount {
+		for offset := 0; shard != own.Shard && offset <= 2*m.Directory.OrdererFaults; offset++ {
+			cluster := ledger.ClusterID{Company: own.Company, Shard: shard}
+			follower := cluster.Orderer((m.Self.Index() + offset) % m.Directory.OrdererCount())
+			if offset <= m.Directory.OrdererFaults {
+				a.followers = append(a.followers, follower)
+			} else {
+				a.backupFollowers = append(a.backupFollowers, follower)
+			}
+		}
+	}
+	return a
+}
+
+func (a *attester) signHeight(height uint64) []byte {
+	return a.Signer.Sign(ledger.FrameBlockAttestation(a.log.GetHeader(height).Hash))
+}
+
+// signAndSend sends up to maxCount attestations from firstHeight, and returns their count.
+func (a *attester) signAndSend(firstHeight uint64, maxCount int, to ...ledger.NodeID) int {
+	if firstHeight < a.log.GetFirstHeight() {
+		return 0
+	}
+	message := &wire.Attestations{FirstHeight: firstHeight}
+	for height := firstHeight; height <= a.attestedHeight && a.isVoterAt(height) && len(message.Signatures) < maxCount; height++ {
+		message.Signatures = append(message.Signatures, a.signHeight(height))
+	}
+	if len(message.Signatures) > 0 {
+		a.received.addMessage(a.Self, message)
+		a.sendAttestations(message, to...)
+	}
+	return len(message.Signatures)
+}
+
+func (a *attester) attestThrough(height uint64) {
+	if height <= a.attestedHeight {
+		return
+	}
+	firstHeight := a.attestedHeight + 1
+	if !a.isVoterAt(firstHeight) {
+		firstHeight = a.log.FindCommittee(height).Genesis.Height + 1
+	}
+	a.attestedHeight = height
+	a.signAndSend(firstHeight, maxAttestationsAhead, a.listReceivers()...)
+	a.deliverAttested()
+}
+
+// isDirect reports whether followers get blocks and attestations separately, which saves a hop and costs more messages.
+func (a *attester) isDirect() bool {
+	return len(a.Collection.Committee) == 1 || a.log.GetBlockInterval() < maxDirectInterval
+}
+
+func (a *attester) listReceivers() []ledger.NodeID {
+	receivers, isDirect := slices.Clone(a.clusterPeers[:2*a.Directory.OrdererFaults]), a.isDirect()
+	for index, follower := range slices.Concat(a.followers, a.backupFollowers) {
+		hasRequested := timing.GetRemaining(backupPeriod, a.answeredAt[follower], a.env.Now()) > 0
+		if hasRequested || isDirect && index < len(a.followers) {
+			receivers = append(receivers, follower)
+		}
+	}
+	return receivers
+}
+
+// answerRequest serves an orderer at most twice the honest rate, since an answer costs hundreds of signatures.
+func (a *attester) answerRequest(from ledger.NodeID, firstHeight uint64) {
+	now := a.env.Now()
+	if timing.GetRemaining(AttestationTimeout/2, a.answeredAt[from], now) > 0 {
+		return
+	}
+	a.answeredAt[from] = now
+	if from.Cluster() == a.Self.Cluster() {
+		a.answerInSteps(from, firstHeight, maxAttestationsAhead/maxAttestationsPerStep)
+	} else {
+		a.signAndSend(firstHeight, maxAttestationsPerStep, from)
+	}
+}
+
+func (a *attester) answerInSteps(voter ledger.NodeID, firstHeight uint64, stepCount int) {
+	a.throttle.ServeRequest(voter, func() int {
+		sentCount := a.signAndSend(firstHeight, maxAttestationsPerStep, voter)
+		if sentCount == maxAttestationsPerStep && stepCount > 1 {
+			a.answerInSteps(voter, firstHeight+maxAttestationsPerStep, stepCount-1)
+		}
+		return sentCount * signatureCostBytes
+	})
+}
+
+func (a *attester) handleAttestations(from ledger.NodeID, message *wire.Attestations) {
+	a.received.addMessage(from, message)
+	a.deliverAttested()
+}
+
+// isAwaitingAttestations reports whether the next block to deliver is durable here, and this cluster ordered it.
+func (a *attester) isAwaitingAttestations() bool {
+	height := a.log.GetDelivered().Height + 1
+	return height <= a.attestedHeight && a.isVoterAt(height)
+}
+
+func (a *attester) deliverAttested() {
+	for a.isAwaitingAttestations() {
+		if height := a.log.GetDelivered().Height + 1; a.next.header == nil || a.next.header.Height != height {
+			a.startTally(height)
+		}
+		if !a.log.KnowsGeneration(a.getGeneration(a.next.header)) {
+			return
+		}
+		if !a.received.completeTally(&a.next, a.Self.Cluster(), a.env.ReportMisbehavior) {
+			node.StartTimer(a.timer, AttestationTimeout)
+			return
+		}
+		a.timer.Stop()
+		a.deliverBlock(a.next.header, a.next.valid)
+	}
+}
+
+// startTally starts with this orderer's own attestation, which needs no verification.
+func (a *attester) startTally(height uint64) {
+	own := &wire.Signature{Signer: uint32(a.Self)}
+	if signatures := a.received.signatures[height]; signatures != nil {
+		own.Signature = signatures[a.Self.Index()]
+	}
+	if own.Signature == nil {
+		own.Signature = a.signHeight(height)
+	}
+	a.next = tally{header: a.log.GetHeader(height), valid: []*wire.Signature{own}}
+}
+
+func (a *attester) requestAttestations() {
+	a.sendAttestations(&wire.Attestations{FirstHeight: a.log.GetDelivered().Height + 1, Request: true}, a.clusterPeers...)
+	a.timer.Reset(AttestationTimeout)
+}

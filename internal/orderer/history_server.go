@@ -1,0 +1,110 @@
+package orderer
+
+import (
+	"errors"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/rejoin"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// historyBlockCostBytes is charged for the lookups of each block of a history page, in addition to its size.
+const historyBlockCostBytes = 8 << 10
+
+func (b *committedBlock) encodeAttested() *wire.AttestedBlock {
+	return &wire.AttestedBlock{Block: b.Encode(), Attestations: b.attestations}
+}
+
+// handleAnchorRequest answers also without a log of the collection, since the peer starts no log until it has its answers.
+func (o *Orderer) handleAnchorRequest(from ledger.NodeID, collection ledger.CollectionID) error {
+	if from.Role() != ledger.RoleOrderer || from.Cluster() != o.self.Cluster() {
+		return errors.New("anchor request is not from an orderer of this cluster")
+	}
+	sendAnchor := func(anchor *wire.Anchor) {
+		o.env.Send(&wire.Message{Collection: uint64(collection), Body: &wire.Message_Anchor{Anchor: anchor}}, from)
+	}
+	log := o.logByID[collection]
+	if log == nil || log.selectAnchorHeight() == 0 {
+		sendAnchor(&wire.Anchor{})
+		return nil
+	}
+	log.historyThrottle.ServeAsync(from, func(finish func(int)) {
+		log.readAnchor(func(anchor *wire.Anchor) {
+			sendAnchor(anchor)
+			finish(anchor.SizeVT() + (2+len(anchor.EpochEnds))*historyBlockCostBytes)
+		})
+	})
+	return nil
+}
+
+// selectAnchorHeight returns the highest block that can be an anchor, or zero.
+func (l *collectionLog) selectAnchorHeight() uint64 {
+	if l.store.firstHeight > 1 || len(l.pastEpochs) > rejoin.MaxEpochEnds {
+		return 0
+	}
+	height := l.history.delivered.Height - min(l.history.delivered.Height, ledger.BatchLifetimeBlocks)
+	for height > 0 && l.findCommittee(height+1).Genesis.Height == height {
+		height--
+	}
+	return height
+}
+
+// readAnchor calls done, unless the node fails.
+func (l *collectionLog) readAnchor(done func(*wire.Anchor)) {
+	height, tip, anchor := l.selectAnchorHeight(), l.history.delivered, &wire.Anchor{}
+	if height == 0 {
+		done(anchor)
+		return
+	}
+	attestations, err := l.store.readAttestations(tip.Height)
+	if err == nil {
+		anchor.EpochEnds, err = l.readEpochEnds(l.findCommittee(height).Epoch)
+	}
+	if err != nil {
+		l.history.fail(height, err)
+		return
+	}
+	anchor.Tip = &wire.AttestedBlock{Block: &wire.Block{Header: tip.Encoded}, Attestations: attestations}
+	l.store.readBlocks(blockSelection{listHeights(height, height), allSections, rejoin.IsPageFull}, func(blocks []*committedBlock) {
+		anchor.Block = blocks[0].encodeAttested()
+		done(anchor)
+	})
+}
+
+func (l *collectionLog) readEpochEnds(epochCount uint32) ([]*wire.EpochEnd, error) {
+	ends := make([]*wire.EpochEnd, epochCount)
+	for epoch := range ends {
+		attestations, err := l.store.readAttestations(l.pastEpochs[epoch].endHeight)
+		if err != nil {
+			return nil, err
+		}
+		ends[epoch] = &wire.EpochEnd{Proof: &wire.Blocks{}, Attestations: attestations}
+		if err := l.store.readMessage(l.store.buildKey(keyEpochEnd), uint64(epoch), ends[epoch].Proof); err != nil {
+			return nil, err
+		}
+	}
+	return ends, nil
+}
+
+func (l *collectionLog) handleHistoryRequest(from ledger.NodeID, request *wire.HistoryRequest) error {
+	if from.Cluster() != l.self.Cluster() {
+		return errors.New("history request from another cluster")
+	}
+	page := &wire.HistoryPage{LastHeight: request.GetLastHeight()}
+	message := &wire.Message{Body: &wire.Message_HistoryPage{HistoryPage: page}}
+	if page.LastHeight < l.store.firstHeight || page.LastHeight > l.history.delivered.Height {
+		l.send(message, from)
+		return nil
+	}
+	l.historyThrottle.ServeAsync(from, func(finish func(int)) {
+		selected := blockSelection{listHeights(page.LastHeight, l.store.firstHeight), allSections, rejoin.IsPageFull}
+		l.store.readBlocks(selected, func(blocks []*committedBlock) {
+			for _, block := range blocks {
+				page.Blocks = append(page.Blocks, block.encodeAttested())
+			}
+			l.send(message, from)
+			finish(page.SizeVT() + len(blocks)*historyBlockCostBytes)
+		})
+	})
+	return nil
+}

@@ -1,0 +1,124 @@
+package mempool
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// blockChecker decides whether a voter may vote for the batches of a proposed block.
+type blockChecker struct {
+	*member
+	// findVerified returns a batch whose signatures need no check, or nil.
+	findVerified func(ledger.Hash) *ledger.Batch
+	onVerdict    func()
+
+	// verdict is the result for checkedBlock, since consensus asks again while anything defers its vote.
+	checkedBlock *consensus.Block
+	verdict      error
+	isVerifying  bool
+}
+
+func newBlockChecker(m *member, findVerified func(ledger.Hash) *ledger.Batch, onVerdict func()) *blockChecker {
+	return &blockChecker{member: m, findVerified: findVerified, onVerdict: onVerdict}
+}
+
+func (c *blockChecker) checkBlock(block *consensus.Block, ancestors chain) error {
+	if !c.isVerifying && block != c.checkedBlock {
+		c.checkedBlock, c.verdict = block, c.checkContent(block, ancestors)
+		if c.verdict == nil {
+			c.verifyBodies(block)
+		}
+	}
+	if c.isVerifying {
+		return consensus.ErrDeferred
+	}
+	return c.verdict
+}
+
+// verifyBodies checks the clients' signatures in the batches that did not pass through the pool.
+func (c *blockChecker) verifyBodies(block *consensus.Block) {
+	unverified := slices.DeleteFunc(slices.Clone(block.Batches), func(batch *ledger.Batch) bool {
+		return batch.IsRecovery || c.findVerified(batch.Digest) != nil
+	})
+	for _, batch := range unverified {
+		if c.isExempt(batch) {
+			c.log.HandleBody(batch)
+		}
+	}
+	unverified = slices.DeleteFunc(unverified, c.isExempt)
+	if len(unverified) == 0 {
+		return
+	}
+	c.isVerifying = true
+	c.verifyBatches(unverified, func(verdicts []bool) {
+		var err error
+		if slices.Contains(verdicts, false) {
+			err = errForgedSubmission
+		}
+		c.isVerifying, c.verdict = false, err
+		c.onVerdict()
+		for _, batch := range unverified {
+			if err == nil && !c.ordered.digests[batch.Digest] {
+				c.log.HandleBody(batch)
+			}
+		}
+	})
+}
+
+func (c *blockChecker) checkContent(block *consensus.Block, ancestors chain) error {
+	header := block.Header
+	summaries, err := c.checkRemoteSections(block, ancestors)
+	if err != nil {
+		return fmt.Errorf("block %d: %w", header.Height, err)
+	}
+	for _, batch := range block.Batches {
+		if err := c.checkBody(batch, ancestors.tip); err != nil {
+			return fmt.Errorf("block %d: %w", header.Height, err)
+		}
+		summaries = append(summaries, &batch.BatchSummary)
+	}
+	isInBlock := make(map[ledger.Hash]bool, len(summaries))
+	for _, summary := range summaries {
+		if isInBlock[summary.Digest] || !ancestors.canHold(summary) {
+			return fmt.Errorf("block %d repeats a batch, or holds one outside its lifetime", header.Height)
+		}
+		if !summary.IsSatisfiedBy(header) {
+			return fmt.Errorf("vector of block %d is lower than a submission's minimum", header.Height)
+		}
+		isInBlock[summary.Digest] = true
+	}
+	return nil
+}
+
+// checkRemoteSections returns the certified summaries of the batches in the block's remote sections.
+func (c *blockChecker) checkRemoteSections(block *consensus.Block, ancestors chain) ([]*ledger.BatchSummary, error) {
+	const maxFieldCount = ledger.MaxBatchesPerBlock + 6*maxVotesPerMessage
+	message := &wire.Availability{}
+	if wire.ExceedsFieldLimit(message, block.Availability, maxFieldCount) || message.UnmarshalVTUnsafe(block.Availability) != nil {
+		return nil, errors.New("availability certificates are malformed")
+	}
+	certificates, err := c.parseCertificates(message)
+	if err != nil {
+		return nil, err
+	}
+	summaries := make([]*ledger.BatchSummary, 0, len(certificates)+len(block.Batches))
+	for _, received := range certificates {
+		if !c.isRemote(received.BatchSummary) || !c.isComplete(received, ancestors) {
+			return nil, fmt.Errorf("a batch of %s lacks %d valid availability votes", received.Origin, c.getQuorumSize())
+		}
+		summaries = append(summaries, received.BatchSummary)
+	}
+	sections, _ := c.Directory.SummarizeSections(summaries)
+	for section, certified := range sections {
+		isRemote := block.Header.IsRemoteSection(section, c.Self.Cluster().Shard, c.Directory.ShardCount)
+		if isRemote && !block.Header.HasSection(section, certified) {
+			return nil, fmt.Errorf("remote section %d does not match its certified summaries", section)
+		}
+	}
+	return summaries, c.verifyVotes(message.Votes, ancestors.tip)
+}

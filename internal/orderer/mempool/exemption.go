@@ -1,0 +1,52 @@
+package mempool
+
+import (
+	"encoding/binary"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
+)
+
+// IsExempt reports whether orderer may vote for a batch without verifying its clients' signatures.
+//
+// The digest selects exactly f orderers of each cluster, so any 2f+1 votes of a cluster include that of an
+// honest orderer which has verified the batch. The origin verifies at admission, and is never selected.
+func IsExempt(parameters ledger.Parameters, orderer ledger.NodeID, summary *ledger.BatchSummary) bool {
+	candidateCount, rank := parameters.OrdererCount(), orderer.Index()
+	if summary.Origin.Cluster() == orderer.Cluster() {
+		if summary.Origin == orderer {
+			return false
+		}
+		candidateCount--
+		if rank > summary.Origin.Index() {
+			rank--
+		}
+	}
+	offset := int(binary.BigEndian.Uint16(summary.Digest[:]))
+	return (rank+offset)%candidateCount < parameters.OrdererFaults
+}
+
+func (m *member) isExempt(batch *ledger.Batch) bool {
+	return IsExempt(m.Directory.Parameters, m.Self, &batch.BatchSummary)
+}
+
+// isPostponed reports whether the pool holds e's body under an exemption, and has not started to verify it.
+func (e *entry) isPostponed() bool { return e.state == stateVerifying && len(e.verifiers) == 0 }
+
+// canPostpone reports whether this voter is exempt from verifying e, and has no need to propose or forward it yet.
+// Both need a verdict: a forged batch would otherwise cost an honest leader its term.
+func (p *pool) canPostpone(e *entry) bool {
+	leader, timeout := p.log.GetLeader(), p.replica.GetLeaderTimeout()/2+p.log.GetBlockInterval()
+	return p.isExempt(e.body) && !e.isUrgent && leader != p.Self && !p.env.IsLinkDown(leader) &&
+		timing.GetRemaining(timeout, e.since, p.env.Now()) > 0
+}
+
+// verifyPostponed starts to verify the entries that can no longer be postponed.
+func (p *pool) verifyPostponed() {
+	for _, e := range p.queue {
+		if e.isPostponed() && !p.canPostpone(e) {
+			e.verifiers = append(e.verifiers, e.account)
+			p.verification.addBatches(e.account, []*ledger.Batch{e.body})
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package mempool
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/peers"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// maxReadBytesPerFetch bounds the blocks that are read for one request, of which it may ask for small parts.
+const maxReadBytesPerFetch = 4 * maxFetchedBytes
+
+func (m *Mempool) handleFetch(from ledger.NodeID, request *wire.BatchFetch) error {
+	digestBytes := len(request.OfferedDigests)
+	for _, block := range request.Blocks {
+		digestBytes += len(block.Digests)
+	}
+	if len(request.Blocks) > maxFetchedBlocks || digestBytes > maxFetchedBytes ||
+		len(request.Blocks) > 0 && from.Cluster() != m.Self.Cluster() {
+		return errors.New("batch fetch is too large, or asks another cluster for committed batches")
+	}
+	m.throttle.ServeAsync(from, func(finish func(int)) {
+		m.serveFetch(from, request, func(costBytes int) { finish(digestBytes + costBytes) })
+	})
+	return nil
+}
+
+// serveFetch calls finish with the cost of its response in bytes.
+func (m *Mempool) serveFetch(from ledger.NodeID, request *wire.BatchFetch, finish func(costBytes int)) {
+	var unordered [][]byte
+	costBytes := 0
+	addUnordered := func(digests []byte) {
+		for digest := range ledger.SplitDigests(digests) {
+			if batch := m.findUnordered(from, digest); batch != nil && costBytes < outboxLimit.byteCount {
+				unordered, costBytes = append(unordered, batch.Encoded), costBytes+batch.ByteCount
+			}
+		}
+	}
+	addUnordered(request.OfferedDigests)
+	var heights []uint64
+	isRequested := map[ledger.Hash]bool{}
+	for _, block := range request.Blocks {
+		if block.Height == 0 || block.Height > m.log.GetCommitted().Height {
+			addUnordered(block.Digests)
+			continue
+		}
+		heights = append(heights, block.Height)
+		for digest := range ledger.SplitDigests(block.Digests) {
+			isRequested[digest] = true
+		}
+	}
+	m.sendBodies(unordered, request.Overdue, from)
+	if len(heights) == 0 {
+		finish(costBytes)
+		return
+	}
+	m.log.ReadShardBatches(heights, maxReadBytesPerFetch-costBytes, func(batches []*ledger.Batch) {
+		var bodies [][]byte
+		for _, batch := range batches {
+			costBytes += batch.ByteCount
+			if isRequested[batch.Digest] {
+				bodies = append(bodies, batch.Encoded)
+			}
+		}
+		m.sendBodies(bodies, false, from)
+		finish(costBytes + len(heights)*peers.BlockReadCostBytes)
+	})
+}
+
+func (m *Mempool) sendBodies(bodies [][]byte, isOverdue bool, to ledger.NodeID) {
+	for chunk := range slices.Chunk(bodies, ledger.MaxBatchesPerBlock) {
+		m.sendBatches(&wire.Batches{Batches: chunk, Overdue: isOverdue}, to)
+	}
+}
+
+// findUnordered returns a batch that is not committed here and that requester may have, or nil.
+func (m *Mempool) findUnordered(requester ledger.NodeID, digest ledger.Hash) *ledger.Batch {
+	batch := cmp.Or(m.outbox.findBody(digest), m.shardPool.findBody(digest))
+	if batch == nil && m.pool != nil {
+		return m.pool.findBody(digest)
+	}
+	if batch != nil && m.isRemote(&batch.BatchSummary) && requester.Cluster() != m.Self.Cluster() {
+		return nil
+	}
+	return batch
+}

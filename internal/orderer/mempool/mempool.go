@@ -1,0 +1,225 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/crypto"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// Log is the collection's log, as far as the mempool needs it.
+type Log interface {
+	// GetCommittee returns the committee that orders the block after the committed one.
+	GetCommittee() *consensus.Committee
+	GetLeader() ledger.NodeID
+	GetCommitted() *ledger.Header
+	GetDelivered() *ledger.Header
+	// HoldsMinimum reports whether a block proposed now could record position of a larger collection.
+	HoldsMinimum(id ledger.CollectionID, position uint64) bool
+	// CanVouch reports whether this orderer has recovered from any loss of its disk or key.
+	CanVouch() bool
+	// GetBlockInterval and GetBatchInterval return the minimum times between blocks, and between an origin's batches.
+	GetBlockInterval() time.Duration
+	GetBatchInterval() time.Duration
+	// GetToleratedInterval returns the time between blocks that an honest leader may be following.
+	GetToleratedInterval() time.Duration
+	// NoteOrderable takes each batch when this leader could first propose it.
+	NoteOrderable(transactionCount int)
+	// ReportSlowPeers tells another member's orderer which orderers of this cluster to avoid.
+	ReportSlowPeers(to ledger.NodeID)
+	// IsReportedSlow reports whether another member's cluster has said so about one of its orderers.
+	IsReportedSlow(id ledger.NodeID) bool
+	// HandleBody takes each batch that arrives before it is ordered, once it is verified or if this orderer is exempt.
+	HandleBody(batch *ledger.Batch)
+	// ReadShardBatches reads committed blocks off the event loop, until it has about maxBytes. It calls
+	// done with their batches, of at least this shard's section. It skips a block that is not stored.
+	ReadShardBatches(heights []uint64, maxBytes int, done func([]*ledger.Batch))
+	// SaveUnordered writes a batch, and calls then once it is durable.
+	SaveUnordered(batch *ledger.Batch, then func())
+	// DeleteUnordered undoes SaveUnordered. It becomes durable after all earlier writes.
+	DeleteUnordered(digest ledger.Hash)
+}
+
+// Replica is this orderer's voter.
+type Replica interface {
+	GetLeaderTimeout() time.Duration
+	IsCaughtUp() bool
+	IsVoting() bool
+	// Advance proposes or votes, if that has become possible.
+	Advance()
+	Complain()
+	TimeBatch(sender ledger.NodeID, digest ledger.Hash, blockInterval time.Duration)
+}
+
+// Config identifies an orderer in one collection.
+type Config struct {
+	Self       ledger.NodeID
+	Directory  *ledger.Directory
+	Collection *ledger.Collection
+	Signer     crypto.Signer
+	Verifier   *ledger.SubmissionVerifier
+}
+
+// Snapshot is what the disk held when the orderer started.
+type Snapshot struct {
+	// Ordered holds the results of ListDigests for the last ledger.BatchLifetimeBlocks blocks, in ascending height.
+	Ordered   []*wire.BlockDigests
+	Unordered []*ledger.Batch
+}
+
+// Mempool routes the inputs of one collection to its parts.
+type Mempool struct {
+	*member
+	outbox    *outbox
+	shardPool *shardPool
+	fetcher   *fetcher
+	throttle  *peers.Throttle
+	// pool and checker are set while this orderer is a voter.
+	pool    *pool
+	checker *blockChecker
+}
+
+// New returns a mempool that resumes from snapshot.
+func New(env node.Env, config Config, log Log, snapshot Snapshot) *Mempool {
+	m := &Mempool{member: newMember(env, config, log), throttle: peers.NewThrottle(env)}
+	for _, block := range snapshot.Ordered {
+		m.ordered.addBlock(block)
+	}
+	m.shardPool, m.fetcher = newShardPool(m.member, snapshot.Unordered), newFetcher(m.member)
+	m.outbox = newOutbox(m.member, m.offerBatches)
+	return m
+}
+
+// Start offers again this orderer's own stored batches, which occupy its quota at its peers.
+func (m *Mempool) Start() {
+	m.shardPool.verifyStored()
+	for _, batch := range m.shardPool.listOwnBatches() {
+		m.outbox.submit(batch, func(uint64) {})
+	}
+}
+
+// SetReplica takes this orderer's replica at the start of each epoch in which it is a voter.
+// The shard pool keeps its batches, since a base height can lie in a later epoch in which they are remote again.
+func (m *Mempool) SetReplica(replica Replica) {
+	m.RemoveReplica()
+	m.pool = newPool(m.member, replica)
+	m.checker = newBlockChecker(m.member, m.pool.findBody, replica.Advance)
+}
+
+// RemoveReplica runs at the end of an epoch, which none of the pooled batches outlives.
+func (m *Mempool) RemoveReplica() {
+	if m.pool != nil {
+		m.pool.removeIf(func(*entry) bool { return true })
+	}
+	m.pool, m.checker = nil, nil
+}
+
+// SubmitBatch has verified submissions of one section ordered, and calls onDelivered with the height of their block.
+func (m *Mempool) SubmitBatch(submissions []*ledger.Submission, onDelivered func(height uint64)) {
+	m.outbox.submitNew(submissions, onDelivered)
+}
+
+// IsOverloaded reports whether this orderer's unordered batches have reached their quota.
+func (m *Mempool) IsOverloaded() bool { return m.outbox.usage.hasReached(outboxQuota) }
+
+// IsFull reports whether they have also used the room for light clients past that quota.
+func (m *Mempool) IsFull() bool { return m.outbox.usage.hasReached(outboxLimit) }
+
+// HasOrderableBatch reports whether this voter holds a batch that the next block could hold.
+func (m *Mempool) HasOrderableBatch() bool { return m.pool.hasOrderable() }
+
+// CountUnproposed estimates the transactions at this voter that are in no block yet, and whether their bytes fill one.
+func (m *Mempool) CountUnproposed(uncommitted []*consensus.Block) (transactionCount int, isBlockFull bool) {
+	transactionCount, byteCount := m.pool.countUnproposed(uncommitted)
+	return transactionCount, byteCount >= minFullBlockBytes
+}
+
+// FindBatch returns a batch that this voter holds and need not verify, or nil.
+func (m *Mempool) FindBatch(digest ledger.Hash) *ledger.Batch { return m.pool.findBody(digest) }
+
+// FindUncheckedBatch also returns a batch whose clients' signatures are still being verified.
+func (m *Mempool) FindUncheckedBatch(digest ledger.Hash) *ledger.Batch {
+	if e := m.pool.entryByDigest[digest]; e != nil {
+		return e.body
+	}
+	return nil
+}
+
+// Content is a block without its header, and the sections for that header. The zero value has no batch.
+type Content struct {
+	Block    consensus.Block
+	Sections []*wire.SectionSummary
+}
+
+// SelectContent returns the content for a child of parent. uncommitted holds the ancestors after the committed block.
+func (m *Mempool) SelectContent(parent *ledger.Header, uncommitted []*consensus.Block) Content {
+	return m.pool.selectContent(m.buildChain(parent, uncommitted))
+}
+
+// CheckBlock verifies the batches of a proposed child of parent. It returns
+// consensus.ErrDeferred while it verifies signatures, and then advances the replica.
+func (m *Mempool) CheckBlock(block *consensus.Block, parent *ledger.Header, uncommitted []*consensus.Block) error {
+	return m.checker.checkBlock(block, m.buildChain(parent, uncommitted))
+}
+
+// NoteCommitted takes each committed block, once that is written.
+func (m *Mempool) NoteCommitted(block *consensus.Block) {
+	if m.pool == nil && m.isShared() {
+		return
+	}
+	header, digests := block.Header, ListDigests(block)
+	m.ordered.addBlock(digests)
+	m.shardPool.removeFinished(m.buildChain(header, nil))
+	if m.pool != nil {
+		m.reportSlowRelays(block.Batches)
+		m.pool.noteCommitted(header, len(digests.Digests)/len(ledger.Hash{}))
+	}
+}
+
+// NoteDelivered takes each delivered block, with the batches that this orderer holds of it.
+func (m *Mempool) NoteDelivered(header *ledger.Header, batches []*ledger.Batch) {
+	m.outbox.noteDelivered(header, batches)
+}
+
+// RetryDeferred runs when a dependency advances.
+func (m *Mempool) RetryDeferred() {
+	if m.pool != nil && m.pool.promoteDeferred() {
+		m.pool.replica.Advance()
+	}
+}
+
+// HandleNewLeader offers the unordered batches to the current leader.
+func (m *Mempool) HandleNewLeader() {
+	if m.pool != nil {
+		m.pool.handleNewLeader()
+	}
+	// An origin asks for these votes too, but may do so before this orderer knows of the change.
+	m.shardPool.repeatVotes(func(held *heldBatch) bool { return held.votedTo != 0 && held.votedTo != m.log.GetLeader() })
+	m.outbox.resend()
+}
+
+// HandleLeaderDown runs when the link to the leader breaks.
+func (m *Mempool) HandleLeaderDown() {
+	if m.pool != nil {
+		m.pool.watchLeader()
+	}
+	m.outbox.resend()
+}
+
+// HandleLinkUp repeats the offers and votes that peer may have lost with its previous connection.
+func (m *Mempool) HandleLinkUp(peer ledger.NodeID) {
+	switch {
+	case peer == m.log.GetLeader():
+		m.shardPool.repeatVotes(func(*heldBatch) bool { return true })
+		m.outbox.resend()
+	case slices.Contains(m.clusterPeers, peer):
+		batches := m.shardPool.listOwnBatches()
+		m.retransmit(batches[:min(len(batches), ledger.MaxBatchesPerBlock)], false, peer)
+	}
+}

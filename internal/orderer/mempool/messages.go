@@ -1,0 +1,104 @@
+package mempool
+
+import (
+	"fmt"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	// maxLeaderTrafficBytes bounds all copies of a shared batch that its origin leaves the leader to send.
+	maxLeaderTrafficBytes = 64 << 10
+	// maxInlinePrivateBytes bounds such a batch of a private collection. Voters that get a batch
+	// from its origin have verified its signatures when the proposal arrives.
+	maxInlinePrivateBytes = 2 << 10
+)
+
+// offer is a parsed wire.Batches, or this orderer's own batches.
+type offer struct {
+	sender    ledger.NodeID
+	batches   []*ledger.Batch
+	digests   []ledger.Hash
+	isOverdue bool
+	fanout    wire.Fanout
+}
+
+// HandleMessage processes a message of a member's orderer, and returns an error if the sender misbehaved.
+func (m *Mempool) HandleMessage(from ledger.NodeID, message *wire.Message) error {
+	switch body := message.Body.(type) {
+	case *wire.Message_Batches:
+		return m.handleBatches(from, body.Batches)
+	case *wire.Message_BatchFetch:
+		return m.handleFetch(from, body.BatchFetch)
+	case *wire.Message_Availability:
+		if m.pool == nil {
+			return nil // The sender may be in another epoch.
+		}
+		return m.pool.addAvailability(from, body.Availability)
+	default:
+		return fmt.Errorf("unexpected %T", body)
+	}
+}
+
+func (m *Mempool) handleBatches(from ledger.NodeID, message *wire.Batches) (err error) {
+	received := offer{sender: from, isOverdue: message.Overdue, fanout: message.Fanout}
+	if received.digests, err = ledger.ParseDigests(message.Digests); err != nil {
+		return err
+	}
+	if received.batches, err = m.Directory.ParseBatches(m.Collection, message.Batches); err != nil {
+		return err
+	}
+	received.batches = m.fetcher.takeMissing(received.batches)
+	if missingDigests := m.addOffer(received); len(missingDigests) > 0 {
+		request := &wire.BatchFetch{OfferedDigests: missingDigests, Overdue: message.Overdue}
+		m.send(&wire.Message{Body: &wire.Message_BatchFetch{BatchFetch: request}}, from)
+	}
+	return nil
+}
+
+func (m *Mempool) addOffer(received offer) (missingDigests []byte) {
+	switch {
+	case m.pool != nil:
+		return m.pool.addOffer(received)
+	case received.sender.Cluster() == m.Self.Cluster() && m.isRemoteCluster(m.Self.Cluster()):
+		return m.shardPool.addOffer(received)
+	default:
+		return nil // The sender may be in another epoch.
+	}
+}
+
+// offerBatches sends this orderer's batches of one section to those who must hold them.
+func (m *Mempool) offerBatches(batches []*ledger.Batch, attempt offerAttempt) {
+	leader := m.log.GetLeader()
+	own := offer{sender: m.Self, batches: batches, isOverdue: attempt == attemptOverdue || m.env.IsLinkDown(leader)}
+	own.isOverdue = own.isOverdue || attempt == attemptSample && !m.isShared()
+	isLarge := m.isLarge(&batches[0].BatchSummary)
+	var receivers []ledger.NodeID
+	switch {
+	case m.isRemote(&batches[0].BatchSummary):
+		receivers = m.clusterPeers
+	case own.isOverdue || attempt == attemptFirst && isLarge:
+		receivers = m.listOtherVoters()
+	case leader != m.Self:
+		receivers = []ledger.NodeID{leader}
+	}
+	switch {
+	case attempt != attemptFirst && attempt != attemptSample:
+		m.retransmit(batches, own.isOverdue, receivers...)
+	case m.isShared() && isLarge:
+		own.fanout = wire.Fanout_FANOUT_TO_RELAY
+		m.fanOut(batches)
+	default:
+		if isLarge {
+			own.fanout = wire.Fanout_FANOUT_TO_ALL
+		}
+		message := &wire.Batches{Batches: ledger.EncodeBatches(batches), Overdue: own.isOverdue, Fanout: own.fanout}
+		m.sendBatches(message, receivers...)
+	}
+	if attempt == attemptSample && m.isShared() && !own.isOverdue {
+		votingCluster := m.log.GetCommittee().GetCluster(m.Self.Cluster().Company)
+		m.retransmit(batches, true, m.omitSelf(m.Directory.ListOrderers(votingCluster))...)
+	}
+	m.addOffer(own)
+}

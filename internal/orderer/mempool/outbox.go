@@ -1,0 +1,184 @@
+package mempool
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	minOverdueTimeout = 200 * time.Millisecond
+	maxOverdueTimeout = 2 * time.Second
+)
+
+// offerAttempt is the reason for an offer.
+type offerAttempt int
+
+const (
+	attemptFirst offerAttempt = iota
+	// attemptSample is a first offer that this company's voters also forward to the leader.
+	attemptSample
+	attemptNewLeader
+	attemptOverdue
+)
+
+type sentBatch struct {
+	*ledger.Batch
+	// callbacks take the height of the block that holds the batch.
+	callbacks []func(height uint64)
+	// sentAt is the time of the first offer, and timedFrom the start of the current timeout.
+	sentAt, timedFrom time.Time
+	overdueCount      int
+}
+
+// outbox offers this orderer's batches until it has delivered them.
+type outbox struct {
+	*member
+	// offerBatches takes batches of one section.
+	offerBatches func([]*ledger.Batch, offerAttempt)
+
+	queue        []*sentBatch
+	sentByDigest map[ledger.Hash]*sentBatch
+	usage        usage
+	// latency is the time from a batch's first offer to its delivery.
+	latency timing.LatencyEstimator
+	// lowestLatency is the lowest sample, which no later leader can raise.
+	lowestLatency time.Duration
+	samples       sampleSelector
+	timer         node.Timer
+}
+
+func newOutbox(m *member, offerBatches func([]*ledger.Batch, offerAttempt)) *outbox {
+	o := &outbox{
+		member: m, offerBatches: offerBatches, sentByDigest: map[ledger.Hash]*sentBatch{}, lowestLatency: maxOverdueTimeout,
+	}
+	o.timer = m.env.NewTimer(o.handleTimeout)
+	return o
+}
+
+func (o *outbox) findBody(digest ledger.Hash) *ledger.Batch {
+	if sent := o.sentByDigest[digest]; sent != nil {
+		return sent.Batch
+	}
+	return nil
+}
+
+// getTimeout has a ceiling, so that a leader cannot teach origins to tolerate it by slowing down gradually.
+func (o *outbox) getTimeout() time.Duration {
+	ceiling := max(3*minOverdueTimeout, 10*o.lowestLatency)
+	timeout := max(minOverdueTimeout, min(3*o.latency.GetSmoothed(), ceiling), 2*o.log.GetBlockInterval())
+	return min(timeout, maxOverdueTimeout)
+}
+
+func (o *outbox) submitNew(submissions []*ledger.Submission, callbacks ...func(height uint64)) {
+	fields := &wire.Batch{
+		Origin: uint32(o.Self), CrossShard: submissions[0].Envelope.CrossShard, BaseHeight: o.log.GetDelivered().Height,
+		Submissions: make([][]byte, len(submissions)),
+	}
+	for index, submission := range submissions {
+		fields.Submissions[index] = submission.Encoded
+	}
+	batch, err := o.Directory.ParseBatch(o.Collection, wire.Encode(fields))
+	if err != nil {
+		o.env.Fail(fmt.Errorf("form a batch of admitted submissions: %w", err))
+		return
+	}
+	o.submit(batch, callbacks...)
+}
+
+func (o *outbox) submit(batch *ledger.Batch, callbacks ...func(height uint64)) {
+	// A client's retry can form the same batch again.
+	if sent := o.sentByDigest[batch.Digest]; sent != nil {
+		sent.callbacks = append(sent.callbacks, callbacks...)
+		return
+	}
+	now := o.env.Now()
+	sent := &sentBatch{Batch: batch, callbacks: callbacks, sentAt: now, timedFrom: now}
+	o.queue, o.sentByDigest[batch.Digest], o.usage = append(o.queue, sent), sent, o.usage.add(&batch.BatchSummary)
+	node.StartTimer(o.timer, o.getTimeout())
+	o.offerBatches([]*ledger.Batch{batch}, o.samples.selectAttempt(now))
+}
+
+// resend offers every unordered batch again, after the leader has failed or changed.
+func (o *outbox) resend() {
+	o.offerAgain(o.queue[:min(len(o.queue), ledger.MaxBatchesPerBlock)], attemptNewLeader)
+}
+
+func (o *outbox) offerAgain(queue []*sentBatch, attempt offerAttempt) {
+	var shardBatches, crossBatches []*ledger.Batch
+	for _, sent := range queue {
+		if sent.Section == o.Directory.ShardCount {
+			crossBatches = append(crossBatches, sent.Batch)
+		} else {
+			shardBatches = append(shardBatches, sent.Batch)
+		}
+	}
+	for _, batches := range [][]*ledger.Batch{shardBatches, crossBatches} {
+		if len(batches) > 0 {
+			o.offerBatches(batches, attempt)
+		}
+	}
+}
+
+func (o *outbox) handleTimeout() {
+	now, timeout := o.env.Now(), o.getTimeout()
+	var overdue []*sentBatch
+	var resent usage
+	delay := maxOverdueTimeout
+	for _, sent := range o.queue {
+		remaining := timing.GetRemaining(min(timeout*time.Duration(sent.overdueCount+1), maxOverdueTimeout), sent.timedFrom, now)
+		if remaining == 0 && !resent.hasReached(forwardQuota) {
+			sent.overdueCount, sent.timedFrom = sent.overdueCount+1, now
+			overdue, resent = append(overdue, sent), resent.add(&sent.BatchSummary)
+		}
+		delay = min(delay, max(remaining, timeout/4))
+	}
+	o.timer.Reset(delay)
+	o.offerAgain(overdue, attemptOverdue)
+}
+
+func (o *outbox) noteDelivered(header *ledger.Header, batches []*ledger.Batch) {
+	for _, batch := range batches {
+		if sent := o.sentByDigest[batch.Digest]; sent != nil {
+			delete(o.sentByDigest, batch.Digest)
+			o.addLatencySample(max(o.env.Now().Sub(sent.sentAt), 0))
+			for _, callback := range sent.callbacks {
+				callback(header.Height)
+			}
+		}
+	}
+	var epochStart uint64
+	if header.EndsEpoch() {
+		epochStart = header.Height
+	}
+	var expired []*sentBatch
+	o.queue = slices.DeleteFunc(o.queue, func(sent *sentBatch) bool {
+		if o.sentByDigest[sent.Digest] != nil {
+			if !sent.IsExpiredAfter(header.Height, epochStart) {
+				return false
+			}
+			delete(o.sentByDigest, sent.Digest)
+			expired = append(expired, sent)
+		}
+		o.usage = o.usage.subtract(&sent.BatchSummary)
+		return true
+	})
+	if len(o.queue) == 0 {
+		o.timer.Stop()
+	}
+	for _, sent := range expired {
+		o.submitNew(sent.Submissions, sent.callbacks...)
+	}
+}
+
+func (o *outbox) addLatencySample(latency time.Duration) {
+	o.latency.AddSample(min(latency, 2*o.getTimeout()))
+	o.lowestLatency = min(o.lowestLatency, latency)
+	o.samples.noteLatency(latency, o.lowestLatency, o.log.GetBlockInterval())
+	o.env.RecordLatency(node.StageOrdering, latency)
+}

@@ -1,0 +1,305 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// DeferralTimeout drops a batch that no block can hold yet. An honest origin offers it again.
+const DeferralTimeout = 5 * time.Second
+
+type entryState int
+
+const (
+	// stateVerifying lasts until the clients' signatures have been checked.
+	stateVerifying entryState = iota
+	// stateDeferred means that the batch awaits its base height, its minimum positions or new availability votes.
+	stateDeferred
+	stateOrderable
+)
+
+// account is the unit of quotas and of fairness. A relay's batches have an account
+// of their own, so that a faulty origin cannot use up the relay's quota.
+type account struct {
+	sender    ledger.NodeID
+	isRelayed bool
+}
+
+// entry is a batch in the pool. It has either a body or a certificate.
+type entry struct {
+	*ledger.BatchSummary
+	body        *ledger.Batch
+	certificate *certificate
+	account     account
+	state       entryState
+	// verifiers holds the accounts in whose verification queues the body is.
+	verifiers []account
+	// isFannedOut is the sender's claim that the body is on its way to every voter.
+	isFannedOut bool
+	// requesters has a bit for each voter that has asked this leader for the body.
+	requesters map[ledger.ClusterID]uint32
+	// since is when the entry arrived, changed its state or was last forwarded.
+	since time.Time
+	watchState
+}
+
+// pool holds a voter's uncommitted batches.
+type pool struct {
+	*member
+	replica      Replica
+	votes        *voteCollector
+	verification *verificationQueues
+
+	queue          []*entry
+	entryByDigest  map[ledger.Hash]*entry
+	usageByAccount map[account]usage
+	distrustedAt   map[account]time.Time
+	watchTimer     node.Timer
+}
+
+func newPool(m *member, replica Replica) *pool {
+	p := &pool{
+		member: m, replica: replica, votes: newVoteCollector(m),
+		entryByDigest: map[ledger.Hash]*entry{}, usageByAccount: map[account]usage{}, distrustedAt: map[account]time.Time{},
+	}
+	p.verification = newVerificationQueues(m, p.isVerifying, p.applyVerdicts)
+	p.watchTimer = m.env.NewTimer(p.watchLeader)
+	return p
+}
+
+func (p *pool) hasOrderable() bool {
+	return slices.ContainsFunc(p.queue, func(e *entry) bool { return e.state == stateOrderable })
+}
+
+func (p *pool) countUnproposed(uncommitted []*consensus.Block) (transactionCount, byteCount int) {
+	for _, e := range p.queue {
+		if e.state == stateOrderable {
+			transactionCount += e.TransactionCount
+			byteCount += e.ByteCount
+		}
+	}
+	for _, block := range uncommitted {
+		transactionCount -= int(block.Header.CountTransactions())
+		byteCount -= int(block.Header.CountBytes())
+	}
+	return transactionCount, byteCount
+}
+
+// findBody returns a body that this voter has verified or is exempt from verifying, or nil.
+func (p *pool) findBody(digest ledger.Hash) *ledger.Batch {
+	if e := p.entryByDigest[digest]; e != nil && (e.state != stateVerifying || e.isPostponed()) {
+		return e.body
+	}
+	return nil
+}
+
+// addOffer takes an offer's batches, and returns the digests in it that the pool lacks.
+func (p *pool) addOffer(received offer) (missingDigests []byte) {
+	isRelayed := received.fanout == wire.Fanout_FANOUT_FROM_RELAY && received.sender.Cluster() == p.Self.Cluster()
+	owner, ancestors := account{received.sender, isRelayed && p.isShared()}, p.getCommittedChain()
+	var added, unverified []*ledger.Batch
+	noteOffered := func(e *entry, isUrgent bool) {
+		e.isUrgent = e.isUrgent || isUrgent
+		if e.isPostponed() && p.canPostpone(e) {
+			return
+		}
+		// The first sender's queue may be long, so each further sender's queue takes the batch too.
+		if e.state == stateVerifying && !slices.Contains(e.verifiers, owner) {
+			e.verifiers, unverified = append(e.verifiers, owner), append(unverified, e.body)
+		}
+	}
+	for _, batch := range received.batches {
+		e := p.entryByDigest[batch.Digest]
+		if e == nil {
+			// An honest sender may be in another epoch or know other keys, so a failed check is not reported.
+			if !ancestors.isWorthKeeping(&batch.BatchSummary) || p.usageByAccount[owner].hasReached(senderQuota) ||
+				p.checkBody(batch, ancestors.tip) != nil {
+				continue
+			}
+			e = &entry{BatchSummary: &batch.BatchSummary, body: batch, account: owner}
+			e.isFannedOut = received.fanout != wire.Fanout_FANOUT_UNSPECIFIED
+			p.insert(e)
+			added = append(added, batch)
+			if p.isExempt(batch) {
+				p.log.HandleBody(batch)
+			}
+			if received.sender == p.Self || batch.IsRecovery {
+				p.updateState(e, ancestors)
+			}
+			if received.sender == p.Self && e.state == stateOrderable {
+				p.timeBatch(e)
+			}
+		}
+		// An origin sends a small batch only to the leader that it knows of.
+		isMisdirected := !e.isFannedOut && received.sender == batch.Origin && received.sender != p.Self
+		noteOffered(e, received.isOverdue || isMisdirected)
+	}
+	for _, digest := range received.digests {
+		if e := p.entryByDigest[digest]; e != nil {
+			noteOffered(e, received.isOverdue)
+		} else if !p.ordered.digests[digest] && !p.usageByAccount[owner].hasReached(senderQuota) {
+			missingDigests = append(missingDigests, digest[:]...)
+		}
+	}
+	if received.fanout == wire.Fanout_FANOUT_TO_RELAY && received.sender != p.Self && p.isShared() {
+		p.sendBatches(&wire.Batches{Batches: ledger.EncodeBatches(added), Fanout: wire.Fanout_FANOUT_FROM_RELAY}, p.clusterPeers...)
+	}
+	p.verification.addBatches(owner, unverified)
+	p.advance()
+	return missingDigests
+}
+
+func (p *pool) isVerifying(batch *ledger.Batch) bool {
+	e := p.entryByDigest[batch.Digest]
+	return e != nil && e.state == stateVerifying
+}
+
+func (p *pool) applyVerdicts(_ account, batches []*ledger.Batch, verdicts []bool) {
+	forged := map[*entry]bool{}
+	for index, batch := range batches {
+		switch e := p.entryByDigest[batch.Digest]; {
+		case !p.isVerifying(batch):
+		case verdicts[index]:
+			p.updateState(e, p.getCommittedChain())
+		default:
+			forged[e] = true
+			if !e.account.isRelayed {
+				p.env.ReportMisbehavior(e.account.sender, errForgedSubmission)
+			}
+		}
+	}
+	if len(forged) > 0 {
+		p.removeIf(func(e *entry) bool { return forged[e] })
+	}
+	p.advance()
+}
+
+// addAvailability takes an orderer's vote, or the certificates that a voter forwards.
+func (p *pool) addAvailability(sender ledger.NodeID, message *wire.Availability) error {
+	certificates, err := p.parseCertificates(message)
+	ancestors := p.getCommittedChain()
+	certificates = slices.DeleteFunc(certificates, func(received *certificate) bool {
+		return !p.isRemote(received.BatchSummary) || !ancestors.isWorthKeeping(received.BatchSummary)
+	})
+	if err != nil || len(certificates) == 0 {
+		return err
+	}
+	if p.verifyVotes(message.Votes, ancestors.tip) != nil {
+		return nil // While a key is replaced, honest orderers can differ about it.
+	}
+	for _, received := range certificates {
+		complete := p.votes.addVotes(sender, received, ancestors)
+		if complete == nil {
+			continue
+		}
+		e := p.entryByDigest[complete.Digest]
+		if e == nil {
+			e = &entry{BatchSummary: complete.BatchSummary, certificate: complete, account: account{sender: complete.Origin}}
+			p.insert(e)
+		}
+		e.isUrgent = e.isUrgent || message.Overdue
+		p.updateState(e, ancestors)
+	}
+	p.advance()
+	return nil
+}
+
+func (p *pool) insert(e *entry) {
+	e.since = p.env.Now()
+	p.queue = append(p.queue, e)
+	p.entryByDigest[e.Digest] = e
+	if e.body != nil {
+		p.usageByAccount[e.account] = p.usageByAccount[e.account].add(e.BatchSummary)
+	}
+}
+
+// updateState sets the state of a verified entry.
+func (p *pool) updateState(e *entry, ancestors chain) {
+	if e.state == stateVerifying && e.body != nil && !p.isExempt(e.body) {
+		p.log.HandleBody(e.body)
+	}
+	state := stateDeferred
+	if p.canOrder(e, ancestors) && p.holdsMinimums(e) {
+		state = stateOrderable
+	}
+	if state == e.state {
+		return
+	}
+	e.state, e.since, e.isForwarded = state, p.env.Now(), false
+	if state == stateOrderable && p.log.GetLeader() == p.Self {
+		p.log.NoteOrderable(e.TransactionCount)
+	}
+}
+
+func (p *pool) canOrder(e *entry, ancestors chain) bool {
+	return ancestors.canHold(e.BatchSummary) && (e.body != nil || p.isComplete(e.certificate, ancestors))
+}
+
+func (p *pool) holdsMinimums(e *entry) bool {
+	return !slices.ContainsFunc(e.Minimums, func(minimum ledger.Minimum) bool {
+		return !p.log.HoldsMinimum(minimum.Collection, minimum.Position)
+	})
+}
+
+// promoteDeferred reports whether a deferred entry has become orderable.
+func (p *pool) promoteDeferred() (isAnyPromoted bool) {
+	for _, e := range p.queue {
+		if e.state == stateDeferred {
+			p.updateState(e, p.getCommittedChain())
+			isAnyPromoted = isAnyPromoted || e.state == stateOrderable
+		}
+	}
+	return isAnyPromoted
+}
+
+func (p *pool) removeIf(shouldRemove func(*entry) bool) {
+	p.queue = slices.DeleteFunc(p.queue, func(e *entry) bool {
+		if !shouldRemove(e) {
+			return false
+		}
+		delete(p.entryByDigest, e.Digest)
+		if e.body != nil {
+			p.usageByAccount[e.account] = p.usageByAccount[e.account].subtract(e.BatchSummary)
+		} else {
+			p.votes.remove(e.certificate)
+		}
+		return true
+	})
+	if len(p.queue) == 0 {
+		p.watchTimer.Stop()
+	}
+}
+
+func (p *pool) noteCommitted(header *ledger.Header, batchCount int) {
+	if p.isBlockFull(header, batchCount) {
+		p.extendTimeouts()
+	}
+	ancestors := p.buildChain(header, nil)
+	isCensored := false
+	p.removeIf(func(e *entry) bool {
+		isFinished := ancestors.isFinished(e.BatchSummary)
+		isCensored = isCensored || isFinished && !p.ordered.digests[e.Digest] && e.wasForwardedLongBefore(header.Height)
+		return isFinished
+	})
+	p.votes.removeFinished(ancestors)
+	if header.EndsEpoch() {
+		return
+	}
+	for _, e := range p.queue {
+		if e.state != stateVerifying {
+			p.updateState(e, ancestors)
+		}
+		// The leader may have only the votes that this voter forwarded.
+		if e.certificate != nil && p.votes.removeInvalidVotes(e.certificate, ancestors) {
+			e.isForwarded = false
+		}
+	}
+	if isCensored {
+		p.replica.Complain()
+	}
+}

@@ -1,0 +1,104 @@
+package mempool
+
+import (
+	"cmp"
+	"slices"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// maxProposalTrafficBytes bounds the bodies in all copies of a proposal. More go through relays.
+const maxProposalTrafficBytes = 512 << 10
+
+// minFullBlockBytes is the size from which a block may have no room for another batch.
+const minFullBlockBytes = ledger.MaxBlockBytes - ledger.MaxBatchBytes
+
+// getMaxBatchCount returns the number of batches in a block whose certificates are sure to fit in a proposal.
+func (m *member) getMaxBatchCount() int {
+	if m.isShared() || m.Directory.ShardCount == 1 {
+		return ledger.MaxBatchesPerBlock
+	}
+	return min(ledger.MaxBatchesPerBlock, maxVotesPerMessage/m.getQuorumSize())
+}
+
+// isBlockFull reports whether a block may have had no room for another batch.
+func (m *member) isBlockFull(header *ledger.Header, batchCount int) bool {
+	return header.CountBytes() >= minFullBlockBytes ||
+		header.CountTransactions() >= ledger.MaxTransactionsPerBlock/2 || batchCount >= m.getMaxBatchCount()/2
+}
+
+// computeBlockShare returns the largest part of a block's limits that a batch uses, scaled to bytes.
+func computeBlockShare(summary *ledger.BatchSummary) int {
+	return max(summary.ByteCount, ledger.MaxBlockBytes/ledger.MaxBatchesPerBlock,
+		summary.TransactionCount*(ledger.MaxBlockBytes/ledger.MaxTransactionsPerBlock))
+}
+
+// selectEntries returns what fits in the next block, in position order. Accounts take
+// turns by their share of the block, so that one with a backlog does not delay the others.
+func (p *pool) selectEntries(ancestors chain) (selected []*entry) {
+	type candidate struct {
+		*entry
+		bytesAhead int
+	}
+	var candidates []candidate
+	bytesByAccount := map[account]int{}
+	for _, e := range p.queue {
+		if e.state == stateOrderable && p.canOrder(e, ancestors) {
+			candidates = append(candidates, candidate{e, bytesByAccount[e.account]})
+			bytesByAccount[e.account] += computeBlockShare(e.BatchSummary)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.bytesAhead, b.bytesAhead) })
+	var byteCount, transactionCount int
+	for _, c := range candidates[:min(len(candidates), p.getMaxBatchCount())] {
+		byteCount, transactionCount = byteCount+c.ByteCount, transactionCount+c.TransactionCount
+		if byteCount > ledger.MaxBlockBytes || transactionCount > ledger.MaxTransactionsPerBlock {
+			break
+		}
+		selected = append(selected, c.entry)
+	}
+	slices.SortStableFunc(selected, func(a, b *entry) int { return a.Section - b.Section })
+	return selected
+}
+
+func (p *pool) selectContent(ancestors chain) Content {
+	selected := p.selectEntries(ancestors)
+	if len(selected) == 0 {
+		return Content{}
+	}
+	summaries := make([]*ledger.BatchSummary, len(selected))
+	for index, e := range selected {
+		summaries[index] = e.BatchSummary
+	}
+	sections, digests := p.Directory.SummarizeSections(summaries)
+	bodies, certificates := splitEntries(selected)
+	block := consensus.Block{Batches: bodies}
+	if len(certificates) > 0 {
+		block.RemoteDigests = make(ledger.RemoteDigests, p.Directory.ShardCount)
+		for _, complete := range certificates {
+			block.RemoteDigests[complete.Section] = digests[complete.Section]
+		}
+		block.Availability = wire.Encode(p.encodeCertificates(certificates, ancestors))
+	}
+	block.InlineBatches = p.distributeBodies(selected)
+	return Content{block, sections}
+}
+
+// distributeBodies takes a block's entries. It returns the bodies that only
+// the leader has, or fans them out if the proposal's copies would be too large.
+func (p *pool) distributeBodies(selected []*entry) (inline []*ledger.Batch) {
+	byteCount := 0
+	for _, e := range selected {
+		if e.body != nil && !p.isAtEveryVoter(e) {
+			inline, byteCount = append(inline, e.body), byteCount+e.ByteCount
+		}
+	}
+	// With up to three members a quorum needs every cluster, so a faulty relay would delay the block.
+	if len(p.Collection.Committee) <= 3 || byteCount*(len(p.log.GetCommittee().Voters)-1) <= maxProposalTrafficBytes {
+		return inline
+	}
+	p.fanOut(inline)
+	return nil
+}

@@ -1,0 +1,231 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
+)
+
+// revotePeriod is the least time between two votes for one batch to the same receivers.
+const revotePeriod = minOverdueTimeout / 2
+
+// heldBatch is an unordered batch of this cluster's remote section.
+type heldBatch struct {
+	*ledger.Batch
+	// isAccepted means that the signatures are valid, or that this orderer is exempt from verifying them.
+	// They are verified while the batch is being synced.
+	isAccepted, isDurable bool
+	// isFromSnapshot means that the batch was on disk at the start, so an earlier vote may cover it.
+	isFromSnapshot bool
+	// isVoteDue means that the origin has asked for a vote. isOverdue sends that vote to every voter.
+	isVoteDue, isOverdue bool
+	votedAt              time.Time
+	// votedTo is the leader that got the last vote, or zero if every voter did.
+	votedTo ledger.NodeID
+}
+
+func (h *heldBatch) isReady() bool { return h.isAccepted && h.isDurable }
+
+// shardPool holds the batches that stay in this cluster, and signs availability votes for them.
+type shardPool struct {
+	*member
+	queue         []*heldBatch
+	heldByDigest  map[ledger.Hash]*heldBatch
+	usageByOrigin map[ledger.NodeID]usage
+	// credits is indexed by the origin's index.
+	credits      []storageCredit
+	verification *verificationQueues
+	voteTimer    node.Timer
+}
+
+func newShardPool(m *member, stored []*ledger.Batch) *shardPool {
+	p := &shardPool{member: m, heldByDigest: map[ledger.Hash]*heldBatch{}, usageByOrigin: map[ledger.NodeID]usage{}}
+	p.credits = make([]storageCredit, m.Directory.OrdererCount())
+	p.voteTimer = m.env.NewTimer(p.sendVotes)
+	isHeld := func(batch *ledger.Batch) bool { return p.findBody(batch.Digest) == batch }
+	p.verification = newVerificationQueues(m, isHeld, p.applyVerdicts)
+	for _, batch := range stored {
+		p.insert(&heldBatch{Batch: batch, isDurable: true, isFromSnapshot: true})
+	}
+	// A crash can keep a block and lose the deletion of its batches from this pool.
+	p.removeFinished(m.getCommittedChain())
+	return p
+}
+
+// verifyStored runs at the start, since a crash can keep a batch that was not verified yet.
+func (p *shardPool) verifyStored() {
+	for _, held := range p.queue {
+		p.verification.addBatches(account{sender: held.Origin}, []*ledger.Batch{held.Batch})
+	}
+}
+
+func (p *shardPool) insert(held *heldBatch) {
+	p.queue = append(p.queue, held)
+	p.heldByDigest[held.Digest] = held
+	p.usageByOrigin[held.Origin] = p.usageByOrigin[held.Origin].add(&held.BatchSummary)
+}
+
+// findBody may return a batch whose signatures are unverified.
+func (p *shardPool) findBody(digest ledger.Hash) *ledger.Batch {
+	if held := p.heldByDigest[digest]; held != nil {
+		return held.Batch
+	}
+	return nil
+}
+
+func (p *shardPool) listOwnBatches() (batches []*ledger.Batch) {
+	for _, held := range p.queue {
+		if held.Origin == p.Self {
+			batches = append(batches, held.Batch)
+		}
+	}
+	return batches
+}
+
+// addOffer takes an offer of an orderer of this cluster, and returns the digests in it that the pool lacks.
+func (p *shardPool) addOffer(received offer) (missingDigests []byte) {
+	origin, ancestors := received.sender, p.getCommittedChain()
+	var unverified []*ledger.Batch
+	for _, batch := range received.batches {
+		isAcceptable := batch.Origin == origin && !batch.IsRecovery && p.isRemote(&batch.BatchSummary) &&
+			ancestors.isWorthKeeping(&batch.BatchSummary)
+		if isAcceptable && p.heldByDigest[batch.Digest] == nil && !p.usageByOrigin[origin].hasReached(originQuota) &&
+			(origin == p.Self || p.credits[origin.Index()].spendBytes(batch, p.env.Now())) {
+			held := &heldBatch{Batch: batch, isAccepted: origin == p.Self || p.isExempt(batch)}
+			p.insert(held)
+			p.log.SaveUnordered(batch, func() {
+				held.isDurable = true
+				p.scheduleVotes()
+			})
+			if held.isAccepted {
+				p.log.HandleBody(batch)
+			} else {
+				unverified = append(unverified, batch)
+			}
+		}
+		p.requestVote(batch.Digest, received)
+	}
+	for _, digest := range received.digests {
+		if p.heldByDigest[digest] == nil && !p.ordered.digests[digest] {
+			missingDigests = append(missingDigests, digest[:]...)
+		}
+		p.requestVote(digest, received)
+	}
+	p.verification.addBatches(account{sender: origin}, unverified)
+	p.scheduleVotes()
+	if p.usageByOrigin[origin].hasReached(originQuota) {
+		return nil
+	}
+	return missingDigests
+}
+
+// applyVerdicts removes each forged batch, and with it the origin's other unverified batches, which bounds the cost
+// of a flood. A batch from the snapshot is removed only on its own verdict, since it may have a certificate.
+func (p *shardPool) applyVerdicts(owner account, batches []*ledger.Batch, verdicts []bool) {
+	if slices.Contains(verdicts, false) {
+		isForged := map[ledger.Hash]bool{}
+		for index, batch := range batches {
+			isForged[batch.Digest] = !verdicts[index]
+		}
+		p.removeIf(func(held *heldBatch) bool {
+			return isForged[held.Digest] || held.Origin == owner.sender && !held.isAccepted && !held.isFromSnapshot
+		})
+		p.env.ReportMisbehavior(owner.sender, errForgedSubmission)
+	}
+	for _, batch := range batches {
+		if held := p.heldByDigest[batch.Digest]; held != nil {
+			held.isAccepted = true
+			p.log.HandleBody(batch)
+		}
+	}
+	p.scheduleVotes()
+}
+
+func (p *shardPool) requestVote(digest ledger.Hash, received offer) {
+	held, receiver := p.heldByDigest[digest], p.log.GetLeader()
+	if received.isOverdue {
+		receiver = 0
+	}
+	if held == nil || held.Origin != received.sender ||
+		held.votedTo == receiver && timing.GetRemaining(revotePeriod, held.votedAt, p.env.Now()) > 0 {
+		return
+	}
+	held.isVoteDue, held.isOverdue = true, held.isOverdue || received.isOverdue
+}
+
+// repeatVotes sends the leader those of the earlier votes that it may lack.
+func (p *shardPool) repeatVotes(mayLeaderLack func(*heldBatch) bool) {
+	for _, held := range p.queue {
+		held.isVoteDue = held.isVoteDue || !held.votedAt.IsZero() && mayLeaderLack(held)
+	}
+	p.scheduleVotes()
+}
+
+// scheduleVotes sends the due votes once no other batch is about to be ready, or after half a batch interval.
+// Origins close their batches at common times, so one signature usually covers those of all of them.
+// A vote for an own batch waits too, since a certificate also needs the votes of peers that got it later.
+func (p *shardPool) scheduleVotes() {
+	var isOwnDue, isPeerDue, isAnyInProgress bool
+	for _, held := range p.queue {
+		isDue := held.isVoteDue && held.isReady()
+		isOwnDue, isPeerDue = isOwnDue || isDue && held.Origin == p.Self, isPeerDue || isDue && held.Origin != p.Self
+		isAnyInProgress = isAnyInProgress || !held.isReady()
+	}
+	if isPeerDue && !isAnyInProgress {
+		p.sendVotes()
+	} else if isOwnDue || isPeerDue {
+		node.StartTimer(p.voteTimer, p.log.GetBatchInterval()/2)
+	}
+}
+
+func (p *shardPool) sendVotes() {
+	p.voteTimer.Stop()
+	if !p.log.CanVouch() || !p.isRemoteCluster(p.Self.Cluster()) {
+		return
+	}
+	now, leader := p.env.Now(), p.log.GetLeader()
+	var toLeader, toAll [][]byte
+	for _, held := range p.queue {
+		if !held.isVoteDue || !held.isReady() {
+			continue
+		}
+		if held.isOverdue || p.env.IsLinkDown(leader) {
+			toAll, held.votedTo = append(toAll, held.EncodeSummary()), 0
+		} else {
+			toLeader, held.votedTo = append(toLeader, held.EncodeSummary()), leader
+		}
+		held.isVoteDue, held.isOverdue, held.votedAt = false, false, now
+	}
+	p.signVotes(toLeader, false, leader)
+	p.signVotes(toAll, true, p.log.GetCommittee().Voters...)
+}
+
+func (p *shardPool) signVotes(summaries [][]byte, isOverdue bool, to ...ledger.NodeID) {
+	for covered := range slices.Chunk(summaries, maxSummariesPerVote) {
+		message := SignVote(p.Config, p.log.GetDelivered().Height, covered)
+		message.Overdue = isOverdue
+		p.sendAvailability(message, to...)
+	}
+}
+
+func (p *shardPool) removeFinished(ancestors chain) {
+	p.removeIf(func(held *heldBatch) bool { return ancestors.isFinished(&held.BatchSummary) })
+}
+
+func (p *shardPool) removeIf(shouldRemove func(*heldBatch) bool) {
+	p.queue = slices.DeleteFunc(p.queue, func(held *heldBatch) bool {
+		if !shouldRemove(held) {
+			return false
+		}
+		delete(p.heldByDigest, held.Digest)
+		p.usageByOrigin[held.Origin] = p.usageByOrigin[held.Origin].subtract(&held.BatchSummary)
+		if p.ordered.digests[held.Digest] {
+			p.credits[held.Origin.Index()].noteOrdered(held.Batch)
+		}
+		p.log.DeleteUnordered(held.Digest)
+		return true
+	})
+}

@@ -1,0 +1,62 @@
+package mempool_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/mempool"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// deletionRecordingLog records the digests that DeleteUnordered gets.
+type deletionRecordingLog struct {
+	durableLog
+	isDeleted map[ledger.Hash]bool
+}
+
+func (l deletionRecordingLog) DeleteUnordered(digest ledger.Hash) { l.isDeleted[digest] = true }
+
+// A restarted orderer verifies its stored batches again, and may have voted for any valid one.
+func TestForgedBatchDoesNotDeleteValidStoredBatches(t *testing.T) {
+	const batchCount = 4
+	for name, test := range map[string]struct{ forgedIndex, storedCount int }{
+		"stored before the valid batches":  {0, batchCount},
+		"stored between the valid batches": {2, batchCount},
+		"offered after the restart":        {batchCount - 1, batchCount - 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newTestVoter("maker")
+			self, origin := v.remote.Orderer(0), v.remote.Orderer(1)
+			var batches []*ledger.Batch
+			for index := range batchCount {
+				batches = append(batches, v.findBatchFor(self, false, index == test.forgedIndex))
+			}
+
+			var script simnet.Script
+			v.network.AddHost(self, script.Build)
+			hasVote := map[string]bool{}
+			env := &interceptingEnv{Env: script.Env, onSend: func(message *wire.Message) {
+				for _, summary := range message.GetAvailability().GetSummaries() {
+					hasVote[string(summary)] = true
+				}
+			}}
+			log := deletionRecordingLog{durableLog{v}, map[ledger.Hash]bool{}}
+			follower := mempool.New(env, v.buildConfig(self), log, mempool.Snapshot{Unordered: slices.Clone(batches[:test.storedCount])})
+			follower.Start()
+			require.NoError(t, follower.HandleMessage(origin, buildOffer(0, batches...)))
+			v.network.RunFor(time.Second)
+
+			for index, batch := range batches {
+				isForged := index == test.forgedIndex
+				isDeleted, isVoted := log.isDeleted[batch.Digest], hasVote[string(batch.EncodeSummary())]
+				if isDeleted != isForged || isVoted == isForged {
+					t.Errorf("batch %d: deleted=%t voted=%t, expected deleted=%t voted=%t", index, isDeleted, isVoted, isForged, !isForged)
+				}
+			}
+		})
+	}
+}

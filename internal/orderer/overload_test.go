@@ -1,0 +1,75 @@
+package orderer
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// executorModel stands for everything behind the firewall. It executes the subject's
+// delivered blocks in order, at a fixed cost per submission, and releases their bundles.
+type executorModel struct {
+	cluster          *testCluster
+	cost             time.Duration
+	height, sequence uint64
+	idleAt           time.Duration
+}
+
+func (m *executorModel) scheduleDelivered() {
+	c := m.cluster
+	for m.height < c.subject.history.delivered.Height {
+		m.height++
+		var submissions [][]byte
+		for _, batch := range c.subject.history.loadBatches(m.height, 0) {
+			for _, submission := range batch.Submissions {
+				submissions = append(submissions, submission.Encoded)
+			}
+		}
+		m.sequence++
+		m.idleAt = max(m.idleAt, c.GetElapsed()) + time.Duration(len(submissions))*m.cost
+		body := &wire.Message_Release{Release: c.buildBundleRelease(m.sequence, m.height, submissions...)}
+		c.Schedule(m.idleAt-c.GetElapsed(), func() {
+			for _, o := range c.orderers {
+				for _, filter := range c.ListInnerNeighbors(o.self) {
+					o.HandleMessage(filter, &wire.Message{Collection: uint64(c.subject.collection.ID), Body: body})
+				}
+			}
+		})
+	}
+}
+
+// For 10 s, 100 clients offer ten times what the executors can do, in transactions of 5 ms each.
+func TestBurstOfExpensiveTransactionsKeepsOrderingNearExecution(t *testing.T) {
+	const cost, burstDuration, arrivalPeriod = 5 * time.Millisecond, 10 * time.Second, 500 * time.Microsecond
+	c := startCluster(t)
+	model := &executorModel{cluster: c, cost: cost}
+	var receiptCount, lightRejectionCount int
+	c.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {
+		if message.GetReceipts() != nil {
+			receiptCount++
+		} else if to == firstClient {
+			lightRejectionCount++
+		}
+	}
+	submit := func(index int, client ledger.NodeID, byteCount int) {
+		body := &wire.Message_Submission{Submission: c.encodeSubmission(privateName, byteCount, nil)}
+		c.orderers[index%len(c.orderers)].HandleMessage(client, &wire.Message{Collection: uint64(c.subject.collection.ID), Body: body})
+	}
+	var maxLag time.Duration
+	for step := range int(burstDuration / arrivalPeriod) {
+		submit(step, ledger.NewClientID(1, uint32(100+step%100)), 2<<10)
+		if step%8000 == 4000 {
+			submit(0, firstClient, 200)
+		}
+		c.RunFor(arrivalPeriod)
+		model.scheduleDelivered()
+		maxLag = max(maxLag, model.idleAt-c.GetElapsed())
+	}
+	t.Logf("%d receipts, at most %v of unexecuted work, %d rejections of the light client", receiptCount, maxLag, lightRejectionCount)
+	if capacity := int(burstDuration / cost); receiptCount < capacity*8/10 || maxLag > 5*time.Second || lightRejectionCount > 0 {
+		t.Errorf("expected 80%% of %d receipts, at most 5 s of unexecuted work, and no rejection of the light client", capacity)
+	}
+}

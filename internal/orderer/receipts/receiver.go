@@ -1,0 +1,217 @@
+package receipts
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/crypto/merkle"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/stream"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	// maxBundleFieldCount bounds the memory of decoding a bundle, which precedes its
+	// verification. A transaction adds at most a submission, its ID and a reply.
+	maxBundleFieldCount = 3 * ledger.MaxTransactionsPerBlock
+	// progressPeriod separates the pairings that are computed only to learn the executors' progress.
+	progressPeriod = 50 * time.Millisecond
+)
+
+// Waiters is the set of unanswered submissions and blocks.
+type Waiters interface {
+	HasWaiters() bool
+	IsAwaited(id ledger.SubmissionID) bool
+	// RemoveWaiters returns the connections that await the replies to a submission.
+	RemoveWaiters(id ledger.SubmissionID) []ledger.NodeID
+	// GetAnsweredHeight returns the last block that the executors are known to have passed.
+	GetAnsweredHeight() uint64
+	// GetFirstAwaitedHeight returns the lowest block whose replies a client may await.
+	GetFirstAwaitedHeight() uint64
+	// NoteBundle takes a verified bundle of byteCount bytes, whose first copy arrived at receivedAt.
+	NoteBundle(height uint64, byteCount int, receivedAt time.Time)
+}
+
+// Checkpoints takes the checkpoints among the releases.
+type Checkpoints interface {
+	NeedsVote(statement *ledger.Statement) bool
+	// AttestCheckpoint takes a checkpoint whose threshold signature is valid.
+	AttestCheckpoint(statement *ledger.Statement, signature []byte)
+}
+
+// Receiver takes one collection's releases from the filters of row 0.
+type Receiver struct {
+	env         node.Env
+	collection  ledger.CollectionID
+	verifier    *Verifier
+	waiters     Waiters
+	checkpoints Checkpoints
+
+	stream        *stream.Receiver
+	filters       []filterState
+	progressTimer node.Timer
+}
+
+type filterState struct {
+	// nextSequence is the next release to take, and firstSequence the first that the last probe offered.
+	nextSequence, firstSequence uint64
+	// unawaited is the filter's last bundle that no client awaits, while that is unverified.
+	unawaited *release
+}
+
+// NewReceiver returns a receiver at the start of the sequence.
+func NewReceiver(
+	env node.Env, collection ledger.CollectionID, verifier *Verifier, waiters Waiters, checkpoints Checkpoints,
+) *Receiver {
+	r := &Receiver{
+		env: env, collection: collection, verifier: verifier, waiters: waiters, checkpoints: checkpoints,
+		filters: slices.Repeat([]filterState{{nextSequence: 1}}, len(verifier.filters)),
+	}
+	r.stream = stream.NewReceiver(env, collection, verifier.filters, func(filter ledger.NodeID) *wire.Ack {
+		return &wire.Ack{Next: r.filters[filter.Index()].nextSequence, FirstBodyHeight: r.waiters.GetFirstAwaitedHeight()}
+	})
+	r.progressTimer = env.NewTimer(r.verifyUnawaited)
+	return r
+}
+
+// HandleProbe tells a filter where to resume.
+func (r *Receiver) HandleProbe(filter ledger.NodeID, probe *wire.Probe) {
+	// A filter that restarts from an older checkpoint holds releases that this
+	// orderer has skipped, and whose checkpoints may need its vote.
+	state := &r.filters[filter.Index()]
+	if probe.First < state.firstSequence || probe.First > state.nextSequence {
+		state.nextSequence = probe.First
+	}
+	state.firstSequence = probe.First
+	r.stream.AnswerProbe(filter, nil)
+}
+
+// HandleRelease takes a filter's next release, and returns an error if the filter misbehaved.
+func (r *Receiver) HandleRelease(filter ledger.NodeID, message *wire.Release) error {
+	state := &r.filters[filter.Index()]
+	statement, err := ledger.ParseStatement(r.collection, filter.Cluster(), message.Statement)
+	if err != nil || statement.Sequence != state.nextSequence || !r.verifier.canAccept(filter) {
+		return err
+	}
+	state.nextSequence++
+	r.stream.NoteProgress(len(message.Body))
+	if len(message.Signature) > maxSignatureBytes {
+		return fmt.Errorf("release has a signature of %d bytes; the limit is %d", len(message.Signature), maxSignatureBytes)
+	}
+	received := &release{
+		statement: statement, signature: bytes.Clone(message.Signature), byteCount: len(message.Body),
+		sender: filter, receivedAt: r.env.Now(),
+	}
+	if !statement.IsCheckpoint() {
+		return r.handleBundle(received, message.Body)
+	}
+	if r.checkpoints.NeedsVote(statement) {
+		r.verifier.verify(received, r.handleVerified)
+	}
+	return nil
+}
+
+func (r *Receiver) handleBundle(received *release, body []byte) error {
+	var err error
+	if pending := r.verifier.findCopy(received); pending != nil && pending.bundle != nil {
+		received.bundle = pending.bundle
+	} else if received.bundle, err = r.decodeIfAwaited(received.statement, body); err != nil {
+		return err
+	}
+	switch {
+	case received.bundle != nil:
+		r.verifier.verify(received, r.handleVerified)
+	case received.statement.Height > r.waiters.GetAnsweredHeight():
+		r.addUnawaited(received)
+	}
+	return nil
+}
+
+// decodeIfAwaited returns nil if no client awaits one of the bundle's replies, or if the filter omitted the body.
+func (r *Receiver) decodeIfAwaited(statement *ledger.Statement, body []byte) (*wire.Bundle, error) {
+	if !r.waiters.HasWaiters() {
+		return nil, nil
+	}
+	bundle := &wire.Bundle{}
+	if wire.ExceedsFieldLimit(bundle, body, maxBundleFieldCount) {
+		return nil, fmt.Errorf("bundle %d is malformed, or its field count exceeds %d", statement.Sequence, maxBundleFieldCount)
+	}
+	if err := bundle.UnmarshalVTUnsafe(body); err != nil {
+		return nil, fmt.Errorf("decode bundle %d: %w", statement.Sequence, err)
+	}
+	if !slices.ContainsFunc(bundle.Submissions, r.isAwaited) {
+		return nil, nil
+	}
+	return bundle, statement.CheckBody(body)
+}
+
+func (r *Receiver) isAwaited(submission *wire.SubmissionReplies) bool {
+	id := submission.SubmissionId
+	return len(id) == len(ledger.SubmissionID{}) && r.waiters.IsAwaited(ledger.SubmissionID(id))
+}
+
+// addUnawaited takes a bundle that only shows the executors' progress. Such a bundle
+// is verified by the agreement of the row, or else once per progressPeriod.
+func (r *Receiver) addUnawaited(received *release) {
+	r.filters[received.sender.Index()].unawaited = received
+	first := received
+	for _, state := range r.filters {
+		if state.unawaited == nil || !state.unawaited.isCopyOf(received) {
+			node.StartTimer(r.progressTimer, progressPeriod)
+			return
+		}
+		if state.unawaited.receivedAt.Before(first.receivedAt) {
+			first = state.unawaited
+		}
+	}
+	r.progressTimer.Stop()
+	r.handleVerified(first)
+}
+
+func (r *Receiver) verifyUnawaited() {
+	for index := range r.filters {
+		last := r.filters[index].unawaited
+		r.filters[index].unawaited = nil
+		if last != nil && last.statement.Height > r.waiters.GetAnsweredHeight() {
+			r.verifier.verify(last, r.handleVerified)
+		}
+	}
+}
+
+func (r *Receiver) handleVerified(verified *release) {
+	if verified.statement.IsCheckpoint() {
+		r.checkpoints.AttestCheckpoint(verified.statement, verified.signature)
+		return
+	}
+	if verified.bundle != nil {
+		r.sendReceipts(verified)
+	}
+	r.waiters.NoteBundle(verified.statement.Height, verified.byteCount, verified.receivedAt)
+}
+
+func (r *Receiver) sendReceipts(verified *release) {
+	bundle := verified.bundle
+	leaves := make([][]byte, 0, verified.statement.ReplyCount)
+	for _, submission := range bundle.Submissions {
+		leaves = append(leaves, submission.Replies...)
+	}
+	tree := merkle.NewTree(leaves)
+	firstIndex := 0
+	for _, submission := range bundle.Submissions {
+		if r.isAwaited(submission) {
+			receipts := &wire.Receipts{
+				SubmissionId: submission.SubmissionId, Statement: verified.statement.Encoded, Signature: verified.signature,
+				FirstIndex: uint32(firstIndex), Replies: submission.Replies, Paths: make([][]byte, len(submission.Replies)),
+			}
+			for offset := range submission.Replies {
+				receipts.Paths[offset] = tree.BuildPath(firstIndex + offset)
+			}
+			message := &wire.Message{Collection: uint64(r.collection), Body: &wire.Message_Receipts{Receipts: receipts}}
+			r.env.Send(message, r.waiters.RemoveWaiters(ledger.SubmissionID(submission.SubmissionId))...)
+		}
+		firstIndex += len(submission.Replies)
+	}
+}

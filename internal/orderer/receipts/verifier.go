@@ -1,0 +1,157 @@
+package receipts
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math/bits"
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	// The releases of one filter that await verification end at either limit.
+	maxUnverifiedReleases = 256
+	maxUnverifiedBytes    = 64 << 20
+	maxSignatureBytes     = 256
+	// suspensionPeriod is how long a filter is ignored after an invalid signature.
+	suspensionPeriod = 10 * time.Second
+)
+
+// release is one filter's copy of a release.
+type release struct {
+	statement  *ledger.Statement
+	signature  []byte
+	byteCount  int
+	sender     ledger.NodeID
+	receivedAt time.Time
+	// bundle matches the statement. It is set only if a client awaits one of its replies.
+	bundle *wire.Bundle
+}
+
+func (r *release) isCopyOf(other *release) bool {
+	return bytes.Equal(r.signature, other.signature) && bytes.Equal(r.statement.Encoded, other.statement.Encoded)
+}
+
+type unverifiedRelease struct {
+	*release
+	// senders has a bit for each filter that sent a copy.
+	senders uint32
+	onValid func(*release)
+}
+
+// Verifier checks the threshold signatures of the releases of all collections.
+//
+// A signature that all h+1 filters of row 0 sent needs no pairing, since one of
+// them is honest. The verifier waits a grace period for those copies, and then checks the first one.
+type Verifier struct {
+	env            node.Env
+	key            crypto.ThresholdVerifier
+	filters        []ledger.NodeID
+	getGracePeriod func() time.Duration
+
+	pending     []*unverifiedRelease
+	isRunning   bool
+	timer       node.Timer
+	suspendedAt []time.Time
+}
+
+// NewVerifier returns a verifier of the releases that filters, the nodes of row 0, send under key.
+func NewVerifier(
+	env node.Env, key crypto.ThresholdVerifier, filters []ledger.NodeID, getGracePeriod func() time.Duration,
+) *Verifier {
+	v := &Verifier{
+		env: env, key: key, filters: filters, getGracePeriod: getGracePeriod, suspendedAt: make([]time.Time, len(filters)),
+	}
+	v.timer = env.NewTimer(v.verifyOverdue)
+	return v
+}
+
+func (v *Verifier) canAccept(filter ledger.NodeID) bool {
+	var releaseCount, byteCount int
+	for _, pending := range v.pending {
+		if pending.sender == filter {
+			releaseCount, byteCount = releaseCount+1, byteCount+pending.byteCount
+		}
+	}
+	return releaseCount < maxUnverifiedReleases && byteCount < maxUnverifiedBytes &&
+		timing.GetRemaining(suspensionPeriod, v.suspendedAt[filter.Index()], v.env.Now()) == 0
+}
+
+// findCopy returns the pending copy of received, or nil.
+func (v *Verifier) findCopy(received *release) *unverifiedRelease {
+	for _, pending := range v.pending {
+		if pending.isCopyOf(received) {
+			return pending
+		}
+	}
+	return nil
+}
+
+// verify calls onValid if received has the cluster's signature. Copies that are pending
+// together cause one call, with the first of them and the bundle of any.
+func (v *Verifier) verify(received *release, onValid func(*release)) {
+	pending := v.findCopy(received)
+	if pending == nil {
+		pending = &unverifiedRelease{release: received, onValid: onValid}
+		v.pending = append(v.pending, pending)
+	}
+	pending.bundle = cmp.Or(pending.bundle, received.bundle)
+	pending.senders |= 1 << received.sender.Index()
+	if bits.OnesCount32(pending.senders) == len(v.filters) {
+		v.applyVerdict(pending, true)
+	}
+	v.verifyOverdue()
+}
+
+func (v *Verifier) getWaitingTime() time.Duration {
+	if slices.ContainsFunc(v.filters, v.env.IsLinkDown) {
+		return 0
+	}
+	return v.getGracePeriod()
+}
+
+// verifyOverdue verifies, in one batch, the releases whose other copies are late.
+func (v *Verifier) verifyOverdue() {
+	if v.isRunning || len(v.pending) == 0 {
+		return
+	}
+	if remaining := timing.GetRemaining(v.getWaitingTime(), v.pending[0].receivedAt, v.env.Now()); remaining > 0 {
+		node.StartTimer(v.timer, remaining)
+		return
+	}
+	v.isRunning = true
+	batch := slices.Clone(v.pending)
+	messages, signatures := make([][]byte, len(batch)), make([][]byte, len(batch))
+	for index, pending := range batch {
+		messages[index], signatures[index] = ledger.FrameStatement(pending.statement.Encoded), pending.signature
+	}
+	var verdicts []bool
+	v.env.RunAsync(func() { verdicts = v.key.VerifyBatch(messages, signatures) }, func() {
+		for index, pending := range batch {
+			v.applyVerdict(pending, verdicts[index])
+		}
+		v.isRunning = false
+		v.verifyOverdue()
+	})
+}
+
+func (v *Verifier) applyVerdict(pending *unverifiedRelease, isValid bool) {
+	index := slices.Index(v.pending, pending)
+	if index < 0 {
+		return
+	}
+	v.pending = slices.Delete(v.pending, index, index+1)
+	if isValid {
+		pending.onValid(pending.release)
+		return
+	}
+	v.suspendedAt[pending.sender.Index()] = v.env.Now()
+	v.env.ReportMisbehavior(pending.sender, errors.New("release has an invalid threshold signature"))
+}

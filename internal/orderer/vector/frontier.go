@@ -1,0 +1,107 @@
+package vector
+
+import (
+	"sort"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// FreshnessBound is how long after an orderer could use a position a leader may still record an earlier one.
+const FreshnessBound = time.Second
+
+// Log is one collection's log, as far as its dependents need it.
+type Log interface {
+	GetDelivered() *ledger.Header
+	// GetFirstHeight returns the lowest stored block, or 1 if no block is missing.
+	GetFirstHeight() uint64
+	// GetHeader returns the header at a delivered height.
+	GetHeader(height uint64) *ledger.Header
+	// DemandNextBlock notes that a dependent waits for this log.
+	DemandNextBlock()
+}
+
+// Frontier tracks the last usable block of one collection.
+type Frontier struct {
+	collection *ledger.Collection
+	log        Log
+	usable     *ledger.Header
+	// samples holds usable heights, oldest first, about FreshnessBound apart.
+	samples [3]heightSample
+}
+
+type heightSample struct {
+	height uint64
+	time   time.Time
+}
+
+// NewFrontier returns the frontier of collection at its genesis.
+func NewFrontier(collection *ledger.Collection, log Log) *Frontier {
+	return &Frontier{collection: collection, log: log, usable: ledger.NewGenesisHeader(collection)}
+}
+
+// getFreshHeight returns a height that has been usable for FreshnessBound before moment.
+func (f *Frontier) getFreshHeight(moment time.Time) (height uint64) {
+	for _, sample := range f.samples {
+		if moment.Sub(sample.time) >= FreshnessBound {
+			height = sample.height
+		}
+	}
+	return height
+}
+
+// Frontiers holds the frontier of each of an orderer's collections.
+type Frontiers map[ledger.CollectionID]*Frontier
+
+// unknownLogHeader stands for the usable block of a collection that this orderer has yet to get in an update.
+var unknownLogHeader = &ledger.Header{Header: wire.Header{FirstPosition: 1}}
+
+func (all Frontiers) getUsable(id ledger.CollectionID) *ledger.Header {
+	if frontier := all[id]; frontier != nil {
+		return frontier.usable
+	}
+	return unknownLogHeader
+}
+
+// IsUsable reports whether header's vector names only usable blocks.
+func (all Frontiers) IsUsable(header *ledger.Header) bool {
+	for index, id := range header.Dependencies {
+		if header.DependencyHeights[index] > all.getUsable(id).Height {
+			return false
+		}
+	}
+	return true
+}
+
+// AdvanceFrontier moves one collection's frontier as far as possible. If it
+// reports true, the frontiers of that collection's dependents may move too.
+func (all Frontiers) AdvanceFrontier(id ledger.CollectionID, now time.Time) bool {
+	f := all[id]
+	first, delivered := max(f.usable.Height+1, f.log.GetFirstHeight()), f.log.GetDelivered()
+	if first > delivered.Height || !all.IsUsable(f.log.GetHeader(first)) {
+		return false
+	}
+	// Vectors are monotonic, so the usable blocks are a prefix.
+	f.usable = delivered
+	if !all.IsUsable(delivered) {
+		count := sort.Search(int(delivered.Height-first), func(offset int) bool {
+			return !all.IsUsable(f.log.GetHeader(first + 1 + uint64(offset)))
+		})
+		f.usable = f.log.GetHeader(first + uint64(count))
+	}
+	f.samples[2] = heightSample{f.usable.Height, now}
+	if now.Sub(f.samples[1].time) >= FreshnessBound {
+		f.samples[0], f.samples[1] = f.samples[1], f.samples[2]
+	}
+	return true
+}
+
+// HoldsPosition reports whether a position of a known collection is usable, and otherwise demands it.
+func (all Frontiers) HoldsPosition(id ledger.CollectionID, position uint64) bool {
+	if all[id].usable.GetLastPosition() >= position {
+		return true
+	}
+	all[id].log.DemandNextBlock()
+	return false
+}

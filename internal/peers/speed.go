@@ -1,0 +1,111 @@
+package peers
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
+)
+
+const (
+	// speedSampleCount is the number of rounds whose median is a peer's round trip.
+	speedSampleCount = 9
+	// A peer is slow if its round trip exceeds slowFactor times the reference by slowMargin.
+	slowFactor = 2
+	slowMargin = 8 * time.Millisecond
+	// recoveryRoundCount is the number of consecutive rounds within half of that excess that clear a slow peer.
+	recoveryRoundCount = 20
+	// A peer is also slow if single answers were that late in minStallCount of
+	// the last 64 rounds, and stallFactor times as often as the reference's.
+	minStallCount = 8
+	stallFactor   = 4
+)
+
+// SpeedTable compares the round trips to the other nodes of one cluster.
+//
+// Its reference is the slowest peer that remains without the faultBound slowest ones. At most faultBound peers
+// are therefore above it, and a faulty peer cannot bring it below every honest peer's round trip.
+type SpeedTable struct {
+	faultBound int
+	peers      []*peerSpeed
+	reference  time.Duration
+}
+
+type peerSpeed struct {
+	id         ledger.NodeID
+	roundTrips *timing.MedianWindow
+	// stalls has a bit for each of the last 64 rounds, which is set if the peer alone was late.
+	stalls uint64
+	// remainingRoundCount is positive while the peer is slow.
+	remainingRoundCount int
+}
+
+// NewSpeedTable returns a table in which none of peers is slow.
+func NewSpeedTable(peers []ledger.NodeID, faultBound int) *SpeedTable {
+	t := &SpeedTable{faultBound: faultBound}
+	for _, id := range peers {
+		t.peers = append(t.peers, &peerSpeed{id: id, roundTrips: timing.NewMedianWindow(speedSampleCount)})
+	}
+	return t
+}
+
+// AddRound records one round trip for every peer. There must be more than faultBound peers.
+func (t *SpeedTable) AddRound(getRoundTrip func(peer ledger.NodeID) time.Duration) {
+	roundReference := findReference(t, func(peer *peerSpeed) time.Duration { return getRoundTrip(peer.id) })
+	for _, peer := range t.peers {
+		peer.roundTrips.AddSample(getRoundTrip(peer.id))
+		peer.stalls <<= 1
+		if getRoundTrip(peer.id)-roundReference > getMaxExcess(roundReference) {
+			peer.stalls |= 1
+		}
+	}
+	t.reference = findReference(t, func(peer *peerSpeed) time.Duration { return peer.roundTrips.GetMedian() })
+	maxExcess := getMaxExcess(t.reference)
+	stallLimit := max(minStallCount, stallFactor*findReference(t, (*peerSpeed).countStalls))
+	for _, peer := range t.peers {
+		excess, isSlow := peer.roundTrips.GetMedian()-t.reference, peer.remainingRoundCount > 0
+		switch {
+		case !peer.roundTrips.IsFull():
+		case excess > maxExcess, isSlow && excess > maxExcess/2, peer.countStalls() >= stallLimit:
+			peer.remainingRoundCount = recoveryRoundCount
+		case isSlow:
+			peer.remainingRoundCount--
+		}
+	}
+}
+
+func (p *peerSpeed) countStalls() int { return bits.OnesCount64(p.stalls) }
+
+func getMaxExcess(reference time.Duration) time.Duration {
+	return (slowFactor-1)*reference + slowMargin
+}
+
+// findReference returns the highest value of t's peers without the faultBound highest.
+func findReference[V time.Duration | int](t *SpeedTable, getValue func(*peerSpeed) V) V {
+	values := make([]V, len(t.peers))
+	for index, peer := range t.peers {
+		values[index] = getValue(peer)
+	}
+	slices.Sort(values)
+	return values[len(values)-1-t.faultBound]
+}
+
+// IsSlow reports whether id is a peer that has recently been much slower than the others.
+func (t *SpeedTable) IsSlow(id ledger.NodeID) bool {
+	return slices.ContainsFunc(t.peers, func(peer *peerSpeed) bool { return peer.id == id && peer.remainingRoundCount > 0 })
+}
+
+// GetRoundTrip returns the reference: the time in which all but faultBound peers answer.
+func (t *SpeedTable) GetRoundTrip() time.Duration { return t.reference }
+
+// GetExcess returns by how much the round trip to id exceeds the reference, or zero if id is no peer.
+func (t *SpeedTable) GetExcess(id ledger.NodeID) time.Duration {
+	for _, peer := range t.peers {
+		if peer.id == id {
+			return max(peer.roundTrips.GetMedian()-t.reference, 0)
+		}
+	}
+	return 0
+}

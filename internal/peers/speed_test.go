@@ -1,0 +1,44 @@
+package peers
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+)
+
+func TestSpeedTableMarksOnlyLastingOutliers(t *testing.T) {
+	type phase struct {
+		roundCount   int
+		roundTripsMs [3]time.Duration
+		expectedSlow []ledger.NodeID
+	}
+	normal, late := phase{20, [3]time.Duration{2, 2, 2}, nil}, phase{5, [3]time.Duration{42, 2, 2}, []ledger.NodeID{0}}
+	for name, phases := range map[string][]phase{
+		"a short stall":         {normal, {4, [3]time.Duration{100, 2, 2}, nil}},
+		"too few samples":       {{8, late.roundTripsMs, nil}},
+		"all are slow":          {normal, {50, [3]time.Duration{90, 60, 80}, nil}},
+		"one is fast":           {normal, {50, [3]time.Duration{0, 60, 80}, nil}},
+		"a small excess":        {normal, {50, [3]time.Duration{10, 2, 2}, nil}},
+		"an excess that shrank": {normal, late, {50, [3]time.Duration{10, 2, 2}, late.expectedSlow}},
+		"frequent stalls of one": append(slices.Repeat([]phase{{1, late.roundTripsMs, nil}, {5, normal.roundTripsMs, nil}}, 7),
+			phase{1, late.roundTripsMs, late.expectedSlow}),
+		"frequent stalls of two": slices.Repeat([]phase{
+			{2, late.roundTripsMs, nil}, {1, [3]time.Duration{2, 42, 2}, nil}, {5, normal.roundTripsMs, nil},
+		}, 20),
+		"a recovery": {normal, late, {20, normal.roundTripsMs, late.expectedSlow}, {5, normal.roundTripsMs, nil}},
+	} {
+		ids := []ledger.NodeID{0, 1, 2}
+		table := NewSpeedTable(ids, 1)
+		for index, p := range phases {
+			for range p.roundCount {
+				table.AddRound(func(peer ledger.NodeID) time.Duration { return p.roundTripsMs[peer] * time.Millisecond })
+			}
+			slow := slices.DeleteFunc(slices.Clone(ids), func(id ledger.NodeID) bool { return !table.IsSlow(id) })
+			if !slices.Equal(slow, p.expectedSlow) {
+				t.Errorf("%s: peers %d are slow after phase %d, expected %d", name, slow, index, p.expectedSlow)
+			}
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// largeValueLoad sends puts of 256 KiB to all orderers of company 1 in turn, and retries none.
+type largeValueLoad struct {
+	*rawClient
+	collection *ledger.Collection
+	// sentAtByID holds the submissions that have neither receipts nor a rejection.
+	sentAtByID                map[ledger.SubmissionID]time.Duration
+	sentCount, rejectionCount int
+	maxLatency                time.Duration
+}
+
+func (s *scenario) newLargeValueLoad(collection *ledger.Collection) *largeValueLoad {
+	l := &largeValueLoad{rawClient: s.newRawClient(1, 0), collection: collection, sentAtByID: map[ledger.SubmissionID]time.Duration{}}
+	l.script.OnMessage = func(_ ledger.NodeID, message *wire.Message) {
+		if rejection := message.GetRejection(); rejection != nil {
+			l.rejectionCount++
+			delete(l.sentAtByID, ledger.SubmissionID(rejection.SubmissionId))
+		} else if receipts := message.GetReceipts(); receipts != nil {
+			id := ledger.SubmissionID(receipts.SubmissionId)
+			l.maxLatency = max(l.maxLatency, s.Network.GetElapsed()-l.sentAtByID[id])
+			delete(l.sentAtByID, id)
+		}
+	}
+	return l
+}
+
+func (l *largeValueLoad) sendPuts(putCount, putsPerSecond int) {
+	value := make([]byte, 256<<10)
+	for range putCount {
+		shard, index := l.sentCount%l.Parameters.ShardCount, l.sentCount/l.Parameters.ShardCount%l.Parameters.OrdererCount()
+		put := &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Key: l.findKey(shard), Value: value}}}
+		sealed := l.sealDraft(l.collection, l.newDraft(fmt.Sprint(l.sentCount), put))
+		body := &wire.Message_Submission{Submission: sealed.Encoded}
+		l.script.Env.Send(&wire.Message{Collection: uint64(l.collection.ID), Body: body}, sealed.Cluster.Orderer(index))
+		l.sentAtByID[sealed.ID] = l.Network.GetElapsed()
+		l.sentCount++
+		l.runFor(time.Second / time.Duration(putsPerSecond))
+	}
+}
+
+func (l *largeValueLoad) awaitAnswers() {
+	l.runUntil("an answer to every put", func() bool { return len(l.sentAtByID) == 0 })
+	l.t.Logf("%d puts, %d rejections, maximum latency %v, term %d", l.sentCount, l.rejectionCount, l.maxLatency, l.getTip(l.collection).Term)
+}
+
+// outboxPutCount puts fill the outboxes of the 16 orderers of four shards.
+const outboxPutCount = 16 * 32
+
+// These scenarios run under one seed and in sequence, because each keeps over 1 GiB on its simulated disks and links.
+
+// A firewall latency of 100 ms sets the longest block interval, at which full blocks would hold 120 puts per second.
+func TestBurstOfLargeValuesIsNotLimitedByBlockInterval(t *testing.T) {
+	require.SkipIfShort(t)
+	runSeed(t, 0, newSpeedTopology(4, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		s.startOnVirtualMachines()
+		s.delayLinks(90*time.Millisecond, func(_, to ledger.NodeID) bool { return to.Role() == ledger.RoleExecutor })
+		s.runDenseLoad(collection, 6*time.Second)
+		load := s.newLargeValueLoad(collection)
+		load.sendPuts(outboxPutCount, 4000)
+		s.runFor(500 * time.Millisecond)
+		burstRejectionCount := load.rejectionCount
+		load.sendPuts(200, 400)
+		load.awaitAnswers()
+		s.requireTerm(collection, 1)
+		s.requireTrue(load.maxLatency < time.Second && load.rejectionCount == burstRejectionCount,
+			"expected latencies below 1 s, and no rejection at 400 puts per second")
+	})
+}
+
+// With a round trip of 80 ms between the voters, the leader needs seconds for the 35 blocks that the origins admit.
+func TestBacklogOfFullBlocksCausesNoLeaderChange(t *testing.T) {
+	require.SkipIfShort(t)
+	runSeed(t, 0, newSpeedTopology(4, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		s.startOnVirtualMachines()
+		s.delayLinks(40*time.Millisecond, func(from, to ledger.NodeID) bool {
+			return from.Role() == ledger.RoleOrderer && to.Role() == ledger.RoleOrderer
+		})
+		s.runDenseLoad(collection, 3*time.Second)
+		term, load := s.getTip(collection).Term, s.newLargeValueLoad(collection)
+		load.sendPuts(outboxPutCount, 4000)
+		load.sendPuts(400, 400)
+		load.awaitAnswers()
+		s.requireTrue(load.rejectionCount > 0, "the load did not fill the outboxes")
+		s.requireTerm(collection, term)
+	})
+}

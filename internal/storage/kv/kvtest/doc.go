@@ -1,0 +1,2 @@
+// Package kvtest lets a test act between any two operations on a kv.Store and its files.
+package kvtest

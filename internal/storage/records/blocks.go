@@ -1,0 +1,71 @@
+package records
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"pinegate.example/cordon/internal/storage/kv"
+)
+
+// GetBlock returns the encoded block record at height, with its writes. The error may be ErrHistoryMissing.
+func (s *Store) GetBlock(collection, height uint64) (record []byte, found bool, err error) {
+	record, found, err = s.GetBlockWithoutWrites(collection, height)
+	if err != nil || !found {
+		return nil, false, err
+	}
+	r, err := s.acquireReader(collection)
+	if err != nil {
+		return nil, false, err
+	}
+	defer r.release()
+	writes, err := r.readValue(namespaceWrites, encodeNumber(height), 0)
+	if err != nil {
+		return nil, false, err
+	}
+	return AppendRecord(nil, record, writes.Data), true, nil
+}
+
+// GetBlockWithoutWrites returns the other fields of the encoded block record at height.
+func (s *Store) GetBlockWithoutWrites(collection, height uint64) (record []byte, found bool, err error) {
+	value, err := s.GetRecord(collection, namespaceBlock, encodeNumber(height), 0)
+	return value.Data, value.Exists, err
+}
+
+// GetReleaseHeight returns the height that a release sequence number maps to.
+func (s *Store) GetReleaseHeight(collection, sequence uint64) (height uint64, found bool, err error) {
+	value, err := s.GetRecord(collection, namespaceRelease, encodeNumber(sequence), 0)
+	if err != nil || !value.Exists {
+		return 0, false, err
+	}
+	if len(value.Data) != 8 {
+		return 0, false, fmt.Errorf("%w: height of release %d has %d bytes", kv.ErrCorrupt, sequence, len(value.Data))
+	}
+	return binary.BigEndian.Uint64(value.Data), true, nil
+}
+
+// GetDependencyPositions returns the last dependency vector that was written at
+// or before position, or nil if there is none.
+func (s *Store) GetDependencyPositions(collection, position uint64) (positions []uint64, err error) {
+	vector, err := s.GetRecord(collection, namespaceDependencies, nil, position)
+	for encoded := vector.Data; len(encoded) > 0; {
+		value, length := binary.Uvarint(encoded)
+		if length <= 0 {
+			return nil, fmt.Errorf("%w: dependency vector of position %d", kv.ErrCorrupt, vector.Position)
+		}
+		positions, encoded = append(positions, value), encoded[length:]
+	}
+	return positions, err
+}
+
+// GetProgress returns the collection's progress record.
+func (s *Store) GetProgress(collection uint64) (progress []byte, found bool, err error) {
+	c, err := s.getCollection(collection)
+	if err != nil {
+		return nil, false, err
+	}
+	active := c.view.Load().memtables[0]
+	active.mutex.RLock()
+	defer active.mutex.RUnlock()
+	return bytes.Clone(active.progress), len(active.progress) > 0, nil
+}

@@ -1,0 +1,115 @@
+package records
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// DamagedFile is a file whose loss costs only a part of one collection.
+type DamagedFile struct {
+	kind               string
+	collection, number uint64
+}
+
+// FindDamagedFile returns the file that cause reports as corrupt, if Discard can remove it.
+func FindDamagedFile(cause error) (file DamagedFile, found bool) {
+	corruption, found := errors.AsType[*files.CorruptionError](cause)
+	if !found {
+		return file, false
+	}
+	file, found = parseFileName(corruption.FileName)
+	return file, found && slices.Contains([]string{kindGenesis, kindIndex, kindValues, kindSnapshot}, file.kind)
+}
+
+func parseFileName(name string) (file DamagedFile, isValid bool) {
+	parts := strings.Split(name, "-")
+	if len(parts) != 3 {
+		return file, false
+	}
+	collection, collectionError := strconv.ParseUint(parts[1], 16, 64)
+	number, numberError := strconv.ParseUint(parts[2], 16, 62)
+	return DamagedFile{parts[0], collection, number}, collectionError == nil && numberError == nil
+}
+
+// Discard makes backend independent of the file, while no Store uses backend. The next Store builds a
+// discarded index again from the value log. After the loss of any other file, the collection is that of an
+// old disk, and recovers the rest from its peers.
+//
+// The kv.Store changes first and atomically, so a crash leaves at worst the same damage to be found again.
+func (f DamagedFile) Discard(backend kv.Store) error {
+	var batch kv.Batch
+	if f.kind != kindIndex {
+		batch.Set(buildMetadataKey(metadataRecovering, f.collection), 0, nil)
+	}
+	store := NewStore(backend)
+	switch f.kind {
+	case kindGenesis:
+		firstChunk := int(f.number) * chunksPerTable
+		batch.Delete(buildMetadataKey(metadataGenesisRoot, f.collection), 0)
+		batch.DeleteRange(buildChunkBoundsKey(f.collection, firstChunk), buildChunkBoundsKey(f.collection, firstChunk+chunksPerTable))
+	case kindIndex:
+		batch.Delete(buildMetadataKey(metadataManifest, f.collection), 0)
+	default:
+		return f.discardLogEnd(store, &batch)
+	}
+	return store.commitMetadata(&batch)
+}
+
+// discardLogEnd commits batch, and removes the segments from a damaged one on, or from the installation of a damaged
+// snapshot on. A log must not keep a progress record past a snapshot while it loses the history before that snapshot,
+// so a removal that reaches fetched history continues to the snapshot's installation.
+func (f DamagedFile) discardLogEnd(store *Store, batch *kv.Batch) error {
+	history, err := store.loadHistoryState(f.collection)
+	if err != nil {
+		return err
+	}
+	for _, kind := range [...]byte{metadataSnapshot, metadataSnapshotChunk, metadataSnapshotTable} {
+		prefix := buildMetadataKey(kind, f.collection)
+		batch.DeleteRange(prefix, kv.GetPrefixEnd(prefix))
+	}
+	if f.kind == kindSnapshot && history.Gap == nil {
+		return store.commitMetadata(batch)
+	}
+	directory, series := store.backend.GetFiles(), newFileSeries(kindValues, f.collection)
+	names, err := directory.List(string(series))
+	if err != nil {
+		return err
+	}
+	// Every earlier segment was synced before the one at logEnd was created.
+	logEnd := f.selectLogEnd(history, names)
+	batch.Delete(buildMetadataKey(metadataManifest, f.collection), 0)
+	batch.Set(buildMetadataKey(metadataSyncedEnd, f.collection), 0, encodeNumber(logEnd))
+	err = store.commitMetadata(batch)
+	for index := len(names) - 1; err == nil && index >= 0 && names[index] >= series.formatName(logEnd); index-- {
+		err = directory.Remove(names[index])
+	}
+	if err != nil {
+		return err
+	}
+	// Until this write, a start finds that the log is shorter than the history requires.
+	return store.setMetadata(buildMetadataKey(metadataHistory, f.collection), wire.Encode(history))
+}
+
+// selectLogEnd returns the start of the first segment to remove, and takes the undone installations out of history.
+func (f DamagedFile) selectLogEnd(history *wire.HistoryState, segmentNames []string) uint64 {
+	logEnd := f.number
+	for _, written := range slices.Backward(history.LogRanges) {
+		if isDamaged := f.kind == kindSnapshot && history.Gap != nil; !isDamaged && uint64(written.End) <= logEnd {
+			break
+		}
+		history.Gap, history.LogRanges, logEnd = nil, history.LogRanges[:len(history.LogRanges)-1], 0
+		for _, name := range segmentNames {
+			segment, _ := parseFileName(name)
+			if segment.number <= uint64(written.Start) && (f.kind == kindSnapshot || segment.number <= f.number) {
+				logEnd = segment.number
+			}
+		}
+	}
+	return logEnd
+}

@@ -1,0 +1,60 @@
+package snapshot
+
+import (
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	// blockCost is added for each block, whose record a recovering executor fetches even if it has no writes.
+	blockCost = 512
+	// Two snapshots are separated by at least intervalFactor times the cost of the first, and by
+	// minIntervalCheckpoints times the checkpoint interval.
+	intervalFactor, minIntervalCheckpoints = 3, 4
+	// ScanFactor is how many times as fast as the log grows an executor may have to compute a snapshot.
+	ScanFactor = 2
+	// chunksPerCheckpoint divides the checkpoint interval to give Snapshot.ChunkCost.
+	chunksPerCheckpoint = 64
+	// format1CostDivisor reduces the size of the batches of format 1 to their cost. The true cost is nearer to
+	// the whole size, but with that a ledger of one year would get its first snapshot after six months.
+	format1CostDivisor = 8
+)
+
+// AddBlockCost returns the cost of the log through the block of format 2 that has header. parentCost is 0 if no earlier
+// block has that format. encodedBytes is the size of the block's writes and events in its record.
+func AddBlockCost(parameters ledger.Parameters, parentCost uint64, header *ledger.Header, writeCount, encodedBytes int) uint64 {
+	if parentCost == 0 && header.Height > 1 {
+		fixedCharges := header.Height * (parameters.CheckpointBytes / ledger.MaxBlocksPerCheckpoint)
+		parentCost = (header.LogBytes - fixedCharges) / uint64(parameters.ShardCount) / format1CostDivisor
+	}
+	return parentCost + uint64(blockCost+entryCost*writeCount+encodedBytes)
+}
+
+// AdvanceSchedule returns the schedule after the checkpoint with header and logCost. previous is that of the
+// checkpoint before, or nil. If the pending snapshot is due, loadComputed must return it with its root and cost.
+func AdvanceSchedule(
+	parameters ledger.Parameters, previous *wire.SnapshotSchedule, header *ledger.Header, logCost uint64,
+	loadComputed func(height uint64) (*wire.Snapshot, error),
+) (*wire.SnapshotSchedule, error) {
+	next := &wire.SnapshotSchedule{LogCost: logCost, Certified: previous.GetCertified()}
+	if pending := previous.GetPending(); pending != nil {
+		if logCost < previous.DueLogCost {
+			next.Pending, next.DueLogCost = pending, previous.DueLogCost
+			return next, nil
+		}
+		computed, err := loadComputed(pending.Height)
+		if err != nil {
+			return nil, err
+		}
+		next.Certified = computed
+	}
+	lastCost, addedCost := next.Certified.GetCost(), logCost-next.Certified.GetLogCost()
+	if addedCost >= max(intervalFactor*lastCost, minIntervalCheckpoints*parameters.CheckpointBytes) {
+		next.Pending = &wire.Snapshot{
+			Height: header.Height, Position: header.GetLastPosition(), LogSeconds: header.GetLogSeconds(),
+			LogCost: logCost, ChunkCost: parameters.CheckpointBytes / chunksPerCheckpoint,
+		}
+		next.DueLogCost = logCost + (lastCost+addedCost)/ScanFactor
+	}
+	return next, nil
+}

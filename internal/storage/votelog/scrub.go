@@ -1,0 +1,49 @@
+package votelog
+
+import (
+	"encoding/binary"
+
+	"pinegate.example/cordon/internal/storage/batchlog"
+	"pinegate.example/cordon/internal/storage/kv"
+)
+
+// Scrubber verifies the checksums of all synced bodies, so that damage is found while other
+// copies are still intact. It uses only the store, so it may run beside a Log.
+type Scrubber struct {
+	store kv.Store
+	// offset is the first unverified byte of the segment after the last finished one.
+	offset int64
+}
+
+// NewScrubber returns a scrubber that resumes after the last segment that any scrubber has finished.
+func NewScrubber(store kv.Store) *Scrubber { return &Scrubber{store: store} }
+
+// VerifyNext reads about maxBytes, and reports whether they ended a pass. The next call then starts another.
+func (s *Scrubber) VerifyNext(maxBytes int64) (isPassFinished bool, err error) {
+	finished, _, err := s.store.Get(scrubbedSegmentKey, 0)
+	if err != nil {
+		return false, err
+	}
+	segment, _ := binary.Uvarint(finished.Value)
+	segment++
+	entry, _, err := s.store.Get(segmentLengthKey, segment)
+	if err != nil {
+		return false, err
+	}
+	if entry.Version != segment {
+		return true, s.finishSegment(0)
+	}
+	length, _ := binary.Uvarint(entry.Value)
+	s.offset, err = batchlog.VerifySegment(s.store.GetFiles(), uint32(segment), s.offset, min(s.offset+maxBytes, int64(length)))
+	if err != nil || s.offset < int64(length) {
+		return false, err
+	}
+	return false, s.finishSegment(segment)
+}
+
+func (s *Scrubber) finishSegment(segment uint64) error {
+	var batch kv.Batch
+	batch.Set(scrubbedSegmentKey, 0, binary.AppendUvarint(nil, segment))
+	s.offset = 0
+	return s.store.Apply(&batch)
+}

@@ -1,0 +1,161 @@
+package submission
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/crypto/seal"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// Opened is a decrypted submission.
+type Opened struct {
+	Submission *ledger.Submission
+	// Transactions has the envelope's count of entries. An entry is nil if it is
+	// malformed, and all are nil if the certification is invalid.
+	Transactions []*contract.Transaction
+	// ClientKey is the public key that the credential names, or nil if that is
+	// unusable. It is only a claim unless Admit accepts the transaction.
+	ClientKey []byte
+	// ClientHash is the hash of ClientKey, or zero if that is nil.
+	ClientHash ledger.Hash
+	// IsExpensive is Draft.IsExpensive.
+	IsExpensive bool
+
+	isAuthentic, hasWrongKeyEpoch bool
+
+	opener *Opener
+	id     ledger.SubmissionID
+	keys   seal.SessionList
+	seed   seal.SaltSeed
+	// encodedTransactions is empty if the request is malformed.
+	encodedTransactions [][]byte
+	reservations        reservationTable
+	credential          *cachedCredential
+	certification       *certification
+	// format1 is nil for a submission of a later format.
+	format1 *format1Request
+
+	// inline backs the slices of a submission with one transaction and one encapsulation,
+	// which saves allocations and later cache misses.
+	inline struct {
+		transactions        [1]*contract.Transaction
+		encodedTransactions [1][]byte
+		keys                [1]*seal.Session
+		clientKey           [crypto.PublicKeySize]byte
+	}
+}
+
+// CopyID identifies one transaction of one submission, and so of all replays of that submission.
+type CopyID [len(ledger.SubmissionID{}) + 1]byte
+
+// GetID returns the ID of the submission.
+func (o *Opened) GetID() ledger.SubmissionID { return o.id }
+
+// GetSaltSeed returns a read-only secret that only the client and those who decrypt the submission can
+// compute. It is zero if the submission has no session, and in format 1.
+func (o *Opened) GetSaltSeed() []byte { return o.seed[:] }
+
+// GetCopyID returns the CopyID of the transaction at index.
+func (o *Opened) GetCopyID(index int) CopyID {
+	var id CopyID
+	copy(id[:], o.id[:])
+	id[len(id)-1] = byte(index)
+	return id
+}
+
+// GetReservedBytes returns the reservation of the transaction at index. Format 1 has no limit of its own.
+func (o *Opened) GetReservedBytes(index int) int {
+	if o.format1 != nil {
+		return ledger.MaxReservedBytes
+	}
+	reservation := o.getReservation(index)
+	return reservation.End - reservation.Start
+}
+
+// getReservation returns an empty reservation if the request is malformed.
+func (o *Opened) getReservation(index int) seal.Reservation {
+	if len(o.encodedTransactions) == 0 {
+		return seal.Reservation{}
+	}
+	return o.reservations.getReservation(index)
+}
+
+// getDigest returns the digest of the transaction at index, or zero if the request is malformed.
+func (o *Opened) getDigest(index int) ledger.Hash {
+	switch {
+	case o.Transactions[index] != nil:
+		return o.Transactions[index].Digest
+	case len(o.encodedTransactions) > 0:
+		return contract.ComputeDigest(o.encodedTransactions[index])
+	default:
+		return ledger.Hash{}
+	}
+}
+
+func (o *Opened) setCredential(holder *cachedCredential) {
+	o.inline.clientKey = holder.clientKey
+	o.credential, o.ClientKey, o.ClientHash = holder, o.inline.clientKey[:], holder.clientHash
+}
+
+func (o *Opened) hasInvalidCertification() bool {
+	return o.format1 == nil && len(o.encodedTransactions) > 0 && o.certification == nil
+}
+
+// GetCredential returns the credential of a submission that Admit accepts. It is read-only.
+func (o *Opened) GetCredential() *wire.Credential { return &o.credential.Credential }
+
+// GetNameHash returns a hash of the company and the client's name, for a submission that has a transaction.
+func (o *Opened) GetNameHash() ledger.Hash { return o.credential.nameHash }
+
+// CanReadDependency reports whether the credential of a submission that Admit accepts covers the dependency id.
+func (o *Opened) CanReadDependency(id ledger.CollectionID) bool {
+	return o.credential.canReadDependency(id)
+}
+
+// Admit returns REASON_UNSPECIFIED if the transaction at index may execute in the
+// block with the given header, and otherwise why it is not executed. Nothing of format 1 is
+// admitted before Authenticate. A read of a collection that is no dependency is
+// admitted unless it has a minimum, and the caller must refuse it.
+func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
+	transaction, envelope, collection := o.Transactions[index], &o.Submission.Envelope, o.opener.collection
+	blockSeconds := header.TimestampNs / int64(time.Second)
+	switch {
+	case o.hasWrongKeyEpoch:
+		return wire.Reason_REASON_WRONG_KEY_EPOCH
+	case o.hasInvalidCertification():
+		return wire.Reason_REASON_UNAUTHORIZED
+	case transaction == nil:
+		return wire.Reason_REASON_MALFORMED
+	case header.IsExpired(envelope):
+		return wire.Reason_REASON_EXPIRED
+	case o.certification != nil && blockSeconds > o.certification.notAfter:
+		return wire.Reason_REASON_UNAUTHORIZED
+	case !o.isAuthentic, o.credential.Company != envelope.Company, !collection.HasMember(ledger.CompanyID(envelope.Company)),
+		!o.credential.isValidAt(blockSeconds), !o.credential.coversCollection(collection),
+		!o.credential.permitsTransaction(header.Dependencies, transaction):
+		return wire.Reason_REASON_UNAUTHORIZED
+	case transaction.Revocation != nil && !IsRevocationBy(o.opener.directory.FindCompany(ledger.CompanyID(envelope.Company)), transaction.Revocation):
+		return wire.Reason_REASON_UNAUTHORIZED
+	}
+	if shard, isCrossShard := transaction.Locate(o.opener.directory.ShardCount); shard != int(envelope.Shard) || isCrossShard != envelope.CrossShard {
+		return wire.Reason_REASON_MISPLACED
+	}
+	if readsPendingDependency(transaction, envelope, header) {
+		return wire.Reason_REASON_DEPENDENCY_PENDING
+	}
+	return wire.Reason_REASON_UNSPECIFIED
+}
+
+// readsPendingDependency reports whether transaction reads a collection that header lacks and envelope has a
+// minimum for. The minimum is the client's claim that a later block will have it: executors cannot
+// decide that from their directories, which differ during an update.
+func readsPendingDependency(transaction *contract.Transaction, envelope *wire.Envelope, header *ledger.Header) bool {
+	return len(envelope.Minimums) > 0 && slices.ContainsFunc(transaction.Keys, func(key contract.Key) bool {
+		return key.Collection != 0 && !slices.Contains(header.Dependencies, key.Collection) &&
+			slices.ContainsFunc(envelope.Minimums, func(minimum *wire.MinimumPosition) bool { return minimum.GetCollection() == uint64(key.Collection) })
+	})
+}

@@ -1,0 +1,84 @@
+# The SDK's latency and CPU time
+
+**Problem.** At 20,000 tx/s on virtual machines, about 16 ms of a median of 71 lay outside the stages that the nodes record, and
+we suspected the SDK. The load generators must also offer 400,000 tx/s from 48 cores, which allows 120 µs per transaction.
+
+## Where a transaction waits
+
+A temporary patch recorded the times of every fourth submission in the generator and the orderers. They ran `one-company` at 20,000 tx/s
+on one idle 32-core AMD EPYC virtual machine, with 8 cores for the generator. These are the means of one run each, in milliseconds.
+
+| Step | Before | With an interval of 1/64 |
+|---|---|---|
+| The generator's timer | 0.66 | 0.48 |
+| The SDK's queue | 0.94 | 0.52 |
+| Signing, with the rest of the flush | 0.18 | 0.17 |
+| To the orderer's batcher | 1.15 | 0.59 |
+| **In the batcher** | 3.82 | 3.73 |
+| Signature checks, ordering and the firewall | 71.5 | 38.0 |
+| From the bundle's first copy to the queued receipts | 1.54 | 1.30 |
+| To the SDK | 1.39 | 0.80 |
+| The bundle's pairing, with the wait for it | 1.96 | 1.73 |
+| Opening the receipt | 0.02 | 0.02 |
+
+**The suspicion was wrong.** The client has 3 ms, and the largest unrecorded wait is the orderer's batcher. The first run was slower
+in every step, including those that did not change, so only the queue's row shows the effect of the change.
+
+| Wait | Decision |
+|---|---|
+| A fixed flush interval of 1 ms | Replaced. The first request of a burst left at once, and the others waited for a timer |
+| An interval of 1/64 of the route's latency, at most 3 ms | Measured above. A flush also takes the requests that arrive while it signs |
+| An interval of 1/32 of the latency beyond 20 ms, at most 6 ms, for routes and for connections | Chosen after the run on the full topology below |
+| The generator's timer, which an idle Go process rounds up to a millisecond | Kept. A precise one would make nearly every transaction a packet of its own at the orderer |
+| The pairing | Kept. By the profile, two threads would shorten it by 23% for 11% more CPU time. That was not built |
+
+## CPU time
+
+Before these changes, a generator on an 8-core virtual machine used 1.34, 1.80, 2.41 and 2.98 cores at 6,600, 16,700, 26,700 and
+36,700 tx/s. That is 55 µs per transaction, plus one core that does not grow with the rate. The earlier figure of 91 µs included
+that core, so multiplying it by a higher rate was wrong.
+
+A profile at 20,000 tx/s on a busy machine, with 110 µs per transaction:
+
+| Part | µs |
+|---|---|
+| Verifying bundles, at about 1.1 ms each | 24 |
+| Ed25519 signatures | 18 |
+| Drawing, encoding and queueing | 13 |
+| Opening receipts | 11 |
+| Sealing, without the signature and the key exchange | 8 |
+| Socket reads and decoding | 6 |
+| Scheduler | 6 |
+| Socket writes | 5 |
+| The history | 5 |
+| Key exchanges | 4 |
+
+Allocation is 10 µs of those parts. It is spread over about 45 objects, none with more than a tenth of the bytes.
+
+| Change | Share of a profile under overload, before and after |
+|---|---|
+| A Merkle path reuses the hashes of the previous one | 4.0% and 1.6% |
+| The cache of verified bundles compares bytes instead of hashing them, a statement is decoded once per bundle, and sealing reuses its buffers | Each below the noise |
+| Pending requests are scanned early only if one can need a retry | Up to 16% before; not profiled after |
+
+### The full topology
+
+Six 8-core generators offered `pinegate` to 352 machines, in one run at 477e074. A cell has a generator's cores and its send delay's p99 in milliseconds.
+
+| Total tx/s | The three generators with the least work | The other three |
+|---|---|---|
+| 40,000 | 1.3-1.5; 3 | 2.1-2.4; 3 |
+| 100,000 | 1.9-2.2; 3-4 | 3.0-3.3; 4-6 |
+| 160,000 | 2.4-2.8; 4-5 | 3.8-4.3; 6-61 |
+| 220,000 | 2.8-3.4; 5-6 | 4.5-4.8; 24-42 |
+
+From 160,000 to 220,000 tx/s the sum rose from 19.7 to 23.3 cores, or 60 µs per transaction. That extrapolates to 34 cores at 400,000.
+**Yet the three busier generators already fell behind.** The probable cause is the network tunnel, whose time these figures omit. Each shared collection has its
+own routes, on which nearly every transaction was a packet of its own. A connection now paces its writes over all of its routes. A ping is written
+at once, and time in the route's queue counts toward the interval. The effect on the full topology has not been measured.
+
+These options were not built:
+
+- **Signing with one inversion for a whole flush** would save 4 µs, but means writing Ed25519 ourselves.
+- **One pairing product for a company's four clusters.** On `pinegate` we estimate 6,500 bundles per second, or 7 of the 48 cores.
+  They rarely arrive together, so the product gains little unless bundles wait. A wait of 3 ms would save about 3 cores.

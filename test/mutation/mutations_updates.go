@@ -1,0 +1,13 @@
+package main
+
+func init() {
+	const verify, consistency = "internal/storage/records/genesis_verify.go", "internal/deploy/update/consistency.go"
+	mutations = append(mutations, []mutation{
+		disable("Imported table matches its manifest", verify, "!a.manifest.ChunkList.matchesChunk(index, chunk)"),
+		disable("Imported records match the descriptor", "internal/keyring/genesis.go", "!key.IsGenesisRoot(collection, shard, artifact.Root)"),
+		disable("Update keeps approvals", consistency, "!isKept"),
+		disable("Update keeps orderer keys", consistency, "!extendsOrdererKeys(held, updated)"),
+		disable("Update keeps collection keys", consistency, "!proto.Equal(updated, held)"),
+		disable("Update introduces only new collections", "internal/deploy/update/merge.go", "held != nil"),
+	}...)
+}
