@@ -1,2 +1,3 @@
-// Package require ends a test at an unexpected error, or skips a slow one. Only tests and their fixtures import it.
+// Package require ends a test at an unexpected error, skips a slow one, or marks an expected failure.
+// Only tests and their fixtures import it.
 package require
