@@ -7,9 +7,10 @@ import (
 	"pinegate.example/cordon/internal/crypto/merkle"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
 )
 
-// The parts of a commitment. Reply.commitment is the SHA-256 of their hashes.
+// The parts of a commitment. Reply.commitment is the SHA-256 of their hashes and the replyKind.
 const (
 	// partRequest is the client's public key and the transaction digest.
 	partRequest = iota
@@ -25,8 +26,28 @@ const (
 
 const saltSize = seal.SaltSize
 
+// replyKind is the hash domain of a commitment, so that a proof shows it whatever parts it opens.
+type replyKind byte
+
+const (
+	// replyOfFormat1 is every reply of format 1, final or not.
+	replyOfFormat1 replyKind = iota
+	replyFinal
+	// replyNotFinal describes only one copy, whose client key may be unauthenticated. It has no valid proof.
+	replyNotFinal
+)
+
+// classifyReply returns the kind of the reply with result in a block of format 2.
+func classifyReply(result *wire.Result) replyKind {
+	if result.GetVerdict() == wire.Verdict_VERDICT_NOT_EXECUTED {
+		return replyNotFinal
+	}
+	return replyFinal
+}
+
 // commitmentInput is what one reply commits to.
 type commitmentInput struct {
+	kind replyKind
 	// The salts depend on the submission ID, so that a commitment is valid for no other submission.
 	salts          [partCount * saltSize]byte
 	clientKey      []byte
@@ -58,7 +79,7 @@ func (c *commitmentInput) computeCommitment() ledger.Hash {
 	for part := range hashes {
 		hashes[part] = hashPart(c.getSalt(part), c.getData(part, buffer[:0]))
 	}
-	return combineParts(&hashes)
+	return combineParts(&hashes, c.kind)
 }
 
 // hashPart commits to data. salt must have saltSize bytes.
@@ -70,10 +91,14 @@ func hashPart(salt, data []byte) (hash ledger.Hash) {
 	return hash
 }
 
-func combineParts(hashes *[partCount]ledger.Hash) ledger.Hash {
-	var input [partCount * sha256.Size]byte
+func combineParts(hashes *[partCount]ledger.Hash, kind replyKind) ledger.Hash {
+	const kindOffset = partCount * sha256.Size
+	input := [kindOffset + 1]byte{kindOffset: byte(kind)}
 	for part := range hashes {
 		copy(input[part*sha256.Size:], hashes[part][:])
+	}
+	if kind == replyOfFormat1 {
+		return sha256.Sum256(input[:kindOffset])
 	}
 	return sha256.Sum256(input[:])
 }

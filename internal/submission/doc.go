@@ -10,7 +10,7 @@
 //   - A reply's commitment depends on the whole submission, so no reply to
 //     another one verifies, even from a holder of the session key.
 //   - One encapsulation protects at most ledger.BytesPerEncapsulation of requests and results.
-//   - A reply that says "not executed" discloses no record and no dependency position.
+//   - A reply that says "not executed" discloses no record and no dependency position, and no proof of it verifies.
 //   - Only the key of a block's epoch decrypts its submissions.
 //   - No function panics on bad input, and no error contains record contents.
 package submission

@@ -25,6 +25,15 @@ func (i *Identity) Unseal(sealed *Sealed) *Unsealed {
 	return &Unsealed{&parsed.Envelope, require.Value(request, request.UnmarshalVT(plaintext)), key.signer}
 }
 
+// ConvertToFormat1 returns r with the commitment of format 1, in the bundle that sign returns for its reply.
+func (r *Receipt) ConvertToFormat1(sign func(reply []byte) *wire.Receipts) *Receipt {
+	converted := &Receipt{Vector: r.Vector, transaction: r.transaction, input: r.input, dependencySeed: r.dependencySeed}
+	converted.input.kind = replyOfFormat1
+	commitment := converted.input.computeCommitment()
+	converted.message = sign(wire.Encode(&wire.Reply{Commitment: commitment[:]}))
+	return converted
+}
+
 // SealPlaintext returns an encoded submission with the envelope and the signer of content, and any plaintext.
 func (s *Session) SealPlaintext(content *Unsealed, plaintext []byte) []byte {
 	return require.Value(s.sealRequest(content.Signer, &sealingBuffers{plaintext: plaintext}, content.Envelope)).Encoded

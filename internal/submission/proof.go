@@ -93,13 +93,17 @@ func VerifyProof(directory *ledger.Directory, encoded []byte) (*Disclosed, error
 	if collection := directory.FindCollection(disclosed.Collection); collection != nil && !collection.HasMember(disclosed.Cluster.Company) {
 		return nil, fmt.Errorf("signer is not a member of collection %q", collection.Name)
 	}
+	kind, partsErr := checkParts(proof.Parts, reply.Commitment)
 	err := errors.Join(
 		verifyStatementSignature(directory, disclosed.Cluster, proof.Statement, proof.Signature),
 		checkInclusion(&statement, proof.Reply, uint64(proof.ReplyIndex), proof.Path),
-		checkParts(proof.Parts, reply.Commitment),
+		partsErr,
 	)
 	if err == nil {
 		err = disclosed.readParts(&proof)
+	}
+	if err == nil && kind == replyOfFormat1 {
+		err = disclosed.checkFormat1Finality()
 	}
 	if err != nil {
 		return nil, err
@@ -109,9 +113,10 @@ func VerifyProof(directory *ledger.Directory, encoded []byte) (*Disclosed, error
 
 func isPartOpened(part *wire.CommittedPart) bool { return len(part.Salt) == saltSize }
 
-func checkParts(parts []*wire.CommittedPart, commitment []byte) error {
+// checkParts returns the kind of the reply whose commitment parts match. That is never replyNotFinal.
+func checkParts(parts []*wire.CommittedPart, commitment []byte) (replyKind, error) {
 	if len(parts) != partCount {
-		return fmt.Errorf("proof has %d parts, expected %d", len(parts), partCount)
+		return 0, fmt.Errorf("proof has %d parts, expected %d", len(parts), partCount)
 	}
 	var hashes [partCount]ledger.Hash
 	for index, part := range parts {
@@ -121,8 +126,22 @@ func checkParts(parts []*wire.CommittedPart, commitment []byte) error {
 			copy(hashes[index][:], part.Hash)
 		}
 	}
-	if actual := combineParts(&hashes); !bytes.Equal(actual[:], commitment) {
-		return errors.New("parts do not match the reply's commitment")
+	for _, kind := range [...]replyKind{replyFinal, replyOfFormat1} {
+		if actual := combineParts(&hashes, kind); bytes.Equal(actual[:], commitment) {
+			return kind, nil
+		}
+	}
+	return 0, errors.New("parts do not match the commitment of a final reply")
+}
+
+// checkFormat1Finality requires that the opened parts show an executed transaction, since a commitment of format 1
+// does not. Only the reply to an executed transaction has dependency entries.
+func (d *Disclosed) checkFormat1Finality() error {
+	switch {
+	case d.Result == nil && len(d.Dependencies) == 0:
+		return errors.New("a proof of format 1 must disclose the result or a dependency, to show that the transaction executed")
+	case d.Result.GetVerdict() == wire.Verdict_VERDICT_NOT_EXECUTED:
+		return errors.New("the transaction was not executed")
 	}
 	return nil
 }

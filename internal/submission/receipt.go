@@ -126,6 +126,7 @@ func (s *Sealed) openReply(receipt *Receipt, message *wire.Receipts, index int) 
 	receipt.Position, receipt.dependencySeed, receipt.Key = body.Position, body.DependencySeed, s.session.Key
 	receipt.collection, receipt.transaction, receipt.message, receipt.index = s.session.collection, s.transactions[index], message, index
 	receipt.input = commitmentInput{
+		kind:           classifyReply(&receipt.Result),
 		clientKey:      s.clientKey,
 		digest:         receipt.transaction.Digest,
 		encodedResult:  body.Result,

@@ -61,6 +61,47 @@ func TestReplyToAnotherRequestIsInvalid(t *testing.T) {
 	}
 }
 
+func TestReplyToEqualEarlierReadIsInvalid(t *testing.T) {
+	f := newFixture(t)
+	for _, reservedBytes := range []int{64, 2 * ledger.BytesPerEncapsulation} {
+		draft := f.newDraft(buildRead(0))
+		draft.ResultBytes = []int{reservedBytes}
+		earlier, later := require.Value(f.identity.Seal(f.session, draft)), require.Value(f.identity.Seal(f.session, draft))
+		message := f.executeSealed(earlier)
+		require.Value(earlier.VerifyReceipts(f.Directory, message))
+		message.SubmissionId = later.ID[:]
+		if _, err := later.VerifyReceipts(f.Directory, message); err == nil {
+			t.Errorf("a read that reserves %d bytes accepted the reply to an earlier submission of its draft", reservedBytes)
+		}
+	}
+}
+
+func TestOnlyExecutedTransactionHasValidProof(t *testing.T) {
+	f := newFixture(t)
+	executed := &f.executeAndVerify(f.sealTransactions(buildIncrement("a")))[0]
+	withoutResult := submission.Disclosure{Request: true, Position: true}
+	victimKey := require.Value(submission.VerifyProof(f.Directory, executed.BuildProof(withoutResult))).ClientKey
+	impostor := f.newIdentity(rival, &wire.Credential{PublicKey: victimKey})
+	forged := &f.executeAndVerify(require.Value(impostor.Seal(f.session, f.newDraft(buildIncrement("b")))))[0]
+	signReply := func(reply []byte) *wire.Receipts {
+		bundle := &wire.Bundle{Submissions: []*wire.SubmissionReplies{{Replies: [][]byte{reply}}}}
+		return f.SignBundle(f.private.ID, f.newDraft().Cluster, bundle)[0]
+	}
+	conclusive := []submission.Disclosure{{Request: true, Result: true}, {Request: true, Dependencies: f.private.Dependencies}}
+	for _, disclosure := range append(conclusive, withoutResult) {
+		for index, receipt := range []*submission.Receipt{forged.ConvertToFormat1(signReply), forged} {
+			if _, err := submission.VerifyProof(f.Directory, receipt.BuildProof(disclosure)); err == nil {
+				t.Errorf("format %d: the proof %+v of an unauthenticated request verified", index+1, disclosure)
+			}
+		}
+	}
+	for _, disclosure := range conclusive {
+		if _, err := submission.VerifyProof(f.Directory, executed.ConvertToFormat1(signReply).BuildProof(disclosure)); err != nil {
+			t.Errorf("format 1: the proof %+v of an executed transaction is invalid: %v", disclosure, err)
+		}
+	}
+}
+
 func TestEveryByteOfReceiptsIsVerified(t *testing.T) {
 	f := newFixture(t)
 	sealed := f.sealTransactions(buildIncrement("a"), buildIncrement("b"))

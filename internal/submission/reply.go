@@ -82,8 +82,9 @@ func (s *ReplySealer) AppendReply(buffer []byte, opened *Opened, index int, posi
 	input.clientKey, input.digest, input.encodedResult = opened.ClientKey, opened.getDigest(index), s.encodedResult
 	input.position, input.dependencyRoot = executedPosition, dependencies.root
 	if opened.format1 != nil {
-		input.salts = opened.format1.deriveSalts(position)
+		input.kind, input.salts = replyOfFormat1, opened.format1.deriveSalts(position)
 	} else {
+		input.kind = classifyReply(result)
 		opened.keys[0].DeriveSalts(input.salts[:], &opened.seed, position)
 	}
 	copy(input.digest[:], outcome.TransactionDigest)

@@ -110,7 +110,7 @@ func (e *Executor) ExecuteBlock(submissions ...*ledger.Submission) []*wire.Recei
 		bundle.Submissions = append(bundle.Submissions, entry)
 	}
 	e.mutex.Unlock()
-	return e.signBundle(collection.ID, submissions[0].GetReplyingCluster(), bundle)
+	return e.SignBundle(collection.ID, submissions[0].GetReplyingCluster(), bundle)
 }
 
 func (e *Executor) executeTransaction(collection *ledger.Collection, header *ledger.Header, opened *submission.Opened, index int) *wire.Outcome {
@@ -154,7 +154,8 @@ func (e *Executor) applyTransaction(collection *ledger.Collection, transaction *
 	return result
 }
 
-func (e *Executor) signBundle(collection ledger.CollectionID, cluster ledger.ClusterID, bundle *wire.Bundle) (receipts []*wire.Receipts) {
+// SignBundle returns the receipts of each submission in bundle, as cluster releases them.
+func (e *Executor) SignBundle(collection ledger.CollectionID, cluster ledger.ClusterID, bundle *wire.Bundle) (receipts []*wire.Receipts) {
 	statement := &wire.Statement{Collection: uint64(collection), Company: uint32(cluster.Company), Shard: uint32(cluster.Shard), Sequence: 1}
 	submission.BuildBundle(bundle, statement)
 	encoded := wire.Encode(statement)
