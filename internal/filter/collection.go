@@ -75,8 +75,8 @@ func (c *collection) handleOuterProbe(from ledger.NodeID, probe *wire.Probe) err
 	}
 	if checkpoint.Height > c.checkpoint.Height {
 		c.checkpoint = checkpoint
-		c.deliveries.setCheckpoint(checkpoint)
 		c.releases.setCheckpoint(checkpoint)
+		c.deliveries.setCheckpoint(checkpoint)
 	}
 	c.deliveries.sources.noteProbe()
 	var laterCheckpoint *wire.StableCheckpoint

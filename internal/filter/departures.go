@@ -63,5 +63,8 @@ func (r *releaseRelay) sendDueReleases(now time.Time) (hasReleased bool) {
 		r.pending.advanceTo(r.cache.GetEnd())
 		r.receiver.NoteProgress(entry.receivedBytes)
 		r.verifier.scheduleRechecks(r)
+		if released.statement.Sequence <= r.stable.Sequence {
+			r.noteCoveredRelease(released.statement)
+		}
 	}
 }

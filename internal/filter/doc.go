@@ -21,5 +21,5 @@
 // A block passes through deliveries.go, with the help of sources.go.
 // A release passes through pending.go,
 // verifier.go, certify.go, releases.go, departures.go, bodies.go and tick.go.
-// body_fetcher.go restores evicted bodies, and anomalies.go reports unusual neighbors.
+// stable_checkpoint.go drops it, body_fetcher.go restores evicted bodies, and anomalies.go reports unusual neighbors.
 package filter

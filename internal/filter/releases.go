@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/stream"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -20,14 +21,14 @@ type deadlineFinder func(height uint64) (found deadline.Deadline, isDelivered bo
 
 // releaseRelay passes one collection's certified releases outward.
 type releaseRelay struct {
-	collection   ledger.CollectionID
-	cluster      ledger.ClusterID
-	ticker       *ticker
-	verifier     *verifier
-	policy       deadline.Policy
-	anomalies    *anomalyDetector
-	findDeadline deadlineFinder
-	receiver     *stream.Receiver
+	collection        ledger.CollectionID
+	cluster           ledger.ClusterID
+	ticker            *ticker
+	verifier          *verifier
+	policy            deadline.Policy
+	anomalies         *anomalyDetector
+	findBlockDeadline deadlineFinder
+	receiver          *stream.Receiver
 	// senders is indexed like the outer tier.
 	senders []*stream.ReleaseSender
 
@@ -45,17 +46,24 @@ type releaseRelay struct {
 
 	// windowLogBytes is the size of the window of blocks past the stable checkpoint.
 	windowLogBytes uint64
-	// The LogBytes of the stable checkpoint, and of the last one that went outward.
-	stableLogBytes, releasedLogBytes uint64
+	// releasedLogBytes is the LogBytes of the last checkpoint that went outward.
+	releasedLogBytes uint64
+
+	stable ledger.Checkpoint
+	// While releases through stable have yet to leave, coveredDeadlines has their deadlines, and coveredTimer runs.
+	coveredDeadlines stream.Cache[deadline.Deadline]
+	coveredTimer     node.Timer
 }
 
 func newReleaseRelay(f *Filter, collection ledger.CollectionID, outbox *outbox, findDeadline deadlineFinder) *releaseRelay {
 	r := &releaseRelay{
 		collection: collection, cluster: f.cluster, ticker: f.ticker, verifier: f.verifier,
-		policy: f.policy, anomalies: f.anomalies, findDeadline: findDeadline,
-		pending:        pendingWindow{first: 1},
-		windowLogBytes: ledger.WindowCheckpoints * f.directory.CheckpointBytes,
+		policy: f.policy, anomalies: f.anomalies, findBlockDeadline: findDeadline,
+		coveredDeadlines: stream.NewCache[deadline.Deadline](1),
+		pending:          pendingWindow{first: 1},
+		windowLogBytes:   ledger.WindowCheckpoints * f.directory.CheckpointBytes,
 	}
+	r.coveredTimer = f.env.NewTimer(r.handleCoveredTimeout)
 	r.cache = newReleaseCache(f, r.resumeSenders, func(first uint64, count int) {
 		for _, peer := range f.inner {
 			r.receiver.SendAck(peer, func(ack *wire.Ack) { ack.RequestedSequence, ack.RequestedCount = first, uint32(count) })
@@ -136,7 +144,7 @@ func (r *releaseRelay) handleRelease(from ledger.NodeID, release *wire.Release) 
 // window. It bounds the cache while this filter is cut off from the outer side
 // and the rest of its row carries on.
 func (r *releaseRelay) isWindowFull() bool {
-	return r.releasedLogBytes >= r.stableLogBytes+r.windowLogBytes
+	return r.releasedLogBytes >= r.stable.LogBytes+r.windowLogBytes
 }
 
 // noteDeliveredBlock also resumes a release that was certified before this filter had its block.
@@ -144,15 +152,4 @@ func (r *releaseRelay) noteDeliveredBlock(height uint64) {
 	r.deliveredEnd = height + 1
 	r.declineBodies()
 	r.requestTick()
-}
-
-func (r *releaseRelay) setCheckpoint(checkpoint ledger.Checkpoint) {
-	r.stableLogBytes = checkpoint.LogBytes
-	r.cache.dropThrough(checkpoint.Sequence)
-	if r.pending.first < r.cache.GetEnd() {
-		r.pending.advanceTo(r.cache.GetEnd())
-		r.receiver.SendAcks()
-	}
-	r.requestTick()
-	r.verifier.noteChange(r)
 }
