@@ -38,6 +38,9 @@ type Sender struct {
 	isPaused              bool
 	ackedNext             uint64
 	ackedCheckpointHeight uint64
+	// confirmedEnd is ackedNext, limited to the entries that existed then. Later entries need another
+	// acknowledgement, so that one wrong acknowledgement does not end the stream.
+	confirmedEnd uint64
 	// inFlight holds the sizes of the entries just before cursor, the next one to send.
 	cursor        uint64
 	inFlight      []int
@@ -114,6 +117,7 @@ func (s *Sender) HandleAck(ack *wire.Ack) {
 	s.isSynchronized = s.isSynchronized || ack.Rewind
 	s.isPaused = ack.Paused
 	s.ackedNext, s.ackedCheckpointHeight = ack.Next, ack.CheckpointHeight
+	s.confirmedEnd = min(ack.Next, s.end)
 	s.advanceCursor(ack.Next)
 	s.sendEntries()
 }
@@ -143,7 +147,7 @@ func (s *Sender) sendEntries() {
 		s.inFlightBytes += size
 		s.cursor++
 	}
-	if s.isSynchronized && s.ackedNext >= s.end && s.ackedCheckpointHeight >= s.checkpoint.Height {
+	if s.isSynchronized && s.confirmedEnd >= s.end && s.ackedCheckpointHeight >= s.checkpoint.Height {
 		s.probeTimer.Stop()
 	} else {
 		s.startProbeTimer()

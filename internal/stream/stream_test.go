@@ -171,3 +171,10 @@ func TestSlowSecondSenderDoesNotPostponeRepeats(t *testing.T) {
 		t.Errorf("the lost entries arrived after %v", elapsed)
 	}
 }
+
+func TestStreamRecoversFromAcknowledgementThatIsTooHigh(t *testing.T) {
+	s := newTestStream(1)
+	s.senders.HandleAck(receiverID, &wire.Ack{Next: 1 << 40})
+	s.senders.SetRange(1, 10)
+	s.requireIdleAt(t, 10, 2*maxProbeTimeout)
+}

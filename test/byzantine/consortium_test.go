@@ -18,9 +18,6 @@ import (
 // minRoundDuration precedes the wait for the round's receipts.
 const minRoundDuration = 500 * time.Millisecond
 
-// ackForgingVariants can acknowledge blocks that the node lacks.
-var ackForgingVariants = []string{"corrupt", "extra-messages", "false-progress"}
-
 func TestMain(m *testing.M) { harness.Main(m) }
 
 // attack is a consortium under load, with a faulty node of each role in every cluster.
@@ -31,8 +28,6 @@ type attack struct {
 	load      *harness.Load
 	// The same filters and executors are faulty throughout. The faulty orderers are the leaders of each round.
 	filters, executors []local.Node
-	// ackForgers holds the orderers that ran one of ackForgingVariants.
-	ackForgers []local.Node
 }
 
 // Every round has another variant in each role, and ends once all arrivals so far have receipts.
@@ -63,15 +58,8 @@ func TestConsortiumToleratesEveryVariant(t *testing.T) {
 		stop()
 	}
 	a.adversary.SetVariant(byzantine.Honest.Name, controlled...)
-	a.load.Finish()
-	// After a forged acknowledgement, an orderer may be sent no block until it reconnects.
-	// All other nodes must converge before it restarts, and it must converge afterwards.
-	a.WaitForConvergence(a.ackForgers...)
+	a.load.FinishAndCheck(controlled...)
 	a.WaitUntilReady(a.Nodes...)
-	a.KillNodes(a.ackForgers...)
-	a.StartNodes(a.ackForgers...)
-	a.WaitForConvergence()
-	a.CheckLogs(controlled...)
 	for _, node := range a.Nodes {
 		if strings.Contains(a.ReadLog(node), byzantine.Secret) {
 			t.Errorf("the log of %s holds the secret", node.Name)
@@ -87,11 +75,6 @@ func (a *attack) corruptOrderers(variant string, leaders []local.Node) []local.N
 		orderers = nil
 		for _, leader := range leaders {
 			orderers = append(orderers, a.GetNode(leader.ID.Cluster().Orderer((leader.ID.Index()+2)%4)))
-		}
-	}
-	for _, orderer := range orderers {
-		if slices.Contains(ackForgingVariants, variant) && !slices.Contains(a.ackForgers, orderer) {
-			a.ackForgers = append(a.ackForgers, orderer)
 		}
 	}
 	a.adversary.SetVariant(variant, orderers...)

@@ -123,12 +123,9 @@ func (d *Deployment) WaitForCheckpoints(observer local.Node, count int, collecti
 
 // WaitForConvergence waits until all active orderers and executors are at the
 // same position in each collection. No load may be running.
-// It ignores exemptNodes.
-func (d *Deployment) WaitForConvergence(exemptNodes ...local.Node) {
+func (d *Deployment) WaitForConvergence() {
 	d.t.Helper()
-	nodes := slices.DeleteFunc(d.ListActiveNodes(), func(target local.Node) bool {
-		return target.ID.Role() == ledger.RoleFilter || slices.Contains(exemptNodes, target)
-	})
+	nodes := slices.DeleteFunc(d.ListActiveNodes(), func(target local.Node) bool { return target.ID.Role() == ledger.RoleFilter })
 	WaitUntil(d.t, func() error {
 		positions, nodeNames := map[string]uint64{}, map[string]string{}
 		for _, target := range nodes {
