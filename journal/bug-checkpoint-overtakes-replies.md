@@ -32,4 +32,4 @@ them if the next one is not certified within 1 s, or if it lags by a whole strea
 
 **The slow round.** The same CI run took 43 s for a round in which an emptied executor copies its state. The test's checkpoint
 interval of 32 KiB makes a snapshot's chunks 512 bytes, so a transfer takes thousands of round trips. On two shared cores it exceeded
-the test's 90 s twice, while it still advanced. This was not changed.
+the test's 90 s three times, while it still advanced. This was not changed.

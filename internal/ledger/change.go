@@ -55,7 +55,13 @@ func parseCarriedChange(header *wire.Header) (*Change, error) {
 
 // FrameChange returns the message that an authority signs to approve a change of the collection.
 func (c *Collection) FrameChange(encodedChange []byte) []byte {
-	return FrameMessage("change", slices.Concat(c.GenesisHash[:], encodedChange))
+	// v0.1.0 ignores a change's format version, and would commit it as a plain key rotation.
+	// Under another domain, it finds the signature invalid.
+	domain, change := "change", wire.Change{}
+	if change.UnmarshalVTUnsafe(encodedChange) == nil && change.FormatVersion != 0 {
+		domain = "versioned-change"
+	}
+	return FrameMessage(domain, slices.Concat(c.GenesisHash[:], encodedChange))
 }
 
 // ListApprovers returns the companies that must approve a change of collection, ascending.

@@ -135,3 +135,14 @@ func TestPaddedSeatVersionIsRefused(t *testing.T) {
 		t.Errorf("a padded header is accepted, and parsing an honest child has the error: %v", err)
 	}
 }
+
+func TestOnlyChangesOfFormat1HaveItsSignedMessage(t *testing.T) {
+	collection := &ledger.Collection{}
+	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2} {
+		encoded := wire.Encode(&wire.Change{KeyEpoch: 1, PublicKey: []byte{1}, FormatVersion: format.Encode()})
+		format1Message := ledger.FrameMessage("change", append(collection.GenesisHash[:], encoded...))
+		if isSame := string(collection.FrameChange(encoded)) == string(format1Message); isSame != (format == ledger.Format1) {
+			t.Errorf("v0.1.0 accepts the approval of a rotation to format %d: %t", format, isSame)
+		}
+	}
+}
