@@ -9,9 +9,6 @@ import (
 	"pinegate.example/cordon/internal/submission"
 )
 
-// maxPendingBytes bounds the encoded transactions that are pending in one shard of a collection.
-const maxPendingBytes = 128 << 20
-
 // call is one transaction from submission to outcome.
 type call struct {
 	ctx         context.Context
@@ -20,7 +17,7 @@ type call struct {
 	transaction *contract.Transaction
 	done        func(Result)
 	route       *route
-	// followsUpgrades hands a receipt that an upgrade may explain to a follower, and isUnbound the whole call.
+	// followsUpgrades hands a result that an upgrade may explain to a follower, and isUnbound the whole call.
 	followsUpgrades, isUnbound bool
 	isFirstAttempt             bool
 	shape                      resultShape
@@ -44,19 +41,15 @@ func (c *call) start() {
 	}
 	shard, isCrossShard := c.transaction.Locate(len(c.target.routes))
 	c.route, c.shape = c.target.routes[shard], getResultShape(c.transaction)
-	pendingCount, pendingBytes := c.addToQueueSize(1)
+	isWithinLimits := c.route.size.addCall(len(c.transaction.Encoded), c.owner.engine.queueLimit)
 	switch {
 	case c.owner.isClosed.Load() || c.owner.engine.ctx.Err() != nil:
 		c.abandon(ErrClosed)
-	case pendingCount > c.owner.engine.queueLimit || pendingBytes > maxPendingBytes:
+	case !isWithinLimits:
 		c.abandon(ErrQueueFull)
 	default:
 		c.route.addCall(c, isCrossShard)
 	}
-}
-
-func (c *call) addToQueueSize(sign int64) (pendingCount, pendingBytes int64) {
-	return c.route.pendingCount.Add(sign), c.route.pendingBytes.Add(sign * int64(len(c.transaction.Encoded)))
 }
 
 func (c *call) waitForResult() (*Receipt, error) { return c.startAwaited().waitForResult(c.ctx) }
@@ -129,7 +122,7 @@ func (c *call) claimCompletion() (sentAt time.Time, reason Reason, isClaimed boo
 	c.isDone = true
 	c.mutex.Unlock()
 	if isClaimed {
-		c.addToQueueSize(-1)
+		c.route.size.removeCall(len(c.transaction.Encoded))
 	}
 	return sentAt, reason, isClaimed
 }
@@ -142,14 +135,16 @@ func (c *call) complete(reply *submission.Receipt) {
 			c.owner.accounts[dependency.index].observePosition(position)
 		}
 	}
-	sentAt, _, isClaimed := c.claimCompletion()
-	if !isClaimed {
-		return
+	if sentAt, _, isClaimed := c.claimCompletion(); isClaimed {
+		c.deliverResult(Result{Receipt: buildReceipt(c.target, reply), SentAt: sentAt})
 	}
-	if receipt := buildReceipt(c.target, reply); c.followsUpgrades && mayConcernUpgrade(receipt) {
-		c.startFollower(receipt, sentAt)
+}
+
+func (c *call) deliverResult(result Result) {
+	if c.followsUpgrades && mayConcernUpgrade(result) {
+		c.startFollower(new(result), result.SentAt)
 	} else {
-		c.done(Result{Receipt: receipt, SentAt: sentAt})
+		c.done(result)
 	}
 }
 
@@ -164,7 +159,7 @@ func (c *call) abandon(cause error) {
 		c.done(Result{Err: &NotSentError{Cause: cause}})
 		return
 	}
-	c.done(Result{SentAt: sentAt, Err: c.buildUnknownError(reason, cause, sentAt)})
+	c.deliverResult(Result{SentAt: sentAt, Err: c.buildUnknownError(reason, cause, sentAt)})
 }
 
 func (c *call) buildUnknownError(reason Reason, cause error, sentAt time.Time) *UnknownError {

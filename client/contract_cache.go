@@ -22,6 +22,8 @@ type contractCache struct {
 	fetchLock *semaphore.Weighted
 	// snapshot is nil before the first fetch, and only moves forward in the log.
 	snapshot atomic.Pointer[contractSnapshot]
+	// queueSize counts the transactions with calls that wait for a fetch or a search, and are in no route.
+	queueSize queueSize
 }
 
 // contractSnapshot is a manifest. It includes every upgrade that was ordered before requestedAt.

@@ -93,7 +93,7 @@ func (t *route) startKeyProbe(blocked *request) {
 		ctx: blocked.owner.engine.ctx, owner: blocked.owner, target: t.target, route: t,
 		transaction: &contract.Transaction{}, reason: ReasonNoReply, done: t.finishKeyProbe,
 	}
-	probe.addToQueueSize(1)
+	t.size.addCall(0, blocked.owner.engine.queueLimit)
 	heap.Push(&t.queue.waiting, &request{batchKey: batchKey{owner: blocked.owner, isKeyProbe: true}, route: t, calls: []*call{probe}})
 }
 

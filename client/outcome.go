@@ -16,7 +16,7 @@ import (
 type Outcome struct {
 	// Executions is in position order. It is empty if no transaction with the key was applied
 	// or refused between Since and Position, and has several entries only if the key was reused
-	// for other operations on another shard.
+	// for a transaction that writes none of the same shards.
 	Executions []Execution
 	Position   uint64
 	// Since is 24 hours before the query. Outcomes expire, so Executions may lack a transaction that was first sent earlier.
@@ -41,14 +41,22 @@ type Execution struct {
 // GetOutcome looks up the transaction that a profile of c's name sent with idempotencyKey. Unlike
 // Resolve it executes nothing. A read-only transaction is not recorded.
 func (c *Client) GetOutcome(ctx context.Context, collection, idempotencyKey string) (*Outcome, error) {
+	// The key does not determine the shards of its outcome record.
+	shards := make([]int, c.engine.directory.ShardCount)
+	for shard := range shards {
+		shards[shard] = shard
+	}
+	return c.queryOutcome(ctx, collection, []byte(idempotencyKey), shards)
+}
+
+func (c *Client) queryOutcome(ctx context.Context, collection string, idempotencyKey []byte, shards []int) (*Outcome, error) {
 	run, err := c.startQuery(Query{Collection: collection}, "outcome", "")
 	if err != nil {
 		return nil, err
 	}
-	// The key does not determine the replying shard.
-	queries := make([]*wire.Query, run.scope.ShardCount)
-	for shard := range queries {
-		queries[shard] = &wire.Query{Shard: uint32(shard), Kind: &wire.Query_Outcome{Outcome: &wire.OutcomeQuery{IdempotencyKey: []byte(idempotencyKey)}}}
+	queries := make([]*wire.Query, len(shards))
+	for index, shard := range shards {
+		queries[index] = &wire.Query{Shard: uint32(shard), Kind: &wire.Query_Outcome{Outcome: &wire.OutcomeQuery{IdempotencyKey: idempotencyKey}}}
 	}
 	answers, err := run.fetchAnswers(ctx, queries)
 	if err != nil {
@@ -76,6 +84,7 @@ func (c *Client) GetOutcome(ctx context.Context, collection, idempotencyKey stri
 		})
 	}
 	slices.SortFunc(outcome.Executions, func(a, b Execution) int { return cmp.Compare(a.ID.Position, b.ID.Position) })
+	outcome.Executions = slices.CompactFunc(outcome.Executions, func(a, b Execution) bool { return a.ID.Position == b.ID.Position })
 	outcome.Time = time.Unix(0, timestampNs).UTC()
 	// The later of the two clocks keeps the bound true if either of them is behind.
 	outcome.Since = time.Unix(0, latestNs).Add(-ledger.RetryPeriod).UTC()

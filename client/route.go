@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -23,8 +22,7 @@ type route struct {
 	cluster *cluster
 	workers *workerPool
 	session sessionSlot
-	// The pending transactions are bounded per route, so that a stalled one does not block others.
-	pendingCount, pendingBytes atomic.Int64
+	size    queueSize
 
 	mutex        sync.Mutex
 	isClosed     bool

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -14,11 +15,11 @@ import (
 )
 
 // A transaction with calls has one encoding per set of contract versions, and the
-// encodings may reply from different shards, each with its own outcome records. At most
+// encodings may write different shards, each with its own outcome records. At most
 // one applies, because the client sends an encoding only after every earlier one that it,
 // or another process with the same idempotency key, may have sent is known not to have
-// applied: either that one was refused as upgraded, which is final, or it shares this
-// one's outcome record.
+// applied: either that one's shard had no outcome record after its version was replaced,
+// or this one checks the same record.
 
 const (
 	// replacedVersionAge is how long after an upgrade, in log time, a retry can stem from the replaced version.
@@ -53,9 +54,30 @@ func (c *collectionState) bindCalls(body *wire.Transaction, snapshot *contractSn
 		if program == nil {
 			return nil, errProgramNotCached
 		}
-		call.Version = version.Number
 		if err := contract.DeclareCallKeys(call, program, c.Name, c.resolveSource); err != nil {
 			return nil, err
+		}
+		call.Version = version.Number
+	}
+	return encodeBody(body)
+}
+
+// encodeRejectedCall returns the encoding that makes the executors record a final refusal of body, which the
+// installed versions reject. The calls of the rejecting contract are unbound, and no call declares keys.
+func (c *collectionState) encodeRejectedCall(body *wire.Transaction, snapshot *contractSnapshot) (*contract.Transaction, error) {
+	unbindCalls(body)
+	_, _ = c.bindCalls(body, snapshot, latestPosition) // It binds the calls before the rejected one.
+	var rejectedContract string
+	for call := range listCalls(body) {
+		if call.Version == 0 && rejectedContract == "" {
+			rejectedContract = call.Contract
+		}
+	}
+	for call := range listCalls(body) {
+		call.Keys, call.Written, call.Collections = nil, nil, nil
+		// If none is rejected, the calls exceed a limit together.
+		if call.Contract == rejectedContract || rejectedContract == "" {
+			call.Version = 0
 		}
 	}
 	return encodeBody(body)
@@ -98,9 +120,15 @@ func (c *call) setCalls(body *wire.Transaction) (err error) {
 	return err
 }
 
-// mayConcernUpgrade reports whether another encoding of the transaction may have, or get, a different receipt.
-func mayConcernUpgrade(receipt *Receipt) bool {
-	return receipt.Reason == ReasonContractUpgraded || receipt.Reason == ReasonIdempotencyKeyReused
+// mayConcernUpgrade reports whether another encoding of the transaction may have, or get, a different result.
+func mayConcernUpgrade(result Result) bool {
+	if receipt := result.Receipt; receipt != nil {
+		return receipt.reply.Result.Provisional || receipt.Reason == ReasonIdempotencyKeyReused
+	}
+	// Executors give these answers for the keys of an encoding, before they check its versions.
+	unknown, isUnknown := errors.AsType[*UnknownError](result.Err)
+	return isUnknown && unknown.Cause == nil &&
+		slices.Contains([]Reason{ReasonUnauthorized, ReasonDependencyPending, ReasonResultTooLarge}, unknown.Reason)
 }
 
 // followerSet counts the goroutines of followUpgrades. Unlike a WaitGroup, it may grow during a wait.
@@ -110,14 +138,13 @@ type followerSet struct {
 	onEmpty chan struct{}
 }
 
-func (s *followerSet) addFollowers(delta int64) (count int64) {
+func (s *followerSet) addFollowers(delta int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.count += delta; s.count == 0 && s.onEmpty != nil {
 		close(s.onEmpty)
 		s.onEmpty = nil
 	}
-	return s.count
 }
 
 func (s *followerSet) waitUntilEmpty() {
@@ -129,22 +156,26 @@ func (s *followerSet) waitUntilEmpty() {
 	<-onEmpty
 }
 
-// startFollower ends c, which no route holds, on a goroutine. first is the receipt of c.transaction, or nil.
-func (c *call) startFollower(first *Receipt, sentAt time.Time) {
-	f := &follower{call: c, sentAt: sentAt, receipts: make(map[ledger.Hash]*Receipt), unrecordedThrough: make(map[int]uint64)}
-	followers := &c.owner.engine.followers
-	// A transaction with a receipt was admitted to a queue before.
-	if followers.addFollowers(1) > c.owner.engine.queueLimit && first == nil {
-		followers.addFollowers(-1)
+// startFollower ends c, which no route holds, on a goroutine. first is the result of c.transaction, or nil.
+func (c *call) startFollower(first *Result, sentAt time.Time) {
+	f := &follower{call: c, sentAt: sentAt, reason: ReasonNoReply, results: make(map[ledger.Hash]Result)}
+	size, byteCount := &c.target.contracts.queueSize, len(c.transaction.Encoded)
+	f.leaveQueue = sync.OnceFunc(func() { size.removeCall(byteCount) })
+	// A transaction with a result was admitted to a queue before.
+	if !size.addCall(byteCount, c.owner.engine.queueLimit) && first == nil {
+		f.leaveQueue()
 		c.done(Result{Err: f.convertError(ErrQueueFull), SentAt: sentAt})
 		return
 	}
+	followers := &c.owner.engine.followers
+	followers.addFollowers(1)
 	go func() {
 		defer followers.addFollowers(-1)
 		if first != nil {
-			f.noteReceipt(c.transaction, first)
+			f.noteResult(c.transaction, *first)
 		}
 		receipt, err := f.followUpgrades()
+		f.leaveQueue()
 		c.done(Result{Receipt: receipt, Err: err, SentAt: f.sentAt})
 	}()
 }
@@ -153,26 +184,29 @@ func (c *call) startFollower(first *Receipt, sentAt time.Time) {
 type follower struct {
 	call   *call
 	sentAt time.Time
-	// receipts holds, by the digest of an encoding, its receipt for which mayConcernUpgrade holds.
-	receipts map[ledger.Hash]*Receipt
-	// lastReceipt is the latest of them, and answeredAt when it arrived.
-	lastReceipt *Receipt
-	answeredAt  time.Time
-	// isKeyTaken is set once an outcome record is known to hold another encoding or transaction.
-	isKeyTaken bool
-	// unrecordedThrough holds, by shard, a position at which it had no outcome record for the key.
-	unrecordedThrough map[int]uint64
+	reason Reason
+	// leaveQueue stops counting the transaction among those that wait for the collection's contracts.
+	leaveQueue func()
+	// results holds, by the digest of an encoding, its result for which mayConcernUpgrade holds.
+	results map[ledger.Hash]Result
+	// answeredAt is when the latest of them arrived.
+	answeredAt time.Time
+	// mayHaveExecuted is set once a result has left open that the key has an outcome record.
+	mayHaveExecuted bool
+	// wasValid is set once replaced versions are known to accept the calls, with keys that the profile permits.
+	wasValid bool
 }
 
-func (f *follower) noteReceipt(encoding *contract.Transaction, receipt *Receipt) {
-	f.receipts[encoding.Digest], f.lastReceipt, f.answeredAt = receipt, receipt, time.Now()
-	f.isKeyTaken = f.isKeyTaken || receipt.Reason == ReasonIdempotencyKeyReused
-	if receipt.Reason == ReasonContractUpgraded && !encoding.IsReadOnly() {
-		f.unrecordedThrough[f.locateOutcomeRecord(encoding)] = receipt.ID.Position
+func (f *follower) noteResult(encoding *contract.Transaction, result Result) {
+	f.results[encoding.Digest], f.answeredAt = result, time.Now()
+	f.wasValid = f.wasValid || result.Receipt != nil
+	f.mayHaveExecuted = f.mayHaveExecuted || result.Receipt == nil || result.Receipt.Reason != ReasonContractUpgraded
+	if unknown, isUnknown := errors.AsType[*UnknownError](result.Err); isUnknown {
+		f.reason = unknown.Reason
 	}
 }
 
-// followUpgrades repeats only after a new receipt, or once to replace a cached snapshot.
+// followUpgrades repeats only after a new result, or once to replace a cached snapshot.
 func (f *follower) followUpgrades() (*Receipt, error) {
 	c, body := f.call, &wire.Transaction{}
 	if err := body.UnmarshalVTUnsafe(c.transaction.Encoded); err != nil {
@@ -196,20 +230,20 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 		if receipt, err := f.findEarlierReceipt(body, snapshot, current); receipt != nil || err != nil {
 			return receipt, err
 		}
-		switch {
-		case invalid != nil && f.answeredAt.After(snapshot.requestedAt):
-			// Before that receipt, another process may have applied the transaction under a version that snapshot lacks.
-			notBefore = f.answeredAt
-			continue
-		case invalid != nil && f.lastReceipt != nil:
-			return f.lastReceipt, nil
-		case invalid != nil:
-			return nil, f.convertError(fmt.Errorf("%w: %w", ErrInvalid, invalid))
-		case f.receipts[current.Digest] != nil:
-			return f.receipts[current.Digest], nil
+		if invalid != nil && f.wasValid {
+			current, invalid = c.target.encodeRejectedCall(body, snapshot)
 		}
-		if receipt, err := f.submitEncoding(current); receipt != nil || err != nil {
-			return receipt, err
+		if invalid != nil {
+			return nil, f.convertError(fmt.Errorf("%w: %w", ErrInvalid, invalid))
+		}
+		if result, isAnswered := f.results[current.Digest]; isAnswered {
+			if receipt := result.Receipt; receipt != nil && receipt.reply.Result.Provisional {
+				return nil, c.buildUnknownError(receipt.Reason, nil, f.sentAt)
+			}
+			return result.Receipt, result.Err
+		}
+		if result := f.submitEncoding(current); !mayConcernUpgrade(result) {
+			return result.Receipt, result.Err
 		}
 		notBefore = f.answeredAt
 	}
@@ -226,56 +260,108 @@ func (f *follower) loadPrograms(body *wire.Transaction, snapshot *contractSnapsh
 	return nil
 }
 
-// findEarlierReceipt sends the encodings under replaced versions, none of which can apply
-// now, and returns the receipt of one that did. current is nil if there is no such encoding.
+// findEarlierReceipt returns the receipt of an encoding under replaced versions, if one has executed. None of them can
+// execute now. current is the encoding under the installed versions, or nil if there is none.
+//
+// It searches with outcome queries, which declare no keys, so only the encoding that executed needs the profile's scope.
 func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contractSnapshot, current *contract.Transaction) (*Receipt, error) {
-	if f.call.isFirstAttempt {
+	c := f.call
+	if c.isFirstAttempt && !f.mayHaveExecuted {
 		return nil, nil
 	}
-	positions := snapshot.listEarlierPositions(body)
-	for _, position := range positions {
+	var checkedShards, previousPosition uint64
+	if current != nil && !current.IsReadOnly() && !f.mayHaveExecuted {
+		_, checkedShards = current.ComputeOutcomeShards(len(c.target.routes))
+	}
+	var unresolved error
+	outcomePositions := make(map[int]uint64)
+	for _, position := range snapshot.listEarlierPositions(body) {
+		firstPosition := previousPosition + 1
+		previousPosition = position
 		if err := f.loadPrograms(body, snapshot, position); err != nil {
 			return nil, err
 		}
-		earlier, invalid := f.call.target.bindCalls(body, snapshot, position)
-		if invalid != nil || earlier.IsReadOnly() || f.receipts[earlier.Digest] != nil || !f.isKeyTaken && f.shareOutcomeRecord(earlier, current) {
+		earlier, invalid := c.target.bindCalls(body, snapshot, position)
+		if invalid != nil || earlier.IsReadOnly() {
 			continue
 		}
-		// A shard without a record after the last upgrade has answered for all replaced versions.
-		if lastUpgradePosition := positions[len(positions)-1] + 1; f.unrecordedThrough[f.locateOutcomeRecord(earlier)] > lastUpgradePosition {
+		f.wasValid = f.wasValid || c.owner.identity.FindCredential(c.target.Collection, earlier, time.Now()) >= 0
+		shard, _ := earlier.Locate(len(c.target.routes))
+		if checkedShards>>shard&1 != 0 {
 			continue
 		}
-		if receipt, err := f.submitEncoding(earlier); receipt != nil || err != nil {
-			return receipt, err
+		recorded, err := f.findOutcomePosition(shard, outcomePositions)
+		if err != nil {
+			return nil, err
 		}
+		if recorded != undisclosedPosition && (recorded < firstPosition || recorded > position) {
+			continue
+		}
+		result := f.submitEncoding(earlier)
+		if !mayConcernUpgrade(result) {
+			return result.Receipt, result.Err
+		}
+		unresolved = cmp.Or(unresolved, result.Err)
 	}
-	return nil, nil
+	return nil, unresolved
 }
 
-func (f *follower) shareOutcomeRecord(earlier, current *contract.Transaction) bool {
-	return current != nil && !current.IsReadOnly() && f.locateOutcomeRecord(earlier) == f.locateOutcomeRecord(current)
-}
+// undisclosedPosition stands for the position of an outcome record that the profile may not query.
+const undisclosedPosition = math.MaxUint64
 
-func (f *follower) locateOutcomeRecord(encoding *contract.Transaction) (shard int) {
-	shard, _ = encoding.Locate(len(f.call.target.routes))
-	return shard
-}
-
-// submitEncoding returns neither a receipt nor an error if it calls noteReceipt.
-func (f *follower) submitEncoding(encoding *contract.Transaction) (*Receipt, error) {
+// findOutcomePosition returns the position of the key's outcome record on shard, or 0. known caches it by shard.
+func (f *follower) findOutcomePosition(shard int, known map[int]uint64) (uint64, error) {
+	if position, isKnown := known[shard]; isKnown {
+		return position, nil
+	}
 	c := f.call
-	inner := &call{ctx: c.ctx, owner: c.owner, target: c.target, transaction: encoding, sentAt: f.sentAt, reason: ReasonNoReply}
-	receipt, err := inner.waitForResult()
-	if f.sentAt = inner.sentAt; err != nil || !mayConcernUpgrade(receipt) {
-		return receipt, err
+	outcome, err := c.owner.queryOutcome(c.ctx, c.target.Name, c.transaction.IdempotencyKey, []int{shard})
+	switch {
+	case getQueryReason(err) == ReasonUnauthorized:
+		known[shard] = undisclosedPosition
+	case err != nil:
+		return 0, f.convertError(err)
+	case len(outcome.Executions) == 0:
+		known[shard] = 0
+	default:
+		known[shard] = outcome.Executions[0].ID.Position
 	}
-	f.noteReceipt(encoding, receipt)
-	return nil, nil
+	return known[shard], nil
+}
+
+// submitEncoding sends encoding unless f.results has its result.
+func (f *follower) submitEncoding(encoding *contract.Transaction) Result {
+	result, isAnswered := f.results[encoding.Digest]
+	if isAnswered {
+		return result
+	}
+	c := f.call
+	f.leaveQueue()
+	inner := &call{ctx: c.ctx, owner: c.owner, target: c.target, transaction: encoding, sentAt: f.sentAt, reason: ReasonNoReply}
+	result.Receipt, result.Err = inner.waitForResult()
+	if f.sentAt = inner.sentAt; mayConcernUpgrade(result) {
+		f.noteResult(encoding, result)
+	}
+	return result
+}
+
+// getQueryReason returns the reason of the *QueryError in err, or "".
+func getQueryReason(err error) Reason {
+	if failure, isQueryError := errors.AsType[*QueryError](err); isQueryError {
+		return failure.Reason
+	}
+	return ""
 }
 
 func (f *follower) convertError(cause error) error {
-	if f.sentAt.IsZero() {
+	reason := cmp.Or(getQueryReason(cause), f.reason)
+	switch {
+	case !f.sentAt.IsZero():
+		return f.call.buildUnknownError(reason, cause, f.sentAt)
+	case reason == ReasonUnauthorized && !f.call.isFirstAttempt:
+		// The executors would answer the transaction likewise, and an earlier attempt may have applied.
+		return f.call.buildUnknownError(reason, cause, time.Now())
+	default:
 		return &NotSentError{Cause: cause}
 	}
-	return f.call.buildUnknownError(ReasonNoReply, cause, f.sentAt)
 }

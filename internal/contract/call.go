@@ -71,17 +71,21 @@ func (t *Transaction) declareCall(call *wire.Call) error {
 }
 
 // checkVersions returns a refusal unless every call names its contract's installed version.
-func (t *Transaction) checkVersions(registry *Registry) (refusal *wire.Result) {
+func (t *Transaction) checkVersions(env *Environment) (refusal *wire.Result) {
 	for index, operation := range t.operations {
 		call := operation.GetCall()
 		if call == nil {
 			continue
 		}
-		switch version := registry.installed[call.Contract].version; {
+		switch version := env.Registry.installed[call.Contract].version; {
+		case call.Version == 0 && version > 0 && !env.IsFormat1:
+			message := fmt.Sprintf("the call is for a version of contract %s that has been replaced", call.Contract)
+			refusal = buildRefusal(wire.Reason_REASON_CONTRACT_UPGRADED, message)
 		case call.Version == 0 || call.Version > version:
 			refusal = buildRefusal(wire.Reason_REASON_CONTRACT_NOT_FOUND, fmt.Sprintf("contract %s has no version %d", call.Contract, call.Version))
 		case call.Version < version:
 			refusal = buildRefusal(wire.Reason_REASON_CONTRACT_UPGRADED, fmt.Sprintf("version %d of contract %s has been replaced", call.Version, call.Contract))
+			refusal.Provisional = !env.IsFormat1
 		default:
 			continue
 		}

@@ -52,7 +52,7 @@ type Environment struct {
 func (t *Transaction) Execute(env *Environment, values []*wire.Value) (*wire.Result, []Write) {
 	env.UsedSteps = 0
 	if t.hasCall {
-		if refusal := t.checkVersions(env.Registry); refusal != nil {
+		if refusal := t.checkVersions(env); refusal != nil {
 			return refusal, nil
 		}
 	}
@@ -82,8 +82,9 @@ func buildRefusal(reason wire.Reason, message string) *wire.Result {
 }
 
 // IsRecorded reports whether a transaction that may write stores result for its retries.
-func IsRecorded(result *wire.Result) bool {
-	return result.Verdict != wire.Verdict_VERDICT_NOT_EXECUTED && result.Reason != wire.Reason_REASON_CONTRACT_UPGRADED
+func IsRecorded(result *wire.Result, isFormat1 bool) bool {
+	isProvisional := result.Provisional || isFormat1 && result.Reason == wire.Reason_REASON_CONTRACT_UPGRADED
+	return result.Verdict != wire.Verdict_VERDICT_NOT_EXECUTED && !isProvisional
 }
 
 // collectWrites sets e.writes to the records that differ from before, and returns their size.

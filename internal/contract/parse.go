@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -20,7 +21,13 @@ func Parse(encoded []byte) (*Transaction, error) {
 	if wire.ExceedsFieldLimit((*wire.Transaction)(nil), encoded, maxNestedFieldCount) {
 		return nil, fmt.Errorf("transaction is malformed, or has more than %d operations or keys", MaxKeyReferences)
 	}
-	return parseTransaction(encoded, encoded)
+	t, err := parseTransaction(encoded, encoded)
+	if err == nil && t.hasCall {
+		digest := computeUnboundDigest(t.IdempotencyKey, t.operations)
+		isUnboundCall := func(o *wire.Operation) bool { return o.GetCall() != nil && o.GetCall().Version == 0 }
+		t.UnboundDigest, t.hasUnboundCall = digest[:], slices.ContainsFunc(t.operations, isUnboundCall)
+	}
+	return t, err
 }
 
 // parseTransaction decodes knownFields, which is encoded without the fields that its format ignores.

@@ -40,6 +40,8 @@ type Transaction struct {
 	Encoded        []byte
 	IdempotencyKey []byte
 	Digest         ledger.Hash
+	// UnboundDigest is set for a transaction with calls, since format 2. It covers neither their versions nor their keys.
+	UnboundDigest []byte
 	// Keys are distinct, in order of first use. There may be none.
 	Keys []Key
 	// At most one of these is set. The transaction then has no operations, and is not for Execute.
@@ -52,6 +54,8 @@ type Transaction struct {
 	// references holds the index in Keys of each key that the operations name, in order.
 	references []uint16
 	hasCall    bool
+	// hasUnboundCall is never set in format 1.
+	hasUnboundCall bool
 	// keyIndexes is set only while a transaction with many keys is parsed.
 	keyIndexes *keyTable
 
@@ -70,8 +74,10 @@ func (t *Transaction) findFirstWrite() int {
 	return slices.IndexFunc(t.Keys, func(key Key) bool { return key.IsWritten })
 }
 
-// IsReadOnly reports whether the transaction declares no write and is no approval, and so has no outcome record.
-func (t *Transaction) IsReadOnly() bool { return t.Approval == nil && t.findFirstWrite() < 0 }
+// IsReadOnly reports whether the transaction has no write, approval or unbound call, and so has no outcome record.
+func (t *Transaction) IsReadOnly() bool {
+	return t.Approval == nil && !t.hasUnboundCall && t.findFirstWrite() < 0
+}
 
 // ConcernsAllShards reports whether every shard executes the transaction.
 func (t *Transaction) ConcernsAllShards() bool { return t.Approval != nil || t.Revocation != nil }
@@ -85,13 +91,14 @@ func (t *Transaction) IsMetered() bool { return t.hasCall || t.Approval != nil |
 // Locate returns the shard that replies to the transaction, which is that of
 // its first written key or else of its first key, and whether any of its keys,
 // those of dependencies included, lies on another shard. Without keys it is the
-// shard of the idempotency key.
+// shard of the idempotency key. A transaction with an unbound call spans all shards.
 func (t *Transaction) Locate(shardCount int) (homeShard int, isCrossShard bool) {
 	if t.Query != nil {
 		return int(t.Query.Shard), false
 	}
+	spansAllShards := (t.ConcernsAllShards() || t.hasUnboundCall) && shardCount > 1
 	if len(t.Keys) == 0 {
-		return ledger.ComputeShard(t.IdempotencyKey, shardCount), t.ConcernsAllShards() && shardCount > 1
+		return ledger.ComputeShard(t.IdempotencyKey, shardCount), spansAllShards
 	}
 	homeIndex := max(t.findFirstWrite(), 0)
 	homeShard = t.Keys[homeIndex].ShardHash.GetShard(shardCount)
@@ -100,5 +107,25 @@ func (t *Transaction) Locate(shardCount int) (homeShard int, isCrossShard bool) 
 			return homeShard, true
 		}
 	}
-	return homeShard, false
+	return homeShard, spansAllShards
+}
+
+// ComputeOutcomeShards returns, with one bit per shard, where a transaction that is not read-only stores its outcome
+// record in format 2, and where it checks for an earlier one. It stores one on every shard that it may write, so any order
+// of its operations finds it. Of those it checks the ones whose values it waits for anyway, and its home shard.
+// With an unbound call both are all shards, since another encoding may write any of them.
+func (t *Transaction) ComputeOutcomeShards(shardCount int) (stored, checked uint64) {
+	if t.hasUnboundCall {
+		return 1<<shardCount - 1, 1<<shardCount - 1
+	}
+	homeShard, _ := t.Locate(shardCount)
+	checked = 1 << homeShard
+	for index := range t.Keys {
+		if key := &t.Keys[index]; key.IsOverwritten {
+			stored |= 1 << key.ShardHash.GetShard(shardCount)
+		} else if key.IsWritten {
+			checked |= 1 << key.ShardHash.GetShard(shardCount)
+		}
+	}
+	return stored | checked, checked
 }

@@ -183,16 +183,32 @@ func (l *testLog) executeSerially(draft *submission.Draft, keyEpoch uint32, tran
 		return outcome
 	}
 	if !transaction.IsReadOnly() {
-		outcomeKey := fmt.Sprintf("%v %x", draft.Cluster, transaction.IdempotencyKey)
-		if first := l.outcomes[outcomeKey]; first != nil && ledger.Hash(first.TransactionDigest) == transaction.Digest {
-			return first
-		} else if first != nil {
-			outcome.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED}
+		checkedKeys := []string{fmt.Sprintln(draft.Cluster.Company, shard, string(transaction.IdempotencyKey))}
+		storedKeys := slices.Clone(checkedKeys)
+		for _, key := range transaction.Keys {
+			outcomeKey := fmt.Sprintln(draft.Cluster.Company, key.ShardHash.GetShard(l.Parameters.ShardCount), string(transaction.IdempotencyKey))
+			if key.IsWritten {
+				storedKeys = append(storedKeys, outcomeKey)
+			}
+			if key.IsWritten && !key.IsOverwritten {
+				checkedKeys = append(checkedKeys, outcomeKey)
+			}
+		}
+		for _, outcomeKey := range checkedKeys {
+			if first := l.outcomes[outcomeKey]; first != nil && ledger.Hash(first.TransactionDigest) == transaction.Digest {
+				return first
+			} else if first != nil {
+				outcome.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED}
+			}
+		}
+		if outcome.Result != nil {
 			return outcome
 		}
 		defer func() {
-			if outcome.Result.Reason != wire.Reason_REASON_CONTRACT_UPGRADED {
-				l.outcomes[outcomeKey] = outcome
+			for _, outcomeKey := range storedKeys {
+				if outcome.Result.Reason != wire.Reason_REASON_CONTRACT_UPGRADED {
+					l.outcomes[outcomeKey] = outcome
+				}
 			}
 		}()
 	}

@@ -152,7 +152,9 @@ func (m *poolModel) executeRecord(record *contractRecord) *wire.Result {
 	remaining := m.amounts[source] - call.amount
 	switch {
 	case record.version != m.installed:
-		return refuse(wire.Reason_REASON_CONTRACT_UPGRADED, fmt.Sprintf("version %d of contract pool has been replaced", record.version.number))
+		refusal := refuse(wire.Reason_REASON_CONTRACT_UPGRADED, fmt.Sprintf("version %d of contract pool has been replaced", record.version.number))
+		refusal.Provisional = true
+		return refusal
 	case remaining < -10:
 		return refuse(wire.Reason_REASON_CONTRACT_REFUSED, "short")
 	case call.amount == 0:

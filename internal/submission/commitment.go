@@ -39,7 +39,7 @@ const (
 
 // classifyReply returns the kind of the reply with result in a block of format 2.
 func classifyReply(result *wire.Result) replyKind {
-	if result.GetVerdict() == wire.Verdict_VERDICT_NOT_EXECUTED {
+	if result.GetVerdict() == wire.Verdict_VERDICT_NOT_EXECUTED || result.GetProvisional() {
 		return replyNotFinal
 	}
 	return replyFinal

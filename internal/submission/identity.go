@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -48,6 +50,17 @@ func NewIdentity(suite crypto.Suite, seed []byte, credentials []*wire.SignedCred
 // HasCredential reports whether Seal finds a credential for collection.
 func (i *Identity) HasCredential(collection *ledger.Collection) bool {
 	return slices.ContainsFunc(i.scopes, func(s credentialScope) bool { return s.coversCollection(collection) })
+}
+
+// FindCredential returns the index of the first credential that permits transaction in collection at now, or -1.
+func (i *Identity) FindCredential(collection *ledger.Collection, transaction *contract.Transaction, now time.Time) int {
+	for index, candidate := range i.credentials {
+		if i.scopes[index].coversCollection(collection) && candidate.isValidAt(now.Unix()) &&
+			candidate.permitsTransaction(collection.Supersets, transaction) {
+			return index
+		}
+	}
+	return -1
 }
 
 // selectCredential returns the first credential for collection that permits

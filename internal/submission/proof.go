@@ -142,8 +142,16 @@ func (d *Disclosed) checkFormat1Finality() error {
 		return errors.New("a proof of format 1 must disclose the result or a dependency, to show that the transaction executed")
 	case d.Result.GetVerdict() == wire.Verdict_VERDICT_NOT_EXECUTED:
 		return errors.New("the transaction was not executed")
+	case d.Result.GetReason() == wire.Reason_REASON_CONTRACT_UPGRADED,
+		d.Result.GetReason() == wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED && d.hasCall():
+		return errors.New("the refusal of format 1 is not final: the call may have applied under another contract version")
 	}
 	return nil
+}
+
+func (d *Disclosed) hasCall() bool {
+	transaction, err := contract.ParseFormat1(d.Transaction)
+	return err == nil && transaction.HasCall()
 }
 
 // readParts fills d from the opened parts of proof, which passed checkParts.

@@ -18,6 +18,11 @@ func (f *fixture) advanceAll() {
 	f.ExecuteBlock(require.Value(ledger.ParseSubmission(f.all, sealed.Encoded)))
 }
 
+func (f *fixture) signReply(reply []byte) *wire.Receipts {
+	bundle := &wire.Bundle{Submissions: []*wire.SubmissionReplies{{Replies: [][]byte{reply}}}}
+	return f.SignBundle(f.private.ID, f.newDraft().Cluster, bundle)[0]
+}
+
 func TestRetryGetsOriginalOutcome(t *testing.T) {
 	f := newFixture(t)
 	sealed := f.sealTransactions(buildIncrement("a"), buildIncrement("b"))
@@ -83,21 +88,37 @@ func TestOnlyExecutedTransactionHasValidProof(t *testing.T) {
 	victimKey := require.Value(submission.VerifyProof(f.Directory, executed.BuildProof(withoutResult))).ClientKey
 	impostor := f.newIdentity(rival, &wire.Credential{PublicKey: victimKey})
 	forged := &f.executeAndVerify(require.Value(impostor.Seal(f.session, f.newDraft(buildIncrement("b")))))[0]
-	signReply := func(reply []byte) *wire.Receipts {
-		bundle := &wire.Bundle{Submissions: []*wire.SubmissionReplies{{Replies: [][]byte{reply}}}}
-		return f.SignBundle(f.private.ID, f.newDraft().Cluster, bundle)[0]
-	}
 	conclusive := []submission.Disclosure{{Request: true, Result: true}, {Request: true, Dependencies: f.private.Dependencies}}
 	for _, disclosure := range append(conclusive, withoutResult) {
-		for index, receipt := range []*submission.Receipt{forged.ConvertToFormat1(signReply), forged} {
+		for index, receipt := range []*submission.Receipt{forged.ConvertToFormat1(f.signReply), forged} {
 			if _, err := submission.VerifyProof(f.Directory, receipt.BuildProof(disclosure)); err == nil {
 				t.Errorf("format %d: the proof %+v of an unauthenticated request verified", index+1, disclosure)
 			}
 		}
 	}
 	for _, disclosure := range conclusive {
-		if _, err := submission.VerifyProof(f.Directory, executed.ConvertToFormat1(signReply).BuildProof(disclosure)); err != nil {
+		if _, err := submission.VerifyProof(f.Directory, executed.ConvertToFormat1(f.signReply).BuildProof(disclosure)); err != nil {
 			t.Errorf("format 1: the proof %+v of an executed transaction is invalid: %v", disclosure, err)
+		}
+	}
+}
+
+func TestProvisionalRefusalHasNoValidProof(t *testing.T) {
+	f := newFixture(t)
+	call := &wire.Call{Contract: "c", Version: 1, Function: "pay", Keys: [][]byte{[]byte("counter")}, Written: []bool{true}}
+	sealed := f.sealTransactions(buildTransaction("a", &wire.Operation{Kind: &wire.Operation_Call{Call: call}}))
+	opener, header := f.Openers[f.private.ID], &ledger.Header{Dependencies: f.private.Dependencies}
+	opened := opener.Open(require.Value(ledger.ParseSubmission(f.private, sealed.Encoded)))
+	for _, reason := range []wire.Reason{wire.Reason_REASON_CONTRACT_UPGRADED, wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED} {
+		result := &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: reason, Provisional: true}
+		outcome := &wire.Outcome{Result: result, Position: 1, DependencyPositions: []uint64{0, 0}}
+		message := f.signReply(opener.NewReplySealer(header).SealReply(opened, 0, 1, outcome))
+		refusal := &require.Value(sealed.VerifyReceipts(f.Directory, message))[0]
+		for index, receipt := range []*submission.Receipt{refusal.ConvertToFormat1(f.signReply), refusal} {
+			proof := receipt.BuildProof(submission.Disclosure{Request: true, Result: true})
+			if _, err := submission.VerifyProof(f.Directory, proof); err == nil {
+				t.Errorf("format %d: the proof of a provisional %v verified", index+1, reason)
+			}
 		}
 	}
 }

@@ -28,7 +28,7 @@ const (
 	Verdict_VERDICT_UNSPECIFIED Verdict = 0
 	// Final.
 	Verdict_VERDICT_APPLIED Verdict = 1
-	// Final: no copy of the transaction ever applies.
+	// Unless the result is provisional, final: no copy of the transaction ever applies.
 	Verdict_VERDICT_REFUSED Verdict = 2
 	// This copy did nothing; another one may have applied.
 	Verdict_VERDICT_NOT_EXECUTED Verdict = 3
@@ -97,8 +97,7 @@ const (
 	Reason_REASON_CONTRACT_REFUSED       Reason = 13
 	Reason_REASON_CONTRACT_FAILED        Reason = 14
 	Reason_REASON_CONTRACT_NOT_FOUND     Reason = 15
-	// A call names a replaced version. The refusal is final without an outcome
-	// record, so the same operations can use the idempotency key under the new version.
+	// A call names a replaced version, which is a provisional refusal, or no version, which is a final one.
 	Reason_REASON_CONTRACT_UPGRADED Reason = 16
 	Reason_REASON_CONTRACT_INVALID  Reason = 17
 	Reason_REASON_KEY_PROTECTED     Reason = 18
@@ -295,7 +294,10 @@ type Result struct {
 	// With REASON_RESERVATION_EXCEEDED, the reservation that the result needs.
 	RequiredBytes uint32 `protobuf:"varint,7,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
 	// With REASON_EXPIRED, the block's clock era.
-	ClockEra      uint32 `protobuf:"varint,14,opt,name=clock_era,json=clockEra,proto3" json:"clock_era,omitempty"`
+	ClockEra uint32 `protobuf:"varint,14,opt,name=clock_era,json=clockEra,proto3" json:"clock_era,omitempty"`
+	// Since format 2: the refusal holds only for the contract versions that this copy names. It is not recorded and has
+	// no proof, since the transaction may have executed, or may still, under other versions.
+	Provisional   bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *Result) GetClockEra() uint32 {
 	return 0
 }
 
+func (x *Result) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 // Outcome is what a reply reports. A retry gets the first execution's outcome.
 type Outcome struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -401,6 +410,8 @@ type Outcome struct {
 	// Only in an outcome record of format 2 that has no result: the transaction was applied, emitted
 	// nothing, and returned these data as existing values of its own position.
 	WrittenValues [][]byte `protobuf:"bytes,7,rep,name=written_values,json=writtenValues,proto3" json:"written_values,omitempty"`
+	// Only in an outcome record of format 2, of a transaction with calls: its digest without their versions and keys.
+	UnboundDigest []byte `protobuf:"bytes,8,opt,name=unbound_digest,json=unboundDigest,proto3" json:"unbound_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +491,13 @@ func (x *Outcome) GetReadCollections() []uint64 {
 func (x *Outcome) GetWrittenValues() [][]byte {
 	if x != nil {
 		return x.WrittenValues
+	}
+	return nil
+}
+
+func (x *Outcome) GetUnboundDigest() []byte {
+	if x != nil {
+		return x.UnboundDigest
 	}
 	return nil
 }
@@ -840,7 +858,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"ciphertext\x12\x1b\n" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x05 \x01(\fR\tpublicKey\"\xbc\x02\n" +
+	"public_key\x18\x05 \x01(\fR\tpublicKey\"\xde\x02\n" +
 	"\x06Result\x12,\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x12.cordon.v1.VerdictR\averdict\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.cordon.v1.ReasonR\x06reason\x12'\n" +
@@ -849,7 +867,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x06events\x18\x05 \x03(\v2\x10.cordon.v1.EventR\x06events\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12%\n" +
 	"\x0erequired_bytes\x18\a \x01(\rR\rrequiredBytes\x12\x1b\n" +
-	"\tclock_era\x18\x0e \x01(\rR\bclockEra\"\xb3\x02\n" +
+	"\tclock_era\x18\x0e \x01(\rR\bclockEra\x12 \n" +
+	"\vprovisional\x18\x0f \x01(\bR\vprovisional\"\xda\x02\n" +
 	"\aOutcome\x12-\n" +
 	"\x12transaction_digest\x18\x01 \x01(\fR\x11transactionDigest\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.cordon.v1.ResultR\x06result\x12\x1a\n" +
@@ -857,7 +876,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x14dependency_positions\x18\x04 \x03(\x04R\x13dependencyPositions\x12-\n" +
 	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\x12)\n" +
 	"\x10read_collections\x18\x06 \x03(\x06R\x0freadCollections\x12%\n" +
-	"\x0ewritten_values\x18\a \x03(\fR\rwrittenValues\"\xca\x01\n" +
+	"\x0ewritten_values\x18\a \x03(\fR\rwrittenValues\x12%\n" +
+	"\x0eunbound_digest\x18\b \x01(\fR\runboundDigest\"\xca\x01\n" +
 	"\tReplyBody\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x121\n" +

@@ -32,6 +32,9 @@ func TestContracts(t *testing.T) {
 	t.Run("retry after an upgrade", c.testRetryAfterUpgrade)
 	t.Run("search of replaced versions", c.testSearchAsksEachShardOnce)
 	t.Run("upgrade during that search", c.testUpgradeDuringSearch)
+	t.Run("refusal and rollback", c.testRefusalSurvivesRollback)
+	t.Run("repeat of a revoked client", c.testRepeatOfRevokedClient)
+	t.Run("upgrade that changes the required scope", c.testUpgradeChangesRequiredScope)
 	t.Run("expensive calls", c.testExpensiveCalls)
 	t.Run("reviewed approval", c.testReviewedApproval)
 	// The deployment's methods fail t, so the faults run in no subtest.

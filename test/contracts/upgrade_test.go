@@ -40,11 +40,46 @@ func (c consortium) testUpgradeDuringSearch(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // Every interleaving must pass; this one has the race.
 	approveContract(t, admin, "b", "restored", buildCounter("restored", 1))
 	transaction.IsFirstAttempt = true // No earlier version can have applied it.
-	applied := require.Value(admin.Submit(newContext(t), transaction))
-	requireEqual(t, applied.Status, client.StatusApplied)
+	direct := require.Value(admin.Submit(newContext(t), transaction))
 	result := <-results
 	require.NoError(t, result.Err)
-	if searched := result.Receipt; searched.ID.Position > applied.ID.Position {
-		t.Errorf("the transaction applied at %s, and its other submitter has %s at %s", applied.ID, describeReceipt(searched), searched.ID)
+	requireSameReceipt(t, result.Receipt, direct)
+	if direct.Status != client.StatusApplied {
+		requireEqual(t, direct.Reason, client.ReasonContractUpgraded)
 	}
+}
+
+func requireSameReceipt(t *testing.T, actual, expected *client.Receipt) {
+	t.Helper()
+	requireEqual(t, actual.ID.String()+describeReceipt(actual), expected.ID.String()+describeReceipt(expected))
+}
+
+// buildKeyDeclaration returns a contract whose function run declares keys, and does nothing else.
+func buildKeyDeclaration(keys string) string {
+	return fmt.Sprintf("def run_keys(args): return [%s]\ndef run(ctx, args): return ctx.position\n", keys)
+}
+
+func formatShardWrite(shard int) string {
+	return fmt.Sprintf("write(%q)", findShardKey("declared", shard))
+}
+
+// testRefusalSurvivesRollback removes a function, and restores it with a key on the other shard.
+func (c consortium) testRefusalSurvivesRollback(t *testing.T) {
+	admin, cached, run := c.openClient(t, "b", 0), c.openClient(t, "b", 0), client.Call("rollback", "run", nil)
+	approveContract(t, admin, "b", "rollback", buildKeyDeclaration(formatShardWrite(0)))
+	requireEqual(t, submitOperations(t, cached, "b", "rollback1", run).Status, client.StatusApplied)
+	approveContract(t, admin, "b", "rollback", "# run is suspended\n")
+	refused := submitOperations(t, cached, "b", "rollback2", run)
+	requireEqual(t, refused.Reason, client.ReasonContractUpgraded)
+	requireSameReceipt(t, submitOperations(t, c.openClient(t, "b", 0), "b", "rollback2", run), refused)
+	approveContract(t, admin, "b", "rollback", buildKeyDeclaration(formatShardWrite(1)))
+	for _, submitter := range []*client.Client{cached, c.openClient(t, "b", 0)} {
+		requireSameReceipt(t, submitOperations(t, submitter, "b", "rollback2", run), refused)
+	}
+	requireEqual(t, len(require.Value(cached.GetOutcome(newContext(t), "b", "rollback2")).Executions), 1)
+
+	applied := submitOperations(t, cached, "b", "rollback3", run)
+	approveContract(t, admin, "b", "rollback", buildKeyDeclaration(formatShardWrite(0)+", "+formatShardWrite(1)))
+	repeat := client.Transaction{Collection: "b", IdempotencyKey: "rollback3", Operations: []client.Operation{run}, IsFirstAttempt: true}
+	requireSameReceipt(t, require.Value(c.openClient(t, "b", 0).Submit(newContext(t), repeat)), applied)
 }

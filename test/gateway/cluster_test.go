@@ -149,7 +149,7 @@ func (c *consortium) testExpiredCredential(t *testing.T) {
 	for _, path := range []string{"all/values", "all/contracts", "all/contracts/greeter", "all/feed"} {
 		expired.expect(t, 403, "no_credential...unauthorized", "GET "+path, "")
 	}
-	expired.expect(t, 403, `no_credential..."not_sent"`, "POST all/transactions", `[{"op":"call","key":"greeter","function":"greet","arguments":1}]`)
+	expired.expect(t, 504, `unknown_outcome..."reason":"unauthorized"`, "POST all/transactions", `[{"op":"call","key":"greeter","function":"greet","arguments":1}]`)
 }
 
 func (c *consortium) testContracts(t *testing.T) {

@@ -96,7 +96,7 @@ var mutations = []mutation{
 	disable("Filter enforces the window", "internal/filter/deliveries.go", "!r.directory.IsInWindow(header, r.checkpointLogBytes)"),
 
 	// Execution.
-	disable("Duplicate detection", "internal/executor/apply/transaction.go", "record.Exists"),
+	disable("Duplicate detection", "internal/executor/apply/transaction.go", "len(stored) > 0"),
 	disable("Idempotency key of another transaction", "internal/executor/apply/outcome.go", "!bytes.Equal(outcome.TransactionDigest, t.Body.Digest[:])"),
 	{"Rejected transactions do not execute", "internal/executor/apply/transaction.go", "!t.IsAdmitted()", "t.Rejection == wire.Reason_REASON_MALFORMED"},
 	{
@@ -135,7 +135,7 @@ var mutations = []mutation{
 	disable("Contract: prefix against built-in operations", "internal/contract/execute.go", `e.protector != ""`),
 	{"Contract: frozen globals", "internal/contract/script/program.go", "\tvalue.Freeze()", ""},
 	{"Credential: administers contracts", "internal/submission/credential.go", "c.AdministersContracts && ", ""},
-	{"SDK: searches replaced versions", "client/upgrade.go", "if f.call.isFirstAttempt {", "if true {"},
+	{"SDK: searches replaced versions", "client/upgrade.go", "if c.isFirstAttempt && !f.mayHaveExecuted {", "if true {"},
 
 	// Authorization.
 	disable("Submission expiry", "internal/submission/opened.go", "header.IsExpired(envelope)"),

@@ -181,11 +181,12 @@ func (c *checker) checkOrder(log []execution) {
 }
 
 func (c *checker) replayLog(state *collectionState, log []execution) {
-	// owners holds the request that has an idempotency key on each replying shard.
+	// owners holds the request that has an idempotency key on each shard.
 	owners := map[outcomeKey]map[uint64]*request{}
 	for _, each := range log {
 		r := each.Request
-		key, shard := outcomeKey{r.Credential.getAuthor(), r.IdempotencyKey}, c.layout.computeShard(r.findReplyingKey(state.generation))
+		key := outcomeKey{r.Credential.getAuthor(), r.IdempotencyKey}
+		storedShards, checkedShards := r.listOutcomeShards(c.layout, state.generation)
 		if owners[key] == nil {
 			owners[key] = map[uint64]*request{}
 		}
@@ -196,12 +197,19 @@ func (c *checker) replayLog(state *collectionState, log []execution) {
 		case slices.Contains(slices.Collect(maps.Values(owners[key])), r):
 			c.addViolation(promiseAtMostOnce, "%s follows an execution of its request %+v among %v", each, r.Operations, state.outcomes[key])
 			continue
-		case each.Reason == client.ReasonContractUpgraded && state.findRemovedFunction(r) == each.OperationIndex:
+		case each.Reason == client.ReasonContractUpgraded && state.findRemovedFunction(r) == each.OperationIndex && len(owners[key]) == 0:
+			for shard := range uint64(c.layout.ShardCount) {
+				owners[key][shard] = r
+			}
+			state.outcomes[key] = append(state.outcomes[key], each.call)
 			continue
 		case each.Reason == client.ReasonIdempotencyKeyReused && r.hasOperation("call") && len(owners[key]) > 0:
-			// The copy may name a replaced version, which has another replying shard.
-		case owners[key][shard] == nil:
-			owners[key][shard], state.outcomes[key] = r, append(state.outcomes[key], each.call)
+			// The copy may name a replaced version, which writes other shards.
+		case !slices.ContainsFunc(checkedShards, func(shard uint64) bool { return owners[key][shard] != nil }):
+			for _, shard := range storedShards {
+				owners[key][shard] = r
+			}
+			state.outcomes[key] = append(state.outcomes[key], each.call)
 			expected = c.records.executeCall(each.call)
 		}
 		if !each.isEqual(expected) {

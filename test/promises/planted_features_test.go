@@ -48,7 +48,7 @@ func buildExample() example {
 	second := addCall("second", buildResult("4", 2, 9), buildCall("move", 2))
 	eventOnly := addCall("event only", buildResult("6", 2, 10), buildCall("move", 5))
 	addCall("refused", result{Status: client.StatusRefused, Reason: client.ReasonContractRefused, Message: "4"}, buildCall("move", 7))
-	addCall("removed", result{Status: client.StatusRefused, Reason: client.ReasonContractUpgraded}, buildCall(optionalFunction, 1))
+	removed := addCall("removed", result{Status: client.StatusRefused, Reason: client.ReasonContractUpgraded}, buildCall(optionalFunction, 1))
 	retry := addCall("retry", first.result)
 	retry.Request, retry.Position = first.Request, first.Position
 
@@ -70,7 +70,7 @@ func buildExample() example {
 	addQuery(queryFeed, "", buildChange(first, first.Events, oldStock, oldX), buildChange(second, second.Events, newStock, newX), buildChange(eventOnly, eventOnly.Events))
 	addQuery(queryFeed, "x", buildChange(second, second.Events, newX)).After = 4
 	addQuery(queryOutcome, "first", item{Position: 4, result: first.result})
-	addQuery(queryOutcome, "removed")
+	addQuery(queryOutcome, "removed", item{Position: removed.Position, result: removed.result})
 	// Another Client has no receipts, so through a dependent collection it may read the genesis.
 	stale := addQuery(queryScan, "x")
 	stale.ClientIndex, stale.Via, stale.Positions = 1, "a", []uint64{0}

@@ -154,6 +154,36 @@ func (r *request) findReplyingKey(generation int64) string {
 	return ""
 }
 
+// listOutcomeShards returns the shards that store the outcome of r under a generation of the contract, and those that
+// check for an earlier one: the replying shard, and that of each written key whose earlier value r uses.
+func (r *request) listOutcomeShards(l layout, generation int64) (stored, checked []uint64) {
+	writtenKeys, isLoaded := r.listWrittenKeys(), map[string]bool{}
+	declareKey := func(key string, usesValue bool) {
+		if _, isDeclared := isLoaded[key]; !isDeclared {
+			isLoaded[key] = usesValue
+		}
+	}
+	for _, o := range r.Operations {
+		if o.Kind == "call" {
+			writtenKeys = append(writtenKeys, computeStockKey(o, generation))
+			declareKey(computeStockKey(o, generation), true)
+		}
+		if o.From == "" {
+			declareKey(o.Key, o.Kind != "put" && o.Kind != "delete")
+		}
+		for _, key := range o.To {
+			declareKey(key, o.Kind != "copy")
+		}
+	}
+	checked = []uint64{l.computeShard(r.findReplyingKey(generation))}
+	for _, key := range writtenKeys {
+		if stored = append(stored, l.computeShard(key)); isLoaded[key] {
+			checked = append(checked, l.computeShard(key))
+		}
+	}
+	return stored, checked
+}
+
 // isSendable reports whether the SDK may send r.
 func (r *request) isSendable(l layout) bool {
 	return (r.Credential.Collection == "" || r.Credential.Collection == r.Collection) && !slices.ContainsFunc(r.Operations, func(o operation) bool {
@@ -213,7 +243,7 @@ func (c *call) hasReceipt() bool {
 
 // isRecorded reports whether a receipt is the one that every retry must return.
 func (c *call) isRecorded() bool {
-	return !c.Request.isReadOnly() && c.Reason != client.ReasonIdempotencyKeyReused && c.Reason != client.ReasonContractUpgraded
+	return !c.Request.isReadOnly() && c.Reason != client.ReasonIdempotencyKeyReused
 }
 
 func (c *call) String() string {

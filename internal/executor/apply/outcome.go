@@ -17,7 +17,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// A transaction that may write leaves an outcome record on its home shard, from which its retries are answered.
+// A transaction that may write leaves an outcome record on each shard that it may write, from which its retries are answered.
 // A read-only one leaves a read marker, so that whoever replays its submission gets no further data. Both expire, as
 // expiry.go describes, except for the outcome records of format 1.
 
@@ -28,7 +28,7 @@ var ErrOutsideScope = errors.New("the outcome depends on a collection outside th
 // The result is valid until the next transaction.
 func (r *Run) encodeOutcome(t *plan.Transaction, result *wire.Result) []byte {
 	outcome := &r.outcome
-	outcome.TransactionDigest, outcome.Result = t.Body.Digest[:], result
+	outcome.TransactionDigest, outcome.UnboundDigest, outcome.Result = t.Body.Digest[:], t.Body.UnboundDigest, result
 	if r.environment.IsFormat1 {
 		return wire.Encode(outcome)
 	}
@@ -72,36 +72,45 @@ func (r *Run) convertExpiry(t *plan.Transaction) uint64 {
 
 func (r *Run) setReadMarker(s *sectionRun, t *plan.Transaction) {
 	r.repeatData = records.AppendExpiry(r.repeatData[:0], r.convertExpiry(t))
-	r.setRepeatRecord(s, t, r.repeatData)
+	r.setRepeatRecord(s, t, t.RepeatSlot, r.repeatData)
 }
 
 // setRepeatRecord writes a copy of data as the outcome record or the read marker of t, and reports whether this shard stores it.
-func (r *Run) setRepeatRecord(s *sectionRun, t *plan.Transaction, data []byte) (isStored bool) {
-	key := &s.Keys[t.RepeatSlot]
+func (r *Run) setRepeatRecord(s *sectionRun, t *plan.Transaction, slot int32, data []byte) (isStored bool) {
+	key := &s.Keys[slot]
 	if key.IsShared {
-		s.values[t.RepeatSlot] = &wire.Value{Exists: true, Data: bytes.Clone(data), Position: t.Position}
+		s.values[slot] = &wire.Value{Exists: true, Data: bytes.Clone(data), Position: t.Position}
 	}
 	return r.writeValue(key, &wire.Value{Exists: true, Data: data, Position: t.Position})
 }
 
-// findRepeatRecord returns the record of an earlier copy of t, an absent value if
-// there is none, or nil if that is unknown because of the load budget.
-func (s *sectionRun) findRepeatRecord(t *plan.Transaction) *wire.Value {
-	for _, slot := range t.Format1OutcomeSlots {
-		if record := s.values[slot]; record == nil || record.Exists {
-			return record
-		}
-	}
-	if t.RepeatSlot == plan.NoSlot {
-		return unwrittenValue
-	}
-	return s.values[t.RepeatSlot]
+// repeatRecord is an existing outcome record or read marker, with the format of the block that wrote it.
+type repeatRecord struct {
+	*wire.Value
+	isFormat1 bool
 }
 
-// hasFormat1Outcome reports whether findRepeatRecord returns a record that a block of format 1 wrote.
-func (r *Run) hasFormat1Outcome(s *sectionRun, t *plan.Transaction) bool {
-	isExisting := func(slot int32) bool { return s.values[slot].GetExists() }
-	return r.environment.IsFormat1 || slices.ContainsFunc(t.Format1OutcomeSlots, isExisting)
+// listRepeatRecords returns the records under the idempotency key or the copy ID of t.
+// isComplete is false if the load budget excluded one.
+func (r *Run) listRepeatRecords(s *sectionRun, t *plan.Transaction) (stored []repeatRecord, isComplete bool) {
+	isComplete = true
+	addRecord := func(slot int32, isFormat1 bool) {
+		if value := s.values[slot]; value == nil {
+			isComplete = false
+		} else if value.Exists {
+			stored = append(stored, repeatRecord{value, isFormat1})
+		}
+	}
+	for _, slot := range t.Format1OutcomeSlots {
+		addRecord(slot, true)
+	}
+	if t.RepeatSlot != plan.NoSlot {
+		addRecord(t.RepeatSlot, r.environment.IsFormat1)
+	}
+	for _, slot := range t.CheckedCopySlots {
+		addRecord(slot, false)
+	}
+	return stored, isComplete
 }
 
 // decodeOutcome takes the data and the position of an outcome record, and the format of the block that wrote it.
@@ -124,18 +133,28 @@ func decodeOutcome(data []byte, position uint64, isFormat1 bool) (*wire.Outcome,
 
 // answerRepetition returns a stored result only to the same transaction, whose keys admission has checked against the
 // scope of the present credential.
-func answerRepetition(t *plan.Transaction, stored *wire.Value, isFormat1Record bool) (Answer, error) {
+func (r *Run) answerRepetition(t *plan.Transaction, stored []repeatRecord) (Answer, error) {
 	if t.Body.IsReadOnly() {
 		return buildNotExecuted(t, wire.Reason_REASON_REPLAYED), nil
 	}
-	outcome, err := decodeOutcome(stored.Data, stored.Position, isFormat1Record)
-	if err != nil {
-		return Answer{}, err
+	refusal := buildRefusal(wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED)
+	for _, record := range stored {
+		outcome, err := decodeOutcome(record.Data, record.Position, record.isFormat1)
+		if err != nil {
+			return Answer{}, err
+		}
+		hasOtherDigest := !bytes.Equal(outcome.TransactionDigest, t.Body.Digest[:])
+		hasSameCalls := t.Body.UnboundDigest != nil && bytes.Equal(outcome.UnboundDigest, t.Body.UnboundDigest)
+		// Only the refusal of an unbound call holds for every encoding. Any other proof must name the versions that ran.
+		if !hasOtherDigest || hasSameCalls && outcome.Result.Reason == wire.Reason_REASON_CONTRACT_UPGRADED {
+			return Answer{t, outcome.Result, outcome.Position}, nil
+		}
+		// A record of format 1 has no unbound digest.
+		mayHaveSameCalls := record.isFormat1 && t.Body.UnboundDigest != nil &&
+			!t.Body.HasVersionsOf(r.environment.Registry, record.Position)
+		refusal.Provisional = refusal.Provisional || hasSameCalls || mayHaveSameCalls
 	}
-	if !bytes.Equal(outcome.TransactionDigest, t.Body.Digest[:]) {
-		return Answer{t, buildRefusal(wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED), t.Position}, nil
-	}
-	return Answer{t, outcome.Result, outcome.Position}, nil
+	return Answer{t, refusal, t.Position}, nil
 }
 
 // LoadOutcome returns the outcome that the signer of opened has under idempotencyKey at position, or nil.

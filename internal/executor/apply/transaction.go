@@ -37,10 +37,10 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	if r.state.revocations.isRevoked(t.Opened) {
 		return buildNotExecuted(t, wire.Reason_REASON_UNAUTHORIZED), nil
 	}
-	if record := s.findRepeatRecord(t); record == nil {
+	if stored, isComplete := r.listRepeatRecords(s, t); !isComplete {
 		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
-	} else if record.Exists {
-		return answerRepetition(t, record, r.hasFormat1Outcome(s, t))
+	} else if len(stored) > 0 {
+		return r.answerRepetition(t, stored)
 	}
 	var effect contract.Effect
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
@@ -58,7 +58,7 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		}
 	}
 	switch {
-	case t.RepeatSlot == plan.NoSlot || !contract.IsRecorded(effect.Result):
+	case t.RepeatSlot == plan.NoSlot || !contract.IsRecorded(effect.Result, r.environment.IsFormat1):
 	case t.Body.IsReadOnly():
 		r.setReadMarker(s, t)
 	case !r.applyWrites(s, t, &effect):
@@ -142,8 +142,12 @@ func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.E
 	if effect.Registry != nil {
 		r.applyApproval(t, effect)
 	}
+	for _, slot := range t.OutcomeCopySlots {
+		r.setRepeatRecord(s, t, slot, encodedOutcome)
+	}
+	isHomeShard := r.setRepeatRecord(s, t, t.RepeatSlot, encodedOutcome)
 	// The change feed has the transaction on each shard that it writes, and with events also on its home shard.
-	if isHomeShard := r.setRepeatRecord(s, t, encodedOutcome); hasOwnWrite || isHomeShard && len(effect.Result.Events) > 0 {
+	if hasOwnWrite || isHomeShard && len(effect.Result.Events) > 0 {
 		r.changes.AddTransaction(
 			t.Position,
 			t.Opened.Submission.Envelope.Company,

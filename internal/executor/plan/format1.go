@@ -19,11 +19,13 @@ func (s *Section) declareFormat1Outcomes(t *Transaction) {
 		return
 	}
 	for _, id := range t.Opened.ListFormat1ClientIDs() {
-		slot := s.declareSystemKey(t.getHomeShard(), BuildFormat1OutcomeKey(id, t.Body.IdempotencyKey))
+		name := BuildFormat1OutcomeKey(id, t.Body.IdempotencyKey)
 		if s.isFormat1 {
-			t.RepeatSlot = slot
-		} else {
-			t.Format1OutcomeSlots = append(t.Format1OutcomeSlots, slot)
+			t.RepeatSlot = s.declareSystemKey(t.getHomeShard(), name)
+			continue
+		}
+		for _, shard := range t.checkedShards.ListShards() {
+			t.Format1OutcomeSlots = append(t.Format1OutcomeSlots, s.declareSystemKey(shard, name))
 		}
 	}
 }

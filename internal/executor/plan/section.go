@@ -65,10 +65,16 @@ func (s *Section) declareKeys(b *Block, meteredCount int) {
 	keyCount, systemKeyCount := 0, meteredCount
 	for index := range s.Transactions {
 		if t := &s.Transactions[index]; s.isPlanned(t) {
-			keyCount, systemKeyCount = keyCount+len(t.Body.Keys), systemKeyCount+1
+			t.storedShards, t.checkedShards = 1<<t.getHomeShard(), 1<<t.getHomeShard()
+			if s.IsCross && !s.isFormat1 && !t.Body.IsReadOnly() {
+				stored, checked := t.Body.ComputeOutcomeShards(b.ShardCount)
+				t.storedShards, t.checkedShards = ShardSet(stored), ShardSet(checked)
+			}
+			outcomeCount := bits.OnesCount64(uint64(t.storedShards))
+			keyCount, systemKeyCount = keyCount+len(t.Body.Keys), systemKeyCount+outcomeCount
 			s.EncodedBytes += len(t.Body.Encoded)
 			if b.HasFormat1Outcomes {
-				systemKeyCount += len(t.Opened.ListFormat1ClientIDs())
+				systemKeyCount += outcomeCount * len(t.Opened.ListFormat1ClientIDs())
 			}
 			if t.Body.Approval != nil {
 				systemKeyCount += b.ShardCount
@@ -94,6 +100,7 @@ func (s *Section) declareSystemKeys(b *Block, t *Transaction, meteredCount int) 
 		t.RepeatSlot = s.declareKey(Key{
 			Name: t.repeatKey.getName(), Space: SpaceExpiring, Shard: uint8(t.getHomeShard()), Need: NeedData,
 		})
+		s.declareOutcomeCopies(t)
 	}
 	if s.IsCross && declaresDebt(t, meteredCount) {
 		t.DebtSlot = s.declareSystemKey(locateCrossDebt(t.Opened, b.ShardCount))
@@ -105,6 +112,16 @@ func (s *Section) declareSystemKeys(b *Block, t *Transaction, meteredCount int) 
 		t.FirstMarkerSlot = s.declareSystemKey(0, name[:])
 		for shard := 1; shard < b.ShardCount; shard++ {
 			s.declareSystemKey(shard, name[:])
+		}
+	}
+}
+
+func (s *Section) declareOutcomeCopies(t *Transaction) {
+	for _, shard := range (t.storedShards &^ (1 << t.getHomeShard())).ListShards() {
+		slot := s.declareKey(Key{Name: t.repeatKey.getName(), Space: SpaceExpiring, Shard: uint8(shard)})
+		t.OutcomeCopySlots = append(t.OutcomeCopySlots, slot)
+		if t.checkedShards.HasShard(shard) {
+			s.Keys[slot].Need, t.CheckedCopySlots = NeedData, append(t.CheckedCopySlots, slot)
 		}
 	}
 }

@@ -41,6 +41,9 @@ func (b *Block) findExecutingShards(t *Transaction) ShardSet {
 	if t.RepeatSlot != NoSlot {
 		shards |= readers[t.RepeatSlot]
 	}
+	for _, slot := range t.OutcomeCopySlots {
+		shards |= 1<<keys[slot].Shard | readers[slot]
+	}
 	return shards
 }
 
@@ -51,8 +54,10 @@ func (b *Block) visitSlots(t *Transaction, visit func(slot int32, need Need)) {
 			visit(slot, NeedData)
 		}
 	}
-	for _, slot := range t.Format1OutcomeSlots {
-		visit(slot, NeedData)
+	for _, slots := range [...][]int32{t.Format1OutcomeSlots, t.CheckedCopySlots} {
+		for _, slot := range slots {
+			visit(slot, NeedData)
+		}
 	}
 	if t.FirstMarkerSlot != NoSlot {
 		for shard := range int32(b.ShardCount) {

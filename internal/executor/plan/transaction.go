@@ -31,6 +31,9 @@ type Transaction struct {
 	Slots []int32
 	// Format1OutcomeSlots are the outcome records that the transaction only reads.
 	Format1OutcomeSlots []int32
+	// OutcomeCopySlots are the copies of the outcome record in RepeatSlot that the transaction writes on other
+	// shards. It also reads CheckedCopySlots, which are some of them.
+	OutcomeCopySlots, CheckedCopySlots []int32
 	// Rejection is the reason why the transaction is not admitted, if any.
 	Rejection wire.Reason
 	// RepeatSlot is the outcome record or the read marker that the transaction reads and writes.
@@ -49,6 +52,8 @@ type Transaction struct {
 	IsOutsideSlice bool
 
 	repeatKey *repeatKey
+	// storedShards and checkedShards are the result of contract.Transaction.ComputeOutcomeShards.
+	storedShards, checkedShards ShardSet
 }
 
 // IsAdmitted reports whether t has no Rejection.

@@ -1,0 +1,89 @@
+package executor
+
+import (
+	"fmt"
+	"testing"
+
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func (l *testLog) newKeyedRequest(idempotencyKey string, operations ...*wire.Operation) *request {
+	return l.sealDraft(l.newDraft(maker, buildTransaction(idempotencyKey, operations...)))
+}
+
+func TestReusedKeyIsRefusedOnEveryWrittenShard(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker, supplier)
+	first, second := newAdd(formatKeyOnShard(w, 0, 0), 1), newAdd(formatKeyOnShard(w, 1, 1), 1)
+	firstPut, secondPut := newPut(formatKeyOnShard(w, 0, 2), nil), newPut(formatKeyOnShard(w, 1, 3), nil)
+	for index, pair := range [][2][]*wire.Operation{
+		{{first, second}, {second, first}}, {{first, second}, {second}}, {{second}, {first, second}},
+		{{firstPut, secondPut}, {secondPut, firstPut}},
+	} {
+		key := fmt.Sprint("two blocks ", index)
+		w.requireApplied(key, w.executeBlock(w.all, w.all.newKeyedRequest(key, pair[0]...))[0])
+		reuse := w.executeBlock(w.all, w.all.newKeyedRequest(key, pair[1]...))[0]
+		w.requireResult(key, reuse, wire.Verdict_VERDICT_REFUSED, wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED)
+		key = fmt.Sprint("one block ", index)
+		w.commitBlock(w.all, w.all.newKeyedRequest(key, pair[0]...), w.all.newKeyedRequest(key, pair[1]...))
+	}
+	w.checkAgainstModel()
+}
+
+func TestReusedKeyIsRefusedWithoutCommonShard(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker)
+	w.requireApplied("the first use", w.executeBlock(w.all, w.all.newKeyedRequest("key", newAdd(formatKeyOnShard(w, 0, 0), 1)))[0])
+	var violation error
+	reuse := w.executeBlock(w.all, w.all.newKeyedRequest("key", newAdd(formatKeyOnShard(w, 1, 1), 1)))[0]
+	if reuse.Reason != wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED {
+		violation = fmt.Errorf("a second transaction with the idempotency key has %v", reuse.Verdict)
+	}
+	require.ExpectFailure(t, violation)
+}
+
+func TestCallHasOneFinalOutcomeAcrossUpgrades(t *testing.T) {
+	const applied, upgraded, reused = 0, wire.Reason_REASON_CONTRACT_UPGRADED, wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED
+	w := newWorld(t, getFixture(), 1, maker, supplier)
+	installVersion := func(version int) {
+		w.commitBlock(w.all, w.all.newApproval(maker, version), w.all.newApproval(supplier, version))
+	}
+	// It makes one call on each of two shards. Version 0 is the unbound call.
+	requireOutcome := func(key string, version uint64, expectedReason wire.Reason, isFinal bool) {
+		t.Helper()
+		for shard := range 2 {
+			operation := newSumCall(version, 0, formatKeyOnShard(w, shard, 0), formatKeyOnShard(w, shard, 1))
+			if call := operation.GetCall(); version == 0 {
+				call.Keys, call.Written = nil, nil
+			}
+			r := w.all.newKeyedRequest(fmt.Sprint("{tag}", key, shard), operation)
+			if result := w.executeBlock(w.all, r)[0]; result.Reason != expectedReason || result.Provisional == isFinal {
+				t.Fatalf("%s under version %d has %v, expected %v and isFinal=%t", key, version, result, expectedReason, isFinal)
+			}
+		}
+	}
+	installVersion(1)
+	requireOutcome("paid", 1, applied, true)
+	installVersion(2)
+	requireOutcome("paid", 2, reused, false)
+	requireOutcome("paid", 0, reused, false)
+	requireOutcome("paid", 1, applied, true)
+	requireOutcome("followed", 1, upgraded, false)
+	requireOutcome("followed", 2, applied, true)
+	requireOutcome("rejected", 0, upgraded, true)
+	installVersion(3)
+	requireOutcome("rejected", 3, upgraded, true)
+}
+
+func TestReissuedProfileFindsOutcomeOfRevokedProfile(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker)
+	payment := w.all.newRequest(newAdd(formatKeyOnShard(w, 0, 0), 1))
+	w.requireApplied("the payment", w.executeBlock(w.all, payment)[0])
+	w.requireApplied("the revocation", w.executeBlock(w.all, w.all.newRevocation(maker, maker, w.clientKeys[maker]))[0])
+	retry := w.executeBlock(w.all, w.all.sealDraft(payment.draft))[0]
+	w.requireResult("the revoked profile", retry, wire.Verdict_VERDICT_NOT_EXECUTED, wire.Reason_REASON_UNAUTHORIZED)
+	retry = w.executeBlock(w.all, w.all.sealDraftAs(w.issueIdentity(1, provision.ClientSpec{Name: "client"}), payment.draft))[0]
+	if w.requireApplied("the reissued profile", retry); string(retry.Values[0].Data) != "1" {
+		t.Errorf("the reissued profile got %v, expected the first outcome", retry)
+	}
+}
