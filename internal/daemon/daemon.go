@@ -110,6 +110,9 @@ func newLogHandler(options Options) slog.Handler {
 
 // runWithRecovery runs the node, and starts it again whenever its store turns out to be corrupt.
 func (d *daemon) runWithRecovery(ctx context.Context) error {
+	if err := d.finishRestart(); err != nil {
+		return err
+	}
 	for {
 		err := d.runWithStore(ctx)
 		if !errors.Is(err, kv.ErrCorrupt) {

@@ -96,7 +96,11 @@ type testNode struct {
 }
 
 func provisionNode(t *testing.T, id ledger.NodeID) testNode {
-	n, nodeConfig := testNode{t, t.TempDir()}, transporttest.NewConsortium(t).BuildNodeConfig(t, id)
+	return provisionNodeOf(t, transporttest.NewConsortium(t), id)
+}
+
+func provisionNodeOf(t *testing.T, consortium *transporttest.Consortium, id ledger.NodeID) testNode {
+	n, nodeConfig := testNode{t, t.TempDir()}, consortium.BuildNodeConfig(t, id)
 	nodeConfig.DataDirectory, nodeConfig.AdminSocket = "data", "admin.sock"
 	requireNoError(t, config.SaveNodeConfig(n.getPath("config.json"), nodeConfig))
 	return n
@@ -188,6 +192,16 @@ func TestCorruptStoreIsMovedAside(t *testing.T) {
 			n.stopProcess(n.startProcess(fault))
 			n.expectQuarantineCount(1)
 		})
+	}
+}
+
+func TestCorruptStoreCreatesNoFileInItsSuccessor(t *testing.T) {
+	n := provisionNode(t, maker.Executor(0))
+	n.writeMarker()
+	n.stopProcess(n.startProcess(corruptCompactionFault))
+	n.expectQuarantineCount(1)
+	if _, err := os.Stat(n.getPath("data/" + daemon.LateFileName)); err == nil {
+		t.Error("the new data directory has a file of the corrupt store")
 	}
 }
 

@@ -2,16 +2,31 @@ package daemon
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"time"
 
 	"pinegate.example/cordon/internal/wire"
 )
 
+// LateFileName is a file that the store creates while ReportFatalStorageError logs, like a rotated write-ahead log.
+const LateFileName = "late-file"
+
+type fileCreatingLog struct{ dataDirectory string }
+
+func (l fileCreatingLog) Write(line []byte) (int, error) {
+	if err := os.WriteFile(filepath.Join(l.dataDirectory, LateFileName), nil, 0o600); err != nil {
+		return 0, err
+	}
+	return os.Stderr.Write(line)
+}
+
 // ReportFatalStorageError does what the store of the node with config does when a background operation fails.
 func ReportFatalStorageError(config *wire.NodeConfig, cause error) {
 	// POSIX locks belong to the process, so this takes the lock that Run holds.
 	lockFile, _ := acquireLock(config.DataDirectory)
-	(&daemon{configuration: configuration{config: config}, logger: slog.Default(), lockFile: lockFile}).handleFatalStorageError(cause)
+	logger := slog.New(slog.NewTextHandler(fileCreatingLog{config.DataDirectory}, nil))
+	(&daemon{configuration: configuration{config: config}, logger: logger, lockFile: lockFile}).handleFatalStorageError(cause)
 }
 
 // ScrubImmediately shortens the pauses of every later scrub.

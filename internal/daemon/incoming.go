@@ -32,7 +32,9 @@ func (d *daemon) installIncoming(store kv.Store) error {
 		}
 		if err == nil && ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer {
 			err = orderer.InitializeCollections(store, []ledger.CollectionID{collection.ID})
-		} else if err == nil && len(entries) > 0 {
+		} else if err == nil && len(entries) == 0 {
+			err = d.installEmptyGenesis(records.NewStore(store), collection)
+		} else if err == nil {
 			err = d.installGenesis(records.NewStore(store), collection, path)
 		}
 		if errors.Is(err, records.ErrInvalidArtifact) {
@@ -61,4 +63,17 @@ func (d *daemon) installGenesis(store *records.Store, collection *ledger.Collect
 		return err
 	}
 	return store.InstallGenesisArtifact(artifact)
+}
+
+// installEmptyGenesis does nothing if the collection has imported records. An executor takes a missing genesis for a lost disk.
+func (d *daemon) installEmptyGenesis(store *records.Store, collection *ledger.Collection) error {
+	key, err := keyring.LoadKey(d.config, collection.ID, 0)
+	if err != nil {
+		return err
+	}
+	root, err := records.ComputeGenesisRoot(nil)
+	if err == nil && key.IsGenesisRoot(collection, ledger.NodeID(d.config.Node).Cluster().Shard, root) {
+		_, err = store.InstallGenesisRecords(uint64(collection.ID), nil)
+	}
+	return err
 }

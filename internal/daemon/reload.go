@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -36,6 +37,11 @@ func loadConfiguration(path string) (loaded configuration, err error) {
 // protocol that is a restart. The process keeps its memory and its open store, so it is brief.
 func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[string]http.Handler) error {
 	for ctx.Err() == nil {
+		if store != nil {
+			if err := d.checkStoreOwner(store); err != nil {
+				return fmt.Errorf("%s: %w", d.config.DataDirectory, err)
+			}
+		}
 		if err := d.installIncoming(store); err != nil {
 			return err
 		}
@@ -52,7 +58,7 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 		}()
 		var scrub errgroup.Group
 		err := host.Run(machineContext, d.config, d.directory, d.logger, func(env node.Env) (node.Machine, error) {
-			machine, err := d.newMachine(env, d.config, d.directory, store)
+			machine, err := d.buildMachine(env, store)
 			if err == nil && store != nil {
 				scrub.Go(func() error {
 					defer stopMachine()
@@ -68,6 +74,15 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 		}
 	}
 	return nil
+}
+
+// buildMachine binds a store without an owner only once the machine has accepted its content.
+func (d *daemon) buildMachine(env node.Env, store kv.Store) (node.Machine, error) {
+	machine, err := d.newMachine(env, d.config, d.directory, store)
+	if err == nil && store != nil {
+		err = RecordStoreOwner(store, d.config)
+	}
+	return machine, err
 }
 
 // awaitConfiguration returns the next valid configuration after a SIGHUP, or current once ctx is done.

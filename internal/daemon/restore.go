@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
@@ -41,13 +42,20 @@ func Restore(configPath, archivePath string) error {
 		return err
 	}
 	defer func() { _ = lockFile.Close() }()
+	if _, err := os.Lstat(dataDirectory); err == nil {
+		// The store belongs on the volume that a symbolic link points to.
+		if dataDirectory, err = filepath.EvalSymlinks(dataDirectory); err != nil {
+			return fmt.Errorf("%s must point to an empty directory: %w", c.config.DataDirectory, err)
+		}
+	}
 	if err := os.Remove(dataDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the data directory must be empty, and no mount point; move it aside first: %w", err)
 	}
 	// The store gets its name only when it is complete and has no votes.
 	err = durable.ReplaceDirectory(dataDirectory, func(stagingPath string) error { return c.extractStore(archive, stagingPath) })
 	if err != nil {
-		return fmt.Errorf("restore %s: %w", archivePath, err)
+		// A symbolic link needs its target again.
+		return errors.Join(fmt.Errorf("restore %s: %w", archivePath, err), os.MkdirAll(dataDirectory, 0o700))
 	}
 	return nil
 }
@@ -59,6 +67,9 @@ func (c configuration) extractStore(archive fs.FS, directory string) error {
 	store, err := pebblekv.OpenBackup(directory, selectStoreOptions(c.config))
 	if err != nil {
 		return err
+	}
+	if err := c.checkStoreOwner(store); err != nil {
+		return errors.Join(err, store.Close())
 	}
 	if ledger.NodeID(c.config.Node).Role() == ledger.RoleOrderer {
 		err = orderer.DiscardVotes(store)

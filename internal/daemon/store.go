@@ -25,6 +25,8 @@ const (
 	// maxQuarantineCount keeps a failing disk from filling up with corrupt stores.
 	maxQuarantineCount = 8
 	minRepairInterval  = time.Hour
+	// corruptionVariable passes the cause of a quarantine to the next process image.
+	corruptionVariable = "CORDON_STORE_CORRUPTION"
 )
 
 func (d *daemon) openStore() (*pebblekv.Store, error) {
@@ -58,26 +60,34 @@ func formatTime(instant time.Time) string { return instant.UTC().Format("2006010
 
 // handleFatalStorageError does not return. The store cannot be closed any more,
 // so continuing after corruption takes a new process image, which keeps the
-// process ID and the lock.
+// process ID and the lock. That image quarantines the store, because this one may still create files by their paths.
 func (d *daemon) handleFatalStorageError(err error) {
 	if errors.Is(err, kv.ErrCorrupt) {
-		if err = d.quarantineStore(err); err == nil {
-			err = d.restartProcess()
-		}
+		err = errors.Join(err, d.restartProcess(err))
 	}
 	d.logger.Error("stopping", "cause", err)
 	os.Exit(1)
 }
 
-func (d *daemon) restartProcess() error {
+func (d *daemon) restartProcess(corruption error) error {
 	executable, err := findOwnExecutable()
 	if err == nil {
 		_, err = unix.FcntlInt(d.lockFile.Fd(), unix.F_SETFD, 0) // Clears close-on-exec.
 	}
 	if err == nil {
-		err = syscall.Exec(executable, os.Args, os.Environ()) //nolint:gosec // The process's own arguments.
+		environment := append(os.Environ(), corruptionVariable+"="+corruption.Error())
+		err = syscall.Exec(executable, os.Args, environment) //nolint:gosec // The process's own arguments.
 	}
 	return fmt.Errorf("restart with an empty store: %w", err)
+}
+
+// finishRestart quarantines a store that the previous process image found corrupt.
+func (d *daemon) finishRestart() error {
+	cause, isRestarted := os.LookupEnv(corruptionVariable)
+	if !isRestarted {
+		return nil
+	}
+	return errors.Join(os.Unsetenv(corruptionVariable), d.quarantineStore(errors.New(cause)))
 }
 
 // findOwnExecutable returns a path that, on Linux, survives the deletion or upgrade of the binary.

@@ -53,6 +53,9 @@ func (w *worker) runShardSection(b *plan.Block, parent parentState) (*blockRun, 
 	if b.Header.FirstPosition != parent.position+1 {
 		return nil, fmt.Errorf("block starts at position %d, expected %d", b.Header.FirstPosition, parent.position+1)
 	}
+	if ledger.Hash(b.Header.ParentHash) != parent.headerHash {
+		return nil, fmt.Errorf("block %d has another parent than the executed block %d", b.Header.Height, parent.height)
+	}
 	started, err := parent.applied.RunShardSection(b, parent.unstored)
 	if err != nil {
 		return nil, err

@@ -27,7 +27,14 @@ const (
 )
 
 // logPoint is the end of a block.
-type logPoint struct{ height, position uint64 }
+type logPoint struct {
+	height, position uint64
+	headerHash       ledger.Hash
+}
+
+func getLogPoint(header *ledger.Header) logPoint {
+	return logPoint{header.Height, header.GetLastPosition(), header.Hash}
+}
 
 // executedPoint is the end of an executed block, with the number of releases through it.
 type executedPoint struct {
@@ -67,6 +74,8 @@ type pipeline struct {
 	executed executedPoint
 	// storedCheckpointHeight is the last stable checkpoint that dropReleasedBundles found stored.
 	storedCheckpointHeight uint64
+	// verifiedHeight is that of the last argument of verifyCheckpoint.
+	verifiedHeight uint64
 	// applied belongs to the job for which isExecuting is true.
 	applied *apply.State
 	// unstored holds the blocks after progress and through executed. See storage_queue.go.
@@ -97,6 +106,9 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 	}
 	p.hasGenesis = hasGenesis
 	if p.progress, err = w.loadProgress(root); err != nil {
+		return nil, err
+	}
+	if err := w.checkStoreOrigin(p.progress); err != nil {
 		return nil, err
 	}
 	if err := w.store.RemoveReceivedSnapshots(uint64(w.collection.ID), p.progress.height); err != nil {
@@ -209,10 +221,8 @@ func (p *pipeline) followCheckpoint() {
 	checkpoint := p.inbox.checkpoint
 	switch {
 	case checkpoint.Height == 0, !p.worker.keys.HasEpoch(checkpoint.KeyEpoch):
-	case checkpoint.Height == p.progress.height:
-		if !p.worker.isCheckpointDigest(checkpoint, p.progress.digest) {
-			p.fail(statesync.ErrDiverged)
-		}
+	case checkpoint.Height <= p.progress.height:
+		p.verifyCheckpoint(checkpoint)
 	case checkpoint.Height <= p.executed.height:
 	case p.isStorageWaiting():
 		p.startRecordTransfer(checkpoint)
@@ -327,7 +337,7 @@ func (p *pipeline) finishStep(run *blockRun) {
 	header := run.Block.Header
 	arrivalTime := p.inbox.getArrivalTime(header.Height)
 	p.dropBlocksThrough(header.Height)
-	p.executed = executedPoint{logPoint{header.Height, header.GetLastPosition()}, run.sequence}
+	p.executed = executedPoint{getLogPoint(header), run.sequence}
 	p.queueExecutedBlock(run, arrivalTime)
 }
 

@@ -36,16 +36,24 @@ func (p progress) encode() []byte {
 // loadProgress returns the stored progress, or that of the genesis.
 func (w *worker) loadProgress(genesisRoot records.GenesisRoot) (progress, error) {
 	encoded, found, err := w.store.GetProgress(uint64(w.collection.ID))
+	genesis := ledger.NewGenesisHeader(w.collection)
 	if err != nil || !found {
-		return progress{digest: genesisRoot, generation: w.getGeneration(ledger.NewGenesisHeader(w.collection))}, err
+		return progress{logPoint: getLogPoint(genesis), digest: genesisRoot, generation: w.getGeneration(genesis)}, err
 	}
 	var stored wire.ExecutorProgress
 	if stored.UnmarshalVT(encoded) != nil || len(stored.Digest) != len(ledger.Hash{}) {
 		return progress{}, fmt.Errorf("%w: progress record", kv.ErrCorrupt)
 	}
 	loaded := progress{
-		logPoint: logPoint{stored.Height, stored.Position}, sequence: stored.Sequence, digest: ledger.Hash(stored.Digest),
+		logPoint: logPoint{stored.Height, stored.Position, genesis.Hash}, sequence: stored.Sequence, digest: ledger.Hash(stored.Digest),
 		generation: stored.Generation, logCost: stored.LogCost, scheduleHeight: stored.ScheduleHeight,
+	}
+	if stored.Height > 0 {
+		record, err := w.loadRecordWithoutWrites(stored.Height)
+		if err != nil {
+			return progress{}, err
+		}
+		loaded.headerHash = record.ParsedHeader.Hash
 	}
 	if stored.ScheduleHeight > 0 {
 		record, err := w.loadRecordWithoutWrites(stored.ScheduleHeight)
@@ -74,7 +82,7 @@ func (w *worker) getGeneration(header *ledger.Header) uint32 {
 func (w *worker) getProgress(r *release.Record) progress {
 	header := r.ParsedHeader
 	reached := progress{
-		logPoint: logPoint{header.Height, header.GetLastPosition()},
+		logPoint: getLogPoint(header),
 		sequence: r.Sequence, digest: r.Digest, generation: w.getGeneration(header),
 	}
 	if r.Snapshots != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 
+	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
@@ -20,7 +21,7 @@ func Initialize(path string, nodeConfig *wire.NodeConfig, directory *ledger.Dire
 	switch role := ledger.NodeID(nodeConfig.Node).Role(); {
 	case role == ledger.RoleOrderer:
 		return writeStore(path, pebblekv.LogOptions(), func(store *pebblekv.Store) error {
-			return orderer.InitializeStore(store, directory)
+			return errors.Join(daemon.RecordStoreOwner(store, nodeConfig), orderer.InitializeStore(store, directory))
 		})
 	case role == ledger.RoleExecutor && len(artifacts) > 0:
 		return writeStore(path, pebblekv.RecordOptions(), func(store *pebblekv.Store) error {
@@ -30,8 +31,15 @@ func Initialize(path string, nodeConfig *wire.NodeConfig, directory *ledger.Dire
 					return err
 				}
 			}
-			return nil
+			return daemon.RecordStoreOwner(store, nodeConfig)
 		})
+	case role == ledger.RoleExecutor:
+		for _, collection := range directory.Collections {
+			if err := os.Mkdir(daemon.GetIncomingPath(path, collection.ID), 0o700); err != nil {
+				return err
+			}
+		}
+		return nil
 	default:
 		return nil
 	}

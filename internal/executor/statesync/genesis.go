@@ -1,10 +1,10 @@
 package statesync
 
 import (
-	"errors"
 	"fmt"
 	"math"
 
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
 )
 
@@ -17,7 +17,7 @@ func (r *Replica) LoadGenesisRoot() (root records.GenesisRoot, isComplete bool, 
 	}
 	if isComplete {
 		if !r.isGenesisRoot(root) {
-			return root, false, errors.New("stored genesis does not match the descriptor; the data directory belongs to another cluster or consortium")
+			return root, false, fmt.Errorf("%w: stored genesis does not match the descriptor", kv.ErrForeignStore)
 		}
 		return root, true, nil
 	}

@@ -20,7 +20,7 @@ const (
 )
 
 // ErrDiverged stops an executor whose records do not lead to a stable checkpoint.
-var ErrDiverged = errors.New("stored state differs from the cluster's stable checkpoint; restart with an empty data directory")
+var ErrDiverged = errors.New("stored state differs from the cluster's stable checkpoint; move the data directory aside, keep it, and restart")
 
 // recordSpan is the block records after baseHeight, through lastHeight.
 type recordSpan struct {

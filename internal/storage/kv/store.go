@@ -15,6 +15,8 @@ const LatestVersion uint64 = math.MaxUint64
 var (
 	// ErrCorrupt marks stored data that fails a checksum or cannot be decoded.
 	ErrCorrupt = files.ErrCorrupt
+	// ErrForeignStore marks an intact store that another node, cluster or ledger wrote.
+	ErrForeignStore = errors.New("the store belongs to another node, cluster or ledger")
 	// ErrClosed is returned by every method of a closed store.
 	ErrClosed = errors.New("store is closed")
 	// ErrUnsorted is returned for a table whose entries do not strictly ascend.

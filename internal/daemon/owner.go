@@ -1,0 +1,53 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// ownerKey holds the result of describeStoreOwner. No key of an orderer or an executor starts with its first byte.
+var ownerKey = []byte("Owner")
+
+// describeStoreOwner identifies the nodes that may run on one node's store. The executors of a cluster store the same
+// state, whereas an orderer stores its own votes. The authority key distinguishes ledgers with equal names.
+func describeStoreOwner(nodeConfig *wire.NodeConfig) string {
+	id, company := ledger.NodeID(nodeConfig.Node), &wire.Company{}
+	for _, manifest := range nodeConfig.Directory.Companies {
+		if ledger.CompanyID(manifest.Id) == id.Cluster().Company {
+			company = manifest
+		}
+	}
+	name := id.FormatName(company.Name)
+	if id.Role() == ledger.RoleExecutor {
+		name = fmt.Sprintf("the executors of %s-s%d", company.Name, id.Cluster().Shard)
+	}
+	return fmt.Sprintf("%s under the authority key %x", name, company.AuthorityKey)
+}
+
+// checkStoreOwner returns an error if store belongs to another node, cluster or ledger. Version 0.1.0 recorded no
+// owner, so the blocks are checked too: an orderer's here, and an executor's by executor.New.
+func (c configuration) checkStoreOwner(store kv.Store) error {
+	stored, found, err := store.Get(ownerKey, 0)
+	if expected := describeStoreOwner(c.config); found && string(stored.Value) != expected {
+		return fmt.Errorf("%w: its owner is %.300q, expected %q", kv.ErrForeignStore, stored.Value, expected)
+	}
+	if err == nil && ledger.NodeID(c.config.Node).Role() == ledger.RoleOrderer {
+		err = orderer.CheckStoreOrigin(store, c.directory)
+	}
+	return err
+}
+
+// RecordStoreOwner durably binds store to the node with nodeConfig, unless it has an owner.
+func RecordStoreOwner(store kv.Store, nodeConfig *wire.NodeConfig) error {
+	if _, found, err := store.Get(ownerKey, 0); err != nil || found {
+		return err
+	}
+	var batch kv.Batch
+	batch.Set(ownerKey, 0, []byte(describeStoreOwner(nodeConfig)))
+	return errors.Join(store.Apply(&batch), store.Sync())
+}
