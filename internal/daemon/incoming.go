@@ -67,13 +67,15 @@ func (d *daemon) installGenesis(store *records.Store, collection *ledger.Collect
 
 // installEmptyGenesis does nothing if the collection has imported records. An executor takes a missing genesis for a lost disk.
 func (d *daemon) installEmptyGenesis(store *records.Store, collection *ledger.Collection) error {
-	key, err := keyring.LoadKey(d.config, collection.ID, 0)
-	if err != nil {
-		return err
-	}
 	root, err := records.ComputeGenesisRoot(nil)
-	if err == nil && key.IsGenesisRoot(collection, ledger.NodeID(d.config.Node).Cluster().Shard, root) {
+	if err == nil && d.isGenesisRoot(collection, root) {
 		_, err = store.InstallGenesisRecords(uint64(collection.ID), nil)
 	}
 	return err
+}
+
+// isGenesisRoot returns false without the collection's key, which the machine then reports.
+func (d *daemon) isGenesisRoot(collection *ledger.Collection, root records.GenesisRoot) bool {
+	key, err := keyring.LoadKey(d.config, collection.ID, 0)
+	return err == nil && key.IsGenesisRoot(collection, ledger.NodeID(d.config.Node).Cluster().Shard, root)
 }

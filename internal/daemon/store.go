@@ -13,8 +13,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/migrate"
 	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/records"
@@ -132,7 +134,7 @@ func (d *daemon) discardFile(file records.DamagedFile) (destination string, err 
 
 // quarantineStore replaces the data directory, which is corrupt because of cause, with an empty one.
 func (d *daemon) quarantineStore(cause error) error {
-	destination, err := moveDirectoryAside(d.config.DataDirectory)
+	destination, err := moveDirectoryAside(d.config.DataDirectory, d.salvageFiles)
 	if err != nil {
 		return fmt.Errorf("%w; empty %s to recover from the peers, since moving it failed: %w", cause, d.config.DataDirectory, err)
 	}
@@ -161,17 +163,40 @@ func chooseQuarantinePath(dataDirectory string) (directory, destination string, 
 	return directory, directory + quarantineInfix + formatTime(time.Now()), nil
 }
 
-func moveDirectoryAside(dataDirectory string) (string, error) {
+// salvageFiles creates an executor's store in path, with what its peers may need from the corrupt one.
+func (d *daemon) salvageFiles(path string) error {
+	if ledger.NodeID(d.config.Node).Role() != ledger.RoleExecutor {
+		return nil
+	}
+	store, err := pebblekv.Open(path, pebblekv.RecordOptions())
+	if err != nil {
+		return err
+	}
+	recordStore, source := records.NewStore(store), files.NewDiskDirectory(d.config.DataDirectory)
+	for _, collection := range d.directory.Collections {
+		err = errors.Join(err, recordStore.Salvage(source, uint64(collection.ID), func(root records.GenesisRoot) bool {
+			return d.isGenesisRoot(collection, root)
+		}))
+	}
+	return errors.Join(err, store.Close())
+}
+
+// moveDirectoryAside replaces dataDirectory with one that prepareSuccessor has filled, and returns the new path of the old one.
+func moveDirectoryAside(dataDirectory string, prepareSuccessor func(path string) error) (string, error) {
 	directory, destination, err := chooseQuarantinePath(dataDirectory)
 	if err != nil {
 		return "", err
 	}
+	if err := os.RemoveAll(durable.GetStagingPath(directory)); err != nil {
+		return "", err
+	}
+	successor, err := durable.StageDirectory(directory, prepareSuccessor)
+	if err != nil {
+		return "", err
+	}
 	if err := os.Rename(directory, destination); err != nil {
-		return "", err
+		return "", errors.Join(err, os.RemoveAll(successor.StagingPath))
 	}
-	if err := os.Mkdir(directory, 0o700); err != nil {
-		return "", err
-	}
-	// Without this sync, a power loss could bring the old store back after votes from the new one.
-	return destination, durable.SyncPath(filepath.Dir(directory))
+	// Without the sync in Commit, a power loss could bring the old store back after votes from the new one.
+	return destination, successor.Commit()
 }

@@ -6,23 +6,18 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/executor/statesync"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
 )
 
-func (w *world) getPrivatePipeline(id ledger.NodeID) *pipeline {
-	return w.network.FindHost(id).GetMachine().(*Executor).pipelinesByID[w.private.collection.ID]
-}
-
 // The private collection has no imported records, so its genesis root is the same everywhere.
 func TestBlocksOfAnotherClusterOrDescriptorAreRefused(t *testing.T) {
 	w, id := newWorld(t, getCheckpointFixture(), 1, maker), getExecutorID(0, 0)
 	w.commitRandomBlocks(20)
 	w.waitUntilIdle()
-	p := w.getPrivatePipeline(id)
+	p := w.findPipeline(id, w.private)
 	for name, changeIdentity := range map[string]func(*worker){
 		"shard":   func(other *worker) { other.cluster.Shard = 1 },
 		"company": func(other *worker) { other.cluster.Company = supplier },
@@ -54,7 +49,7 @@ func TestBlockWithAnotherParentIsNotExecuted(t *testing.T) {
 
 func TestDivergenceIsDetectedAfterPassingTheCheckpoint(t *testing.T) {
 	w, id := newWorld(t, getCheckpointFixture(), 1, maker), getExecutorID(0, 0)
-	p := w.getPrivatePipeline(id)
+	p := w.findPipeline(id, w.private)
 	p.progress.digest[0]++
 	var withheld *wire.StableCheckpoint
 	w.network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {

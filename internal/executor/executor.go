@@ -91,7 +91,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 func (e *Executor) Start() {
 	for _, p := range e.pipelines {
 		p.outbox.Start()
-		p.readiness.RequestHeights()
+		p.readiness.Start(p.progress.scheduleHeight)
 		p.advance()
 	}
 }
@@ -111,6 +111,7 @@ func (e *Executor) HandleLinkUp(peer ledger.NodeID) {
 	for _, p := range e.pipelines {
 		p.outbox.HandleLinkUp(peer)
 		p.exchange.HandleLinkUp(peer)
+		p.readiness.GetHolders().HandleLinkEvent(peer)
 	}
 }
 
@@ -118,12 +119,13 @@ func (e *Executor) HandleLinkUp(peer ledger.NodeID) {
 func (e *Executor) HandleLinkDown(peer ledger.NodeID) {
 	for _, p := range e.pipelines {
 		p.replica.HandleLinkDown(peer)
+		p.readiness.GetHolders().HandleLinkEvent(peer)
 	}
 }
 
 // GetStatus implements node.Machine. The executor is ready once every collection
 // has its genesis and history, runs no state transfer, and has caught up with the filters
-// and, after a start with an empty disk, with its peers.
+// and its peers. It stays ready while g of them hold its checkpoints.
 func (e *Executor) GetStatus() node.Status {
 	status := node.Status{Ready: true}
 	for _, p := range e.pipelines {

@@ -55,10 +55,30 @@ func (p *pipeline) dropReleasedBundles() {
 		return
 	}
 	p.storedCheckpointHeight = height
+	p.readiness.GetHolders().AdvanceHeight(height)
 	if previousHeight > 0 {
 		// If that block is in a history gap, the next checkpoint does the work.
 		p.runRepeatableJob(func() error { return p.worker.dropStateBefore(previousHeight) }, func(uint64) {})
 	}
+}
+
+// dropSalvage deletes the segments that a repair has kept, once the store has all of their blocks again.
+func (p *pipeline) dropSalvage() {
+	height := p.storedCheckpointHeight
+	if height <= p.salvageHeight || !p.hasWholeHistory() {
+		return
+	}
+	p.salvageHeight = height
+	var isUnfinished bool
+	p.runJob(func() (err error) {
+		isUnfinished, err = p.worker.store.DropSalvagedSegment(uint64(p.worker.collection.ID), height)
+		return err
+	}, func() {
+		if isUnfinished && p.salvageHeight == height {
+			p.salvageHeight = 0
+			p.dropSalvage()
+		}
+	})
 }
 
 // dropStateBefore deletes the bundles, snapshots and expired records that neither the checkpoint at height nor a later block needs.

@@ -74,8 +74,8 @@ type pipeline struct {
 	executed executedPoint
 	// storedCheckpointHeight is the last stable checkpoint that dropReleasedBundles found stored.
 	storedCheckpointHeight uint64
-	// verifiedHeight is that of the last argument of verifyCheckpoint.
-	verifiedHeight uint64
+	// The last checkpoints that verifyCheckpoint and dropSalvage have handled.
+	verifiedHeight, salvageHeight uint64
 	// applied belongs to the job for which isExecuting is true.
 	applied *apply.State
 	// unstored holds the blocks after progress and through executed. See storage_queue.go.
@@ -209,6 +209,7 @@ func (p *pipeline) advance() {
 		p.readiness.Advance(p.progress.height)
 	}
 	p.dropReleasedBundles()
+	p.dropSalvage()
 	p.maintainer.startIfNeeded()
 }
 
@@ -360,7 +361,8 @@ func (p *pipeline) publishProgress(reached progress) {
 }
 
 func (p *pipeline) isReady() bool {
-	return p.hasWholeHistory() && !p.replica.IsFetching() && p.readiness.IsReady() && p.inbox.isCaughtUp(p.progress.height)
+	return p.hasWholeHistory() && !p.replica.IsFetching() && p.readiness.IsReady() && p.inbox.isCaughtUp(p.progress.height) &&
+		p.readiness.GetHolders().IsConfirmed()
 }
 
 // describeWait returns CollectionStatus.WaitingFor.
@@ -395,6 +397,8 @@ func (p *pipeline) describeWait() string {
 		return fmt.Sprintf("a filter to deliver or rule out block %d", p.progress.height+1)
 	case !p.readiness.IsReady():
 		return "the heights of the cluster's other executors"
+	case !p.readiness.GetHolders().IsConfirmed():
+		return "the cluster's other executors to confirm that they hold its checkpoint"
 	}
 	return ""
 }

@@ -94,6 +94,7 @@ func (s *recordSink) CommitRecords() error {
 }
 
 func (p *pipeline) handleHeightReport(from ledger.NodeID, report *wire.HeightReport) {
+	p.readiness.GetHolders().RecordAnswer(from, report.GetNonce(), report.GetHeight())
 	if !p.readiness.IsAwaiting(from) {
 		return
 	}

@@ -30,6 +30,7 @@ type catchUp struct {
 	// The requests to both carry the round nonce of checkpoints.
 	heights     *catchup.Tracker
 	checkpoints *catchup.RoundTracker
+	holders     *catchup.HolderTracker
 	// isFinished means that the log has caught up in this run, as a follower or in
 	// an earlier epoch. It had then committed finishedHeight.
 	isFinished     bool
@@ -47,6 +48,7 @@ func newCatchUp(log *collectionLog) *catchUp {
 	c := &catchUp{log: log, backoff: timing.Backoff{Initial: minCatchUpPeriod, Max: maxCatchUpPeriod}}
 	c.timer = log.env.NewTimer(c.sendRequests)
 	c.checkpoints = catchup.NewRoundTracker(log.clusterPeers, c.isCheckpointQuorum, catchup.DrawRequestNonce(log.env))
+	c.holders = catchup.NewHolderTracker(log.env, log.clusterPeers, log.directory.OrdererFaults, c.sendRequest)
 	c.resetHeights()
 	return c
 }
@@ -154,22 +156,22 @@ func (c *catchUp) listPending() (sources []ledger.NodeID) {
 	return sources
 }
 
-func (c *catchUp) sendRequest(sources ...ledger.NodeID) {
-	request := &wire.CatchUpRequest{Nonce: c.checkpoints.GetRoundNonce()}
+func (c *catchUp) sendRequest(nonce uint64, sources ...ledger.NodeID) {
+	request := &wire.CatchUpRequest{Nonce: nonce}
 	c.log.send(&wire.Message{Body: &wire.Message_CatchUpRequest{CatchUpRequest: request}}, sources...)
 }
 
 func (c *catchUp) sendRequests() {
 	c.advanceCheckpoint()
 	if sources := c.listPending(); len(sources) > 0 {
-		c.sendRequest(sources...)
+		c.sendRequest(c.checkpoints.GetRoundNonce(), sources...)
 		c.timer.Reset(c.backoff.GetNextDelay())
 	}
 }
 
 func (c *catchUp) handleLinkUp(peer ledger.NodeID) {
 	if c.timer.IsRunning() && slices.Contains(c.listPending(), peer) {
-		c.sendRequest(peer)
+		c.sendRequest(c.checkpoints.GetRoundNonce(), peer)
 	}
 }
 
@@ -191,6 +193,7 @@ func (c *catchUp) handleRequest(from ledger.NodeID, request *wire.CatchUpRequest
 }
 
 func (c *catchUp) handleAnswer(from ledger.NodeID, answer *wire.CatchUpAnswer) error {
+	c.holders.RecordAnswer(from, answer.GetNonce(), answer.GetHeldCheckpointHeight())
 	if answer.GetNonce() != c.checkpoints.GetRoundNonce() {
 		return nil // It answers a request from before this start or round.
 	}

@@ -77,6 +77,7 @@ func (l *collectionLog) loadCheckpoints() error {
 
 // startCheckpoints applies the stored checkpoint, and repeats the stored vote.
 func (l *collectionLog) startCheckpoints() {
+	l.catchUp.holders.Start(l.checkpoints.GetStable().Height)
 	l.handleStableCheckpoint(l.checkpoints.GetStable())
 	stored := &wire.StableCheckpoint{}
 	found, err := l.store.readOptional(keyCheckpointVote, stored)
@@ -90,5 +91,6 @@ func (l *collectionLog) startCheckpoints() {
 
 func (l *collectionLog) handleStableCheckpoint(stable ledger.Checkpoint) {
 	l.intake.NoteCheckpoint(stable.Height)
+	l.catchUp.holders.AdvanceHeight(stable.Height)
 	l.firewall.setCheckpoint(stable)
 }

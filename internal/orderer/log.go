@@ -186,6 +186,7 @@ func (l *collectionLog) handleLinkUp(peer ledger.NodeID) {
 	l.checkpoints.HandleLinkUp(peer)
 	l.offer.handleLinkUp(peer)
 	l.catchUp.handleLinkUp(peer)
+	l.catchUp.holders.HandleLinkEvent(peer)
 	l.deliverer.HandleLinkUp(peer)
 	for _, epoch := range l.pastEpochs {
 		if epoch.archive != nil {
@@ -200,6 +201,7 @@ func (l *collectionLog) handleLinkUp(peer ledger.NodeID) {
 
 func (l *collectionLog) handleLinkDown(peer ledger.NodeID) {
 	l.checkpoints.DiscardVotes(peer)
+	l.catchUp.holders.HandleLinkEvent(peer)
 	l.deliverer.HandleLinkDown(peer)
 	if l.voter != nil {
 		l.voter.replica.HandleLinkDown(peer)

@@ -30,9 +30,12 @@ const (
 // A disk that has state may be an old copy, so its executor asks too. An old
 // copy is itself one of the g faults, so after a timeout g peers suffice to include
 // an honest one. No executor is ready below a checkpoint that a peer has proved.
+//
+// Those peers need not include a holder, so each holder also needs the confirmation of catchup.HolderTracker.
 type Readiness struct {
 	scope   scope
 	answers *catchup.RoundTracker
+	holders *catchup.HolderTracker
 	timer   node.Timer
 	// periodCount counts the request periods.
 	periodCount int
@@ -65,7 +68,22 @@ func (s *Service) NewReadiness(collection *ledger.Collection, handleTimeout func
 	}
 	sources := slices.Sorted(slices.Values(s.peers))
 	r.answers = catchup.NewRoundTracker(sources, catchup.RequireCount(peerCount), catchup.DrawRequestNonce(s.env))
+	r.holders = catchup.NewHolderTracker(s.env, sources, s.directory.ExecutorFaults, r.sendRequest)
 	return r, err
+}
+
+// Start takes the last stored block that is a checkpoint, whether or not it is stable.
+func (r *Readiness) Start(checkpointHeight uint64) {
+	r.RequestHeights()
+	r.holders.Start(checkpointHeight)
+}
+
+// GetHolders returns the tracker of the peers that hold this executor's checkpoint.
+func (r *Readiness) GetHolders() *catchup.HolderTracker { return r.holders }
+
+func (r *Readiness) sendRequest(nonce uint64, peers ...ledger.NodeID) {
+	body := &wire.ExecutorMessage_HeightRequest{HeightRequest: &wire.HeightRequest{Nonce: nonce}}
+	r.scope.sendMessage(&wire.ExecutorMessage{Body: body}, peers...)
 }
 
 // RequestHeights asks the peers that have not yet answered from an intact disk, and repeats that periodically.
@@ -73,8 +91,7 @@ func (r *Readiness) RequestHeights() {
 	if !r.isActive {
 		return
 	}
-	body := &wire.ExecutorMessage_HeightRequest{HeightRequest: &wire.HeightRequest{Nonce: r.answers.GetRoundNonce()}}
-	r.scope.sendMessage(&wire.ExecutorMessage{Body: body}, r.answers.ListPending(math.MaxUint64)...)
+	r.sendRequest(r.answers.GetRoundNonce(), r.answers.ListPending(math.MaxUint64)...)
 	r.timer.Reset(heightRequestPeriod)
 }
 

@@ -102,7 +102,8 @@ func (t *recordTransfer) handlePage(from ledger.NodeID, page *wire.RecordPage) {
 		actual.GetOffset() != expected.Offset || actual.GetLowestHeight() != expected.LowestHeight {
 		return
 	}
-	if err := t.checkPage(page); err != nil {
+	isShort, err := t.checkPage(page)
+	if err != nil {
 		source.rejectPeer(from, err)
 		return
 	}
@@ -121,25 +122,31 @@ func (t *recordTransfer) handlePage(from ledger.NodeID, page *wire.RecordPage) {
 		if t.pages = append(t.pages, receivedPage{from, complete}); len(t.pages) == 1 {
 			t.storeFirstPage()
 		}
-		// A change discards partial, which is now at most one page.
-		source.replaceSlowPeer()
+		if isShort {
+			source.skipPeer(from)
+		} else {
+			// A change discards partial, which is now at most one page.
+			source.replaceSlowPeer()
+		}
 	}
 	t.requestPage()
 }
 
-// checkPage requires full pages, so that a peer cannot
-// avoid the timeout by sending a few bytes at a time.
-func (t *recordTransfer) checkPage(page *wire.RecordPage) error {
+// checkPage requires full pages, so that a peer cannot avoid the timeout by sending a few bytes at a time. Only a
+// peer that lacks the next record sends a short page, which ends its turn.
+func (t *recordTransfer) checkPage(page *wire.RecordPage) (isShort bool, err error) {
 	byteCount := 0
 	for _, fragment := range page.Fragments {
 		byteCount += len(fragment)
 	}
 	fragmentCount, remainingCount := uint64(len(page.Fragments)), t.requestHeight-t.span.baseHeight
 	isFinal := fragmentCount == remainingCount && !page.Truncated
-	if fragmentCount > remainingCount || byteCount > pageBytes || byteCount < pageBytes && !isFinal || len(t.partial) > apply.MaxRecordBytes {
-		return fmt.Errorf("page at block %d, offset %d has %d fragments of %d bytes", t.requestHeight, len(t.partial), fragmentCount, byteCount)
+	isShort = byteCount < pageBytes && !isFinal
+	if fragmentCount > remainingCount || byteCount > pageBytes || isShort && (page.Truncated || fragmentCount == 0) ||
+		len(t.partial) > apply.MaxRecordBytes {
+		return false, fmt.Errorf("page at block %d, offset %d has %d fragments of %d bytes", t.requestHeight, len(t.partial), fragmentCount, byteCount)
 	}
-	return nil
+	return isShort, nil
 }
 
 func (t *recordTransfer) storeFirstPage() {

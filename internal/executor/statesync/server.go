@@ -134,8 +134,12 @@ func (q *requestQueue) loadRecordPage(request *wire.RecordRequest) (_ *wire.Exec
 	for height := request.Height; height >= max(request.LowestHeight, 1) && remainingBytes > 0; height-- {
 		record, readBytes, err := q.loadRecord(height)
 		costBytes += recordCostBytes + readBytes
-		if err != nil || offset >= uint64(len(record)) {
+		isMissing := offset >= uint64(len(record))
+		if err != nil || isMissing && len(page.Fragments) == 0 {
 			return nil, costBytes, err
+		}
+		if isMissing {
+			break // Another peer may have this record, and lack the ones in the page.
 		}
 		end := min(offset+remainingBytes, uint64(len(record)))
 		page.Fragments, page.Truncated = append(page.Fragments, record[offset:end]), end < uint64(len(record))
@@ -153,9 +157,12 @@ func (q *requestQueue) loadRecord(height uint64) (encoded []byte, readBytes int,
 		q.server.lastTruncated = cachedRecord{}
 		return cached.encoded, 0, nil
 	}
-	encoded, _, err = q.store.GetBlock(q.getID(), height)
-	if errors.Is(err, records.ErrHistoryMissing) {
-		return nil, 0, nil
+	encoded, found, err := q.store.GetBlock(q.getID(), height)
+	if !found && (err == nil || errors.Is(err, records.ErrHistoryMissing)) {
+		encoded, err = q.store.GetSalvagedBlock(q.getID(), height)
+	}
+	if errors.Is(err, records.ErrSalvageUnscanned) {
+		return nil, 0, errUnfinished
 	}
 	return encoded, len(encoded), err
 }

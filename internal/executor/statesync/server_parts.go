@@ -27,9 +27,11 @@ func (q *requestQueue) loadStatePart(height uint64, part uint32) (_ *wire.Execut
 	answer, keyCount := &wire.StatePart{Part: part, Height: height}, 0
 	switch {
 	case height == genesisHeight && part == chunkListPart:
-		answer.Data, err = q.store.GetChunkList(q.getID())
+		answer.Data, err = q.store.GetIncompleteChunkList(q.getID())
 	case height == genesisHeight:
-		answer.Data, err = q.store.ReadChunk(q.getID(), int(part)-1)
+		if answer.Data, err = q.store.ReadChunk(q.getID(), int(part)-1); errors.Is(err, records.ErrNoGenesis) {
+			answer.Data, err = q.store.ReadChunkOfIncompleteGenesis(q.getID(), int(part)-1)
+		}
 	case part == chunkListPart:
 		answer.Data, err = q.store.GetSnapshotChunkList(q.getID(), height)
 		// Each hash is an entry of the kv.Store, which costs about as much as one key for each of its bytes.

@@ -141,12 +141,17 @@ type logEntry struct {
 	start, dataStart int
 }
 
+// findWritesStart returns the offset in the payload of the writes that precede an entry of namespaceWrites.
+func (e *logEntry) findWritesStart() int {
+	length, _ := binary.Uvarint(e.Data)
+	return e.start - int(min(length, uint64(e.start)))
+}
+
 // appendReference appends the reference of an entry of payload, which begins at payloadOffset in the log.
 func (e *logEntry) appendReference(buffer []byte, payloadOffset int64, payload []byte) []byte {
 	namespace, data, dataStart := Namespace(e.Namespace), e.Data, e.dataStart
 	if namespace == namespaceWrites {
-		length, _ := binary.Uvarint(data)
-		dataStart = e.start - int(min(length, uint64(e.start)))
+		dataStart = e.findWritesStart()
 		data = payload[dataStart:e.start]
 	}
 	switch {

@@ -48,6 +48,7 @@ type collection struct {
 	log, bundles *segmentedLog
 	indexSeries  fileSeries
 	view         atomic.Pointer[view]
+	salvage      salvage
 
 	// writeMutex orders the modifications of the logs and of view.
 	writeMutex sync.Mutex
@@ -80,6 +81,10 @@ func openCollection(s *Store, id uint64) (c *collection, err error) {
 		return nil, err
 	}
 	if c.bundles, err = openLog(c.directory, newFileSeries(kindBundles, id), s.limits.getBundleSegmentBytes()); err != nil {
+		return nil, err
+	}
+	c.salvage.segments = map[string]*salvagedSegment{}
+	if c.salvage.names, err = c.directory.List(string(newFileSeries(kindSalvagedValues, id))); err != nil {
 		return nil, err
 	}
 	var v view

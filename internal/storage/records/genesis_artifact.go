@@ -108,19 +108,28 @@ func decodeManifest(data []byte) (*GenesisArtifact, error) {
 // hard-links the tables where it can, and does not read them again. Installing
 // the same genesis again does nothing; installing another returns ErrGenesisMismatch.
 func (s *Store) InstallGenesisArtifact(artifact *GenesisArtifact) error {
-	list := artifact.manifest.ChunkList
-	if complete, err := s.beginGenesis(artifact.Collection, artifact.Root, list); err != nil || complete {
+	err := s.installGenesisTables(artifact.Collection, artifact.Root, artifact.manifest.ChunkList, artifact.manifest.Bounds, artifact.copyTable)
+	if err != nil {
+		return fmt.Errorf("install genesis from %s: %w", artifact.directory, err)
+	}
+	return nil
+}
+
+func (s *Store) installGenesisTables(
+	collection uint64, root GenesisRoot, list ChunkList, allBounds []chunkBounds, copyTable func(destination files.Directory, firstChunk int) error,
+) error {
+	if complete, err := s.beginGenesis(collection, root, list); err != nil || complete {
 		return err
 	}
 	for firstChunk := 0; firstChunk < list.GetChunkCount(); firstChunk += chunksPerTable {
-		if err := artifact.copyTable(s.backend.GetFiles(), firstChunk); err != nil {
-			return fmt.Errorf("install genesis from %s: %w", artifact.directory, err)
+		if err := copyTable(s.backend.GetFiles(), firstChunk); err != nil {
+			return err
 		}
 	}
-	if err := s.putChunkBounds(artifact.Collection, 0, artifact.manifest.Bounds); err != nil {
+	if err := s.putChunkBounds(collection, 0, allBounds); err != nil {
 		return err
 	}
-	return s.completeGenesis(artifact.Collection, artifact.Root, list)
+	return s.completeGenesis(collection, root, list)
 }
 
 func (a *GenesisArtifact) copyTable(destination files.Directory, firstChunk int) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/table"
 )
 
 var (
@@ -65,7 +66,15 @@ func (s *Store) ReadChunk(collection uint64, index int) ([]byte, error) {
 	if index < 0 || index >= list.GetChunkCount() {
 		return nil, fmt.Errorf("%w: index %d, chunk count %d", ErrChunkIndex, index, list.GetChunkCount())
 	}
-	encodedBounds, _, err := s.getMetadata(buildChunkBoundsKey(collection, index))
+	c, err := s.getCollection(collection)
+	if err != nil {
+		return nil, err
+	}
+	return s.readChunkFrom(c.view.Load().genesis, buildChunkBoundsKey(collection, index), list, index)
+}
+
+func (s *Store) readChunkFrom(tables table.Run, boundsKey []byte, list ChunkList, index int) ([]byte, error) {
+	encodedBounds, _, err := s.getMetadata(boundsKey)
 	if err != nil {
 		return nil, err
 	}
@@ -73,11 +82,7 @@ func (s *Store) ReadChunk(collection uint64, index int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := s.getCollection(collection)
-	if err != nil {
-		return nil, err
-	}
-	chunk, iterator := make([]byte, 0, targetChunkBytes+4096), c.view.Load().genesis.NewIterator()
+	chunk, iterator := make([]byte, 0, targetChunkBytes+4096), tables.NewIterator()
 	for entry := iterator.Seek(bounds.First, 0); entry != nil && len(chunk) <= MaxChunkBytes; entry = iterator.Next() {
 		record, isValid := decodeGenesisEntry(entry)
 		if !isValid || bytes.Compare(entry.Key, bounds.Last) > 0 {
@@ -160,5 +165,8 @@ func (s *Store) completeGenesis(collection uint64, root GenesisRoot, list ChunkL
 			return err
 		}
 	}
-	return s.setMetadata(buildMetadataKey(metadataGenesisRoot, collection), root[:])
+	if err := s.setMetadata(buildMetadataKey(metadataGenesisRoot, collection), root[:]); err != nil {
+		return err
+	}
+	return s.removeSalvagedTables(collection)
 }

@@ -48,17 +48,7 @@ func (a *GenesisArtifact) readChunks(firstChunk int, visit func(chunk []byte)) e
 		visit(chunk)
 		return nil
 	}}
-	var encoder recordEncoder
-	err := a.readTable(firstChunk, func(entry *kv.Entry) error {
-		record, isValid := decodeGenesisEntry(entry)
-		if !isValid {
-			return errOtherRecords
-		}
-		return chunker.addRecord(encoder.encodeRecord(record.Namespace, record.Key, record.Value))
-	})
-	if err == nil {
-		err = chunker.flushChunk()
-	}
+	err := chunker.addTable(func(visit func(*kv.Entry) error) error { return a.readTable(firstChunk, visit) })
 	if err == nil && index != endIndex {
 		err = errOtherRecords
 	}
@@ -68,11 +58,32 @@ func (a *GenesisArtifact) readChunks(firstChunk int, visit func(chunk []byte)) e
 	return nil
 }
 
+// addTable adds the entries that readTable visits. A table ends with a chunk.
+func (c *chunker) addTable(readTable func(visit func(*kv.Entry) error) error) error {
+	var encoder recordEncoder
+	err := readTable(func(entry *kv.Entry) error {
+		record, isValid := decodeGenesisEntry(entry)
+		if !isValid {
+			return errOtherRecords
+		}
+		return c.addRecord(encoder.encodeRecord(record.Namespace, record.Key, record.Value))
+	})
+	if err != nil {
+		return err
+	}
+	return c.flushChunk()
+}
+
 func (a *GenesisArtifact) readTable(firstChunk int, visit func(*kv.Entry) error) error {
 	if a.manifest.Format == format1ManifestFormat {
 		return a.readFormat1Table(firstChunk, visit)
 	}
-	file, err := files.NewDiskDirectory(a.directory).Open(formatGenesisTableName(a.Collection, firstChunk))
+	return visitTable(files.NewDiskDirectory(a.directory), formatGenesisTableName(a.Collection, firstChunk), visit)
+}
+
+// visitTable verifies a table, and visits its entries.
+func visitTable(directory files.Directory, name string, visit func(*kv.Entry) error) error {
+	file, err := directory.Open(name)
 	if err != nil {
 		return err
 	}

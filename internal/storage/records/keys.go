@@ -48,6 +48,8 @@ func encodeNumber(number uint64) []byte { return binary.BigEndian.AppendUint64(n
 const (
 	// metadataChunkBounds is followed by a chunk's index, and holds its first and last key once its table is synced.
 	metadataChunkBounds = 'C'
+	// metadataSalvagedBounds is metadataChunkBounds for the chunks of a salvaged table.
+	metadataSalvagedBounds = 'D'
 	// metadataChunkList is written before any chunk of the genesis.
 	metadataChunkList = 'L'
 	// metadataGenesisRoot is present once the genesis is complete.
@@ -83,6 +85,8 @@ const (
 	kindIndex    = "index"
 	kindBundles  = "bundles"
 	kindSnapshot = "snapshot"
+	// These kinds hold what a repair has discarded. See salvage.go.
+	kindSalvagedValues, kindSalvagedGenesis = "salvagedvalues", "salvagedgenesis"
 )
 
 // fileSeries is the common prefix of the names of a collection's numbered files of one kind.

@@ -39,7 +39,7 @@ func parseFileName(name string) (file DamagedFile, isValid bool) {
 
 // Discard makes backend independent of the file, while no Store uses backend. The next Store builds a
 // discarded index again from the value log. After the loss of any other file, the collection is that of an
-// old disk, and recovers the rest from its peers.
+// old disk, and recovers the rest from its peers. It keeps the discarded files as salvage until then.
 //
 // The kv.Store changes first and atomically, so a crash leaves at worst the same damage to be found again.
 func (f DamagedFile) Discard(backend kv.Store) error {
@@ -51,6 +51,9 @@ func (f DamagedFile) Discard(backend kv.Store) error {
 	switch f.kind {
 	case kindGenesis:
 		firstChunk := int(f.number) * chunksPerTable
+		if err := store.salvageGenesisTable(f.collection, firstChunk, &batch); err != nil {
+			return err
+		}
 		batch.Delete(buildMetadataKey(metadataGenesisRoot, f.collection), 0)
 		batch.DeleteRange(buildChunkBoundsKey(f.collection, firstChunk), buildChunkBoundsKey(f.collection, firstChunk+chunksPerTable))
 	case kindIndex:
@@ -85,8 +88,12 @@ func (f DamagedFile) discardLogEnd(store *Store, batch *kv.Batch) error {
 	logEnd := f.selectLogEnd(history, names)
 	batch.Delete(buildMetadataKey(metadataManifest, f.collection), 0)
 	batch.Set(buildMetadataKey(metadataSyncedEnd, f.collection), 0, encodeNumber(logEnd))
+	names = slices.DeleteFunc(names, func(name string) bool { return name < series.formatName(logEnd) })
+	if err := salvageSegments(directory, directory, f.collection, names); err != nil {
+		return err
+	}
 	err = store.commitMetadata(batch)
-	for index := len(names) - 1; err == nil && index >= 0 && names[index] >= series.formatName(logEnd); index-- {
+	for index := len(names) - 1; err == nil && index >= 0; index-- {
 		err = directory.Remove(names[index])
 	}
 	if err != nil {

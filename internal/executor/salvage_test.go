@@ -1,0 +1,72 @@
+package executor
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/storage/records"
+)
+
+// damageAndRepair stops an executor, and overwrites 512 bytes at percent of the first file of a kind in the collection
+// "all". It then repairs the store as the daemon does.
+func (w *world) damageAndRepair(id ledger.NodeID, kind string, percent int) {
+	w.network.FindHost(id).Crash()
+	directory := w.stores[id].GetFiles()
+	name := require.Value(directory.List(fmt.Sprintf("%s-%016x", kind, uint64(w.all.collection.ID))))[0]
+	original := require.Value(directory.Open(name))
+	content := make([]byte, original.GetSize())
+	require.NoError(w.t, original.ReadAt(content, 0))
+	for index := range 512 {
+		content[len(content)*percent/100+index] ^= 0x55
+	}
+	damaged := require.Value(directory.Create(name))
+	file, _ := records.FindDamagedFile(files.NewCorruptionError(name, "damaged by the test"))
+	require.NoError(w.t, errors.Join(damaged.Append(content), damaged.Sync(), file.Discard(w.stores[id])))
+}
+
+// checkRecoveryOfFirstShard restarts the executors of shard 0, the last one with an empty disk.
+func (w *world) checkRecoveryOfFirstShard() {
+	w.stores[getExecutorID(0, 2)] = memorykv.New()
+	for index := range 3 {
+		w.network.FindHost(getExecutorID(0, index)).Restart()
+	}
+	w.waitUntilIdle()
+	w.commitRandomBlocks(40)
+	w.checkAgainstModel()
+	for id, store := range w.stores {
+		if names := require.Value(store.GetFiles().List("salvaged")); len(names) > 0 {
+			w.t.Fatalf("%s still has %v after its recovery", id, names)
+		}
+	}
+}
+
+func TestTwoDamagedStoresAndOneEmptyDiskLoseNothing(t *testing.T) {
+	for _, kind := range []string{"values", "genesis"} {
+		t.Run(kind, func(t *testing.T) {
+			w := newWorld(t, getCheckpointFixture(), 1, maker)
+			w.commitRandomBlocks(120)
+			w.waitUntilIdle()
+			w.damageAndRepair(getExecutorID(0, 0), kind, 0)
+			w.damageAndRepair(getExecutorID(0, 1), kind, 70)
+			w.checkRecoveryOfFirstShard()
+		})
+	}
+}
+
+func TestFilesOfQuarantinedStoreRestoreTheCluster(t *testing.T) {
+	w, id := newWorld(t, getCheckpointFixture(), 1, maker), getExecutorID(0, 0)
+	w.commitRandomBlocks(120)
+	w.waitUntilIdle()
+	successor := memorykv.New()
+	for _, log := range []*testLog{w.all, w.private} {
+		isGenesisRoot := w.findPipeline(id, log).worker.isGenesisRoot
+		require.NoError(t, records.NewStore(successor).Salvage(w.stores[id].GetFiles(), uint64(log.collection.ID), isGenesisRoot))
+	}
+	w.stores[id], w.stores[getExecutorID(0, 1)] = successor, memorykv.New()
+	w.checkRecoveryOfFirstShard()
+}

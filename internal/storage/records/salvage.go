@@ -1,0 +1,176 @@
+package records
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"pinegate.example/cordon/internal/storage/files"
+)
+
+// A repair takes far more out of the value log than the damaged bytes, and the peers may have lost those blocks too.
+// It therefore keeps the removed segments as salvage, whose intact block records are still served to the peers. Nothing
+// else reads them, and a peer verifies each record against the stable checkpoint.
+
+// ErrSalvageUnscanned means that GetSalvagedBlock has scanned one more segment, and must be called again.
+var ErrSalvageUnscanned = errors.New("a salvaged segment has not been scanned yet")
+
+// salvageReadBytes is how much of a segment an unreadable sector costs.
+const salvageReadBytes = 16 << 10
+
+// salvage is the index of a collection's salvaged segments.
+type salvage struct {
+	mutex sync.Mutex
+	// names is ascending, and segments holds the scanned ones.
+	names    []string
+	segments map[string]*salvagedSegment
+}
+
+type salvagedSegment struct {
+	file files.File
+	// frameOffsets has the frame of each intact block, by height.
+	frameOffsets map[uint64]int64
+	maxHeight    uint64
+}
+
+// salvageSegments adds the named segments of a value log in source to the collection's salvage in destination.
+func salvageSegments(destination, source files.Directory, collection uint64, names []string) error {
+	series := newFileSeries(kindSalvagedValues, collection)
+	existingNames, err := destination.List(string(series))
+	var last DamagedFile
+	if len(existingNames) > 0 {
+		last, _ = parseFileName(existingNames[len(existingNames)-1])
+	}
+	for index := 0; err == nil && index < len(names); index++ {
+		err = files.Import(destination, series.formatName(last.number+1+uint64(index)), source, names[index])
+	}
+	return err
+}
+
+// decodeBlockFrame returns the block record in the payload of a frame, or nil if there is none.
+func decodeBlockFrame(payload []byte) (height uint64, record []byte) {
+	var writes, recordWithoutWrites []byte
+	err := visitLogEntries(payload, func(entry *logEntry) error {
+		if namespace := Namespace(entry.Namespace); namespace == namespaceWrites {
+			writes = payload[entry.findWritesStart():entry.start]
+		} else if namespace == namespaceBlock && len(entry.Key) == 8 {
+			height, recordWithoutWrites = binary.BigEndian.Uint64(entry.Key), entry.Data
+		}
+		return nil
+	})
+	if err != nil || height == 0 {
+		return 0, nil
+	}
+	return height, AppendRecord(nil, recordWithoutWrites, writes)
+}
+
+// scanSalvagedSegment finds every intact frame of file, also after a damaged one whose length is unknown.
+func scanSalvagedSegment(file files.File) *salvagedSegment {
+	content := make([]byte, file.GetSize())
+	for offset := 0; offset < len(content); offset += salvageReadBytes {
+		// The frames in an unreadable part fail their checksums.
+		_ = file.ReadAt(content[offset:min(offset+salvageReadBytes, len(content))], int64(offset))
+	}
+	scanned := &salvagedSegment{file: file, frameOffsets: map[uint64]int64{}}
+	for offset := 0; offset+files.FrameHeaderBytes < len(content); offset++ {
+		start := offset + files.FrameHeaderBytes
+		end := start + int(binary.LittleEndian.Uint32(content[offset:]))
+		if end > len(content) || content[start] != writesTag {
+			continue
+		}
+		// Decoding rules out a wrong offset sooner than the checksum does.
+		height, record := decodeBlockFrame(content[start:end])
+		if record == nil {
+			continue
+		}
+		if _, err := files.DecodeFrame(file, content[offset:end], int64(offset)); err == nil {
+			scanned.frameOffsets[height], scanned.maxHeight = int64(offset), max(scanned.maxHeight, height)
+			offset = end - 1
+		}
+	}
+	return scanned
+}
+
+// visitSalvage visits the salvaged segments, newest first, until visit returns false. It scans at most one of them,
+// and returns ErrSalvageUnscanned at a second one that needs it.
+func (s *Store) visitSalvage(collection uint64, visit func(*salvagedSegment) bool) error {
+	c, err := s.getCollection(collection)
+	if err != nil {
+		return err
+	}
+	c.salvage.mutex.Lock()
+	defer c.salvage.mutex.Unlock()
+	hasScanned := false
+	for _, name := range slices.Backward(c.salvage.names) {
+		if c.salvage.segments[name] == nil {
+			if hasScanned {
+				return ErrSalvageUnscanned
+			}
+			file, err := c.directory.Open(name)
+			if errors.Is(err, files.ErrCorrupt) {
+				continue // An operator has deleted it.
+			} else if err != nil {
+				return fmt.Errorf("open %s: %w", name, err)
+			}
+			c.salvage.segments[name], hasScanned = scanSalvagedSegment(file), true
+		}
+		if !visit(c.salvage.segments[name]) {
+			break
+		}
+	}
+	return nil
+}
+
+// GetSalvagedBlock returns an unverified block record that a repair has discarded, or nil.
+func (s *Store) GetSalvagedBlock(collection, height uint64) (record []byte, err error) {
+	err = s.visitSalvage(collection, func(segment *salvagedSegment) bool {
+		if offset, found := segment.frameOffsets[height]; found {
+			// Further damage only makes the record unavailable.
+			_, _ = files.ScanFrames(segment.file, offset, func(_ int64, payload []byte) bool {
+				_, record = decodeBlockFrame(payload)
+				return false
+			})
+		}
+		return record == nil
+	})
+	return record, err
+}
+
+// DropSalvagedSegment deletes one salvaged segment whose blocks are all at or before height, and reports whether another
+// call may delete one. The collection must have synced every block through height.
+func (s *Store) DropSalvagedSegment(collection, height uint64) (isUnfinished bool, err error) {
+	var removalError error
+	err = s.visitSalvage(collection, func(segment *salvagedSegment) bool {
+		if isUnfinished = segment.maxHeight <= height; isUnfinished {
+			c, name := s.findCollection(collection), segment.file.GetName()
+			c.salvage.names = slices.DeleteFunc(c.salvage.names, func(other string) bool { return other == name })
+			delete(c.salvage.segments, name)
+			removalError = c.directory.Remove(name)
+		}
+		return !isUnfinished
+	})
+	if errors.Is(err, ErrSalvageUnscanned) {
+		return true, nil
+	}
+	return isUnfinished, errors.Join(err, removalError)
+}
+
+// Salvage adds to an empty store what the files of a corrupt one, in source, hold of a collection: the block records as
+// salvage, and the genesis if it is intact and isGenesisRoot accepts it. The collection is then recovering.
+func (s *Store) Salvage(source files.Directory, collection uint64, isGenesisRoot func(GenesisRoot) bool) error {
+	if err := s.setMetadata(buildMetadataKey(metadataRecovering, collection), nil); err != nil {
+		return err
+	}
+	for _, kind := range [...]string{kindSalvagedValues, kindValues} {
+		names, err := source.List(string(newFileSeries(kind, collection)))
+		if err == nil {
+			err = salvageSegments(s.backend.GetFiles(), source, collection, names)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.salvageGenesis(source, collection, isGenesisRoot)
+}
