@@ -65,7 +65,7 @@ func (p *pipeline) dropReleasedBundles() {
 // dropSalvage deletes the segments that a repair has kept, once the store has all of their blocks again.
 func (p *pipeline) dropSalvage() {
 	height := p.storedCheckpointHeight
-	if height <= p.salvageHeight || !p.hasWholeHistory() {
+	if height <= p.salvageHeight || !p.hasWholeHistory() || !p.worker.store.HadSalvage(uint64(p.worker.collection.ID)) {
 		return
 	}
 	p.salvageHeight = height

@@ -87,6 +87,7 @@ func openCollection(s *Store, id uint64) (c *collection, err error) {
 	if c.salvage.names, err = c.directory.List(string(newFileSeries(kindSalvagedValues, id))); err != nil {
 		return nil, err
 	}
+	c.salvage.existed = len(c.salvage.names) > 0
 	var v view
 	if v.genesis, v.hasGenesis, err = s.openCompleteGenesis(id); err != nil {
 		return nil, err

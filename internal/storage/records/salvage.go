@@ -22,7 +22,9 @@ const salvageReadBytes = 16 << 10
 
 // salvage is the index of a collection's salvaged segments.
 type salvage struct {
-	mutex sync.Mutex
+	// existed is set when the collection opens.
+	existed bool
+	mutex   sync.Mutex
 	// names is ascending, and segments holds the scanned ones.
 	names    []string
 	segments map[string]*salvagedSegment
@@ -121,6 +123,11 @@ func (s *Store) visitSalvage(collection uint64, visit func(*salvagedSegment) boo
 		}
 	}
 	return nil
+}
+
+// HadSalvage reports whether an open collection had salvaged segments when it opened. It does not block.
+func (s *Store) HadSalvage(collection uint64) bool {
+	return s.findCollection(collection).salvage.existed
 }
 
 // GetSalvagedBlock returns an unverified block record that a repair has discarded, or nil.
