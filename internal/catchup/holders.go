@@ -8,8 +8,12 @@ import (
 	"pinegate.example/cordon/internal/node"
 )
 
-// confirmationTimeout is how long a running node stays ready without its peers' confirmation, and the period of its requests.
-const confirmationTimeout = 500 * time.Millisecond
+// A running node stays ready for maxUnconfirmedPeriods without its peers' confirmation, so that a peer
+// that reaches a checkpoint a moment later is asked again in time.
+const (
+	confirmationPeriod    = 125 * time.Millisecond
+	maxUnconfirmedPeriods = 4
+)
 
 // HolderTracker withholds readiness from a node whose disk may have the only honest copy of a checkpoint.
 //
@@ -24,10 +28,11 @@ type HolderTracker struct {
 	timer         node.Timer
 	// nonce changes with each connection, so that no answer from a replaced disk counts.
 	nonce uint64
-	// height is that of this node's checkpoint, and heldHeights has the peers' answers.
-	height      uint64
-	heldHeights map[ledger.NodeID]uint64
-	isOverdue   bool
+	// latestHeight is that of this node's checkpoint. height follows it after each confirmation, so that it is no moving target.
+	height, latestHeight uint64
+	heldHeights          map[ledger.NodeID]uint64
+	// periodCount counts the periods without a confirmation.
+	periodCount int
 }
 
 // NewHolderTracker returns a tracker that needs the confirmation of requiredCount peers, and asks with sendRequest.
@@ -39,7 +44,7 @@ func NewHolderTracker(
 		nonce: DrawRequestNonce(env), heldHeights: map[ledger.NodeID]uint64{},
 	}
 	t.timer = env.NewTimer(func() {
-		t.isOverdue = true
+		t.periodCount++
 		t.requestConfirmations()
 	})
 	return t
@@ -47,22 +52,20 @@ func NewHolderTracker(
 
 // Start takes the height of the stored checkpoint, or 0.
 func (t *HolderTracker) Start(height uint64) {
-	t.height, t.isOverdue = height, true
+	t.height, t.latestHeight, t.periodCount = height, height, maxUnconfirmedPeriods
 	t.requestConfirmations()
 }
 
 // AdvanceHeight takes the height of a checkpoint that this node holds, and ignores any but a later one.
 func (t *HolderTracker) AdvanceHeight(height uint64) {
-	if height > t.height {
-		t.height = height
-		t.requestConfirmations()
-	}
+	t.latestHeight = max(t.latestHeight, height)
+	t.finishIfConfirmed()
 }
 
 // HandleLinkEvent runs when a connection to peer begins or ends. The peer may then have another disk.
 func (t *HolderTracker) HandleLinkEvent(peer ledger.NodeID) {
 	if slices.Contains(t.peers, peer) {
-		t.nonce++
+		t.nonce, t.height = t.nonce+1, t.latestHeight
 		delete(t.heldHeights, peer)
 		t.requestConfirmations()
 	}
@@ -77,7 +80,7 @@ func (t *HolderTracker) RecordAnswer(peer ledger.NodeID, nonce, heldHeight uint6
 }
 
 // IsConfirmed reports whether enough peers hold this node's checkpoint, or did until a moment ago.
-func (t *HolderTracker) IsConfirmed() bool { return !t.isOverdue }
+func (t *HolderTracker) IsConfirmed() bool { return t.periodCount < maxUnconfirmedPeriods }
 
 func (t *HolderTracker) listPending() []ledger.NodeID {
 	return slices.DeleteFunc(slices.Clone(t.peers), func(peer ledger.NodeID) bool { return t.heldHeights[peer] >= t.height })
@@ -85,8 +88,12 @@ func (t *HolderTracker) listPending() []ledger.NodeID {
 
 func (t *HolderTracker) finishIfConfirmed() (isConfirmed bool) {
 	if isConfirmed = len(t.peers)-len(t.listPending()) >= t.requiredCount; isConfirmed {
-		t.isOverdue = false
+		t.periodCount = 0
 		t.timer.Stop()
+		if t.height < t.latestHeight {
+			t.height = t.latestHeight
+			t.timer.Reset(confirmationPeriod)
+		}
 	}
 	return isConfirmed
 }
@@ -94,6 +101,6 @@ func (t *HolderTracker) finishIfConfirmed() (isConfirmed bool) {
 func (t *HolderTracker) requestConfirmations() {
 	if !t.finishIfConfirmed() {
 		t.sendRequest(t.nonce, t.listPending()...)
-		node.StartTimer(t.timer, confirmationTimeout)
+		node.StartTimer(t.timer, confirmationPeriod)
 	}
 }
