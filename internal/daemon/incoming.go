@@ -30,11 +30,13 @@ func (d *daemon) installIncoming(store kv.Store) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if err == nil && ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer {
+		switch {
+		case err != nil:
+		case ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer:
 			err = orderer.InitializeCollections(store, []ledger.CollectionID{collection.ID})
-		} else if err == nil && len(entries) == 0 {
+		case len(entries) == 0:
 			err = d.installEmptyGenesis(records.NewStore(store), collection)
-		} else if err == nil {
+		default:
 			err = d.installGenesis(records.NewStore(store), collection, path)
 		}
 		if errors.Is(err, records.ErrInvalidArtifact) {
