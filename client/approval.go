@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,10 @@ type reviewedApproval struct {
 	client   *Client
 	target   *collectionState
 	approved Contract
+	// needsReview is false if the source protects no prefix, or the collection has no other member.
+	needsReview bool
+	// basePosition is wire.Approval.BasePosition.
+	basePosition uint64
 }
 
 func (a reviewedApproval) submitStep(ctx context.Context, body *wire.Transaction, next continuation) (*Receipt, error) {
@@ -39,18 +44,26 @@ func (a reviewedApproval) submitStep(ctx context.Context, body *wire.Transaction
 	return next.continueAfter(ctx, receipt, err)
 }
 
-// submitApproval returns the receipt of the last of its transactions.
+// submitApproval returns the receipt of the last of its transactions. The first one only obtains a.basePosition.
 func (a reviewedApproval) submitApproval(ctx context.Context) (*Receipt, error) {
-	if a.approved.ReviewedPosition == nil {
-		return a.submitStep(ctx, &wire.Transaction{Inspection: &wire.Inspection{}}, a.submitAsOfReceipt)
-	}
-	tentative := &wire.Approval{Contract: a.approved.Name, Source: a.approved.Source, Tentative: true}
-	return a.submitStep(ctx, &wire.Transaction{Approval: tentative}, a.confirmApproval)
+	return a.submitStep(ctx, &wire.Transaction{Inspection: &wire.Inspection{}}, a.submitAsOfReceipt)
 }
 
 func (a reviewedApproval) submitAsOfReceipt(ctx context.Context, receipt *Receipt) (*Receipt, error) {
-	a.approved.ReviewedPosition = &receipt.ID.Position
-	return a.submitApproval(ctx)
+	a.basePosition = receipt.ID.Position
+	a.approved.ReviewedPosition = cmp.Or(a.approved.ReviewedPosition, &receipt.ID.Position)
+	body := a.buildBody()
+	if !a.needsReview {
+		return a.submitStep(ctx, body, nil)
+	}
+	body.Approval.Tentative = true
+	return a.submitStep(ctx, body, a.confirmApproval)
+}
+
+func (a reviewedApproval) buildBody() *wire.Transaction {
+	return &wire.Transaction{
+		Approval: &wire.Approval{Contract: a.approved.Name, Source: a.approved.Source, BasePosition: a.basePosition},
+	}
 }
 
 // confirmApproval takes the receipt of the tentative approval.
@@ -74,8 +87,9 @@ func (a reviewedApproval) confirmApproval(ctx context.Context, receipt *Receipt)
 		}
 	}
 	// The executors refuse any other position than that of the tentative approval.
-	confirmation := &wire.Approval{Contract: a.approved.Name, Source: a.approved.Source, ReviewedPosition: &reviewedPosition}
-	return a.submitStep(ctx, &wire.Transaction{Approval: confirmation}, nil)
+	confirmation := a.buildBody()
+	confirmation.Approval.ReviewedPosition = &reviewedPosition
+	return a.submitStep(ctx, confirmation, nil)
 }
 
 // decodeContractEntry takes the receipt of an approval that applied.

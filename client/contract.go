@@ -130,27 +130,24 @@ func (e *RefusedError) Error() string {
 // in place of its earlier approval. The approval that completes the members' installs it.
 // The credential must administer contracts. An approval also covers the records that the source
 // newly protects: a write to one of them after c.ReviewedPosition makes it refused, or later outdated.
+// It is also refused if, after the start of this call, another source is installed or a later call of the company
+// approves one. An approval with an unknown outcome therefore never undoes a later one that has applied.
 // The error is a *NotSentError, an *UnknownError or a *RefusedError.
 func (c *Client) ApproveContract(ctx context.Context, collection string, approved Contract) (*Approval, error) {
 	target, err := c.findTarget(collection)
 	if err != nil {
 		return nil, &NotSentError{Cause: err}
 	}
-	if err := script.CheckSourceText(approved.Name, approved.Source); err != nil {
+	if err := cmp.Or(contract.CheckName(approved.Name), script.CheckSourceText(approved.Name, approved.Source)); err != nil {
 		return nil, &NotSentError{Cause: fmt.Errorf("%w: %w", ErrInvalid, err)}
 	}
 	program, failure := contract.Compile(approved.Name, approved.Source, &script.Budget{Steps: script.MaxSteps})
 	if failure != nil {
 		return nil, &NotSentError{Cause: fmt.Errorf("%w: %w", ErrInvalid, failure)}
 	}
-	var receipt *Receipt
-	if len(program.ProtectedPrefixes) > 0 && len(target.Committee) > 1 {
-		approved.Source = bytes.Clone(approved.Source) // Resolve may use it after this call has returned.
-		receipt, err = reviewedApproval{c, target, approved}.submitApproval(ctx)
-	} else {
-		body := &wire.Transaction{Approval: &wire.Approval{Contract: approved.Name, Source: approved.Source}}
-		receipt, err = c.submitBody(ctx, target, body)
-	}
+	approved.Source = bytes.Clone(approved.Source) // Resolve may use it after this call has returned.
+	needsReview := len(program.ProtectedPrefixes) > 0 && len(target.Committee) > 1
+	receipt, err := reviewedApproval{client: c, target: target, approved: approved, needsReview: needsReview}.submitApproval(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ const (
 type Effect struct {
 	Result *wire.Result
 	Writes []Write
-	// Registry, for the later positions, and SystemRecords are set by an approval that applies.
+	// Registry, for the later positions, and SystemRecords are set by an approval that applies and is not superseded.
 	Registry      *Registry
 	SystemRecords []SystemRecord
 }
@@ -65,6 +65,11 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		contracts = slices.Insert(contracts, index, &wire.ContractEntry{Name: name})
 	}
 	digest := sha256.Sum256(source)
+	base := &wire.ApprovalBase{Company: env.Caller.Company, Contract: name}
+	base.Position = min(cmp.Or(t.Approval.BasePosition, env.Position), env.Position)
+	if !env.IsFormat1 && r.isSuperseded(contracts[index], base) {
+		return Effect{Result: answerSupersededApproval(contracts[index], base, digest[:])}
+	}
 	approval := &wire.PendingApproval{Company: env.Caller.Company, SourceDigest: digest[:]}
 	entry := addApproval(contracts[index], approval)
 	if !env.IsFormat1 {
@@ -89,6 +94,9 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 
 	next := new(*r)
 	next.manifest = &wire.ContractManifest{Contracts: contracts}
+	if !env.IsFormat1 {
+		next.manifest.ApprovalBases = recordApprovalBase(r.manifest.ApprovalBases, base, isUnanimous)
+	}
 	next.encodedManifest, next.proposed = wire.Encode(next.manifest), indexProposedPrefixes(next.manifest)
 	switch {
 	case len(contracts) > MaxContractCount:
@@ -103,21 +111,31 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		next.installContract(name, installedContract{GetInstalledVersion(entry).Number, program})
 	}
 	return Effect{
-		Result:        &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{{Exists: true, Data: wire.Encode(entry)}}},
+		Result:        buildApprovalResult(entry),
 		Registry:      next,
 		SystemRecords: []SystemRecord{{[]byte{manifestTag}, next.encodedManifest}, {buildSourceKey(digest[:]), source}},
 	}
+}
+
+func buildApprovalResult(entry *wire.ContractEntry) *wire.Result {
+	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{{Exists: true, Data: wire.Encode(entry)}}}
+}
+
+var emptySourceDigest = sha256.Sum256(nil)
+
+// getInstalledDigest returns the digest of the empty source before the first version.
+func getInstalledDigest(entry *wire.ContractEntry) []byte {
+	if version := GetInstalledVersion(entry); version != nil {
+		return version.SourceDigest
+	}
+	return emptySourceDigest[:]
 }
 
 // addApproval returns a copy of entry in which approval replaces its company's earlier one. An
 // approval of the installed source, which at first is the empty one, only withdraws the earlier one.
 func addApproval(entry *wire.ContractEntry, approval *wire.PendingApproval) *wire.ContractEntry {
 	approvals := slices.DeleteFunc(slices.Clone(entry.Approvals), func(a *wire.PendingApproval) bool { return a.Company == approval.Company })
-	installedDigest := new(sha256.Sum256(nil))[:]
-	if version := GetInstalledVersion(entry); version != nil {
-		installedDigest = version.SourceDigest
-	}
-	if !bytes.Equal(installedDigest, approval.SourceDigest) {
+	if !bytes.Equal(getInstalledDigest(entry), approval.SourceDigest) {
 		approvals = append(approvals, approval)
 	}
 	slices.SortFunc(approvals, func(a, b *wire.PendingApproval) int { return cmp.Compare(a.Company, b.Company) })

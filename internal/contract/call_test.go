@@ -40,9 +40,13 @@ func (c *testChain) loadRecord(key []byte) ([]byte, bool, error) {
 }
 
 func (c *testChain) approve(company uint32, name, source string) *wire.Result {
+	return c.executeApproval(company, &wire.Approval{Contract: name, Source: []byte(source)})
+}
+
+func (c *testChain) executeApproval(company uint32, approval *wire.Approval) *wire.Result {
 	c.env.Position++
 	c.env.Caller.Company = company
-	body := &wire.Transaction{IdempotencyKey: []byte("k"), Approval: &wire.Approval{Contract: name, Source: []byte(source)}}
+	body := &wire.Transaction{IdempotencyKey: []byte("k"), Approval: approval}
 	effect := require.Value(Parse(wire.Encode(body))).Approve(&c.env, EarlierWrites{})
 	if effect.Registry != nil {
 		c.env.Registry = effect.Registry

@@ -130,8 +130,12 @@ type Approval struct {
 	// Since format 2. The approval is refused unless the company has a pending one of the same source from
 	// this position, and nothing has been written under the new prefixes since.
 	ReviewedPosition *uint64 `protobuf:"varint,4,opt,name=reviewed_position,json=reviewedPosition,proto3,oneof" json:"reviewed_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since format 2: the position of the Inspection with which the client began this approval. The approval is refused
+	// once a version was installed after it, or one of the company's approvals of the contract with a higher one has
+	// applied. Zero stands for the approval's own position.
+	BasePosition  uint64 `protobuf:"varint,5,opt,name=base_position,json=basePosition,proto3" json:"base_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Approval) Reset() {
@@ -192,6 +196,13 @@ func (x *Approval) GetReviewedPosition() uint64 {
 	return 0
 }
 
+func (x *Approval) GetBasePosition() uint64 {
+	if x != nil {
+		return x.BasePosition
+	}
+	return 0
+}
+
 // Inspection returns the ContractManifest or, given a SHA-256 digest, that approved source.
 type Inspection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -243,7 +254,9 @@ type ContractManifest struct {
 	// In ascending order of name.
 	Contracts []*ContractEntry `protobuf:"bytes,1,rep,name=contracts,proto3" json:"contracts,omitempty"`
 	// Only in the result of an Inspection, since format 2: the log time of its block.
-	LogTimeNs     int64 `protobuf:"varint,15,opt,name=log_time_ns,json=logTimeNs,proto3" json:"log_time_ns,omitempty"`
+	LogTimeNs int64 `protobuf:"varint,15,opt,name=log_time_ns,json=logTimeNs,proto3" json:"log_time_ns,omitempty"`
+	// Since format 2, in the order in which the approvals applied.
+	ApprovalBases []*ApprovalBase `protobuf:"bytes,2,rep,name=approval_bases,json=approvalBases,proto3" json:"approval_bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +305,75 @@ func (x *ContractManifest) GetLogTimeNs() int64 {
 	return 0
 }
 
+func (x *ContractManifest) GetApprovalBases() []*ApprovalBase {
+	if x != nil {
+		return x.ApprovalBases
+	}
+	return nil
+}
+
+// ApprovalBase is the base position of a company's last approval of a contract since its last installation.
+type ApprovalBase struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Company uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`
+	// If empty, position is the highest of the company's evicted bases, and applies to each contract without one.
+	Contract      string `protobuf:"bytes,2,opt,name=contract,proto3" json:"contract,omitempty"`
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApprovalBase) Reset() {
+	*x = ApprovalBase{}
+	mi := &file_cordon_v1_contract_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApprovalBase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApprovalBase) ProtoMessage() {}
+
+func (x *ApprovalBase) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_contract_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApprovalBase.ProtoReflect.Descriptor instead.
+func (*ApprovalBase) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ApprovalBase) GetCompany() uint32 {
+	if x != nil {
+		return x.Company
+	}
+	return 0
+}
+
+func (x *ApprovalBase) GetContract() string {
+	if x != nil {
+		return x.Contract
+	}
+	return ""
+}
+
+func (x *ApprovalBase) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // ContractEntry is the state of one contract.
 type ContractEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -307,7 +389,7 @@ type ContractEntry struct {
 
 func (x *ContractEntry) Reset() {
 	*x = ContractEntry{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[4]
+	mi := &file_cordon_v1_contract_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +401,7 @@ func (x *ContractEntry) String() string {
 func (*ContractEntry) ProtoMessage() {}
 
 func (x *ContractEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[4]
+	mi := &file_cordon_v1_contract_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +414,7 @@ func (x *ContractEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContractEntry.ProtoReflect.Descriptor instead.
 func (*ContractEntry) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ContractEntry) GetName() string {
@@ -373,7 +455,7 @@ type ContractVersion struct {
 
 func (x *ContractVersion) Reset() {
 	*x = ContractVersion{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[5]
+	mi := &file_cordon_v1_contract_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +467,7 @@ func (x *ContractVersion) String() string {
 func (*ContractVersion) ProtoMessage() {}
 
 func (x *ContractVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[5]
+	mi := &file_cordon_v1_contract_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +480,7 @@ func (x *ContractVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContractVersion.ProtoReflect.Descriptor instead.
 func (*ContractVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ContractVersion) GetNumber() uint64 {
@@ -452,7 +534,7 @@ type PendingApproval struct {
 
 func (x *PendingApproval) Reset() {
 	*x = PendingApproval{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[6]
+	mi := &file_cordon_v1_contract_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +546,7 @@ func (x *PendingApproval) String() string {
 func (*PendingApproval) ProtoMessage() {}
 
 func (x *PendingApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[6]
+	mi := &file_cordon_v1_contract_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +559,7 @@ func (x *PendingApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingApproval.ProtoReflect.Descriptor instead.
 func (*PendingApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PendingApproval) GetCompany() uint32 {
@@ -528,7 +610,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[7]
+	mi := &file_cordon_v1_contract_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +622,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[7]
+	mi := &file_cordon_v1_contract_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +635,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Event) GetContract() string {
@@ -589,19 +671,25 @@ const file_cordon_v1_contract_proto_rawDesc = "" +
 	"\targuments\x18\x04 \x01(\fR\targuments\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x18\n" +
 	"\awritten\x18\x06 \x03(\bR\awritten\x12 \n" +
-	"\vcollections\x18\a \x03(\x06R\vcollections\"\xa4\x01\n" +
+	"\vcollections\x18\a \x03(\x06R\vcollections\"\xc9\x01\n" +
 	"\bApproval\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12\x1c\n" +
 	"\ttentative\x18\x03 \x01(\bR\ttentative\x120\n" +
-	"\x11reviewed_position\x18\x04 \x01(\x04H\x00R\x10reviewedPosition\x88\x01\x01B\x14\n" +
+	"\x11reviewed_position\x18\x04 \x01(\x04H\x00R\x10reviewedPosition\x88\x01\x01\x12#\n" +
+	"\rbase_position\x18\x05 \x01(\x04R\fbasePositionB\x14\n" +
 	"\x12_reviewed_position\"1\n" +
 	"\n" +
 	"Inspection\x12#\n" +
-	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"j\n" +
+	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"\xaa\x01\n" +
 	"\x10ContractManifest\x126\n" +
 	"\tcontracts\x18\x01 \x03(\v2\x18.cordon.v1.ContractEntryR\tcontracts\x12\x1e\n" +
-	"\vlog_time_ns\x18\x0f \x01(\x03R\tlogTimeNs\"\x95\x01\n" +
+	"\vlog_time_ns\x18\x0f \x01(\x03R\tlogTimeNs\x12>\n" +
+	"\x0eapproval_bases\x18\x02 \x03(\v2\x17.cordon.v1.ApprovalBaseR\rapprovalBases\"`\n" +
+	"\fApprovalBase\x12\x18\n" +
+	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1a\n" +
+	"\bcontract\x18\x02 \x01(\tR\bcontract\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x95\x01\n" +
 	"\rContractEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\bversions\x18\x02 \x03(\v2\x1a.cordon.v1.ContractVersionR\bversions\x128\n" +
@@ -635,26 +723,28 @@ func file_cordon_v1_contract_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_contract_proto_rawDescData
 }
 
-var file_cordon_v1_contract_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cordon_v1_contract_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cordon_v1_contract_proto_goTypes = []any{
 	(*Call)(nil),             // 0: cordon.v1.Call
 	(*Approval)(nil),         // 1: cordon.v1.Approval
 	(*Inspection)(nil),       // 2: cordon.v1.Inspection
 	(*ContractManifest)(nil), // 3: cordon.v1.ContractManifest
-	(*ContractEntry)(nil),    // 4: cordon.v1.ContractEntry
-	(*ContractVersion)(nil),  // 5: cordon.v1.ContractVersion
-	(*PendingApproval)(nil),  // 6: cordon.v1.PendingApproval
-	(*Event)(nil),            // 7: cordon.v1.Event
+	(*ApprovalBase)(nil),     // 4: cordon.v1.ApprovalBase
+	(*ContractEntry)(nil),    // 5: cordon.v1.ContractEntry
+	(*ContractVersion)(nil),  // 6: cordon.v1.ContractVersion
+	(*PendingApproval)(nil),  // 7: cordon.v1.PendingApproval
+	(*Event)(nil),            // 8: cordon.v1.Event
 }
 var file_cordon_v1_contract_proto_depIdxs = []int32{
-	4, // 0: cordon.v1.ContractManifest.contracts:type_name -> cordon.v1.ContractEntry
-	5, // 1: cordon.v1.ContractEntry.versions:type_name -> cordon.v1.ContractVersion
-	6, // 2: cordon.v1.ContractEntry.approvals:type_name -> cordon.v1.PendingApproval
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: cordon.v1.ContractManifest.contracts:type_name -> cordon.v1.ContractEntry
+	4, // 1: cordon.v1.ContractManifest.approval_bases:type_name -> cordon.v1.ApprovalBase
+	6, // 2: cordon.v1.ContractEntry.versions:type_name -> cordon.v1.ContractVersion
+	7, // 3: cordon.v1.ContractEntry.approvals:type_name -> cordon.v1.PendingApproval
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_contract_proto_init() }
@@ -669,7 +759,7 @@ func file_cordon_v1_contract_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_contract_proto_rawDesc), len(file_cordon_v1_contract_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
