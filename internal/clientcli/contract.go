@@ -155,6 +155,9 @@ func ShowContract(ctx context.Context, stdout, stderr io.Writer, options Options
 		}
 		printContractState(stderr, shown.Contract, shown.SourceDigest)
 		source := []byte(shown.Source)
+		if err := script.CheckSourceText(name+".star", source); err != nil {
+			fmt.Fprintf(stderr, "warning: this source may run differently from how it is displayed: %v\n", err)
+		}
 		if !options.IsRaw {
 			source = escapeSource(source)
 		}

@@ -37,6 +37,10 @@ type ContractWithSource struct {
 // LoadContract selects the source with digest, or else the installed one, or else the only proposed one.
 func LoadContract(ctx context.Context, ledger *client.Client, collection, name, digest string) (*ContractWithSource, error) {
 	contract, err := ledger.GetContract(ctx, collection, name)
+	if digest != "" && errors.Is(err, client.ErrUnknownContract) {
+		// The withdrawal of a contract's only proposal removes the name, but not the source.
+		contract, err = &client.Contract{Name: name}, nil
+	}
 	if err != nil {
 		return nil, err
 	}

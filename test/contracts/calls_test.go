@@ -1,6 +1,7 @@
 package contracts
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -110,14 +111,18 @@ func (c consortium) testCommands(t *testing.T) {
 			t.Fatalf("got %q, expected it to contain %q", output, expected)
 		}
 	}
-	source := strings.ReplaceAll(string(require.Value(os.ReadFile(harness.GetRepositoryPath(t, "examples/contracts/stock.star")))), `"all"`, `"a+b"`) + "# \x1b\n"
+	source := strings.ReplaceAll(string(require.Value(os.ReadFile(harness.GetRepositoryPath(t, "examples/contracts/stock.star")))), `"all"`, `"a+b"`) + "# \u200b\n"
 	path := filepath.Join(t.TempDir(), "stock.star")
 	require.NoError(t, os.WriteFile(path, []byte(source), 0o600))
+	run("a", "approve", shared, path)
+	requireContains(run("a", "approve", shared, os.DevNull, "--name", "stock"), "withdrew")
+	digest := fmt.Sprintf("%x", sha256.Sum256([]byte(source)))
+	requireEqual(t, run("b", "show", shared, "stock", "--raw", "--digest", digest), source)
 	requireContains(run("a", "approve", shared, path), "waiting for b")
 	requireContains(run("b", "list", shared, "--json"), `"approved_by":["a"],"waiting_for":["b"]`)
 	requireEqual(t, run("b", "show", shared, "stock", "--raw"), source)
 	requireContains(run("b", "install", shared, path), "version 1 of stock is installed")
-	requireContains(run("b", "show", shared, "stock"), "# <U+001B>\n")
+	requireContains(run("b", "show", shared, "stock"), "# <U+200B>\n")
 	requireContains(run("b", "show", shared, "stock", "--json"), `"functions":["move","receive"],"protected_prefixes":["stock/"]`)
 	requireContains(run("b", "list", shared), "installed at position")
 	requireEqual(t, run("a", "call", shared, "stock", "receive", `{"lot": "42", "site": "basel", "doses": 100}`), "100\n")
