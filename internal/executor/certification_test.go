@@ -31,9 +31,18 @@ func (w *world) newShortLivedKey() *shortLivedKey {
 	return &shortLivedKey{world: w, signer: signer, publicKey: publicKey}
 }
 
+// encodeCredential returns the credential of profile for the collection of log.
+func encodeCredential(profile *wire.ClientProfile, log *testLog) []byte {
+	return wire.Encode(profile.Credentials[slices.IndexFunc(profile.Credentials, func(signed *wire.SignedCredential) bool {
+		var credential wire.Credential
+		return credential.UnmarshalVT(signed.Credential) == nil && credential.Collection == uint64(log.collection.ID)
+	})])
+}
+
 // buildCertification returns the certification of k for log by the client with profile.
-func (k *shortLivedKey) buildCertification(profile *wire.ClientProfile, log *testLog, notAfter time.Time) *wire.Certification {
-	credential := wire.Encode(profile.Credentials[0])
+func (k *shortLivedKey) buildCertification(
+	profile *wire.ClientProfile, credential []byte, log *testLog, notAfter time.Time,
+) *wire.Certification {
 	digest := ledger.ComputeHash("signed-credential", credential)
 	scope := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(log.collection.ID)), uint64(notAfter.Unix()))
 	message := ledger.FrameMessage("certification", slices.Concat(scope, digest[:], k.publicKey))
@@ -73,7 +82,11 @@ func TestUncommittedBatchInOneCertificationCacheChangesNoVerdict(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newStreamingWorld(t, f, 1)
 			key, recordKey, log := w.newShortLivedKey(), formatKeyOnShard(w, 0, 0), w.all
-			certification := key.buildCertification(owner, log, simnet.StartTime.Add(time.Minute))
+			credential := encodeCredential(owner, log)
+			if name == "other collection" {
+				credential = encodeCredential(owner, w.private) // Only the certification then excludes w.private.
+			}
+			certification := key.buildCertification(owner, credential, log, simnet.StartTime.Add(time.Minute))
 			executors := w.Parameters.ListExecutors(getExecutorID(0, 0).Cluster())
 			for index, streamed := range []*wire.Certification{certification, {}, {}} {
 				message := buildStreamedMessage(uint64(log.collection.ID), log.buildBatch(key.newRequest(log, streamed, recordKey)))
@@ -85,7 +98,7 @@ func TestUncommittedBatchInOneCertificationCacheChangesNoVerdict(t *testing.T) {
 			case "invalid signature":
 				certification.Signature[0] ^= 1
 			case "other credential":
-				certification.Credential = wire.Encode(other.Credentials[0])
+				certification.Credential = encodeCredential(other, log)
 			case "other collection":
 				log = w.private
 			case "expired":

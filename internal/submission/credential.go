@@ -75,7 +75,7 @@ func (c *credential) coversCollection(collection *ledger.Collection) bool {
 type credentialScope ledger.CollectionID
 
 func (s credentialScope) coversCollection(collection *ledger.Collection) bool {
-	return s == 0 || ledger.CollectionID(s) == collection.ID
+	return s == 0 && collection.Format == ledger.Format1 || ledger.CollectionID(s) == collection.ID
 }
 
 // computeNameHash identifies the client across all of its profiles.
@@ -83,8 +83,12 @@ func (c *credential) computeNameHash() ledger.Hash {
 	return ledger.ComputeHash("client-name", append(binary.BigEndian.AppendUint32(nil, c.Company), c.ClientName...))
 }
 
+// hasWildcard reports whether c does not list its dependencies. Only v0.1.0 issued such a credential, so it
+// predates every collection that started in format 2.
+func (c *credential) hasWildcard() bool { return c.Collection == 0 || c.ReadsAllDependencies }
+
 func (c *credential) canReadDependency(id ledger.CollectionID) bool {
-	return c.Collection == 0 || c.ReadsAllDependencies || slices.Contains(c.ReadableDependencies, uint64(id))
+	return c.hasWildcard() || slices.Contains(c.ReadableDependencies, uint64(id))
 }
 
 // permitsTransaction reports whether the credential allows what transaction declares. A key

@@ -49,6 +49,8 @@ func newFixture(t testing.TB) *fixture {
 		return f.Directory.FindCollection(f.Directory.ComputeCollectionID(name))
 	}
 	f.private, f.pair, f.all = findCollection("maker"), findCollection("pair"), findCollection("all")
+	// One credential can then cover all of them, so the scope hides no other check.
+	f.private.Format, f.pair.Format, f.all.Format = ledger.Format1, ledger.Format1, ledger.Format1
 	f.identity = f.newIdentity(maker, &wire.Credential{})
 	f.session = f.newSession(f.private)
 	return f

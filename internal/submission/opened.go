@@ -113,7 +113,25 @@ func (o *Opened) GetNameHash() ledger.Hash { return o.credential.nameHash }
 
 // CanReadDependency reports whether the credential of a submission that Admit accepts covers the dependency id.
 func (o *Opened) CanReadDependency(id ledger.CollectionID) bool {
+	if o.credential.hasWildcard() {
+		dependency := o.opener.directory.FindCollection(id)
+		return dependency != nil && dependency.Format == ledger.Format1
+	}
 	return o.credential.canReadDependency(id)
+}
+
+// IsInScope reports whether a member's authentic credential covers the well-formed transaction at index.
+// Of header it uses only the dependencies.
+func (o *Opened) IsInScope(index int, header *ledger.Header) bool {
+	transaction, envelope, collection := o.Transactions[index], &o.Submission.Envelope, o.opener.collection
+	switch {
+	case !o.isAuthentic, o.credential.Company != envelope.Company, !collection.HasMember(ledger.CompanyID(envelope.Company)),
+		!o.credential.coversCollection(collection), !o.credential.permitsTransaction(header.Dependencies, transaction):
+		return false
+	}
+	return !o.credential.hasWildcard() || !slices.ContainsFunc(transaction.Keys, func(key contract.Key) bool {
+		return slices.Contains(header.Dependencies, key.Collection) && !o.CanReadDependency(key.Collection)
+	})
 }
 
 // Admit returns REASON_UNSPECIFIED if the transaction at index may execute in the
@@ -121,7 +139,7 @@ func (o *Opened) CanReadDependency(id ledger.CollectionID) bool {
 // admitted before Authenticate. A read of a collection that is no dependency is
 // admitted unless it has a minimum, and the caller must refuse it.
 func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
-	transaction, envelope, collection := o.Transactions[index], &o.Submission.Envelope, o.opener.collection
+	transaction, envelope := o.Transactions[index], &o.Submission.Envelope
 	blockSeconds := header.TimestampNs / int64(time.Second)
 	switch {
 	case o.hasWrongKeyEpoch:
@@ -134,9 +152,7 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 		return wire.Reason_REASON_EXPIRED
 	case o.certification != nil && blockSeconds > o.certification.notAfter:
 		return wire.Reason_REASON_UNAUTHORIZED
-	case !o.isAuthentic, o.credential.Company != envelope.Company, !collection.HasMember(ledger.CompanyID(envelope.Company)),
-		!o.credential.isValidAt(blockSeconds), !o.credential.coversCollection(collection),
-		!o.credential.permitsTransaction(header.Dependencies, transaction):
+	case !o.IsInScope(index, header), !o.credential.isValidAt(blockSeconds):
 		return wire.Reason_REASON_UNAUTHORIZED
 	case transaction.Revocation != nil && !IsRevocationBy(o.opener.directory.FindCompany(ledger.CompanyID(envelope.Company)), transaction.Revocation):
 		return wire.Reason_REASON_UNAUTHORIZED

@@ -1583,12 +1583,12 @@ type Credential struct {
 	Company    uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`
 	ClientName string                 `protobuf:"bytes,2,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"`
 	PublicKey  []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// Zero authorizes every collection of the company, also a later one that has
-	// none of its revocations. Only a development deployment issues that.
+	// Zero authorizes every collection of the company that started in format 1. Only v0.1.0 issued that.
 	Collection           uint64   `protobuf:"fixed64,4,opt,name=collection,proto3" json:"collection,omitempty"`
 	ReadableDependencies []uint64 `protobuf:"fixed64,5,rep,packed,name=readable_dependencies,json=readableDependencies,proto3" json:"readable_dependencies,omitempty"`
-	ReadsAllDependencies bool     `protobuf:"varint,15,opt,name=reads_all_dependencies,json=readsAllDependencies,proto3" json:"reads_all_dependencies,omitempty"`
-	ReadOnly             bool     `protobuf:"varint,6,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// Authorizes reads of every dependency that started in format 1. Only v0.1.0 issued that.
+	ReadsAllDependencies bool `protobuf:"varint,15,opt,name=reads_all_dependencies,json=readsAllDependencies,proto3" json:"reads_all_dependencies,omitempty"`
+	ReadOnly             bool `protobuf:"varint,6,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// Unix seconds, compared with block time.
 	NotBefore int64 `protobuf:"varint,7,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	NotAfter  int64 `protobuf:"varint,8,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`

@@ -45,21 +45,14 @@ func (d *Directory) IssueClient(client provision.ClientSpec, outputPath string) 
 	if len(d.state.Manifest.Orderers) == 0 {
 		return errors.New("the orderers' addresses are unknown; run \"cordon company manifest\" first")
 	}
-	// No credential covers a later collection, whose log would lack the client's revocation.
-	scoped := client
-	if len(client.Scopes) == 0 {
-		for _, collection := range member.Directory.Collections {
-			scoped.Scopes = append(scoped.Scopes, provision.Scope{Collection: collection.Name, ReadsAllDependencies: true})
-		}
-	}
-	if len(scoped.Scopes) == 0 {
+	if len(member.Directory.Collections) == 0 {
 		return errors.New("the company has no collection")
 	}
-	scoped.Format1Keys, err = d.listFormat1Keys(member, client.Name)
+	client.Format1Keys, err = d.listFormat1Keys(member, client.Name)
 	if err != nil {
 		return err
 	}
-	profile, err := member.BuildClientProfile(d.env, scoped, d.findOrdererAddress)
+	profile, err := member.BuildClientProfile(d.env, client, d.findOrdererAddress)
 	if err != nil {
 		return err
 	}

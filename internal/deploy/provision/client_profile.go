@@ -25,7 +25,8 @@ const maxRoleBytes = 64
 // ClientSpec describes what a client may do.
 type ClientSpec struct {
 	Name string
-	// Scopes restricts the client. If it is empty, the client may use all of the company's collections, also later ones.
+	// Scopes restricts the client. If it is empty, the client may use the company's current collections and read
+	// their current dependencies. No credential covers a later collection, whose log would lack the client's revocation.
 	Scopes   []Scope
 	ReadOnly bool
 	// Role is a label that contracts see.
@@ -42,7 +43,6 @@ type ClientSpec struct {
 type Scope struct {
 	Collection           string
 	ReadableDependencies []string
-	ReadsAllDependencies bool
 }
 
 // BuildClientProfile returns the profile of a new client, with its own keys. The
@@ -101,17 +101,24 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 
 // resolveScopes returns credentials in which only the scope is set, and the collections that their holder must know.
 func (m *Member) resolveScopes(scopes []Scope) ([]*wire.Credential, []*ledger.Collection, error) {
-	if len(scopes) == 0 {
-		return []*wire.Credential{{}}, m.Directory.Collections, nil
-	}
 	var credentials []*wire.Credential
+	if len(scopes) == 0 {
+		for _, collection := range m.Directory.Collections {
+			credential := &wire.Credential{Collection: uint64(collection.ID)}
+			for _, id := range collection.Supersets {
+				credential.ReadableDependencies = append(credential.ReadableDependencies, uint64(id))
+			}
+			credentials = append(credentials, credential)
+		}
+		return credentials, m.Directory.Collections, nil
+	}
 	var knownIDs []ledger.CollectionID
 	for _, scope := range scopes {
 		collection := m.Directory.FindCollection(m.Parameters.ComputeCollectionID(scope.Collection))
 		if collection == nil {
 			return nil, nil, fmt.Errorf("company %q has no collection %q", m.Manifest.Name, scope.Collection)
 		}
-		credential := &wire.Credential{Collection: uint64(collection.ID), ReadsAllDependencies: scope.ReadsAllDependencies}
+		credential := &wire.Credential{Collection: uint64(collection.ID)}
 		for _, name := range scope.ReadableDependencies {
 			id := m.Parameters.ComputeCollectionID(name)
 			if !collection.HasSuperset(id) {

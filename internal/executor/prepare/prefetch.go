@@ -52,7 +52,7 @@ func (s *Stage) prefetchParts(parts []part) error {
 func (s *Stage) appendPrefetchedKeys(names [][][]byte, header *ledger.Header, entry *plan.Submission) {
 	envelope := &entry.Source.Envelope
 	for index, body := range entry.Opened.Transactions {
-		if body == nil {
+		if body == nil || !entry.Opened.IsInScope(index, header) {
 			continue
 		}
 		if int(envelope.Shard) == s.Cluster.Shard && !body.IsReadOnly() {

@@ -42,7 +42,7 @@ func (s *scenario) newRawClientWithKey(company ledger.CompanyID, keyIndex byte, 
 	profile, err := member.BuildClientProfile(env, provision.ClientSpec{Name: "raw", Lifetime: credentialLifetime}, func(_, _ ledger.NodeID) string { return "" })
 	s.requireNoError(err)
 	c := &rawClient{scenario: s, company: company, sessions: map[ledger.CollectionID]*submission.Session{}}
-	c.identity, err = submission.NewIdentity(env.Suite, profile.SigningSeed, profile.Credentials)
+	c.identity, err = submission.NewIdentity(env.Suite, profile.SigningSeed, s.coverAllCollections(member, profile.Credentials))
 	s.requireNoError(err)
 	c.publicKey, err = crypto.DerivePublicKey(profile.SigningSeed)
 	s.requireNoError(err)
@@ -60,6 +60,21 @@ func (s *scenario) newRawClientWithKey(company ledger.CompanyID, keyIndex byte, 
 		}
 	})
 	return c
+}
+
+// coverAllCollections adds credentials for the collections that member is not in, as its faulty authority could.
+func (s *scenario) coverAllCollections(member *provision.Member, credentials []*wire.SignedCredential) []*wire.SignedCredential {
+	authority, err := member.Directory.Suite.NewSigner(member.AuthoritySeed)
+	s.requireNoError(err)
+	var credential wire.Credential
+	s.requireNoError(credential.UnmarshalVT(credentials[0].Credential))
+	for _, collection := range s.Collections {
+		if !collection.HasMember(member.GetID()) {
+			credential.Collection = uint64(collection.ID)
+			credentials = append(credentials, submission.IssueCredential(authority, &credential))
+		}
+	}
+	return credentials
 }
 
 // findKey returns a key on shard that the checked history does not use.
