@@ -159,7 +159,7 @@ var mutations = []mutation{
 	{"Revocation: of the submitting company", "internal/submission/revocation.go", "revocation.Company == uint32(company.ID) && ", ""},
 	{"Revocation: the authority's signature", "internal/submission/revocation.go", "company.Authority.Verify(frameRevocation(revocation.Signed.Revocation), revocation.Signed.Signature)", "true"},
 	disable("Revocation: checked at admission", "internal/submission/opened.go", "transaction.Revocation != nil"),
-	disable("Revocation: no credential for later collections", "internal/deploy/company/client.go", "len(client.Scopes) == 0"),
+	{"Revocation: no credential for later collections", "internal/submission/credential.go", "s == 0 && collection.Format == ledger.Format1", "s == 0"},
 
 	// Resharing.
 	disable("Reshare: commitments to the dealer's share", "internal/crypto/threshold_reshare.go", "!bytes.Equal(d.Commitments[0], shareKey)"),
