@@ -79,3 +79,34 @@ func TestDeliveryNeedsValidAttestationOfPeer(t *testing.T) {
 	c.RunFor(delivery.AttestationTimeout)
 	c.checkPosition(1)
 }
+
+// Without its commit record, a block could commit again after a crash only with the partners' votes.
+func TestAttestationFollowsSyncOfCommit(t *testing.T) {
+	c := startCluster(t)
+	attestationCount := 0
+	c.OnSend = func(from *simnet.Host, _ ledger.NodeID, message *wire.Message) {
+		for offset := range message.GetAttestations().GetSignatures() {
+			attestationCount++
+			height := message.GetAttestations().FirstHeight + uint64(offset)
+			if requireValue(c.openDurableStore(from.GetID()).readLastHeight(keyCommit)) < height {
+				t.Fatalf("%s attested block %d before it synced the commit", from.GetID(), height)
+			}
+		}
+	}
+	c.checkAdmission(firstClient, nil, reasonNone)
+	c.RunFor(time.Second)
+	if c.checkPosition(1); attestationCount == 0 {
+		t.Error("no orderer sent an attestation")
+	}
+}
+
+func TestIdleOrdererSyncsItsDelivery(t *testing.T) {
+	c := startCluster(t)
+	c.checkAdmission(firstClient, nil, reasonNone)
+	c.RunFor(2 * time.Second)
+	for _, o := range c.orderers {
+		if height := requireValue(c.openDurableStore(o.self).readLastHeight(keyAttestations)); height != 1 {
+			t.Errorf("after a power loss %s has delivered %d blocks, expected 1", o.self, height)
+		}
+	}
+}

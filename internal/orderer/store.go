@@ -71,8 +71,6 @@ type logStore struct {
 	firstHeight uint64
 	// deliveredHeight is the highest block whose attestations this run has saved. The records through flushedHeight are synced.
 	deliveredHeight, flushedHeight uint64
-	// blockWrites holds, by height, the number of the last write of an uncommitted block.
-	blockWrites map[uint64]uint64
 	// unorderedLocations holds the bodies that saveUnordered wrote, for their blocks to refer to.
 	unorderedLocations map[ledger.Hash]*wire.BatchLocation
 }
@@ -80,7 +78,7 @@ type logStore struct {
 func newLogStore(o *Orderer, collection *ledger.Collection) *logStore {
 	return &logStore{
 		recordReader: recordReader{o.disk, o.directory.Parameters, collection}, env: o.env, disk: o.disk, records: o.records,
-		blockWrites: map[uint64]uint64{}, unorderedLocations: map[ledger.Hash]*wire.BatchLocation{},
+		unorderedLocations: map[ledger.Hash]*wire.BatchLocation{},
 	}
 }
 
@@ -214,17 +212,7 @@ func (s *logStore) SaveRecord(record *wire.VotingRecord) {
 	s.disk.SetRecord(s.buildKey(keyVotingRecord), 0, wire.Encode(record))
 }
 
-func (s *logStore) SaveBlock(block *consensus.Block) {
-	s.saveContent(block)
-	s.blockWrites[block.Header.Height] = s.disk.CountWrites()
-}
-
-// awaitBlock calls then once the block that has just committed at height is durable.
-func (s *logStore) awaitBlock(height uint64, then func()) {
-	writeCount := s.blockWrites[height]
-	delete(s.blockWrites, height)
-	s.disk.AwaitSync(writeCount, then)
-}
+func (s *logStore) SaveBlock(block *consensus.Block) { s.saveContent(block) }
 
 func (s *logStore) SaveCertificate(block *consensus.Block) {
 	s.disk.SetRecord(s.buildBlockKey(block.Header), versionBlockCertificate, wire.Encode(block.Certificate))

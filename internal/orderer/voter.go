@@ -187,7 +187,8 @@ func (v *voter) HandleCommit(block *consensus.Block) {
 	v.log.prober.NoteCommit(v.log.collection.ID)
 	v.log.noteCommitted(block)
 	height := block.Header.Height
-	v.log.store.awaitBlock(height, func() { v.log.deliverer.AttestThrough(height) })
+	// The commit and its finalization must be durable too: forming them again would need the partners' votes.
+	v.log.store.Sync(func() { v.log.deliverer.AttestThrough(height) })
 }
 
 func (v *voter) HandleNewTerm() {

@@ -20,7 +20,7 @@ var mutations = []mutation{
 	{"No finalize vote for an earlier term", "internal/consensus/rules.go", "round.Term == r.Term && ", ""},
 	{"Sync before voting: replica", "internal/consensus/replica.go", "r.storage.Sync(r.skipAfterEnd(then))", "r.storage.Sync(func() {}); then()"},
 	{"Sync before voting: disk", "internal/storage/votelog/log.go", "err = l.store.Sync()", "err = nil"},
-	{"Sync before attesting", "internal/orderer/store.go", "s.disk.AwaitSync(writeCount, then)", "s.disk.AwaitSync(0*writeCount, then)"},
+	{"Sync before attesting", "internal/orderer/voter.go", "v.log.store.Sync(func", "v.log.disk.AwaitSync(0, func"},
 	{"Restart restores the last vote", "internal/consensus/replica.go", "Round{record.GetVotedTerm(), record.GetVotedHeight()}", "Round{}"},
 	disable("No vote after a lost disk", "internal/consensus/replica.go", "record == nil || record.Recovering"),
 	{"Rejoin only in the next term", "internal/consensus/join.go", "j.rejoinTerm = block.Header.Term + 1", "j.rejoinTerm = block.Header.Term"},

@@ -6,6 +6,7 @@ func init() {
 		{"A body is omitted only if the receiver declined it", "internal/filter/bodies.go",
 			"release.statement.Height < firstBodyHeight", "release.statement.Height < firstBodyHeight || release.complete == nil"},
 		disable("An omitted body does not overtake a complete copy", "internal/filter/releases.go", "statement.Height >= r.firstBodyHeight"),
+		{"A stable checkpoint drops no unsent release", "internal/filter/stable_checkpoint.go", "!isPending ||", "true || !isPending ||"},
 		disable("Bodies are evicted", "internal/stream/quota.go", "q.usedPoolBytes > q.poolBytes"),
 		disable("A streamed batch matches its digest", "internal/stream/batch_receiver.go", "ledger.ComputeBatchDigest(batch.Encoded) != batch.Digest"),
 		{"Filter checks the shard section", "internal/filter/deliveries.go",

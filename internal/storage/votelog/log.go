@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// Writes that nobody waits for are flushed at either limit.
+	// Writes that nobody waits for are flushed at either limit, and synced at the second.
 	maxBufferedBytes = 256 << 10
 	maxBufferedAge   = time.Second
 	// congestedBytes of buffered writes mean that the disk is slower than the network.
@@ -67,7 +67,7 @@ func Open(env node.Env, store kv.Store) (*Log, error) {
 		return nil, fmt.Errorf("open the batch log: %w", err)
 	}
 	l.closedSegmentLengths = lengths
-	l.flushTimer = env.NewTimer(l.startFlush)
+	l.flushTimer = env.NewTimer(func() { l.AwaitSync(l.writeCount, func() {}) })
 	return l, nil
 }
 
@@ -166,7 +166,7 @@ func (l *Log) scheduleFlush() {
 	case l.isFlushing || l.isGrouping:
 	case len(l.waiters) > 0 || l.countBufferedBytes() >= maxBufferedBytes:
 		l.startFlush()
-	case l.buffer.Len() > 0:
+	case l.writeCount > l.syncedCount:
 		node.StartTimer(l.flushTimer, maxBufferedAge)
 	}
 }

@@ -171,7 +171,11 @@ func TestAtomicWritesReachTheStoreTogether(t *testing.T) {
 		log.SetRecord(testKey, 1, make([]byte, 1<<20))
 		log.SetRecord(testKey, 2, []byte{1})
 	})
-	if network.RunFor(2 * time.Second); store.CountUnsyncedBatches() != 1 {
+	// The log syncs after a second, which resets the count.
+	if network.RunFor(900 * time.Millisecond); store.CountUnsyncedBatches() != 1 {
 		t.Errorf("the store got %d batches, expected 1", store.CountUnsyncedBatches())
+	}
+	if entry, _, err := store.Get(testKey, 2); err != nil || entry.Version != 2 {
+		t.Errorf("the batch ends with version %d and error %v, expected version 2", entry.Version, err)
 	}
 }
