@@ -28,6 +28,6 @@ const (
 	MaxBatchesPerBlock           = 2048
 	// MaxAddedDependencies bounds the dependencies that a collection gains after its descriptor.
 	MaxAddedDependencies = 128
-	// MaxMessageBytes bounds a frame on any link.
+	// MaxMessageBytes bounds a frame on any link, except for Collection.ComputeMaxReleaseBytes.
 	MaxMessageBytes = 32 << 20
 )

@@ -98,9 +98,13 @@ type Env interface {
 	Now() time.Time
 	// Send encodes message once, before it returns, and queues it for each peer.
 	// Delivery is best effort: a message is dropped while the link is down or
-	// its collection's queue on the link is full. A link keeps the order of one
-	// collection's messages, but safety never depends on that.
+	// its collection's queue on the link is full, if it is too large, and if it is
+	// large and a copy is still queued. A link keeps the order of one collection's
+	// messages, except that others overtake the batches and fetched blocks that
+	// orderers exchange. Safety never depends on the order.
 	Send(message *wire.Message, to ...ledger.NodeID)
+	// TrackTransmission follows the batches and fetched blocks of collection that are now queued for peer.
+	TrackTransmission(collection ledger.CollectionID, peer ledger.NodeID) TransmissionTracker
 	// IsLinkDown reports whether the last link event of peer was HandleLinkDown.
 	IsLinkDown(peer ledger.NodeID) bool
 	// NewTimer returns a stopped timer that calls fire on the event loop.
@@ -123,6 +127,10 @@ type Env interface {
 	// returns, but nothing is sent afterwards and no further event runs.
 	Fail(cause error)
 }
+
+// TransmissionTracker reports whether some of the tracked messages have neither left this machine nor been
+// dropped. sentBytes changes whenever their link makes progress.
+type TransmissionTracker func() (sentBytes uint64, isPending bool)
 
 // Timer is a one-shot timer on a monotonic clock.
 type Timer interface {

@@ -112,7 +112,7 @@ func (s *logStore) locateBlocks(selected blockSelection) (located []*locatedBloc
 		if err != nil {
 			return nil, err
 		}
-		located, byteCount = append(located, block), byteCount+block.content.SizeVT()
+		located, byteCount = append(located, block), byteCount+block.content.SizeVT()+block.certificate.SizeVT()
 		for _, location := range block.content.Locations {
 			byteCount += int(location.ByteCount)
 		}

@@ -30,7 +30,7 @@ func (o *Orderer) handleAnchorRequest(from ledger.NodeID, collection ledger.Coll
 	}
 	log.historyThrottle.ServeAsync(from, func(finish func(int)) {
 		log.readAnchor(func(anchor *wire.Anchor) {
-			sendAnchor(anchor)
+			sendAnchor(rejoin.LimitAnchor(anchor))
 			finish(anchor.SizeVT() + (2+len(anchor.EpochEnds))*historyBlockCostBytes)
 		})
 	})

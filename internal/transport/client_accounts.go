@@ -62,7 +62,7 @@ func (n *Network) updateClientAccount(c *connection) {
 	if c.link.peer.Role() != ledger.RoleClient || c.isClosed {
 		return
 	}
-	bufferedBytes := cap(c.splitter.partial) + c.link.queue.totalBytes + len(c.link.queue.remainder) + cap(c.socket.output)
+	bufferedBytes := cap(c.splitter.partial) + c.link.queue.countBytes() + cap(c.socket.output)
 	n.clients.bufferedBytes += bufferedBytes - c.accountedBytes
 	c.accountedBytes = bufferedBytes
 }

@@ -6,7 +6,8 @@
 //
 // After the TLS handshake (ALPN cordon/1) the dialer sends a greeting and the
 // acceptor answers with one; see handshake.go. Then both send frames: a 4-byte
-// big-endian length and an encoded wire.Message.
+// big-endian length and an encoded wire.Message. Between orderers, bulk frames
+// are cut into fragments, so that other frames can overtake them; see link_queue.go.
 //
 // Invariants:
 //

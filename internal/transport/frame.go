@@ -11,6 +11,8 @@ import (
 
 const (
 	frameHeaderBytes = 4
+	// fragmentFlag in a header marks the next bytes of the stream of bulk frames.
+	fragmentFlag = 1 << 31
 	// MaxClientMessageBytes bounds a message from a client: one submission.
 	MaxClientMessageBytes = ledger.MaxSubmissionBytes + 64
 	// A frame's buffer starts at initialFrameBytes at most, and grows by
@@ -30,6 +32,9 @@ const (
 // errInvalidFrame marks input that no honest peer sends.
 var errInvalidFrame = errors.New("invalid frame")
 
+// ErrMessageSize is the error of sending a message without a body, or one that its receiver would refuse as too large.
+var ErrMessageSize = errors.New("invalid message size")
+
 // encodeFrame returns message with its length prefix.
 func encodeFrame(message *wire.Message, maxBytes int) ([]byte, error) {
 	size, err := computeFrameSize(message, maxBytes)
@@ -44,7 +49,7 @@ func encodeFrame(message *wire.Message, maxBytes int) ([]byte, error) {
 func computeFrameSize(message *wire.Message, maxBytes int) (int, error) {
 	size := message.SizeVT()
 	if size > maxBytes || message.GetBody() == nil {
-		return 0, fmt.Errorf("message %T of %d bytes has no body or exceeds %d bytes", message.GetBody(), size, maxBytes)
+		return 0, fmt.Errorf("%w: %T of %d bytes has no body or exceeds %d bytes", ErrMessageSize, message.GetBody(), size, maxBytes)
 	}
 	return frameHeaderBytes + size, nil
 }
@@ -63,17 +68,34 @@ type frameSplitter struct {
 	header       [frameHeaderBytes]byte
 	headerLength int
 	partial      []byte
+	// bulk splits the content of fragments. It is nil if the peer may send none.
+	bulk *frameSplitter
+	// fragmentBytes is the rest of the fragment in progress.
+	fragmentBytes int
 }
 
 // appendMessages consumes data and appends the messages that it completes to messages.
 func (s *frameSplitter) appendMessages(messages [][]byte, data []byte) ([][]byte, error) {
 	for len(data) > 0 {
+		if count := min(s.fragmentBytes, len(data)); count > 0 {
+			var err error
+			if messages, err = s.bulk.appendMessages(messages, data[:count]); err != nil {
+				return messages, err
+			}
+			s.fragmentBytes, data = s.fragmentBytes-count, data[count:]
+			continue
+		}
 		count := copy(s.header[s.headerLength:], data)
 		s.headerLength, data = s.headerLength+count, data[count:]
 		if s.headerLength < frameHeaderBytes {
 			break
 		}
-		size := int(binary.BigEndian.Uint32(s.header[:]))
+		header := binary.BigEndian.Uint32(s.header[:])
+		if header > fragmentFlag && s.bulk != nil {
+			s.fragmentBytes, s.headerLength = int(header-fragmentFlag), 0
+			continue
+		}
+		size := int(header)
 		if size < 1 || size > s.maxBytes {
 			return messages, fmt.Errorf("%w: length %d is outside 1..%d", errInvalidFrame, size, s.maxBytes)
 		}

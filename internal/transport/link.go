@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -13,7 +14,7 @@ import (
 type link struct {
 	peer       ledger.NodeID
 	connection *connection
-	queue      sendQueue
+	queue      linkQueue
 	// isDown is true if the last event was HandleLinkDown. A link without a
 	// connection that is not down has never been up.
 	isDown bool
@@ -49,6 +50,8 @@ type connection struct {
 	isMonitored bool
 	// isFull is true from an incomplete write until the socket is writable.
 	isFull, isWritableWatched bool
+	// writtenBytes counts the ciphertext that the kernel has taken.
+	writtenBytes uint64
 	// accountedBytes is a client connection's share of clientAccounts.bufferedBytes.
 	accountedBytes int
 }
@@ -73,14 +76,15 @@ func (n *Network) attachSession(l *link, s *session, preamble []byte) {
 		n.closeConnection(l.connection)
 	}
 	c := &connection{link: l, socket: s.socket, tls: s.tls, establishedAt: time.Now()}
-	c.splitter.maxBytes = ledger.MaxMessageBytes
-	if l.peer.Role() == ledger.RoleClient {
-		c.splitter.maxBytes = MaxClientMessageBytes
-	}
-	l.connection, l.peerGreeting, l.queue.remainder = c, s.greeting, preamble
+	c.splitter = n.newSplitter(l.peer)
+	l.connection, l.peerGreeting, l.queue.regular.remainder = c, s.greeting, preamble
 	l.certificateTime = s.getCertificateTime()
 	n.connections[c.socket.descriptor] = c
-	if err := n.poller.Add(c.socket.descriptor); err != nil {
+	err := n.poller.Add(c.socket.descriptor)
+	if err == nil && n.isBetweenCompanies(l) {
+		err = limitUnsentBytes(c.socket.descriptor, bulkChunkBytes)
+	}
+	if err != nil {
 		n.failConnection(c, err)
 		return
 	}
@@ -92,6 +96,27 @@ func (n *Network) attachSession(l *link, s *session, preamble []byte) {
 	n.handler.HandleLinkUp(l.peer)
 	// The handshake may have read past the greeting.
 	n.decryptInput(c, nil)
+}
+
+// isBetweenCompanies selects the links that may be slow, on which votes must not wait behind buffered bulk frames.
+func (n *Network) isBetweenCompanies(l *link) bool {
+	return l.peer.Cluster().Company != n.self.Cluster().Company
+}
+
+// newSplitter returns a splitter that accepts what an honest peer sends.
+func (n *Network) newSplitter(peer ledger.NodeID) frameSplitter {
+	splitter := frameSplitter{maxBytes: ledger.MaxMessageBytes}
+	switch {
+	case peer.Role() == ledger.RoleClient:
+		splitter.maxBytes = MaxClientMessageBytes
+	case usesFragments(n.self, peer):
+		splitter.bulk = &frameSplitter{maxBytes: ledger.MaxMessageBytes}
+	case slices.Contains(n.directory.ListInnerNeighbors(n.self), peer):
+		for _, collection := range n.directory.Collections {
+			splitter.maxBytes = max(splitter.maxBytes, collection.ComputeMaxReleaseBytes())
+		}
+	}
+	return splitter
 }
 
 // refuseSession answers the greeting of s with reason, as far as the socket takes it, and closes s.
@@ -108,7 +133,7 @@ func (n *Network) closeConnection(c *connection) {
 	c.socket.closeDescriptor()
 	delete(n.connections, c.socket.descriptor)
 	c.isClosed = true
-	c.link.connection, c.link.queue = nil, sendQueue{}
+	c.link.connection, c.link.queue = nil, linkQueue{}
 }
 
 // failConnection closes c, unless it is closed, and reports its link as down.
@@ -132,7 +157,7 @@ func (n *Network) failConnection(c *connection, cause error) {
 
 func (n *Network) reportLinkDown(l *link) {
 	if !l.isDown {
-		l.isDown, l.queue = true, sendQueue{}
+		l.isDown, l.queue = true, linkQueue{}
 		n.handler.HandleLinkDown(l.peer)
 	}
 }

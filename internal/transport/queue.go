@@ -1,16 +1,16 @@
 package transport
 
 import (
+	"bytes"
 	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/stream"
 )
 
 const (
-	// maxCollectionQueueBytes holds a stream's window, the entry that passes it, and other messages.
-	maxCollectionQueueBytes = stream.WindowBytes + ledger.MaxMessageBytes + 4<<20
-	// maxLinkQueueBytes bounds a link's queues together, except that each collection
+	// maxCollectionQueueBytes holds stream.WindowBytes, the entry that passes it, and other messages.
+	maxCollectionQueueBytes = ledger.MaxMessageBytes + 12<<20
+	// maxLinkQueueBytes bounds a sendQueue, except that each collection
 	// can always queue reservedQueueBytes, so that none can shut out another's votes.
 	maxLinkQueueBytes  = 128 << 20
 	reservedQueueBytes = 256 << 10
@@ -22,11 +22,11 @@ const (
 	maxRetainedFrameSlots = 64
 )
 
-// sendQueue holds a link's unsent frames, and serves its collections in turn.
+// sendQueue holds unsent frames, and serves their collections in turn.
 // The zero value is empty.
 type sendQueue struct {
-	// remainder is the unsent part of the frame in progress.
-	remainder []byte
+	// remainder is the unsent part of current, the frame in progress.
+	current, remainder []byte
 	// active has the non-empty queues, and beyond its length empty ones for reuse.
 	active     []collectionQueue
 	turnIndex  int
@@ -44,13 +44,45 @@ type collectionQueue struct {
 
 func (q *sendQueue) isEmpty() bool { return len(q.remainder) == 0 && len(q.active) == 0 }
 
+// computeFrameCost charges at most ledger.MaxMessageBytes, so that a larger release fits wherever any other frame does.
+func computeFrameCost(frame []byte) int {
+	return min(len(frame), frameHeaderBytes+ledger.MaxMessageBytes) + frameOverheadBytes
+}
+
+// containsFrame reports whether a frame that equals frame is queued or in progress.
+func (q *sendQueue) containsFrame(collection ledger.CollectionID, frame []byte) bool {
+	isCopy := func(queued []byte) bool { return bytes.Equal(queued, frame) }
+	return isCopy(q.current) || slices.ContainsFunc(q.listFrames(collection), isCopy)
+}
+
+// trackLastFrame returns a function that reports whether the frame that collection has queued last is still unsent.
+// If all of its frames have started, it tracks the frame in progress.
+func (q *sendQueue) trackLastFrame(collection ledger.CollectionID) (isQueued func() bool) {
+	last := q.current
+	if frames := q.listFrames(collection); len(frames) > 0 {
+		last = frames[len(frames)-1]
+	}
+	isTracked := func(frame []byte) bool { return len(frame) > 0 && len(last) > 0 && &frame[0] == &last[0] }
+	return func() bool { return isTracked(q.current) || slices.ContainsFunc(q.listFrames(collection), isTracked) }
+}
+
+// listFrames returns the frames of collection that have not started.
+func (q *sendQueue) listFrames(collection ledger.CollectionID) [][]byte {
+	for _, queue := range q.active {
+		if queue.collection == collection {
+			return queue.frames[queue.head:]
+		}
+	}
+	return nil
+}
+
 // pushFrame queues frame, which it shares with other links, unless a limit is exceeded.
 func (q *sendQueue) pushFrame(collection ledger.CollectionID, frame []byte) (isQueued bool) {
 	index := 0
 	for index < len(q.active) && q.active[index].collection != collection {
 		index++
 	}
-	cost := len(frame) + frameOverheadBytes
+	cost := computeFrameCost(frame)
 	collectionBytes := cost
 	if index < len(q.active) {
 		collectionBytes += q.active[index].totalBytes
@@ -74,12 +106,13 @@ func (q *sendQueue) pushFrame(collection ledger.CollectionID, frame []byte) (isQ
 func (q *sendQueue) fillBuffer(buffer []byte) (length int) {
 	for length < len(buffer) && !q.isEmpty() {
 		if len(q.remainder) == 0 {
-			q.remainder = q.popFrame()
+			q.current = q.popFrame()
+			q.remainder = q.current
 		}
 		count := copy(buffer[length:], q.remainder)
 		length += count
 		if q.remainder = q.remainder[count:]; len(q.remainder) == 0 {
-			q.remainder = nil
+			q.current, q.remainder = nil, nil
 		}
 	}
 	return length
@@ -98,8 +131,8 @@ func (q *sendQueue) popFrame() []byte {
 	frame := queue.frames[queue.head]
 	queue.frames[queue.head] = nil
 	queue.head++
-	queue.totalBytes -= len(frame) + frameOverheadBytes
-	q.totalBytes -= len(frame) + frameOverheadBytes
+	queue.totalBytes -= computeFrameCost(frame)
+	q.totalBytes -= computeFrameCost(frame)
 	q.turnBytes += len(frame)
 	if queue.head == len(queue.frames) {
 		var spare collectionQueue

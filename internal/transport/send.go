@@ -14,22 +14,28 @@ import (
 const (
 	// writeChunkBytes is the plaintext of one write.
 	writeChunkBytes = 256 << 10
-	// maxWritesPerFlush bounds the time that one link takes from the event loop.
-	maxWritesPerFlush = 4
+	// bulkChunkBytes replaces it while bulk frames wait for another company, since nothing overtakes a chunk.
+	bulkChunkBytes = 32 << 10
+	// maxBytesPerFlush bounds the time that one link takes from the event loop.
+	maxBytesPerFlush = 4 * writeChunkBytes
 )
 
 // Send encodes message and queues it for each peer until the next Flush. It drops
-// the message for a peer whose link is down, full or nonexistent. An error is a
-// broken invariant: the message is too large, or a peer must not see its collection.
+// the message for a peer whose link is down, full or nonexistent, or still holds a large copy of it.
+// An error is a broken invariant: ErrMessageSize, or a peer must not see its collection.
 func (n *Network) Send(message *wire.Message, to ...ledger.NodeID) error {
 	if len(to) == 0 {
 		return nil
 	}
-	frame, err := encodeFrame(message, ledger.MaxMessageBytes)
+	collection := n.directory.FindCollection(ledger.CollectionID(message.Collection))
+	maxBytes := ledger.MaxMessageBytes
+	if collection != nil && message.GetRelease() != nil {
+		maxBytes = collection.ComputeMaxReleaseBytes()
+	}
+	frame, err := encodeFrame(message, maxBytes)
 	if err != nil {
 		return err
 	}
-	collection := n.directory.FindCollection(ledger.CollectionID(message.Collection))
 	// The rejections of all unknown collections share one queue.
 	var queueID ledger.CollectionID
 	if collection != nil {
@@ -41,7 +47,7 @@ func (n *Network) Send(message *wire.Message, to ...ledger.NodeID) error {
 			return fmt.Errorf("refusing to send %T to %s, whose company is not a member of collection %016x",
 				message.Body, n.directory.FormatNodeName(peer), message.Collection)
 		}
-		if n.queueFrame(n.links[peer], queueID, frame) {
+		if n.queueFrame(n.links[peer], queueID, message, frame) {
 			traffic.SentMessages++
 			traffic.SentBytes += uint64(len(frame))
 		} else {
@@ -51,7 +57,7 @@ func (n *Network) Send(message *wire.Message, to ...ledger.NodeID) error {
 	return nil
 }
 
-func (n *Network) queueFrame(l *link, collection ledger.CollectionID, frame []byte) (isQueued bool) {
+func (n *Network) queueFrame(l *link, collection ledger.CollectionID, message *wire.Message, frame []byte) (isQueued bool) {
 	switch {
 	case l == nil || l.isDown || l.connection == nil && !n.canDial(l):
 		return false
@@ -60,7 +66,7 @@ func (n *Network) queueFrame(l *link, collection ledger.CollectionID, frame []by
 	case l.dial == nil:
 		n.startDial(l)
 	}
-	return l.queue.pushFrame(collection, frame)
+	return l.queue.pushFrame(collection, message, frame, usesFragments(n.self, l.peer))
 }
 
 func (n *Network) scheduleFlush(c *connection) {
@@ -92,8 +98,12 @@ func (n *Network) Flush() {
 }
 
 func (n *Network) flushConnection(c *connection) error {
-	for writeCount := 0; writeCount < maxWritesPerFlush && !c.isFull && c.hasOutput(); writeCount++ {
-		if err := n.writeChunk(c); err != nil {
+	chunkBytes := writeChunkBytes
+	if !c.link.queue.bulk.isEmpty() && n.isBetweenCompanies(c.link) {
+		chunkBytes = bulkChunkBytes
+	}
+	for byteCount := 0; byteCount < maxBytesPerFlush && !c.isFull && c.hasOutput(); byteCount += chunkBytes {
+		if err := n.writeChunk(c, chunkBytes); err != nil {
 			return err
 		}
 	}
@@ -107,12 +117,12 @@ func (n *Network) flushConnection(c *connection) error {
 func (c *connection) hasOutput() bool { return len(c.socket.output) > 0 || !c.link.queue.isEmpty() }
 
 // writeChunk writes the ciphertext that the socket did not take earlier, or else the next chunk of the queue.
-func (n *Network) writeChunk(c *connection) error {
+func (n *Network) writeChunk(c *connection, chunkBytes int) error {
 	isBufferShared := len(c.socket.output) == 0
 	var err error
 	if isBufferShared {
 		c.socket.output = n.ciphertext[:0]
-		_, err = c.tls.Write(n.plaintext[:c.link.queue.fillBuffer(n.plaintext)])
+		_, err = c.tls.Write(n.plaintext[:c.link.queue.fillBuffer(n.plaintext[:chunkBytes])])
 	}
 	unsent := c.socket.output
 	c.socket.output = nil
@@ -125,6 +135,7 @@ func (n *Network) writeChunk(c *connection) error {
 	if err != nil && !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
 		return err
 	}
+	c.writtenBytes += uint64(count)
 	if c.isFull = count < len(unsent); c.isFull {
 		c.socket.output = unsent[count:]
 		if isBufferShared {

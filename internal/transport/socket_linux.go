@@ -19,8 +19,21 @@ const (
 func configureDescriptor(descriptor int) error {
 	return errors.Join(
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds())),
-		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
+		limitUnsentBytes(descriptor, maxUnsentBytes),
 	)
+}
+
+func limitUnsentBytes(descriptor, byteCount int) error {
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+}
+
+// countUnsentBytes returns the written bytes that the kernel has not sent once.
+func countUnsentBytes(descriptor int) uint64 {
+	byteCount, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQNSD)
+	if err != nil {
+		return 0
+	}
+	return uint64(byteCount)
 }
 
 func bindToDevice(descriptor int, device string) error { return unix.BindToDevice(descriptor, device) }

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -20,9 +23,17 @@ func (h *host) Send(message *wire.Message, to ...ledger.NodeID) {
 	if h.isStopping {
 		return
 	}
-	if err := h.network.Send(message, to...); err != nil {
+	if err := h.network.Send(message, to...); errors.Is(err, transport.ErrMessageSize) {
+		// The size can depend on input that every replica gets, so stopping would stop all collections of the cluster.
+		h.logger.Error("dropped a message", "collection", fmt.Sprintf("%016x", message.Collection), "cause", err)
+	} else if err != nil {
 		h.Fail(err)
 	}
+}
+
+// TrackTransmission implements node.Env.
+func (h *host) TrackTransmission(collection ledger.CollectionID, peer ledger.NodeID) node.TransmissionTracker {
+	return h.network.TrackTransmission(collection, peer)
 }
 
 // IsLinkDown implements node.Env. A node has no link to itself, and so no link event.

@@ -291,3 +291,13 @@ func TestPreciseTimerWritesItsOutputBeforeItHandlesMoreEvents(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestOversizedMessageIsDroppedWithoutStoppingTheNode(t *testing.T) {
+	log := runUntilFinished(t, func(env node.Env) {
+		env.Send(&wire.Message{Body: &wire.Message_Submission{Submission: make([]byte, ledger.MaxMessageBytes)}}, maker.Executor(1))
+		env.Fail(errFinished)
+	})
+	if !strings.Contains(log, "dropped a message") {
+		t.Errorf("log is %q, expected the dropped message", log)
+	}
+}

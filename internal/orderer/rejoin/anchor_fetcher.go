@@ -14,8 +14,18 @@ import (
 
 const (
 	minAnchorRequestPeriod = 250 * time.Millisecond
-	maxAnchorRequestPeriod = 2 * time.Second
+	maxAnchorRequestPeriod = 8 * time.Second
+	// MaxAnchorBytes keeps an answer with many epochs within the limits of a frame, for bytes and for fields.
+	MaxAnchorBytes = ledger.MaxMessageBytes / 2
 )
+
+// LimitAnchor replaces an answer of over MaxAnchorBytes by the empty one, whose receiver starts at the genesis.
+func LimitAnchor(anchor *wire.Anchor) *wire.Anchor {
+	if anchor.SizeVT() > MaxAnchorBytes {
+		return &wire.Anchor{}
+	}
+	return anchor
+}
 
 // anchorSearch collects the answers for one collection.
 type anchorSearch struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -39,6 +40,11 @@ type direction struct {
 	isBlocked  bool
 	// lastArrival keeps messages and link events in order.
 	lastArrival time.Duration
+
+	// bottleneck is nil for unlimited bandwidth. queue holds the messages of queuedConnection that wait for it.
+	bottleneck       *Bottleneck
+	queue            *transport.MemoryLink
+	queuedConnection uint64
 
 	state linkState
 	// connection is the one that source last saw come up.
@@ -91,10 +97,22 @@ func (d *direction) send(encoded []byte) {
 }
 
 func (d *direction) transmit(encoded []byte) {
-	n, conditions, connection := d.source.network, d.getConditions(), d.connection
-	if !d.link.isConnected || connection != d.link.connection || d.isBlocked || n.drawBool(conditions.LossProbability) {
-		return
+	switch {
+	case !d.isCarrying(d.connection) || d.source.network.drawBool(d.getConditions().LossProbability):
+	case d.bottleneck != nil:
+		d.bottleneck.queueMessage(d, encoded)
+	default:
+		d.propagate(d.connection, encoded)
 	}
+}
+
+func (d *direction) isCarrying(connection uint64) bool {
+	return d.link.isConnected && connection == d.link.connection && !d.isBlocked
+}
+
+// propagate delivers a message after the link's delay.
+func (d *direction) propagate(connection uint64, encoded []byte) {
+	n, conditions := d.source.network, d.getConditions()
 	deliver := func() { d.deliver(connection, encoded) }
 	arrival := d.drawOrderedArrival()
 	if n.drawBool(conditions.ReorderProbability) {
