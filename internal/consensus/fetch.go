@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/peers"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -30,10 +31,13 @@ type fetchingState struct {
 	nextHeight   uint64
 	failureCount int
 	rotation     peers.Rotation
+	// requestedAt holds the peers that owe a response. One that is late still counts if it is the first with progress.
+	requestedAt map[ledger.NodeID]time.Time
+	timeout     timing.TransferTimeout
 }
 
 func (r *Replica) initializeFetching() {
-	r.fetching.timer = r.newTimer(r.handleFetchTimeout)
+	r.fetching.timer, r.fetching.requestedAt = r.newTimer(r.handleFetchTimeout), map[ledger.NodeID]time.Time{}
 }
 
 // findMissingCertificate returns the certificate of a block that the replica needs and has not linked.
@@ -74,7 +78,8 @@ func (r *Replica) scheduleFetch() {
 		target = e.getRound()
 	} else {
 		f.timer.Stop()
-		f.source, f.nextHeight, f.failureCount = 0, 0, 0
+		f.source, f.nextHeight, f.failureCount, f.timeout = 0, 0, 0, timing.TransferTimeout{}
+		clear(f.requestedAt)
 		return
 	}
 	// The delay starts again if what it waited for has arrived.
@@ -86,6 +91,9 @@ func (r *Replica) scheduleFetch() {
 
 func (r *Replica) handleFetchTimeout() {
 	f := &r.fetching
+	if _, isRequested := f.requestedAt[f.source]; isRequested {
+		f.timeout.NoteExpiry()
+	}
 	if f.source != 0 {
 		f.source, f.nextHeight = 0, 0
 		f.failureCount++
@@ -119,7 +127,20 @@ func (r *Replica) requestBlocks(target *wire.Votes) {
 	if f.source != 0 {
 		request := &wire.BlockRequest{FirstHeight: max(f.nextHeight, r.committed.Height+1), TipHash: target.BlockHash}
 		r.send(&wire.Message{Body: &wire.Message_BlockRequest{BlockRequest: request}}, f.source)
-		f.timer.Reset(r.timeouts.getLeaderTimeout() * time.Duration(1+min(f.failureCount/len(candidates), 8)))
+		f.requestedAt[f.source] = r.env.Now()
+		f.timer.Reset(f.timeout.GetTimeout(r.timeouts.getLeaderTimeout()))
+	}
+}
+
+// resumeFetch runs when the link to peer breaks or comes up. A request to peer is then lost, and not just slow.
+func (r *Replica) resumeFetch(peer ledger.NodeID) {
+	f := &r.fetching
+	if _, isRequested := f.requestedAt[peer]; !isRequested {
+		return
+	}
+	delete(f.requestedAt, peer)
+	if f.timeout = (timing.TransferTimeout{}); peer == f.source || r.env.IsLinkDown(f.source) {
+		f.timer.Reset(fetchDelay)
 	}
 }
 
@@ -159,7 +180,11 @@ func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
 		}
 		lastHeight = height
 	}
-	if from != f.source {
+	requestedAt, isRequested := f.requestedAt[from]
+	delete(f.requestedAt, from)
+	if isRequested && lastHeight >= firstHeight {
+		f.timeout.NoteResponse(r.env.Now().Sub(requestedAt))
+	} else if from != f.source {
 		return nil
 	}
 	f.source = 0

@@ -77,11 +77,11 @@ func (r *Replica) requestCertificates() {
 	r.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, r.listNeighbors()...)
 }
 
+// handleGossipTimeout gossips also before a quorum has answered, since certificates need no trust in their sender.
 func (r *Replica) handleGossipTimeout() {
 	if !r.joining.hasQuorum {
 		r.requestJoinStatus(r.peers...)
 		r.scheduleGossip()
-		return
 	}
 	current := r.getProgress()
 	for _, n := range r.gossip.neighbors {

@@ -149,6 +149,7 @@ func (r *Replica) HandleLinkUp(peer ledger.NodeID) {
 		return
 	}
 	r.resumeGossip(peer)
+	r.resumeFetch(peer)
 	if peer == r.GetLeader() {
 		r.sendReport()
 	}
@@ -175,8 +176,9 @@ func (r *Replica) repeatUndecided(peer ledger.NodeID) {
 	}
 }
 
-// HandleLinkDown stops waiting for peer as a leader or a relay.
+// HandleLinkDown stops waiting for peer as a leader, a relay or a source of blocks.
 func (r *Replica) HandleLinkDown(peer ledger.NodeID) {
+	r.resumeFetch(peer)
 	if peer == r.GetLeader() && r.isAwaitingCommit() {
 		r.Complain()
 	}

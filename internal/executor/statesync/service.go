@@ -18,6 +18,8 @@ type Service struct {
 	server *server
 	// answerCounts counts, by peer, the answers to this executor's requests.
 	answerCounts map[ledger.NodeID]int
+	// transferCount is the number of running transfers, which share the links to the peers.
+	transferCount int
 	// revision is the result of GetRevision. isAwaited is true if a block waits for the next one.
 	revision       uint64
 	isAwaited      bool

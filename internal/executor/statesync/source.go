@@ -32,7 +32,9 @@ type source struct {
 	// When timer started, the transfer had been waiting for waited, and current had sent answerCount answers.
 	waited      time.Duration
 	answerCount int
-	latencies   pageLatencies
+	// waitedAtAnswer is the part of waited through the last timeout in which current answered another transfer.
+	waitedAtAnswer time.Duration
+	latencies      pageLatencies
 }
 
 func newSource(scope scope) *source {
@@ -43,6 +45,9 @@ func newSource(scope scope) *source {
 }
 
 func (s *source) startTransfer(repeatRequests func()) {
+	if s.repeatRequests == nil {
+		s.transferCount++
+	}
 	s.repeatRequests, s.failureCount = repeatRequests, 0
 	if s.current != 0 && s.env.IsLinkDown(s.current) {
 		s.current = s.rotation.SelectNext(s.peers, s.env.IsLinkDown)
@@ -51,6 +56,9 @@ func (s *source) startTransfer(repeatRequests func()) {
 }
 
 func (s *source) finishTransfer() {
+	if s.repeatRequests != nil {
+		s.transferCount--
+	}
 	s.repeatRequests = nil
 	s.timer.Stop()
 }
@@ -73,6 +81,7 @@ func (s *source) getTimeout() time.Duration {
 
 func (s *source) startTimer(waited time.Duration) {
 	s.waited, s.answerCount = waited, s.answerCounts[s.current]
+	s.waitedAtAnswer = min(s.waitedAtAnswer, waited)
 	s.timer.Reset(s.getTimeout())
 }
 
@@ -86,9 +95,15 @@ func (s *source) noteAnswer(from ledger.NodeID, isWaiting bool) {
 	}
 }
 
-// handleTimeout waits longer, up to maxTransferTimeout, for a peer that is answering other collections.
+// handleTimeout waits for a peer that is answering other collections, behind which this one may be queued. With many
+// transfers it also tolerates a longer silence, since all of them would repeat their requests at once.
 func (s *source) handleTimeout() {
-	if waited := s.waited + s.getTimeout(); s.answerCounts[s.current] > s.answerCount && waited < maxTransferTimeout {
+	waited := s.waited + s.getTimeout()
+	if s.answerCounts[s.current] > s.answerCount {
+		s.waitedAtAnswer = waited
+	}
+	maxSilence := min(time.Duration(s.transferCount)*minTransferTimeout/2, maxTransferTimeout)
+	if waited-s.waitedAtAnswer < maxSilence && waited < time.Duration(len(s.directory.Collections))*maxTransferTimeout {
 		s.startTimer(waited)
 	} else {
 		s.changePeer()

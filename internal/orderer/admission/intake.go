@@ -27,6 +27,7 @@ type Log interface {
 	HoldsMinimum(id ledger.CollectionID, position uint64) bool
 	GetCongestion() Congestion
 	// SubmitBatch has verified submissions ordered as one batch, and calls onDelivered with the height of its block.
+	// The height is zero if all of them have expired first.
 	SubmitBatch(submissions []*ledger.Submission, onDelivered func(height uint64))
 }
 
@@ -211,7 +212,17 @@ func (in *Intake) submitIfVerified(batch *pendingBatch) {
 		}
 	}
 	if len(submissions) > 0 {
-		in.log.SubmitBatch(submissions, func(height uint64) { in.waiters.noteDelivered(admitted, height) })
+		in.log.SubmitBatch(submissions, func(height uint64) { in.finishBatch(admitted, height) })
+	}
+}
+
+func (in *Intake) finishBatch(admitted []*waiter, height uint64) {
+	if height > 0 {
+		in.waiters.noteDelivered(admitted, height)
+		return
+	}
+	for _, expired := range admitted {
+		in.rejectWaiter(expired, wire.RejectionReason_REJECTION_REASON_EXPIRED)
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 // maxReadBytesPerFetch bounds the blocks that are read for one request, of which it may ask for small parts.
 const maxReadBytesPerFetch = 4 * maxFetchedBytes
 
+// maxSharedBodyBytes bounds a body that shares the message of an answer with others.
+const maxSharedBodyBytes = 16 << 10
+
 func (m *Mempool) handleFetch(from ledger.NodeID, request *wire.BatchFetch) error {
 	digestBytes := len(request.OfferedDigests)
 	for _, block := range request.Blocks {
@@ -70,7 +73,14 @@ func (m *Mempool) serveFetch(from ledger.NodeID, request *wire.BatchFetch, finis
 	})
 }
 
+// sendBodies sends each large body in a message of its own, which the link drops if it still holds a copy.
 func (m *Mempool) sendBodies(bodies [][]byte, isOverdue bool, to ledger.NodeID) {
+	bodies = slices.DeleteFunc(bodies, func(body []byte) bool {
+		if len(body) > maxSharedBodyBytes {
+			m.sendBatches(&wire.Batches{Batches: [][]byte{body}, Overdue: isOverdue}, to)
+		}
+		return len(body) > maxSharedBodyBytes
+	})
 	for chunk := range slices.Chunk(bodies, ledger.MaxBatchesPerBlock) {
 		m.sendBatches(&wire.Batches{Batches: chunk, Overdue: isOverdue}, to)
 	}

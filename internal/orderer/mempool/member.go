@@ -1,8 +1,10 @@
 package mempool
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
@@ -82,18 +84,38 @@ func (m *member) retransmit(batches []*ledger.Batch, isOverdue bool, to ...ledge
 	m.sendBatches(message, to...)
 }
 
+// sendDigests is retransmit for batches that have been retransmitted before.
+func (m *member) sendDigests(batches []*ledger.Batch, isOverdue bool, to ...ledger.NodeID) {
+	m.sendBatches(&wire.Batches{Digests: ledger.JoinDigests(batches), Overdue: isOverdue}, to...)
+}
+
 // fanOut sends batches of a shared collection to one voter of each member, which passes them on.
 func (m *member) fanOut(batches []*ledger.Batch) {
-	encoded := ledger.EncodeBatches(batches)
-	var relays []ledger.NodeID
+	m.sendToOwnSeat(batches)
+	m.sendToRelays(batches, m.selectRelays(func(ledger.NodeID) bool { return false }))
+}
+
+// sendToOwnSeat is the part of fanOut that stays in this company.
+func (m *member) sendToOwnSeat(batches []*ledger.Batch) {
+	if seat := m.log.GetCommittee().GetCluster(m.Self.Cluster().Company); seat != m.Self.Cluster() {
+		m.sendToRelays(batches, []ledger.NodeID{m.selectRelay(seat, func(ledger.NodeID) bool { return false })})
+		return
+	}
+	m.sendBatches(&wire.Batches{Batches: ledger.EncodeBatches(batches), Fanout: wire.Fanout_FANOUT_FROM_RELAY}, m.clusterPeers...)
+}
+
+func (m *member) sendToRelays(batches []*ledger.Batch, relays []ledger.NodeID) {
+	m.sendBatches(&wire.Batches{Batches: ledger.EncodeBatches(batches), Fanout: wire.Fanout_FANOUT_TO_RELAY}, relays...)
+}
+
+// selectRelays returns one voter of each other member.
+func (m *member) selectRelays(isBacklogged func(ledger.NodeID) bool) (relays []ledger.NodeID) {
 	for voters := range slices.Chunk(m.log.GetCommittee().Voters, m.Directory.OrdererCount()) {
-		if voters[0].Cluster() == m.Self.Cluster() {
-			m.sendBatches(&wire.Batches{Batches: encoded, Fanout: wire.Fanout_FANOUT_FROM_RELAY}, m.clusterPeers...)
-		} else {
-			relays = append(relays, m.selectRelay(voters))
+		if seat := voters[0].Cluster(); seat.Company != m.Self.Cluster().Company {
+			relays = append(relays, m.selectRelay(seat, isBacklogged))
 		}
 	}
-	m.sendBatches(&wire.Batches{Batches: encoded, Fanout: wire.Fanout_FANOUT_TO_RELAY}, relays...)
+	return relays
 }
 
 // reportSlowRelays runs at a voter for each committed block, and informs the origins that chose a relay in its cluster.
@@ -107,17 +129,22 @@ func (m *member) reportSlowRelays(batches []*ledger.Batch) {
 
 // selectRelay returns the leader if it is among one cluster's voters. Otherwise it prefers
 // the voter with this orderer's index, which spreads the origins over the cluster.
-func (m *member) selectRelay(voters []ledger.NodeID) ledger.NodeID {
-	if leader := m.log.GetLeader(); leader.Cluster() == voters[0].Cluster() && !m.env.IsLinkDown(leader) {
+func (m *member) selectRelay(seat ledger.ClusterID, isBacklogged func(ledger.NodeID) bool) ledger.NodeID {
+	if leader := m.log.GetLeader(); leader.Cluster() == seat && !m.env.IsLinkDown(leader) && !isBacklogged(leader) {
 		return leader
 	}
-	for offset := range voters {
-		relay := voters[(m.Self.Index()+offset)%len(voters)]
-		if !m.env.IsLinkDown(relay) && !m.log.IsReportedSlow(relay) {
+	var firstUsable ledger.NodeID
+	for offset := range m.Directory.OrdererCount() {
+		relay := seat.Orderer((m.Self.Index() + offset) % m.Directory.OrdererCount())
+		if m.env.IsLinkDown(relay) || m.log.IsReportedSlow(relay) {
+			continue
+		}
+		if !isBacklogged(relay) {
 			return relay
 		}
+		firstUsable = cmp.Or(firstUsable, relay)
 	}
-	return voters[m.Self.Index()]
+	return cmp.Or(firstUsable, seat.Orderer(m.Self.Index()))
 }
 
 // isLarge reports whether a batch's origin sends it to the voters. The leader sends a
@@ -127,6 +154,15 @@ func (m *member) isLarge(summary *ledger.BatchSummary) bool {
 		return summary.ByteCount > maxInlinePrivateBytes
 	}
 	return summary.ByteCount*(len(m.log.GetCommittee().Voters)-1) > maxLeaderTrafficBytes
+}
+
+// hasExpired reports whether no later block can execute a submission of batch. The batch must also have waited
+// for ledger.MaxClockError since heldSince, so that a wrong clock drops nothing that could be ordered in time.
+func (m *member) hasExpired(batch *ledger.Batch, heldSince time.Time) bool {
+	earliest := m.env.Now().Add(-ledger.MaxClockError)
+	return heldSince.Before(earliest) && !batch.IsRecovery && !slices.ContainsFunc(batch.Submissions, func(each *ledger.Submission) bool {
+		return each.Envelope.Expiry >= earliest.Unix()
+	})
 }
 
 // checkBody checks, except for its clients' signatures, a batch that a voter is asked to hold after parent.

@@ -121,6 +121,7 @@ func (m *Mempool) RemoveReplica() {
 }
 
 // SubmitBatch has verified submissions of one section ordered, and calls onDelivered with the height of their block.
+// The height is zero if all of them have expired first.
 func (m *Mempool) SubmitBatch(submissions []*ledger.Submission, onDelivered func(height uint64)) {
 	m.outbox.submitNew(submissions, onDelivered)
 }

@@ -71,7 +71,7 @@ func (m *Mempool) addOffer(received offer) (missingDigests []byte) {
 // offerBatches sends this orderer's batches of one section to those who must hold them.
 func (m *Mempool) offerBatches(batches []*ledger.Batch, attempt offerAttempt) {
 	leader := m.log.GetLeader()
-	own := offer{sender: m.Self, batches: batches, isOverdue: attempt == attemptOverdue || m.env.IsLinkDown(leader)}
+	own := offer{sender: m.Self, batches: batches, isOverdue: attempt >= attemptOverdue || m.env.IsLinkDown(leader)}
 	own.isOverdue = own.isOverdue || attempt == attemptSample && !m.isShared()
 	isLarge := m.isLarge(&batches[0].BatchSummary)
 	var receivers []ledger.NodeID
@@ -84,11 +84,13 @@ func (m *Mempool) offerBatches(batches []*ledger.Batch, attempt offerAttempt) {
 		receivers = []ledger.NodeID{leader}
 	}
 	switch {
+	case attempt == attemptRepeat:
+		m.sendDigests(batches, own.isOverdue, receivers...)
 	case attempt != attemptFirst && attempt != attemptSample:
 		m.retransmit(batches, own.isOverdue, receivers...)
 	case m.isShared() && isLarge:
 		own.fanout = wire.Fanout_FANOUT_TO_RELAY
-		m.fanOut(batches)
+		m.sendToOwnSeat(batches) // The outbox has uploaded them to the other members.
 	default:
 		if isLarge {
 			own.fanout = wire.Fanout_FANOUT_TO_ALL

@@ -25,15 +25,19 @@ const (
 	attemptSample
 	attemptNewLeader
 	attemptOverdue
+	// attemptRepeat is every overdue offer after the first.
+	attemptRepeat
 )
 
 type sentBatch struct {
 	*ledger.Batch
-	// callbacks take the height of the block that holds the batch.
+	// callbacks take the height of the block that holds the batch, or zero if its submissions have expired.
 	callbacks []func(height uint64)
 	// sentAt is the time of the first offer, and timedFrom the start of the current timeout.
 	sentAt, timedFrom time.Time
 	overdueCount      int
+	// isUploading precedes the first offer.
+	isUploading bool
 }
 
 // outbox offers this orderer's batches until it has delivered them.
@@ -41,6 +45,7 @@ type outbox struct {
 	*member
 	// offerBatches takes batches of one section.
 	offerBatches func([]*ledger.Batch, offerAttempt)
+	uploader     *uploader
 
 	queue        []*sentBatch
 	sentByDigest map[ledger.Hash]*sentBatch
@@ -57,7 +62,7 @@ func newOutbox(m *member, offerBatches func([]*ledger.Batch, offerAttempt)) *out
 	o := &outbox{
 		member: m, offerBatches: offerBatches, sentByDigest: map[ledger.Hash]*sentBatch{}, lowestLatency: maxOverdueTimeout,
 	}
-	o.timer = m.env.NewTimer(o.handleTimeout)
+	o.uploader, o.timer = newUploader(m), m.env.NewTimer(o.handleTimeout)
 	return o
 }
 
@@ -97,11 +102,23 @@ func (o *outbox) submit(batch *ledger.Batch, callbacks ...func(height uint64)) {
 		sent.callbacks = append(sent.callbacks, callbacks...)
 		return
 	}
-	now := o.env.Now()
-	sent := &sentBatch{Batch: batch, callbacks: callbacks, sentAt: now, timedFrom: now}
+	sent := &sentBatch{Batch: batch, callbacks: callbacks, sentAt: o.env.Now(), isUploading: true}
 	o.queue, o.sentByDigest[batch.Digest], o.usage = append(o.queue, sent), sent, o.usage.add(&batch.BatchSummary)
+	if o.isShared() && o.isLarge(&batch.BatchSummary) {
+		o.uploader.uploadBatch(batch, func() { o.offerFirst(sent) })
+	} else {
+		o.offerFirst(sent)
+	}
+}
+
+func (o *outbox) offerFirst(sent *sentBatch) {
+	if o.sentByDigest[sent.Digest] != sent {
+		return
+	}
+	now := o.env.Now()
+	sent.sentAt, sent.timedFrom, sent.isUploading = now, now, false
 	node.StartTimer(o.timer, o.getTimeout())
-	o.offerBatches([]*ledger.Batch{batch}, o.samples.selectAttempt(now))
+	o.offerBatches([]*ledger.Batch{sent.Batch}, o.samples.selectAttempt(now))
 }
 
 // resend offers every unordered batch again, after the leader has failed or changed.
@@ -112,9 +129,11 @@ func (o *outbox) resend() {
 func (o *outbox) offerAgain(queue []*sentBatch, attempt offerAttempt) {
 	var shardBatches, crossBatches []*ledger.Batch
 	for _, sent := range queue {
-		if sent.Section == o.Directory.ShardCount {
+		switch {
+		case sent.isUploading:
+		case sent.Section == o.Directory.ShardCount:
 			crossBatches = append(crossBatches, sent.Batch)
-		} else {
+		default:
 			shardBatches = append(shardBatches, sent.Batch)
 		}
 	}
@@ -127,19 +146,43 @@ func (o *outbox) offerAgain(queue []*sentBatch, attempt offerAttempt) {
 
 func (o *outbox) handleTimeout() {
 	now, timeout := o.env.Now(), o.getTimeout()
-	var overdue []*sentBatch
+	if o.dropExpired(); len(o.queue) == 0 {
+		return
+	}
+	var overdue, repeated []*sentBatch
 	var resent usage
 	delay := maxOverdueTimeout
 	for _, sent := range o.queue {
 		remaining := timing.GetRemaining(min(timeout*time.Duration(sent.overdueCount+1), maxOverdueTimeout), sent.timedFrom, now)
-		if remaining == 0 && !resent.hasReached(forwardQuota) {
-			sent.overdueCount, sent.timedFrom = sent.overdueCount+1, now
-			overdue, resent = append(overdue, sent), resent.add(&sent.BatchSummary)
+		if remaining == 0 && !sent.isUploading && !resent.hasReached(forwardQuota) {
+			sent.overdueCount, sent.timedFrom, resent = sent.overdueCount+1, now, resent.add(&sent.BatchSummary)
+			if sent.overdueCount == 1 {
+				overdue = append(overdue, sent)
+			} else {
+				repeated = append(repeated, sent)
+			}
 		}
 		delay = min(delay, max(remaining, timeout/4))
 	}
 	o.timer.Reset(delay)
+	o.offerAgain(repeated, attemptRepeat)
 	o.offerAgain(overdue, attemptOverdue)
+}
+
+// dropExpired keeps remote batches, which occupy this origin's quota at its peers until they are ordered.
+func (o *outbox) dropExpired() {
+	var callbacks []func(height uint64)
+	o.queue = slices.DeleteFunc(o.queue, func(sent *sentBatch) bool {
+		if !o.hasExpired(sent.Batch, sent.sentAt) || o.isRemote(&sent.BatchSummary) {
+			return false
+		}
+		delete(o.sentByDigest, sent.Digest)
+		o.usage, callbacks = o.usage.subtract(&sent.BatchSummary), append(callbacks, sent.callbacks...)
+		return true
+	})
+	for _, callback := range callbacks {
+		callback(0)
+	}
 }
 
 func (o *outbox) noteDelivered(header *ledger.Header, batches []*ledger.Batch) {

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -43,8 +44,12 @@ type entry struct {
 	isFannedOut bool
 	// requesters has a bit for each voter that has asked this leader for the body.
 	requesters map[ledger.ClusterID]uint32
+	// offerers has a bit for each orderer that has offered the batch while it was deferred here.
+	offerers         map[ledger.ClusterID]uint32
+	hasHonestOfferer bool
 	// since is when the entry arrived, changed its state or was last forwarded.
-	since time.Time
+	since     time.Time
+	arrivedAt time.Time
 	watchState
 }
 
@@ -60,11 +65,13 @@ type pool struct {
 	usageByAccount map[account]usage
 	distrustedAt   map[account]time.Time
 	watchTimer     node.Timer
+	inlineLimit    inlineLimit
 }
 
 func newPool(m *member, replica Replica) *pool {
 	p := &pool{
 		member: m, replica: replica, votes: newVoteCollector(m),
+		inlineLimit:   inlineLimit{byteCount: ledger.MaxBlockBytes, hasCommitInTerm: true},
 		entryByDigest: map[ledger.Hash]*entry{}, usageByAccount: map[account]usage{}, distrustedAt: map[account]time.Time{},
 	}
 	p.verification = newVerificationQueues(m, p.isVerifying, p.applyVerdicts)
@@ -104,7 +111,10 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 	owner, ancestors := account{received.sender, isRelayed && p.isShared()}, p.getCommittedChain()
 	var added, unverified []*ledger.Batch
 	noteOffered := func(e *entry, isUrgent bool) {
-		e.isUrgent = e.isUrgent || isUrgent
+		e.isUrgent, e.mayBeUploading = e.isUrgent || isUrgent, e.mayBeUploading && !isUrgent
+		if e.state == stateDeferred && received.fanout == wire.Fanout_FANOUT_UNSPECIFIED {
+			p.countOfferer(e, received.sender)
+		}
 		if e.isPostponed() && p.canPostpone(e) {
 			return
 		}
@@ -123,6 +133,7 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 			}
 			e = &entry{BatchSummary: &batch.BatchSummary, body: batch, account: owner}
 			e.isFannedOut = received.fanout != wire.Fanout_FANOUT_UNSPECIFIED
+			e.mayBeUploading = e.isFannedOut && batch.Origin.Cluster().Company != p.Self.Cluster().Company
 			p.insert(e)
 			added = append(added, batch)
 			if p.isExempt(batch) {
@@ -210,7 +221,8 @@ func (p *pool) addAvailability(sender ledger.NodeID, message *wire.Availability)
 }
 
 func (p *pool) insert(e *entry) {
-	e.since = p.env.Now()
+	e.arrivedAt = p.env.Now()
+	e.since = e.arrivedAt
 	p.queue = append(p.queue, e)
 	p.entryByDigest[e.Digest] = e
 	if e.body != nil {
@@ -242,8 +254,27 @@ func (p *pool) canOrder(e *entry, ancestors chain) bool {
 
 func (p *pool) holdsMinimums(e *entry) bool {
 	return !slices.ContainsFunc(e.Minimums, func(minimum ledger.Minimum) bool {
-		return !p.log.HoldsMinimum(minimum.Collection, minimum.Position)
+		return !p.canIgnoreMinimum(e, minimum) && !p.log.HoldsMinimum(minimum.Collection, minimum.Position)
 	})
+}
+
+// canIgnoreMinimum accepts a collection that neither this orderer nor the vector has yet, whose minimum has no effect.
+// A position above zero would invalidate a block that adds the dependency, so it needs an honest orderer's offer.
+func (p *pool) canIgnoreMinimum(e *entry, minimum ledger.Minimum) bool {
+	return (minimum.Position == 0 || e.hasHonestOfferer) && !p.Collection.HasSuperset(minimum.Collection) &&
+		!slices.Contains(p.log.GetCommitted().Dependencies, minimum.Collection)
+}
+
+// countOfferer takes an orderer that claims to find e orderable.
+func (p *pool) countOfferer(e *entry, offerer ledger.NodeID) {
+	if e.offerers == nil {
+		e.offerers = map[ledger.ClusterID]uint32{}
+	}
+	e.offerers[offerer.Cluster()] |= 1 << offerer.Index()
+	if bits.OnesCount32(e.offerers[offerer.Cluster()]) > p.Directory.OrdererFaults {
+		e.hasHonestOfferer = true
+		p.updateState(e, p.getCommittedChain())
+	}
 }
 
 // promoteDeferred reports whether a deferred entry has become orderable.
@@ -276,6 +307,7 @@ func (p *pool) removeIf(shouldRemove func(*entry) bool) {
 }
 
 func (p *pool) noteCommitted(header *ledger.Header, batchCount int) {
+	p.inlineLimit.noteCommit()
 	if p.isBlockFull(header, batchCount) {
 		p.extendTimeouts()
 	}

@@ -51,8 +51,14 @@ func (p *pool) selectEntries(ancestors chain) (selected []*entry) {
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.bytesAhead, b.bytesAhead) })
-	var byteCount, transactionCount int
+	var byteCount, transactionCount, inlineBytes int
 	for _, c := range candidates[:min(len(candidates), p.getMaxBatchCount())] {
+		if p.isShared() && !p.isAtEveryVoter(c.entry) {
+			if inlineBytes >= p.inlineLimit.byteCount {
+				continue
+			}
+			inlineBytes += c.ByteCount
+		}
 		byteCount, transactionCount = byteCount+c.ByteCount, transactionCount+c.TransactionCount
 		if byteCount > ledger.MaxBlockBytes || transactionCount > ledger.MaxTransactionsPerBlock {
 			break

@@ -9,11 +9,21 @@ import (
 	"pinegate.example/cordon/internal/timing"
 )
 
+const (
+	// After promptComplaintCount complaints about a batch in one term, the time between them doubles up to maxComplaintPeriod.
+	promptComplaintCount = 3
+	maxComplaintPeriod   = 2 * time.Second
+	// uploadGracePeriod is how long a voter leaves it to the origin of a batch to decide when its upload has ended.
+	uploadGracePeriod = 20 * time.Second
+)
+
 // watchState is how far a voter has gone in holding the leader to account for one batch.
 type watchState struct {
 	// isUrgent means that the leader may not have the batch.
 	isUrgent    bool
 	isForwarded bool
+	// mayBeUploading means that another member has fanned the batch out, and nobody has found it overdue yet.
+	mayBeUploading bool
 	// forwardedHeight was the committed height when isForwarded was set.
 	forwardedHeight uint64
 	// verificationTime extends the timeout by what the leader needs for this batch and those forwarded before it.
@@ -71,6 +81,7 @@ func (p *pool) countSenders() int {
 }
 
 func (p *pool) handleNewLeader() {
+	p.inlineLimit.noteNewTerm()
 	for _, e := range p.queue {
 		e.isForwarded, e.isUrgent, e.complaintCount, e.extensionCount = false, true, 0, 0
 	}
@@ -91,7 +102,8 @@ func (p *pool) watchLeader() {
 	now, leader := p.env.Now(), p.log.GetLeader()
 	timeout := p.replica.GetLeaderTimeout() + p.log.GetBlockInterval()
 	p.removeIf(func(e *entry) bool {
-		return e.state == stateDeferred && timing.GetRemaining(DeferralTimeout, e.since, now) == 0
+		return e.state == stateDeferred && timing.GetRemaining(DeferralTimeout, e.since, now) == 0 ||
+			e.body != nil && p.hasExpired(e.body, e.arrivedAt)
 	})
 	p.verifyPostponed()
 	shouldComplain := p.hasOrderable() && p.env.IsLinkDown(leader)
@@ -102,14 +114,15 @@ func (p *pool) watchLeader() {
 		if watched.hasReached(forwardQuota) {
 			break
 		}
-		if e.state != stateOrderable {
+		if e.state != stateOrderable || e.mayBeUploading && timing.GetRemaining(uploadGracePeriod, e.arrivedAt, now) > 0 {
 			continue
 		}
 		watched = watched.add(e.BatchSummary)
 		if e.body != nil {
 			verificationTime += time.Duration(len(e.body.Submissions)) * maxSignatureTime
 		}
-		if isLate := timing.GetRemaining(timeout+e.verificationTime, e.since, now) == 0; !isLate && (!e.isUrgent || e.isForwarded) {
+		period := max(timeout, timing.ComputeBackoff(timeout, maxComplaintPeriod, max(e.complaintCount-promptComplaintCount, 0)))
+		if isLate := timing.GetRemaining(period+e.verificationTime, e.since, now) == 0; !isLate && (!e.isUrgent || e.isForwarded) {
 			continue
 		}
 		if e.isForwarded {
@@ -141,7 +154,11 @@ func (p *pool) watchLeader() {
 
 func (p *pool) forwardEntries(entries []*entry, isOverdue bool, to ...ledger.NodeID) {
 	bodies, certificates := splitEntries(entries)
-	p.retransmit(bodies, isOverdue, to...)
+	if slices.ContainsFunc(entries, func(e *entry) bool { return e.complaintCount < promptComplaintCount }) {
+		p.retransmit(bodies, isOverdue, to...)
+	} else {
+		p.sendDigests(bodies, isOverdue, to...)
+	}
 	message := p.encodeCertificates(certificates, p.getCommittedChain())
 	message.Overdue = isOverdue
 	p.sendAvailability(message, to...)

@@ -19,7 +19,6 @@ const (
 
 	// A peer serves the pages of all collections in turn, so the timeout grows while they time out.
 	minPageTimeout = 250 * time.Millisecond
-	maxPageTimeout = 8 * time.Second
 	// A peer that has failed is skipped for skipPeriod, unless all have.
 	skipPeriod = 10 * time.Second
 )
@@ -50,19 +49,24 @@ type Backfill struct {
 	rotation peers.Rotation
 	failedAt map[ledger.NodeID]time.Time
 	// source is the peer whose page timer waits for, or zero after an invalid page.
-	source  ledger.NodeID
-	backoff timing.Backoff
-	timer   node.Timer
+	source ledger.NodeID
+	// requestedAt holds the peers that owe the next page.
+	requestedAt map[ledger.NodeID]time.Time
+	timeout     timing.TransferTimeout
+	timer       node.Timer
 }
 
 // NewBackfill returns a backfill that has sent nothing. The backfills of an orderer share throttle.
 func NewBackfill(env node.Env, config Config, collection *ledger.Collection, log Log, throttle *peers.Throttle) *Backfill {
 	b := &Backfill{
 		verifier: verifier{config, collection}, env: env, log: log, throttle: throttle.ShareRate(),
-		failedAt: map[ledger.NodeID]time.Time{}, backoff: timing.Backoff{Initial: minPageTimeout, Max: maxPageTimeout},
+		failedAt: map[ledger.NodeID]time.Time{}, requestedAt: map[ledger.NodeID]time.Time{},
 	}
 	b.timer = env.NewTimer(func() {
 		b.failedAt[b.source] = env.Now()
+		if b.source != 0 {
+			b.timeout.NoteExpiry()
+		}
 		b.RequestPage()
 	})
 	return b
@@ -79,19 +83,23 @@ func (b *Backfill) RequestPage() {
 	})
 	body := &wire.Message_HistoryRequest{HistoryRequest: &wire.HistoryRequest{LastHeight: lastHeight}}
 	b.env.Send(&wire.Message{Collection: uint64(b.collection.ID), Body: body}, b.source)
-	b.timer.Reset(b.backoff.GetNextDelay())
+	b.requestedAt[b.source] = b.env.Now()
+	b.timer.Reset(b.timeout.GetTimeout(minPageTimeout))
 }
 
-// HandlePage takes the answer to the last request, and ignores any other. An empty one is left to the timeout.
+// HandlePage takes the first answer for the next page, even a late one. An empty one is left to the timeout.
 func (b *Backfill) HandlePage(from ledger.NodeID, page *wire.HistoryPage) error {
 	firstHeight := b.log.GetFirstHeight()
-	if !b.timer.IsRunning() || from != b.source || page.GetLastHeight() != firstHeight-1 || len(page.Blocks) == 0 {
+	requestedAt, isRequested := b.requestedAt[from]
+	if !b.timer.IsRunning() || !isRequested || page.GetLastHeight() != firstHeight-1 || len(page.Blocks) == 0 {
 		return nil
 	}
 	if uint64(len(page.Blocks)) > min(maxPageBlocks, page.LastHeight) {
 		return fmt.Errorf("history page of %d blocks exceeds %d, or passes the genesis", len(page.Blocks), maxPageBlocks)
 	}
 	b.timer.Stop()
+	delete(b.requestedAt, from)
+	duration := b.env.Now().Sub(requestedAt)
 	child, committees := b.log.GetHeader(firstHeight), make([]*consensus.Committee, len(page.Blocks))
 	for index := range committees {
 		committees[index] = b.log.FindCommittee(page.LastHeight - uint64(index))
@@ -109,7 +117,8 @@ func (b *Backfill) HandlePage(from ledger.NodeID, page *wire.HistoryPage) error 
 			}
 			b.log.PrependBlocks(blocks, func() {
 				finish(0)
-				b.backoff.Reset()
+				b.timeout.NoteResponse(duration)
+				clear(b.requestedAt)
 				b.RequestPage()
 			})
 		})

@@ -1,0 +1,52 @@
+package mempool_test
+
+import (
+	"testing"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/mempool"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// Submissions that have waited for a position together can pass the limit of the outbox.
+func TestOutboxLargerThanAFrameIsOfferedToNewLeaderByDigest(t *testing.T) {
+	const batchCount = 48
+	v := newTestVoter("maker")
+	v.ciphertextBytes = 1 << 20
+	for range batchCount {
+		v.SubmitBatch(v.buildBatch(v.Self.Cluster(), 0).Submissions, func(uint64) {})
+	}
+	digestBytes := 0
+	v.network.OnSend = func(_ *simnet.Host, _ ledger.NodeID, message *wire.Message) {
+		digestBytes += len(message.GetBatches().GetDigests())
+	}
+	v.leader = v.Self.Cluster().Orderer(1)
+	v.HandleNewLeader()
+	require.NoError(t, v.network.CheckFailures())
+	if expected := batchCount * len(ledger.Hash{}); digestBytes < expected {
+		t.Errorf("the offer has %d bytes of digests, expected at least %d", digestBytes, expected)
+	}
+}
+
+// outdatedLog lacks the collections that minimums name.
+type outdatedLog struct{ *testVoter }
+
+func (outdatedLog) HoldsMinimum(ledger.CollectionID, uint64) bool { return false }
+
+func TestLeaderOrdersBatchThatReadsCollectionOfItsNextUpdate(t *testing.T) {
+	for position, expectedOfferCount := range []int{1, 3} {
+		v := newTestVoter("all")
+		v.Mempool = mempool.New(v.network.FindHost(v.Self).GetEnv(), v.Config, outdatedLog{v}, mempool.Snapshot{})
+		v.SetReplica(v)
+		batch := v.buildBatch(v.remote, 0, &wire.MinimumPosition{Collection: 1, Position: uint64(position)})
+		// The origin offers the batch twice, and then a second orderer does.
+		for index, sender := range []int{1, 1, 2} {
+			v.receiveBatches(t, v.remote.Orderer(sender), wire.Fanout_FANOUT_UNSPECIFIED, batch)
+			if isOrderable := v.HasOrderableBatch(); isOrderable != (index+1 >= expectedOfferCount) {
+				t.Errorf("position %d: isOrderable = %t after %d offers", position, isOrderable, index+1)
+			}
+		}
+	}
+}
