@@ -25,6 +25,9 @@ const (
 	// MaxDebtSteps is the debt from which a client gets only FreeSteps. Below it a transaction gets all
 	// that the block allows, since parts of the remainder could be too small for any call to complete.
 	MaxDebtSteps = 6_000_000
+	// sourceByteDebtSteps is added for each byte of an approved source. Dense code takes several times longer to compile
+	// than its steps suggest, but a higher charge against script.MaxSteps would refuse large sources.
+	sourceByteDebtSteps = 24
 )
 
 // debtValueBytes is the size of a debt record: the log time at which the debt reaches zero, in big-endian nanoseconds.
@@ -58,6 +61,10 @@ func (r *Run) executeWithinRate(s *sectionRun, t *plan.Transaction) (contract.Ef
 	}
 	effect, err := r.executeBody(s, t, script.MaxSteps)
 	if chargedSteps := r.environment.UsedSteps - FreeSteps; chargedSteps > 0 {
+		// A client whose share of the block did not cover the compilation pays at most four times that share.
+		if !r.environment.IsFormat1 {
+			chargedSteps += min(sourceByteDebtSteps*len(t.Body.Approval.GetSource()), 3*chargedSteps)
+		}
 		r.storeDebt(s, t, repaidAtNs+int64(chargedSteps)*int64(StepDuration))
 	}
 	return effect, err

@@ -45,7 +45,7 @@ func (b *Block) planSection(submissions []Submission, isCross bool, isRevoked Re
 		sectionIndex = b.ShardCount
 	}
 	s.Transactions = admitTransactions(b.Header, submissions, b.Header.GetSectionStart(sectionIndex), isRevoked)
-	meteredCount := s.assignSteps()
+	meteredCount := s.assignSteps(b.Header.Height)
 	s.declareKeys(b, meteredCount)
 	if isCross {
 		s.assignWriteAllowances(b.Header.Height, int(b.Header.Sections[sectionIndex].TransactionCount))

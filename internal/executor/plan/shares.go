@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/ledger"
 )
@@ -33,7 +35,7 @@ const (
 )
 
 // assignSteps gives each metered transaction its share of the steps, and returns their number.
-func (s *Section) assignSteps() (meteredCount int) {
+func (s *Section) assignSteps(height uint64) (meteredCount int) {
 	isMetered := func(t *Transaction) bool {
 		return t.Body != nil && t.Body.IsMetered() && (s.isFormat1 || t.IsAdmitted())
 	}
@@ -45,20 +47,40 @@ func (s *Section) assignSteps() (meteredCount int) {
 	if meteredCount == 0 {
 		return 0
 	}
-	retryCount := 0
+	var retries []*Transaction
 	for index := range s.Transactions {
 		t := &s.Transactions[index]
 		if !isMetered(t) {
 			continue
 		}
 		t.Steps = int32(SectionSteps/meteredCount + stepsPerByte*len(t.Body.Encoded))
-		// The first retry gets the whole limit, and the sum grows with the logarithm of their number.
 		if s.IsCross && t.Opened.IsExpensive {
-			retryCount++
-			t.Steps += int32(script.MaxSteps / retryCount)
+			retries = append(retries, t)
 		}
 	}
+	if len(retries) > 0 && !s.isFormat1 {
+		retries = rankRetries(retries, height)
+	}
+	// The first retry gets the whole limit, and the sum grows with the logarithm of their number.
+	for index, t := range retries {
+		t.Steps += int32(script.MaxSteps / (index + 1))
+	}
 	return meteredCount
+}
+
+// rankRetries puts the first retry of each client before all others, starting with a client that height selects.
+func rankRetries(retries []*Transaction, height uint64) []*Transaction {
+	var first, others []*Transaction
+	hasRetry := map[ledger.Hash]bool{}
+	for _, t := range retries {
+		if hasRetry[t.Opened.ClientHash] {
+			others = append(others, t)
+		} else {
+			first, hasRetry[t.Opened.ClientHash] = append(first, t), true
+		}
+	}
+	start := SelectByHeight(height, len(first))
+	return slices.Concat(first[start:], first[:start], others)
 }
 
 // declaresDebt reports whether a transaction of a cross section reads and may write its client's step debt.
