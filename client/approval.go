@@ -115,7 +115,7 @@ func (c *Client) findUnreviewedWrite(
 		if err != nil {
 			return false, err
 		}
-		if installed, err = compileInstalled(entry.Name, source); err != nil {
+		if installed, err = compileInstalled(entry.Name, version, source); err != nil {
 			return false, err
 		}
 	}

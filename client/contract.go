@@ -186,22 +186,27 @@ func (c *Client) ListContracts(ctx context.Context, collection string) ([]Contra
 
 // GetContract returns the named contract with its installed source, if it has one.
 func (c *Client) GetContract(ctx context.Context, collection, name string) (*Contract, error) {
-	contracts, err := c.ListContracts(ctx, collection)
+	target, err := c.findTarget(collection)
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(contracts, func(other Contract) bool { return other.Name == name })
+	snapshot, err := c.loadContracts(ctx, target, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	entries := snapshot.manifest.Contracts
+	index := slices.IndexFunc(entries, func(other *wire.ContractEntry) bool { return other.Name == name })
 	if index < 0 {
 		return nil, fmt.Errorf("%w %q in collection %q", ErrUnknownContract, name, collection)
 	}
-	found := &contracts[index]
+	found := new(target.convertContract(entries[index]))
 	if found.Version == 0 {
 		return found, nil
 	}
 	if found.Source, err = c.GetContractSource(ctx, collection, found.Digest); err != nil {
 		return nil, err
 	}
-	program, err := compileInstalled(name, found.Source)
+	program, err := compileInstalled(name, contract.GetInstalledVersion(entries[index]), found.Source)
 	if err != nil {
 		return nil, err
 	}

@@ -133,13 +133,13 @@ func (c *Client) loadProgram(ctx context.Context, target *collectionState, name 
 	if err != nil {
 		return err
 	}
-	program, err := compileInstalled(name, source)
+	program, err := compileInstalled(name, version.ContractVersion, source)
 	version.program.Store(program)
 	return err
 }
 
-func compileInstalled(name string, source []byte) (*script.Program, error) {
-	program, failure := contract.CompileInstalled(name, source)
+func compileInstalled(name string, version *wire.ContractVersion, source []byte) (*script.Program, error) {
+	program, failure := contract.CompileInstalled(name, version, source)
 	if failure != nil {
 		return nil, fmt.Errorf("an installed contract does not compile; check that the nodes' version matches this program's: %w", failure)
 	}

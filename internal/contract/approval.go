@@ -16,15 +16,18 @@ import (
 
 // Limits of a collection's contracts.
 const (
+	// MaxContractCount bounds the contracts that are not retired, together with those that one member has proposed.
 	MaxContractCount = 64
+	// maxNameCount includes retired contracts, whose entries stay so that their version numbers never repeat.
+	maxNameCount = 4096
 	// VersionRetention is how long the manifest lists a replaced version. It exceeds the
 	// time for which a client retries, so a retry can rebuild the call that it first sent.
 	VersionRetention = 48 * time.Hour
 	// MaxRetainedVersions bounds the versions of one contract within VersionRetention.
 	MaxRetainedVersions = 100
 	maxManifestBytes    = 1 << 20
-	// approvalSteps is the charge for rebuilding the registry, besides one step per 8 bytes of the manifest.
-	approvalSteps = 4096
+	// ApprovalSteps is the charge for rebuilding the registry, besides one step per 8 bytes of the manifest.
+	ApprovalSteps = 4096
 )
 
 // Effect is the result of a transaction and what the caller must store if it records that.
@@ -42,7 +45,8 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	r, name, source := env.Registry, strings.Clone(t.Approval.Contract), t.Approval.Source
 	env.UsedSteps = 0
 	budget := env.getBudget()
-	budget.Consume(approvalSteps + len(r.encodedManifest)/8)
+	budget.UsesFormat1Dialect = env.IsFormat1
+	budget.Consume(ApprovalSteps + len(r.encodedManifest)/8)
 	program, failure := Compile(name, source, &budget)
 	if env.setBudget(budget); failure != nil {
 		return Effect{Result: env.convertFailure(failure, wire.Reason_REASON_CONTRACT_INVALID)}
@@ -92,6 +96,14 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		contracts = slices.Delete(contracts, index, index+1)
 	}
 
+	if !env.IsFormat1 {
+		for index, other := range contracts {
+			if versions := dropExpiredVersions(other.Versions, env); len(versions) < len(other.Versions) {
+				contracts[index] = &wire.ContractEntry{Name: other.Name, Versions: versions, Approvals: other.Approvals}
+			}
+		}
+	}
+
 	next := new(*r)
 	next.manifest = &wire.ContractManifest{Contracts: contracts}
 	if !env.IsFormat1 {
@@ -99,8 +111,12 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	}
 	next.encodedManifest, next.proposed = wire.Encode(next.manifest), indexProposedPrefixes(next.manifest)
 	switch {
-	case len(contracts) > MaxContractCount:
+	case env.IsFormat1 && len(contracts) > MaxContractCount:
 		return refuse("the collection already has %d contracts", MaxContractCount)
+	case countContracts(contracts, env.Caller.Company) > MaxContractCount:
+		return refuse("the collection already has %d contracts, your company's proposals included", MaxContractCount)
+	case len(contracts) > maxNameCount:
+		return refuse("the collection has already used %d names of contracts; reuse a retired one", maxNameCount)
 	case len(entry.Versions) > MaxRetainedVersions:
 		return refuse("contract %s already had %d versions in the last %.0f hours", name, MaxRetainedVersions, VersionRetention.Hours())
 	case len(next.encodedManifest) > maxManifestBytes:
@@ -146,13 +162,27 @@ func addApproval(entry *wire.ContractEntry, approval *wire.PendingApproval) *wir
 func addVersion(entry *wire.ContractEntry, digest []byte, env *Environment) {
 	version := &wire.ContractVersion{
 		Number: GetInstalledVersion(entry).GetNumber() + 1, SourceDigest: digest, Position: env.Position, TimestampNs: env.TimestampNs,
-		LogTimeOffsetNs: env.LogTimeOffsetNs,
+		LogTimeOffsetNs: env.LogTimeOffsetNs, HasFormat2Dialect: !env.IsFormat1,
 	}
-	versions := append(slices.Clone(entry.Versions), version)
-	for len(versions) > 1 && getLogTimeNs(version)-getLogTimeNs(versions[1]) > int64(VersionRetention) {
+	entry.Versions, entry.Approvals = dropExpiredVersions(append(slices.Clone(entry.Versions), version), env), nil
+}
+
+func dropExpiredVersions(versions []*wire.ContractVersion, env *Environment) []*wire.ContractVersion {
+	for len(versions) > 1 && env.TimestampNs+env.LogTimeOffsetNs-getLogTimeNs(versions[1]) > int64(VersionRetention) {
 		versions = versions[1:]
 	}
-	entry.Versions, entry.Approvals = versions, nil
+	return versions
+}
+
+// countContracts counts the entries that have a non-empty installed source, or a pending approval of company.
+func countContracts(entries []*wire.ContractEntry, company uint32) (count int) {
+	isOwn := func(approval *wire.PendingApproval) bool { return approval.Company == company }
+	for _, entry := range entries {
+		if !bytes.Equal(getInstalledDigest(entry), emptySourceDigest[:]) || slices.ContainsFunc(entry.Approvals, isOwn) {
+			count++
+		}
+	}
+	return count
 }
 
 func getLogTimeNs(version *wire.ContractVersion) int64 {

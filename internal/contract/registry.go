@@ -40,9 +40,10 @@ func Compile(name string, source []byte, budget *script.Budget) (*script.Program
 	return script.Compile(name+".star", source, budget)
 }
 
-// CompileInstalled compiles a source that a block of any format has installed.
-func CompileInstalled(name string, source []byte) (*script.Program, *script.Error) {
-	return Compile(name, source, &script.Budget{Steps: script.MaxSteps, AllowsLossyJSON: true})
+// CompileInstalled compiles the source of version, which a block of any format has installed.
+func CompileInstalled(name string, version *wire.ContractVersion, source []byte) (*script.Program, *script.Error) {
+	budget := script.Budget{Steps: script.MaxSteps, AllowsLossyJSON: true, UsesFormat1Dialect: !version.GetHasFormat2Dialect()}
+	return Compile(name, source, &budget)
 }
 
 // Registry is the contracts of one collection at one position.
@@ -97,7 +98,7 @@ func (r *Registry) Reload(load LoadFunc) (*Registry, error) {
 			if err != nil {
 				return nil, err
 			}
-			program, failure := CompileInstalled(entry.Name, source)
+			program, failure := CompileInstalled(entry.Name, version, source)
 			if digest := sha256.Sum256(source); failure != nil || !bytes.Equal(digest[:], version.SourceDigest) {
 				return nil, fmt.Errorf("the source of the contract installed at position %d is damaged or does not compile", version.Position)
 			}

@@ -449,8 +449,10 @@ type ContractVersion struct {
 	TimestampNs int64  `protobuf:"varint,4,opt,name=timestamp_ns,json=timestampNs,proto3" json:"timestamp_ns,omitempty"`
 	// The Header.log_time_offset_ns of that block.
 	LogTimeOffsetNs int64 `protobuf:"zigzag64,14,opt,name=log_time_offset_ns,json=logTimeOffsetNs,proto3" json:"log_time_offset_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That block had format 2. A version keeps the built-in functions of the format that installed it.
+	HasFormat2Dialect bool `protobuf:"varint,5,opt,name=has_format2_dialect,json=hasFormat2Dialect,proto3" json:"has_format2_dialect,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ContractVersion) Reset() {
@@ -516,6 +518,13 @@ func (x *ContractVersion) GetLogTimeOffsetNs() int64 {
 		return x.LogTimeOffsetNs
 	}
 	return 0
+}
+
+func (x *ContractVersion) GetHasFormat2Dialect() bool {
+	if x != nil {
+		return x.HasFormat2Dialect
+	}
+	return false
 }
 
 // PendingApproval is one company's latest approval.
@@ -693,13 +702,14 @@ const file_cordon_v1_contract_proto_rawDesc = "" +
 	"\rContractEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\bversions\x18\x02 \x03(\v2\x1a.cordon.v1.ContractVersionR\bversions\x128\n" +
-	"\tapprovals\x18\x03 \x03(\v2\x1a.cordon.v1.PendingApprovalR\tapprovals\"\xba\x01\n" +
+	"\tapprovals\x18\x03 \x03(\v2\x1a.cordon.v1.PendingApprovalR\tapprovals\"\xea\x01\n" +
 	"\x0fContractVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rsource_digest\x18\x02 \x01(\fR\fsourceDigest\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12!\n" +
 	"\ftimestamp_ns\x18\x04 \x01(\x03R\vtimestampNs\x12+\n" +
-	"\x12log_time_offset_ns\x18\x0e \x01(\x12R\x0flogTimeOffsetNs\"\xb1\x01\n" +
+	"\x12log_time_offset_ns\x18\x0e \x01(\x12R\x0flogTimeOffsetNs\x12.\n" +
+	"\x13has_format2_dialect\x18\x05 \x01(\bR\x11hasFormat2Dialect\"\xb1\x01\n" +
 	"\x0fPendingApproval\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12#\n" +
 	"\rsource_digest\x18\x02 \x01(\fR\fsourceDigest\x12\x1a\n" +

@@ -428,6 +428,16 @@ func (m *ContractVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.HasFormat2Dialect {
+		i--
+		if m.HasFormat2Dialect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.TimestampNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampNs))
 		i--
@@ -743,6 +753,9 @@ func (m *ContractVersion) SizeVT() (n int) {
 	}
 	if m.TimestampNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimestampNs))
+	}
+	if m.HasFormat2Dialect {
+		n += 2
 	}
 	if m.LogTimeOffsetNs != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.LogTimeOffsetNs))
@@ -1915,6 +1928,26 @@ func (m *ContractVersion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFormat2Dialect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFormat2Dialect = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeOffsetNs", wireType)
@@ -3402,6 +3435,26 @@ func (m *ContractVersion) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFormat2Dialect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFormat2Dialect = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeOffsetNs", wireType)

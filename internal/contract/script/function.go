@@ -20,8 +20,10 @@ type arguments []starlark.Value
 
 // has reports whether the argument at index is given and not None.
 func (a arguments) has(index int) bool {
-	return index < len(a) && a[index] != nil && a[index] != starlark.None
+	return a.isGiven(index) && a[index] != starlark.None
 }
+
+func (a arguments) isGiven(index int) bool { return index < len(a) && a[index] != nil }
 
 func (a arguments) getOptional(index int) starlark.Value {
 	if a.has(index) {
@@ -171,14 +173,21 @@ const (
 )
 
 // predeclared is the whole environment of a contract, besides None, True and False.
-var predeclared = buildPredeclared()
+var predeclared = buildPredeclared(correctFunctions(listFormat1Functions()))
 
-func buildPredeclared() starlark.StringDict {
+// format1Predeclared is that of a version that a block of format 1 installed.
+var format1Predeclared = buildPredeclared(listFormat1Functions())
+
+func listFormat1Functions() []*function {
+	return slices.Concat(listLedgerFunctions(), listScalarFunctions(), listStringMethods(), listSequenceFunctions(), listDictFunctions())
+}
+
+func buildPredeclared(functions []*function) starlark.StringDict {
 	names := starlark.StringDict{"json": jsonModule{}}
 	for name, run := range listOperators() {
 		names[operatorPrefix+name] = &function{isVariadic: true, run: run}
 	}
-	for _, f := range slices.Concat(listLedgerFunctions(), listScalarFunctions(), listStringMethods(), listSequenceFunctions(), listDictFunctions()) {
+	for _, f := range functions {
 		receiverType, name, isMethod := strings.Cut(f.name, ".")
 		if !isMethod {
 			names[f.name] = f

@@ -63,6 +63,8 @@ func listHostileCases() []hostileCase {
 		{"tuple doubling", repeatForever("x = (0,)", "x = x + x"), "", memoryLimit},
 		{"append", repeatForever("x = []", "x.append([])"), "", eitherLimit},
 		{"range", wrapBody("range(2000000000)"), "", memoryLimit},
+		{"range of big integers", repeatForever("n = 1 << 200", "range(n, n + 999); enumerate(range(999), n)"), "", eitherLimit},
+		{"invalid JSON", repeatForever("s = '[' * 9000", "json.decode(s, 0); json.decode('?', 0)"), "", eitherLimit},
 		{"list slice", repeatForever(list, "x[::-1]"), "", eitherLimit},
 		{"string slice", repeatForever(text, "s[::-1]"), "", eitherLimit},
 		{"list insertion", repeatForever(list, "x.insert(0, x.pop(0))"), "", stepLimit},

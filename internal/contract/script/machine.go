@@ -50,6 +50,8 @@ type Budget struct {
 	Steps int
 	// AllowsLossyJSON rounds JSON decimals and replaces unpaired surrogates, as blocks of format 1 do.
 	AllowsLossyJSON bool
+	// UsesFormat1Dialect makes Compile accept the sources, and bind the built-in functions, of format 1.
+	UsesFormat1Dialect bool
 }
 
 // Consume deducts stepCount and reports whether that many steps were left.

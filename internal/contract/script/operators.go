@@ -77,18 +77,6 @@ func newBodyCharge(body cost) *function {
 	}}
 }
 
-func chargeSlice(m *machine, a arguments) starlark.Value {
-	if text, isString := a[0].(starlark.String); isString {
-		m.chargeSteps(len(text) / 4)
-		m.chargeString(len(text))
-	} else {
-		// A slice with a step grows by appending.
-		m.chargeSteps(2 * starlark.Len(a[0]))
-		m.chargeList(starlark.Len(a[0]))
-	}
-	return a[0]
-}
-
 func getSmallInteger(value starlark.Int) (small int64, isSmall bool) {
 	small, fits := value.Int64()
 	return small, fits && small == int64(int32(small))

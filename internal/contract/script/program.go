@@ -50,7 +50,7 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 			failf("%s: source must be UTF-8 of at most %d bytes; it has %d", fileName, MaxSourceBytes, len(source))
 		}
 		m.chargeSteps(len(source) * sourceByteSteps)
-		compiled, environment := compileSource(fileName, strings.TrimPrefix(string(source), byteOrderMark))
+		compiled, environment := compileSource(fileName, strings.TrimPrefix(string(source), byteOrderMark), budget.UsesFormat1Dialect)
 		globals, err := compiled.Init(&m.thread, environment)
 		failOnError(err)
 		names := globals.Keys()
@@ -69,11 +69,17 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 	return p, nil
 }
 
-func compileSource(fileName, source string) (*starlark.Program, starlark.StringDict) {
+func compileSource(fileName, source string, usesFormat1Dialect bool) (*starlark.Program, starlark.StringDict) {
 	file, err := dialect.Parse(fileName, source, 0)
 	failOnError(err)
-	var r rewriter
+	r := rewriter{predeclared: predeclared}
+	if usesFormat1Dialect {
+		r.predeclared = format1Predeclared
+	}
 	environment := r.rewriteFile(file)
+	if !usesFormat1Dialect {
+		checkLineTable(file)
+	}
 	// Claiming every name hides the interpreter's own functions, and avoids the
 	// resolver's spelling suggestions, which take quadratic time.
 	program, err := starlark.FileProgram(file, func(name string) bool { return name != "None" && name != "True" && name != "False" })

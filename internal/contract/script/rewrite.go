@@ -28,6 +28,7 @@ type cost struct{ steps, bytes int }
 // rewriter turns a syntax tree into one whose every operation is metered. It
 // rejects each node type that it does not know, so new syntax is never unmetered.
 type rewriter struct {
+	predeclared starlark.StringDict
 	// total grows with each node visited. A body's cost is the growth while it is visited.
 	total                cost
 	depth, functionDepth int
@@ -54,7 +55,7 @@ func (r *rewriter) leaveNode() { r.depth-- }
 
 func (r *rewriter) buildCall(position syntax.Position, name string, operands ...syntax.Expr) syntax.Expr {
 	if r.total.steps += callSteps; r.inserted[name] == nil {
-		r.inserted[name] = predeclared[name]
+		r.inserted[name] = r.predeclared[name]
 	}
 	return &syntax.CallExpr{Fn: &syntax.Ident{NamePos: position, Name: globalPrefix + name}, Lparen: position, Args: operands, Rparen: position}
 }
@@ -80,7 +81,7 @@ func (r *rewriter) rewriteFile(file *syntax.File) starlark.StringDict {
 		})
 	}
 	file.Stmts = append(file.Stmts, body...)
-	maps.Copy(r.inserted, predeclared)
+	maps.Copy(r.inserted, r.predeclared)
 	return r.inserted
 }
 
@@ -207,8 +208,9 @@ func (r *rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
 		r.total.steps += callSteps
 		e.X, e.Y = r.rewriteExpression(e.X), r.rewriteExpression(e.Y)
 	case *syntax.SliceExpr:
-		// A slice is no larger than its operand, so it is charged afterwards.
 		e.X, e.Lo, e.Hi, e.Step = r.rewriteExpression(e.X), r.rewriteExpression(e.Lo), r.rewriteExpression(e.Hi), r.rewriteExpression(e.Step)
+		e.X = r.buildCall(e.Lbrack, operatorPrefix+"slice", e.X)
+		r.total.steps -= callSteps // The two calls are charged as one.
 		return r.buildCall(e.Lbrack, operatorPrefix+"slice", e)
 	case *syntax.UnaryExpr:
 		return r.rewriteUnary(e)

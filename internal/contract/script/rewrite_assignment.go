@@ -30,7 +30,8 @@ func (r *rewriter) storeTemporary(statements *[]syntax.Stmt, position syntax.Pos
 	r.total.steps++
 	r.temporaryCount++
 	name := operatorPrefix + strconv.Itoa(r.temporaryCount)
-	buildUse := func() syntax.Expr { return &syntax.Ident{NamePos: position, Name: name} }
+	// A use cannot fail, so it needs no position, which would add to the line table in proportion to its distance.
+	buildUse := func() syntax.Expr { return &syntax.Ident{Name: name} }
 	*statements = append(*statements, &syntax.AssignStmt{OpPos: position, Op: syntax.EQ, LHS: buildUse(), RHS: value})
 	return buildUse
 }

@@ -161,7 +161,7 @@ func buildRange(m *machine, a arguments) starlark.Value {
 			failf("step is zero")
 		}
 	}
-	length := max((stop-start+step-min(max(step, -1), 1))/step, 0)
+	length := computeRangeLength(start, stop, step)
 	m.chargeList(length)
 	elements := make([]starlark.Value, length)
 	for index := range elements {

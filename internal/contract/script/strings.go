@@ -124,10 +124,7 @@ func listStringMethods() []*function {
 		definePartition("string.rpartition(separator)", strings.LastIndex, true),
 		defineSearch("string.split(separator, limit?)", splitString),
 		defineSearch("string.replace(old, new)", func(m *machine, text, old string, a arguments) starlark.Value {
-			count := strings.Count(text, old)
-			m.chargeSteps(2 * count)
-			m.chargeString(len(text) + count*len(a.getString(2)))
-			return starlark.String(strings.ReplaceAll(text, old, a.getString(2)))
+			return m.replaceText(text, old, a.getString(2), strings.Count(text, old))
 		}),
 		newFunction("string.format(...)", formatString),
 		newFunction("string.join(sequence)", func(m *machine, a arguments) starlark.Value {
@@ -150,6 +147,13 @@ func listStringMethods() []*function {
 			return starlark.NewList(elements)
 		}),
 	}
+}
+
+// replaceText requires that text has at least count occurrences of old.
+func (m *machine) replaceText(text, old, replacement string, count int) starlark.Value {
+	m.chargeSteps(2 * count)
+	m.chargeString(len(text) + count*len(replacement))
+	return starlark.String(strings.Replace(text, old, replacement, count))
 }
 
 func splitString(m *machine, text, separator string, a arguments) starlark.Value {

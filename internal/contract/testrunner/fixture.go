@@ -1,6 +1,7 @@
 package testrunner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,7 +12,10 @@ import (
 	"go.starlark.net/starlark"
 	"go.starlark.net/starlarkstruct"
 
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // defaultTime is 2030-01-01T00:00:00Z, in Unix seconds.
@@ -22,16 +26,17 @@ type recordKey struct{ collection, name string }
 
 // fixture is the parameter t of one test.
 type fixture struct {
-	program  *script.Program
-	result   *Result
-	records  map[recordKey]string
-	position uint64
+	contractName string
+	program      *script.Program
+	result       *Result
+	records      map[recordKey]string
+	position     uint64
 }
 
 type builtinFunc = func(*starlark.Thread, *starlark.Builtin, starlark.Tuple, []starlark.Tuple) (starlark.Value, error)
 
-func newFixture(program *script.Program, result *Result) starlark.Value {
-	f := &fixture{program: program, result: result, records: make(map[recordKey]string)}
+func newFixture(contractName string, program *script.Program, result *Result) starlark.Value {
+	f := &fixture{contractName: contractName, program: program, result: result, records: make(map[recordKey]string)}
 	members := make(starlark.StringDict)
 	for name, run := range map[string]builtinFunc{
 		"call": f.callContract, "expect_refusal": f.callContract, "expect_failure": f.callContract,
@@ -135,6 +140,9 @@ func (f *fixture) callContract(thread *starlark.Thread, b *starlark.Builtin, pos
 	budget := script.Budget{Steps: script.MaxSteps}
 	value, events, failure := f.program.Run(call, &budget)
 	f.result.MaxSteps = max(f.result.MaxSteps, script.MaxSteps-budget.Steps)
+	if failure == nil {
+		failure = f.checkSizes(records, value, events)
+	}
 	switch {
 	case failure == nil && b.Name() == "call":
 		records.commitWrites()
@@ -147,6 +155,28 @@ func (f *fixture) callContract(thread *starlark.Thread, b *starlark.Builtin, pos
 		return nil, fmt.Errorf("%s failed: %w", call.Function, failure)
 	}
 	return starlark.String(failure.Message), nil
+}
+
+// checkSizes applies the limits that executors enforce outside a call.
+func (f *fixture) checkSizes(records *callRecords, value []byte, events []script.Event) *script.Error {
+	loadedBytes, writtenBytes, resultBytes := 0, 0, len(value)
+	for index, key := range records.keys {
+		if loadedBytes += len(records.stored[key]); records.isWritten[index] {
+			writtenBytes += len(records.declared[key])
+		}
+	}
+	for _, event := range events {
+		resultBytes += contract.ComputeEventCharge(&wire.Event{Contract: f.contractName, Name: event.Name, Data: event.Data})
+	}
+	checkSize := func(subject string, byteCount, limit int) *script.Error {
+		if byteCount <= limit {
+			return nil
+		}
+		return &script.Error{Message: fmt.Sprintf("result_too_large: %s of %d bytes exceed %d", subject, byteCount, limit)}
+	}
+	return cmp.Or(checkSize("declared records", loadedBytes, contract.MaxLoadedBytes),
+		checkSize("result and events", resultBytes, ledger.MaxResultBytes),
+		checkSize("written values", writtenBytes, contract.MaxWrittenBytes))
 }
 
 func buildCallResult(thread *starlark.Thread, encodedValue []byte, events []script.Event) (starlark.Value, error) {
@@ -184,10 +214,12 @@ func assertContains(_ *starlark.Thread, b *starlark.Builtin, positional starlark
 type callRecords struct {
 	stored, declared map[recordKey]string
 	keys             []recordKey
+	// isWritten is aligned with keys.
+	isWritten []bool
 }
 
 func (r *callRecords) BindKeys(keys []script.Key) error {
-	r.declared = make(map[recordKey]string)
+	r.declared, r.isWritten = make(map[recordKey]string), make([]bool, len(keys))
 	for _, declared := range keys {
 		key := recordKey{declared.Collection, declared.Name}
 		if text, exists := r.stored[key]; exists {
@@ -203,7 +235,9 @@ func (r *callRecords) GetRecord(index int) (data []byte, exists bool) {
 	return []byte(text), exists
 }
 
-func (r *callRecords) PutRecord(index int, data []byte) { r.declared[r.keys[index]] = string(data) }
+func (r *callRecords) PutRecord(index int, data []byte) {
+	r.declared[r.keys[index]], r.isWritten[index] = string(data), true
+}
 
 func (r *callRecords) DeleteRecord(index int) { delete(r.declared, r.keys[index]) }
 

@@ -15,6 +15,7 @@ import (
 	"go.starlark.net/syntax"
 
 	"pinegate.example/cordon/internal/boundedfile"
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/script"
 )
 
@@ -81,7 +82,7 @@ func RunTests(ctx context.Context, path string, filter *regexp.Regexp) ([]Result
 	if err != nil {
 		return nil, err
 	}
-	program, failure := script.Compile(path, source, &script.Budget{Steps: script.MaxSteps})
+	program, failure := script.Compile(path, source, &script.Budget{Steps: script.MaxSteps - contract.ApprovalSteps})
 	if failure != nil {
 		return nil, failure
 	}
@@ -90,6 +91,7 @@ func RunTests(ctx context.Context, path string, filter *regexp.Regexp) ([]Result
 	if err != nil {
 		return nil, err
 	}
+	name := strings.TrimSuffix(filepath.Base(path), sourceSuffix)
 	var results []Result
 	for _, test := range tests {
 		if !filter.MatchString(test.Name()) {
@@ -97,7 +99,7 @@ func RunTests(ctx context.Context, path string, filter *regexp.Regexp) ([]Result
 		}
 		result := Result{File: testPath, Name: test.Name()}
 		err := runThread(ctx, &result, func(thread *starlark.Thread) error {
-			_, err := starlark.Call(thread, test, starlark.Tuple{newFixture(program, &result)}, nil)
+			_, err := starlark.Call(thread, test, starlark.Tuple{newFixture(name, program, &result)}, nil)
 			return err
 		})
 		if err != nil {
