@@ -105,6 +105,10 @@ func TestBlockStepsAreBounded(t *testing.T) {
 	issueClient := w.newClientIssuer()
 	// commitCalls returns the reasons of calls that loop loopCounts times, among cheap ones. Each has a client without debt.
 	commitCalls := func(otherShard int, isExpensive bool, loopCounts ...int) (reasons []wire.Reason) {
+		// The retries rank in the order of the section at a height that selects its first client.
+		for isExpensive && plan.SelectByHeight(w.private.header.Height+1, len(loopCounts)+callCount) != 0 {
+			w.commitBlock(w.private)
+		}
 		var requests []*request
 		for index, loopCount := range append(loopCounts, make([]int, callCount)...) {
 			call := newSumCall(1, loopCount, formatKeyOnShard(w, 0, index), formatKeyOnShard(w, otherShard, 2*callCount+index))
