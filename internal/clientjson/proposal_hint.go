@@ -21,13 +21,14 @@ var invisibleDifferences = []struct {
 
 // ExplainProposals returns advice if members have approved different sources of contract, and otherwise "".
 func ExplainProposals(ctx context.Context, ledger *client.Client, collection string, contract *client.Contract) string {
-	if len(contract.Proposals) < 2 {
+	proposals := slices.DeleteFunc(slices.Clone(contract.Proposals), func(p client.Proposal) bool { return len(p.ApprovedBy) == 0 })
+	if len(proposals) < 2 {
 		return ""
 	}
-	own, other := contract.Proposals[0], contract.Proposals[1]
-	for _, proposal := range contract.Proposals[1:] {
+	own, other := proposals[0], proposals[1]
+	for _, proposal := range proposals[1:] {
 		if slices.Contains(proposal.ApprovedBy, ledger.GetCompany()) {
-			own, other = proposal, contract.Proposals[0]
+			own, other = proposal, proposals[0]
 		}
 	}
 	// Without the sources, the advice is only less specific.

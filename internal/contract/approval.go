@@ -75,20 +75,22 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		return Effect{Result: answerSupersededApproval(contracts[index], base, digest[:])}
 	}
 	approval := &wire.PendingApproval{Company: env.Caller.Company, SourceDigest: digest[:]}
-	entry := addApproval(contracts[index], approval)
 	if !env.IsFormat1 {
 		approval.Position, approval.AddedPrefixes = env.Position, r.listAddedPrefixes(name, program)
 		approval.Tentative = t.Approval.Tentative && len(approval.AddedPrefixes) > 0 && len(r.collection.Committee) > 1
+	}
+	entry := addApproval(contracts[index], approval)
+	if !env.IsFormat1 {
 		writePosition := r.findLastWrite(contracts[index], approval, earlier)
 		if reviewed := t.Approval.ReviewedPosition; reviewed != nil && !isReviewCurrent(contracts[index], approval, *reviewed, writePosition) {
 			return Effect{Result: buildOutdatedReviewRefusal(*reviewed)}
 		}
 		dropOutdatedApprovals(entry, approval, writePosition)
 	}
-	isUnanimous := len(entry.Approvals) == len(r.collection.Committee) &&
-		!slices.ContainsFunc(entry.Approvals, func(a *wire.PendingApproval) bool {
-			return a.Tentative || !bytes.Equal(a.SourceDigest, digest[:])
-		})
+	counted := slices.DeleteFunc(slices.Clone(entry.Approvals), func(a *wire.PendingApproval) bool {
+		return a.Tentative || !bytes.Equal(a.SourceDigest, digest[:])
+	})
+	isUnanimous := len(counted) == len(r.collection.Committee)
 	if isUnanimous {
 		addVersion(entry, digest[:], env)
 	}
@@ -149,8 +151,11 @@ func getInstalledDigest(entry *wire.ContractEntry) []byte {
 
 // addApproval returns a copy of entry in which approval replaces its company's earlier one. An
 // approval of the installed source, which at first is the empty one, only withdraws the earlier one.
+// A tentative approval replaces only a tentative one.
 func addApproval(entry *wire.ContractEntry, approval *wire.PendingApproval) *wire.ContractEntry {
-	approvals := slices.DeleteFunc(slices.Clone(entry.Approvals), func(a *wire.PendingApproval) bool { return a.Company == approval.Company })
+	approvals := slices.DeleteFunc(slices.Clone(entry.Approvals), func(earlier *wire.PendingApproval) bool {
+		return earlier.Company == approval.Company && (earlier.Tentative || !approval.Tentative)
+	})
 	if !bytes.Equal(getInstalledDigest(entry), approval.SourceDigest) {
 		approvals = append(approvals, approval)
 	}

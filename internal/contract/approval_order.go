@@ -36,8 +36,8 @@ func findApprovalBase(bases []*wire.ApprovalBase, company uint32, name string) *
 func answerSupersededApproval(entry *wire.ContractEntry, base *wire.ApprovalBase, sourceDigest []byte) *wire.Result {
 	isChosen := bytes.Equal(getInstalledDigest(entry), sourceDigest)
 	for _, pending := range entry.Approvals {
-		if pending.Company == base.Company {
-			isChosen = !pending.Tentative && bytes.Equal(pending.SourceDigest, sourceDigest)
+		if pending.Company == base.Company && !pending.Tentative {
+			isChosen = bytes.Equal(pending.SourceDigest, sourceDigest)
 		}
 	}
 	if isChosen {

@@ -54,3 +54,21 @@ func TestFormat1IgnoresTheLaterFieldsOfAnApproval(t *testing.T) {
 		t.Errorf("format 1 returns %v and the error %v", parsed, err)
 	}
 }
+
+// The SDK may report a refusal, or that nothing was sent, after a tentative approval has applied.
+func TestTentativeApprovalKeepsTheConfirmedOne(t *testing.T) {
+	const source = `PROTECTED_PREFIXES = ["credit/"]`
+	for _, tentativeSource := range []string{source, `PROTECTED_PREFIXES = ["stock/"]`} {
+		c := newTestChain()
+		c.approve(1, "c", source)
+		for range 2 {
+			c.executeApproval(1, &wire.Approval{Contract: "c", Source: []byte(tentativeSource), Tentative: true})
+		}
+		if entry := c.env.Registry.manifest.Contracts[0]; len(entry.Versions) != 0 || len(entry.Approvals) != 2 {
+			t.Errorf("the entry is %v, expected one confirmed and one tentative approval", entry)
+		}
+		if c.approve(2, "c", source); c.env.Registry.installed["c"].version != 1 {
+			t.Errorf("after a tentative approval of %s, the other member's approval installs nothing", tentativeSource)
+		}
+	}
+}

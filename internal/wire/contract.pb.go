@@ -527,7 +527,7 @@ func (x *ContractVersion) GetHasFormat2Dialect() bool {
 	return false
 }
 
-// PendingApproval is one company's latest approval.
+// PendingApproval is one company's latest approval that counts, or a later tentative one.
 type PendingApproval struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Company      uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`

@@ -127,7 +127,7 @@ var mutations = []mutation{
 	{"Contract: a shard section loads the stored debt", "internal/executor/apply/step_debt.go", "Exists: exists, Data: data", "Exists: exists && false, Data: data"},
 	{"Contract: slices agree on a debt", "internal/executor/plan/slice.go", "shards |= readers[t.DebtSlot] | 1<<", "shards |= 1<<"},
 	{"Contract: a debt's shard executes the call", "internal/executor/plan/slice.go", "readers[t.DebtSlot] | 1<<keys[t.DebtSlot].Shard", "readers[t.DebtSlot]"},
-	{"Contract: approval by every member", "internal/contract/approval.go", "len(entry.Approvals) == len(r.collection.Committee)", "len(entry.Approvals) > 0"},
+	{"Contract: approval by every member", "internal/contract/approval.go", "len(counted) == len(r.collection.Committee)", "len(counted) > 0"},
 	disable("Contract: approval of the same source", "internal/contract/approval.go", "!bytes.Equal(a.SourceDigest, digest[:])"),
 	disable("Contract: replaced version", "internal/contract/call.go", "call.Version < version"),
 	disable("Contract: declared keys", "internal/contract/call.go", "key.Name != string(r.call.Keys[index])"),

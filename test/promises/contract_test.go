@@ -91,7 +91,6 @@ func (s *collectionState) approveGeneration(c *call, generation int64) client.Re
 	mayBeDelayed := len(s.members) > 1 && (isAdded("stock/0") || isAdded("item/9"))
 	company := c.Request.Credential.Company
 	if mayBeDelayed && c.Reason == client.ReasonConditionFailed && s.hasDeclaredWrite(isAdded, s.periods[c.Request].start, c.End) {
-		delete(s.approvals, company)
 		return c.Reason
 	}
 	s.approvals[company] = approval{generation, c.Position}
