@@ -19,8 +19,9 @@ type rowFilter struct {
 	*table
 	// totalLine is the line of the previous record if its key is the label of a total, and otherwise 0.
 	totalLine int
-	// singleCellLine is the line of the previous record if it could be the title of the next export, and otherwise 0.
-	singleCellLine int
+	// incompleteLine is the line of the last record that does not fill the columns. It could be a title of the next
+	// export if that export's header is among the next titleRowCount rows.
+	incompleteLine, titleRowCount int
 	// titleLine is the line of a repeated title that no header has followed yet, and otherwise 0.
 	titleLine int
 }
@@ -61,24 +62,24 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	case cellCount == 0:
 	case isHeader && f.totalLine > 0:
 		return false, fmt.Errorf("line %d, above this repeated header, %s", f.totalLine, totalRemedy)
-	case isHeader && f.singleCellLine > 0:
+	case isHeader && f.titleRowCount > 0:
 		return false, fmt.Errorf("line %d, above this repeated header, looks like a title; "+
-			"delete it or, if it is a record, delete this header", f.singleCellLine)
+			"delete it or, if it is a record, delete this header", f.incompleteLine)
 	case isHeader:
 		f.titleLine = 0
 	case f.titles[string(trimLine(row))]:
-		f.titleLine, f.singleCellLine = line, 0
+		f.titleLine, f.titleRowCount = line, max(f.titleRowCount-1, 0)
 	case f.titleLine > 0:
 		return false, fmt.Errorf("expected the header, because line %d repeats a title", f.titleLine)
 	case f.resemblesHeader(cells, line):
 		return false, f.newAmbiguousHeaderError(line)
 	default:
-		f.totalLine, f.singleCellLine = 0, 0
+		f.totalLine, f.titleRowCount = 0, max(f.titleRowCount-1, 0)
 		if index := f.keyIndexes[0]; index < len(cells) && findColumn(totalLabels, bytes.Trim(cells[index], " :")) >= 0 {
 			f.totalLine = line
 		}
-		if cellCount == 1 && len(f.titles) > 0 {
-			f.singleCellLine = line
+		if cellCount < max(2, countNonemptyCells(f.columns)) {
+			f.incompleteLine, f.titleRowCount = line, len(f.titles)
 		}
 		return true, nil
 	}

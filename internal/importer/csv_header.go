@@ -108,10 +108,8 @@ func (t *table) skipTitles(head []byte) (*table, error) {
 	for offset := t.endOffset; line <= maxHeaderLine && offset < len(head); {
 		switch next := t.parseHeader(head, line, offset); {
 		case next == nil:
-		case t.ValueColumn != "":
-			// t lacks the value column.
-			return next.skipTitles(head)
-		case countNonemptyCells(next.columns) <= countNonemptyCells(t.columns) || !t.resemblesHeader(next.columns, line):
+		case t.ValueColumn == "" &&
+			(countNonemptyCells(next.columns) <= countNonemptyCells(t.columns) || !t.resemblesHeader(next.columns, line)):
 		case hasRecord:
 			return nil, fmt.Errorf("line %d: %w", line, t.newAmbiguousHeaderError(line))
 		default:
@@ -145,7 +143,7 @@ func (o Options) parseHeader(head []byte, line, offset int) (best *table) {
 			continue
 		}
 		t.firstRowLine = line + countLineEndings(row)
-		t.parser = rowParser{separator: separator, isPadded: bytes.Contains(row, []byte{separator, ' '})}
+		t.parser = rowParser{separator: separator, isPadded: parser.hasPadding}
 		for _, cell := range parser.cells {
 			t.columns = append(t.columns, bytes.Clone(bytes.TrimSpace(cell)))
 		}

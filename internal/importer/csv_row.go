@@ -19,6 +19,8 @@ type rowParser struct {
 	isPadded bool
 	// cells is the last row. It aliases the parsed text.
 	cells [][]byte
+	// hasPadding means that a space follows a separator of the last row.
+	hasPadding bool
 }
 
 // splitRow is a bufio.SplitFunc that yields a row with its line ending, and sets p.cells.
@@ -26,7 +28,7 @@ func (p *rowParser) splitRow(data []byte, atEOF bool) (length int, row []byte, e
 	if len(data) == 0 {
 		return 0, nil, nil
 	}
-	p.cells = p.cells[:0]
+	p.cells, p.hasPadding = p.cells[:0], false
 	for rest := bytes.TrimPrefix(data, byteOrderMark); ; rest = rest[1:] {
 		var isClosed bool
 		rest, isClosed = p.appendCell(rest)
@@ -42,6 +44,8 @@ func (p *rowParser) splitRow(data []byte, atEOF bool) (length int, row []byte, e
 			endingLength, _, _ := splitLine(rest, true)
 			length = len(data) - len(rest) + endingLength
 			return length, data[:length], nil
+		case len(rest) > 1 && rest[1] == ' ':
+			p.hasPadding = true
 		}
 	}
 }

@@ -57,3 +57,25 @@ func TestRowsRoundTripAcrossBufferBoundaries(t *testing.T) {
 		}
 	})
 }
+
+func TestExportsThatDifferAreRefused(t *testing.T) {
+	for _, test := range []struct{ valueColumn, content, expected string }{
+		{"status", "lot,state\nA,ok\nlot,status,site\nB,ok,Basel\n", "line 3: both this line and line 1"},
+		{"", "In Basel,,\nDate:,1,\n\nlot,a,b\nA,1,2\nIn Lyon,,\nDate:,2,\n\nlot,a,b\nB,1,2\n", "looks like a title"},
+		{"", "In Basel,,\nDate:,1,\nlot,a,b\nA,1,2\nIn Lyon,,\nDate:,1,\nlot,a,b\nB,1,2\n", "line 5, above this repeated header"},
+	} {
+		options := Options{KeyColumns: []string{"lot"}, ValueColumn: test.valueColumn}
+		records, err := readRecords(writeFiles(t, options, "a.csv", test.content))
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%q gives the records %q and the error %v, expected %q", test.content, records, err, test.expected)
+		}
+	}
+}
+
+func TestSeparatorInQuotedColumnNameTrimsNoValue(t *testing.T) {
+	options := Options{KeyColumns: []string{"lot"}, ValueColumn: "code"}
+	records, err := readRecords(writeFiles(t, options, "a.csv", "lot,code,\"Site (city, country)\"\nA,  42,Basel\n"))
+	if records != "A=  42\n" || err != nil {
+		t.Errorf("the records are %q and the error is %v, expected a value with its leading spaces", records, err)
+	}
+}
