@@ -7,7 +7,7 @@ func init() {
 		{"Outcome: belongs to the company", "internal/submission/credential.go", "(nil, c.Company)", "(nil, 0)"},
 		disable("Outcome: within the new scope", apply+"outcome.go", "!opened.CanReadDependency(ledger.CollectionID(id))"),
 		{"Outcome: of format 1", apply + "outcome.go", "range t.Format1OutcomeSlots", "range t.Format1OutcomeSlots[:0]"},
-		{"Outcome: under an earlier key", "internal/deploy/company/client.go", "client.HasNamedOutcomes", "true"},
+		{"Outcome: under an earlier key", "internal/deploy/company/client.go", "|| isSurplus ||", "|| isSurplus || true ||"},
 		disable("Outcome: scope of an earlier key's", apply+"outcome.go", "index > 0"),
 		{"Outcome: a replayed read", apply + "transaction.go", "r.setReadMarker(s, t)", ""},
 

@@ -78,7 +78,9 @@ func (d *Directory) listFormat1Keys(member *provision.Member, name string) (publ
 	}
 	isLongPast := func(end time.Time) bool { return !end.IsZero() && d.env.Now.Sub(end) > format1KeyRetention }
 	for _, client := range clients {
-		if client.Name != name || client.HasNamedOutcomes || isLongPast(client.ExpiresAt) || isLongPast(client.RevokedAt) {
+		// The earliest profiles of this program may have been used before the format change too.
+		isSurplus := client.HasNamedOutcomes && len(publicKeys) >= submission.MaxFormat1ClientIDs
+		if client.Name != name || isSurplus || isLongPast(client.ExpiresAt) || isLongPast(client.RevokedAt) {
 			continue
 		}
 		publicKey, err := hex.DecodeString(client.Key)

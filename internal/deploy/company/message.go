@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
@@ -39,7 +40,12 @@ func formatMessageName(round, sender, recipient string) string {
 
 // buildContext binds a message's key and signature to its consortium, round, sender and recipient.
 func (d *Directory) buildContext(messageName string) []byte {
-	return fmt.Appendf(nil, "cordon v1 provisioning %x %s\x00", d.company.Parameters.ConsortiumID, messageName)
+	version := 1
+	if strings.HasSuffix(messageName, "."+keyRound+".json") {
+		// A program approves a key for its own format, so the approvals of two formats would never match.
+		version = int(ledger.CurrentFormat)
+	}
+	return fmt.Appendf(nil, "cordon v%d provisioning %x %s\x00", version, d.company.Parameters.ConsortiumID, messageName)
 }
 
 // frameMessage returns the signed bytes. The encapsulation has a fixed size, which OpenSession enforces.
@@ -124,7 +130,7 @@ func (d *Directory) readMessage(path, sender string, entries any) error {
 	}
 	context := d.buildContext(filepath.Base(path))
 	if !d.isSignedBy(d.state.Peers[sender].Company, frameMessage(context, m), m.Signature) {
-		return fmt.Errorf("%s was altered, renamed, or not signed by %q", path, sender)
+		return fmt.Errorf("%s was altered, renamed, or not signed by %q with this version of the program", path, sender)
 	}
 	key, err := seal.NewCollectionKey(d.state.MessageSecret)
 	if err != nil {

@@ -36,7 +36,7 @@ type IssuedClient struct {
 	AdministersContracts bool      `json:"administers_contracts,omitempty"`
 	IssuedAt             time.Time `json:"issued_at,omitzero"`
 	ExpiresAt            time.Time `json:"expires_at,omitzero"`
-	// HasNamedOutcomes is false for a profile that predates format 2, and so may have outcomes under its key.
+	// HasNamedOutcomes is false for a profile that v0.1.0 issued.
 	HasNamedOutcomes bool `json:"has_named_outcomes,omitempty"`
 	// RevokedAt is when the first revocation was signed. The directory cannot know whether that was submitted.
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
