@@ -75,8 +75,10 @@ func TestOutdatedBlockStopsWaitingForSessions(t *testing.T) {
 func TestOutboxStopsWaitingForSessionsOfAcknowledgedRelease(t *testing.T) {
 	w := newWorld(t, getFixture(), 1, maker)
 	w.commitBlock(w.all, w.all.newRequest(newPut(formatDocumentKey(w.findIndexes(0, 1)[0]), make([]byte, 100<<10))))
-	w.commitBlock(w.all, w.all.newQueryRequest())
+	r := w.all.newQueryRequest()
+	w.commitBlock(w.all, r)
 	w.waitUntilIdle()
+	w.omitStoredPages(getExecutorID(0, 0), w.all, r)
 	requestCount := 0
 	w.network.OnDeliver = func(_, _ *simnet.Host, message *wire.Message) bool {
 		if message.GetExecutor().GetPartialRequest() != nil {

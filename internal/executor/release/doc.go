@@ -4,7 +4,7 @@
 //	record.go          builds and parses block records
 //	query.go           answers a block's queries
 //	reply.go           seals the replies
-//	query_pages.go     keeps large pages out of the stored bundle, and computes them again
+//	query_pages.go     keeps large pages out of a record of format 1, and computes them again
 //	encapsulations.go  keeps a block's encapsulations for peers that lag
 //	stored_bundles.go  separates what is deleted after a stable checkpoint
 //	sign.go            signs bundles and checkpoints

@@ -188,28 +188,31 @@ func (o *Outbox) HandleAck(filter ledger.NodeID, ack *wire.Ack) {
 // loadMessage returns a cached release, or returns nil and reads it from disk.
 func (o *Outbox) loadMessage(link *filterLink, sequence, firstBodyHeight uint64) *wire.Message {
 	message := cmp.Or(o.recent.Find(sequence), link.reloaded.Find(sequence))
-	if message == nil {
-		if !link.isReloading && sequence >= o.firstStored && sequence < o.getReloadEnd() {
-			o.startReload(link, sequence)
+	if release := message.GetRelease(); release != nil {
+		var statement wire.Statement
+		if statement.UnmarshalVTUnsafe(release.Statement) == nil && statement.Height < firstBodyHeight {
+			return stream.OmitBody(message)
 		}
-		return nil
+		// A reload may have omitted a body that the filter did not need then.
+		if len(release.Body) > 0 || len(statement.BodyDigest) == 0 {
+			return message
+		}
 	}
-	var statement wire.Statement
-	if statement.UnmarshalVTUnsafe(message.GetRelease().Statement) == nil && statement.Height < firstBodyHeight {
-		return stream.OmitBody(message)
+	if !link.isReloading && sequence >= o.firstStored && sequence < o.getReloadEnd() {
+		o.startReload(link, sequence, firstBodyHeight)
 	}
-	return message
+	return nil
 }
 
 // getReloadEnd returns the first release that is cached or not yet stored.
 func (o *Outbox) getReloadEnd() uint64 { return min(o.recent.GetFirst(), o.lastStored+1) }
 
-func (o *Outbox) startReload(link *filterLink, sequence uint64) {
+func (o *Outbox) startReload(link *filterLink, sequence, firstBodyHeight uint64) {
 	link.isReloading = true
 	end, ends, sessions := o.getReloadEnd(), o.listStoredEnds(), link.sessions
 	var messages []*wire.Message
 	var err error
-	o.env.RunAsync(func() { messages, err = o.builder.LoadReleases(sequence, end, ends, sessions) }, func() {
+	o.env.RunAsync(func() { messages, err = o.builder.LoadReleases(sequence, end, firstBodyHeight, ends, sessions) }, func() {
 		isBehind := errors.Is(err, ErrDependencyBehind) || errors.Is(err, records.ErrHistoryMissing)
 		arePagesDifferent := errors.Is(err, errPagesDiffer)
 		missing, lacksSessions := errors.AsType[*MissingSessionsError](err)

@@ -14,9 +14,9 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// A block record is kept forever, so one that held its pages would make every scan grow the
-// disk. A page is a function of versions that are kept too. The record therefore holds the
-// queries instead, and the rare executor that must send the bundle again answers them again.
+// A record of format 1 keeps its bundle forever, so it holds the queries instead of large pages, and an executor that
+// must send the bundle's body again answers them again. That can take long, and another program may give other pages.
+// Later formats delete a bundle after a checkpoint, and so store it whole.
 
 // minOmittedBytes exceeds the size of a reply that says "not executed", which may have replaced a page.
 const minOmittedBytes = 512
@@ -78,10 +78,9 @@ func (b *Builder) restoreBundleBody(record *Record, ends StoredEnds, sessions St
 	if len(record.Queries) == 0 {
 		return bytes.Clone(record.BundleBody), nil
 	}
-	errCorrupt := fmt.Errorf("%w: the stored queries of block %d", kv.ErrCorrupt, record.ParsedHeader.Height)
 	var bundle wire.Bundle
 	if bundle.UnmarshalVTUnsafe(record.BundleBody) != nil {
-		return nil, errCorrupt
+		return nil, fmt.Errorf("%w: the stored bundle of block %d", kv.ErrCorrupt, record.ParsedHeader.Height)
 	}
 	open, err := b.findStoredOpenFunc(record, sessions)
 	if err != nil {
@@ -89,7 +88,7 @@ func (b *Builder) restoreBundleBody(record *Record, ends StoredEnds, sessions St
 	}
 	queries, replies, isValid := b.reopenQueries(record, &bundle, open)
 	if !isValid {
-		return nil, errCorrupt
+		return nil, fmt.Errorf("block %d has a query that this program refuses: %w", record.ParsedHeader.Height, errPagesDiffer)
 	}
 	if slices.ContainsFunc(queries, func(a *apply.Answer) bool {
 		id := ledger.CollectionID(a.Transaction.Body.Query.Collection)

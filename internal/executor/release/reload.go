@@ -16,7 +16,8 @@ type OpenFunc = func(*ledger.Submission) *submission.Opened
 
 // LoadReleases signs the stored releases from sequence number first, and stops
 // at end, at the limits of one reload, or at an error of restoreBundleBody, with the releases before it.
-func (b *Builder) LoadReleases(first, end uint64, ends StoredEnds, sessions StoredSessions) ([]*wire.Message, error) {
+// A bundle of a block before firstBodyHeight has no body if its pages would have to be computed again.
+func (b *Builder) LoadReleases(first, end, firstBodyHeight uint64, ends StoredEnds, sessions StoredSessions) ([]*wire.Message, error) {
 	id := uint64(b.Collection.ID)
 	var loaded []*wire.Message
 	for sequence, byteCount := first, 0; sequence < end && len(loaded) < maxReloadedReleases && byteCount < maxReloadedBytes; {
@@ -44,9 +45,11 @@ func (b *Builder) LoadReleases(first, end uint64, ends StoredEnds, sessions Stor
 		}
 		// The copies keep a cached message from retaining the whole record.
 		record.BundleStatement = bytes.Clone(record.BundleStatement)
-		body, err := b.restoreBundleBody(record, ends, sessions)
-		if err != nil {
-			return loaded, err
+		var body []byte
+		if height >= firstBodyHeight || len(record.Queries) == 0 {
+			if body, err = b.restoreBundleBody(record, ends, sessions); err != nil {
+				return loaded, err
+			}
 		}
 		messages := b.signStoredReleases(record, body)
 		if record.Sequence-sequence >= uint64(len(messages)) {
