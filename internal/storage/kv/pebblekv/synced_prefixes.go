@@ -23,10 +23,9 @@ import (
 // The file SYNCED-PREFIXES therefore holds the synced length of each manifest and log, and the
 // checksum of those bytes. Open verifies them before Pebble reads or deletes anything.
 //
-// The file is one disk sector, which a power loss does not tear. It is written after every fsync of
-// a log, but synced only with a manifest, before a listed file is removed, and by Close. A stale
-// copy lists shorter prefixes, so it can miss damage to the last writes before a power loss, but
-// never reports damage falsely.
+// The file is one disk sector, which a power loss does not tear. It is written and synced after every fsync
+// of a listed file, before that call returns, and before such a file is removed. It therefore covers
+// every write that a caller knows to be durable, and none that a power loss can tear.
 const (
 	syncedPrefixesName = "SYNCED-PREFIXES"
 	sectorBytes        = 512
@@ -156,7 +155,7 @@ func (s *syncedPrefixes) readPrefix(id logID, maxLength int64) (logPrefix, error
 
 // recordSync lists a prefix that is durable, as is its file's name.
 func (s *syncedPrefixes) recordSync(prefix logPrefix) error {
-	if err := s.replacePrefix(prefix); err != nil || !prefix.ID.IsManifest {
+	if err := s.replacePrefix(prefix); err != nil {
 		return err
 	}
 	return s.file.SyncData()
