@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/ledger"
 )
@@ -55,11 +57,18 @@ func (n *Node) isFaulty() bool {
 
 // hasRecovered reports whether the node is ready. An old disk does not know that
 // it is old, so its node also needs a block that was proposed after its start:
-// an orderer in each collection in which it votes, and an executor in all.
+// an orderer in each collection in which it votes, and an executor in all. For an
+// executor it also suffices that its whole tier is ready, which is what operators wait for.
 func (n *Node) hasRecovered() bool {
 	status := n.GetStatus()
 	if !status.Ready || n.diskLoss != diskOld {
 		return status.Ready
+	}
+	isUnreadyPeer := func(other *Node) bool {
+		return other.ID.Cluster() == n.ID.Cluster() && other.ID.Role() == n.ID.Role() && !other.isByzantine && !other.GetStatus().Ready
+	}
+	if n.ID.Role() == ledger.RoleExecutor && !slices.ContainsFunc(n.world.Nodes, isUnreadyPeer) {
+		return true
 	}
 	for _, progress := range status.Collections {
 		c := n.world.monitor.findChain(n.world.FindCollection(progress.Name).ID)
