@@ -11,10 +11,14 @@ An executor without one genesis table also served none of the others.
 **Fix.** Discarded segments and tables stay as salvage, also across a quarantine of the whole store, and their intact records and chunks
 are served. A page may end at a record that its sender lacks, and the receiver then asks the next peer. An incomplete genesis is served too.
 
+If no copy of a block is left, `cordon node replay` makes the cluster execute the orderers' log again. That takes a command, because
+an executor's request for old blocks would be a channel out of the firewall.
+
 Refusing only the request that meets the damage was considered and rejected. A start, a transaction and the scrub find damage too, and
 two executors can find it at the same time.
 
 **Cost.** The discarded files stay on disk until a later checkpoint. Indexing one reads it into memory.
 
-**Tests.** `TestTwoDamagedStoresAndOneEmptyDiskLoseNothing` and `TestFilesOfQuarantinedStoreRestoreTheCluster`. The case flips bits
-in Pebble's tables, which no longer hold records, so it was ported to the `values` files.
+**Tests.** `TestTwoDamagedStoresAndOneEmptyDiskLoseNothing` and `TestFilesOfQuarantinedStoreRestoreTheCluster`; for the replay,
+`TestClusterComputesLostStateAgainFromTheLog` and `TestReplayRecoversBlocksThatEveryExecutorLost`. The case flips bits
+in Pebble's tables, which no longer hold records, so it was ported to the `values` files. The port fails without the fix, and passes with it.

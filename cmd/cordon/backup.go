@@ -32,3 +32,15 @@ func newRestoreCommand() *cobra.Command {
 	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
 	return command
 }
+
+func newReplayCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "replay --config FILE",
+		Short: "Prepare this stopped node for its cluster to compute lost records again from the log",
+		Args:  cobra.NoArgs,
+		RunE:  func(*cobra.Command, []string) error { return daemon.PrepareReplay(configPath) },
+	}
+	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
+	return command
+}

@@ -1,10 +1,12 @@
 package orderer
 
 import (
+	"errors"
 	"fmt"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/checkpoint"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/stream"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -71,8 +73,11 @@ func (l *collectionLog) loadCheckpoints() error {
 		Self: l.self, Directory: l.directory, Collection: l.collection.ID,
 		Signer: l.signer, ReleaseKey: l.releaseKey, ClusterPeers: l.clusterPeers,
 	}
-	l.checkpoints, err = checkpoint.NewVoter(l.env, config, logAdapter{l}, stored)
-	return markCorrupt(err)
+	// The record has passed its checksum, so a failure shows no damage.
+	if l.checkpoints, err = checkpoint.NewVoter(l.env, config, logAdapter{l}, stored); err != nil {
+		return fmt.Errorf("stored checkpoint: %w; the configuration lacks an update, or the store is another cluster's", err)
+	}
+	return nil
 }
 
 // startCheckpoints applies the stored checkpoint, and repeats the stored vote.
@@ -93,4 +98,14 @@ func (l *collectionLog) handleStableCheckpoint(stable ledger.Checkpoint) {
 	l.intake.NoteCheckpoint(stable.Height)
 	l.catchUp.holders.AdvanceHeight(stable.Height)
 	l.firewall.setCheckpoint(stable)
+}
+
+// DiscardCheckpoints deletes a stopped orderer's stable checkpoints and its votes for them. It then sends
+// its blocks into the firewall from height 1, unless a peer or a filter still has a checkpoint.
+func DiscardCheckpoints(store kv.Store) error {
+	var batch kv.Batch
+	for _, kind := range [...]byte{keyCheckpoint, keyCheckpointVote} {
+		batch.DeleteRange([]byte{kind}, kv.GetPrefixEnd([]byte{kind}))
+	}
+	return errors.Join(store.Apply(&batch), store.Sync())
 }

@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"errors"
 	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -19,4 +20,24 @@ func TestLogOfAnotherDescriptorIsRefused(t *testing.T) {
 	require.NoError(t, CheckStoreOrigin(store, directory))
 	collection.GenesisHash = ledger.Hash{2}
 	require.ErrorIs(t, CheckStoreOrigin(store, directory), kv.ErrForeignStore)
+}
+
+// An old configuration lacks the key of a replaced orderer. kv.ErrCorrupt would make the daemon discard the intact store.
+func TestUnverifiableStoredCheckpointIsNoCorruption(t *testing.T) {
+	c := startCluster(t)
+	index, store := c.subject.self.Index(), memorykv.New()
+	statement := &wire.Statement{
+		Collection: uint64(c.subject.collection.ID), Company: uint32(ownCluster.Company), Shard: uint32(ownCluster.Shard),
+		Sequence: 1, Height: 1, StateMac: make([]byte, len(ledger.Hash{})),
+	}
+	proof := &wire.StableCheckpoint{Statement: wire.Encode(statement)}
+	for signer := range 2 {
+		proof.Attestations = append(proof.Attestations, &wire.Signature{Signer: uint32(ownCluster.Orderer(signer)), Signature: make([]byte, 64)})
+	}
+	var batch kv.Batch
+	batch.Set(buildKey(keyCheckpoint, c.subject.collection.ID), 0, wire.Encode(proof))
+	require.NoError(t, errors.Join(InitializeStore(store, c.Directory), store.Apply(&batch)))
+	if _, err := New(c.subject.env, c.configs[index], c.Directory, store); err == nil || errors.Is(err, kv.ErrCorrupt) {
+		t.Errorf("error is %v, expected one that is no corruption", err)
+	}
 }

@@ -120,3 +120,8 @@ func (f DamagedFile) selectLogEnd(history *wire.HistoryState, segmentNames []str
 	}
 	return logEnd
 }
+
+// DiscardBlocks returns a collection to its genesis, while no Store uses backend.
+func DiscardBlocks(backend kv.Store, collection uint64) error {
+	return DamagedFile{kind: kindValues, collection: collection}.Discard(backend)
+}

@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"errors"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/records"
+)
+
+// PrepareReplay applies RewindStore to the stopped node at configPath.
+func PrepareReplay(configPath string) error {
+	c, err := loadConfiguration(configPath)
+	if err != nil {
+		return err
+	}
+	role := ledger.NodeID(c.config.Node).Role()
+	if role == ledger.RoleFilter {
+		return errors.New("a filter has no store; it only has to stay stopped until every orderer and executor is prepared")
+	}
+	lockFile, err := acquireLock(c.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lockFile.Close() }()
+	store, err := pebblekv.Open(c.config.DataDirectory, selectStoreOptions(c.config))
+	if err != nil {
+		return err
+	}
+	if err = c.checkStoreOwner(store); err == nil {
+		err = RewindStore(store, role, c.directory)
+	}
+	return errors.Join(err, store.Close())
+}
+
+// RewindStore makes an orderer forget its checkpoints, or an executor its executed blocks. If all nodes of a cluster then
+// start, the executors compute their state again from the orderers' logs. Executors cannot ask for that themselves,
+// because no request passes outward through the firewall.
+func RewindStore(store kv.Store, role ledger.Role, directory *ledger.Directory) error {
+	if role == ledger.RoleOrderer {
+		return orderer.DiscardCheckpoints(store)
+	}
+	for _, collection := range directory.Collections {
+		if err := records.DiscardBlocks(store, uint64(collection.ID)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+)
+
+// The log has cross-shard transactions, reads of a dependency, and blocks that a retired key attested.
+func TestClusterComputesLostStateAgainFromTheLog(t *testing.T) {
+	require.SkipIfShort(t)
+	w := startWorld(t, NewTopology(2, 1, 1, 1, "a+b", "a"))
+	require.NoError(t, w.runLoad(MinTransactionCount))
+	if !w.GetOperator(1).ReplaceOrderer(w.GetNode(firstCluster.Orderer(0))) {
+		t.Fatal("the fault budget refused one replaced orderer")
+	}
+	require.NoError(t, w.RunUntil(time.Minute, "the replacement", w.GetOperator(1).IsIdle))
+	require.NoError(t, w.runLoad(MinTransactionCount))
+	require.NoError(t, w.AwaitConvergence())
+	restartCluster := func(rewoundRoles ...ledger.Role) {
+		for _, n := range w.ListNodes(func(n *Node) bool { return n.ID.Cluster() == firstCluster }) {
+			if n.Crash(KillProcess); slices.Contains(rewoundRoles, n.ID.Role()) {
+				require.NoError(t, daemon.RewindStore(n.Store, n.ID.Role(), n.Directory))
+			}
+		}
+		w.restartNodes()
+	}
+
+	restartCluster(ledger.RoleExecutor)
+	executors := w.ListNodes(func(n *Node) bool { return n.ID.Cluster() == firstCluster && n.ID.Role() == ledger.RoleExecutor })
+	for _, n := range executors {
+		for _, name := range require.Value(n.Store.GetFiles().List("salvaged")) {
+			require.NoError(t, n.Store.GetFiles().Remove(name))
+		}
+	}
+	if require.NoError(t, w.RunFor(time.Minute)); executors[0].GetStatus().Ready {
+		t.Fatal("an executor is ready, although no disk has the executed blocks")
+	}
+
+	restartCluster(ledger.RoleExecutor, ledger.RoleOrderer)
+	require.NoError(t, w.AwaitConvergence())
+	require.NoError(t, w.runLoad(MinTransactionCount))
+	require.NoError(t, w.Finish())
+}
