@@ -39,6 +39,8 @@ const (
 	failedSyncFault        = "failed-sync"
 	// deletedBinaryFault is a corruptCompactionFault after the deletion of the node's binary.
 	deletedBinaryFault = "deleted-binary"
+	// mountPointFault is a corruptReadFault in a data directory that is treated as a mount point.
+	mountPointFault = "mount-point"
 	// immediateScrub is no fault.
 	immediateScrub = "immediate-scrub"
 )
@@ -71,6 +73,9 @@ func TestMain(m *testing.M) {
 func newFaultyMachine(env node.Env, nodeConfig *wire.NodeConfig, directory *ledger.Directory, store kv.Store) (node.Machine, error) {
 	if _, isMarked, _ := store.Get(markerKey, kv.LatestVersion); isMarked {
 		switch os.Getenv(faultVariable) {
+		case mountPointFault:
+			daemon.AssumeMountPoints()
+			fallthrough
 		case corruptReadFault:
 			env.Fail(fmt.Errorf("read block: %w", kv.ErrCorrupt))
 		case fullDiskFault:

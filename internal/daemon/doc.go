@@ -7,6 +7,8 @@
 //	DATA.lock          locked while the node runs; the kernel names the holder
 //	DATA.corrupt-TIME  a store that was found corrupt, which the operator may delete
 //
+// If DATA is a mount point, the second is DATA/store.corrupt-TIME.
+//
 // A node with a corrupt store continues from an empty one and recovers from its
 // peers. Any other storage error stops it, since its data may still be intact.
 package daemon

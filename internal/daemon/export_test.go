@@ -31,3 +31,6 @@ func ReportFatalStorageError(config *wire.NodeConfig, cause error) {
 
 // ScrubImmediately shortens the pauses of every later scrub.
 func ScrubImmediately() { defaultScrubSchedule = scrubSchedule{time.Millisecond, time.Millisecond} }
+
+// AssumeMountPoints makes this process treat every data directory as a mount point.
+func AssumeMountPoints() { isMountPoint = func(string) bool { return true } }

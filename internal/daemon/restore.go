@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"archive/zip"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,16 +49,26 @@ func Restore(configPath, archivePath string) error {
 			return fmt.Errorf("%s must point to an empty directory: %w", c.config.DataDirectory, err)
 		}
 	}
-	if err := os.Remove(dataDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the data directory must be empty, and no mount point; move it aside first: %w", err)
-	}
 	// The store gets its name only when it is complete and has no votes.
-	err = durable.ReplaceDirectory(dataDirectory, func(stagingPath string) error { return c.extractStore(archive, stagingPath) })
-	if err != nil {
-		// A symbolic link needs its target again.
-		return errors.Join(fmt.Errorf("restore %s: %w", archivePath, err), os.MkdirAll(dataDirectory, 0o700))
+	if err := fillEmptyDirectory(dataDirectory, func(stagingPath string) error { return c.extractStore(archive, stagingPath) }); err != nil {
+		return fmt.Errorf("restore %s: %w", archivePath, err)
 	}
 	return nil
+}
+
+// fillEmptyDirectory atomically gives directory, which is no symbolic link, the content that write creates.
+func fillEmptyDirectory(directory string, write func(stagingPath string) error) error {
+	if isMountPoint(directory) {
+		if names, err := listStoreEntries(directory); err != nil || len(names) > 0 {
+			return cmp.Or(err, errors.New("the data directory must be empty; move its content aside first"))
+		}
+		return replaceMountedStore(directory, formatInnerQuarantinePath(directory), write)
+	}
+	if err := os.Remove(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the data directory must be empty; move it aside first: %w", err)
+	}
+	// After a failure, a symbolic link needs its target again.
+	return errors.Join(durable.ReplaceDirectory(directory, write), os.MkdirAll(directory, 0o700))
 }
 
 func (c configuration) extractStore(archive fs.FS, directory string) error {

@@ -83,8 +83,11 @@ func (d *daemon) restartProcess(corruption error) error {
 	return fmt.Errorf("restart with an empty store: %w", err)
 }
 
-// finishRestart quarantines a store that the previous process image found corrupt.
+// finishRestart completes an interrupted replacement of the store, and quarantines one that the previous process image found corrupt.
 func (d *daemon) finishRestart() error {
+	if err := finishMountedReplacement(d.config.DataDirectory, formatInnerQuarantinePath(d.config.DataDirectory)); err != nil {
+		return err
+	}
 	cause, isRestarted := os.LookupEnv(corruptionVariable)
 	if !isRestarted {
 		return nil
@@ -142,25 +145,29 @@ func (d *daemon) quarantineStore(cause error) error {
 	return nil
 }
 
-// chooseQuarantinePath returns the data directory without symbolic links, and an unused name beside it.
+// chooseQuarantinePath returns the data directory without symbolic links, and an unused name beside it, or in a mount point.
 func chooseQuarantinePath(dataDirectory string) (directory, destination string, err error) {
 	if directory, err = filepath.EvalSymlinks(dataDirectory); err != nil {
 		return "", "", err
 	}
-	siblings, err := os.ReadDir(filepath.Dir(directory))
+	prefix := directory + quarantineInfix
+	if isMountPoint(directory) {
+		prefix = filepath.Join(directory, innerQuarantinePrefix)
+	}
+	siblings, err := os.ReadDir(filepath.Dir(prefix))
 	if err != nil {
 		return "", "", err
 	}
 	quarantineCount := 0
 	for _, sibling := range siblings {
-		if strings.HasPrefix(sibling.Name(), filepath.Base(directory)+quarantineInfix) {
+		if strings.HasPrefix(sibling.Name(), filepath.Base(prefix)) {
 			quarantineCount++
 		}
 	}
 	if quarantineCount >= maxQuarantineCount {
-		return "", "", fmt.Errorf("%d corrupt stores %s%s* exist already", quarantineCount, directory, quarantineInfix)
+		return "", "", fmt.Errorf("%d corrupt stores %s* exist already", quarantineCount, prefix)
 	}
-	return directory, directory + quarantineInfix + formatTime(time.Now()), nil
+	return directory, prefix + formatTime(time.Now()), nil
 }
 
 // salvageFiles creates an executor's store in path, with what its peers may need from the corrupt one.
@@ -186,6 +193,9 @@ func moveDirectoryAside(dataDirectory string, prepareSuccessor func(path string)
 	directory, destination, err := chooseQuarantinePath(dataDirectory)
 	if err != nil {
 		return "", err
+	}
+	if isMountPoint(directory) {
+		return destination, replaceMountedStore(directory, destination, prepareSuccessor)
 	}
 	if err := os.RemoveAll(durable.GetStagingPath(directory)); err != nil {
 		return "", err

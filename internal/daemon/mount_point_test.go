@@ -1,0 +1,45 @@
+package daemon_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+)
+
+// expectMarker requires exactly one store that matches pattern, with or without markerKey.
+func (n testNode) expectMarker(pattern string, expected bool) {
+	paths := require.Value(filepath.Glob(n.getPath(pattern)))
+	if len(paths) != 1 {
+		n.t.Fatalf("%s matches %v, expected one store", pattern, paths)
+	}
+	store := require.Value(pebblekv.Open(paths[0], pebblekv.RecordOptions()))
+	_, hasMarker, err := store.Get(markerKey, 0)
+	if requireNoError(n.t, errors.Join(err, store.Close())); hasMarker != expected {
+		n.t.Fatalf("%s: hasMarker is %v, expected %v", paths[0], hasMarker, expected)
+	}
+}
+
+func TestCorruptStoreStaysInsideMountPoint(t *testing.T) {
+	n := provisionNode(t, maker.Executor(0))
+	n.writeMarker()
+	n.stopProcess(n.startProcess(mountPointFault))
+	n.expectMarker("data/store.corrupt-*", true)
+	n.expectMarker("data", false)
+}
+
+func TestStartFinishesInterruptedReplacementInMountPoint(t *testing.T) {
+	for _, name := range []string{"successor", "successor.installing"} {
+		n, source := provisionNode(t, maker.Executor(0)), testNode{t, t.TempDir()}
+		source.writeMarker()
+		if name == "successor" {
+			n.stopProcess(n.startProcess(noFault))
+		}
+		requireNoError(t, errors.Join(os.MkdirAll(n.getPath("data"), 0o700), os.Rename(source.getPath("data"), n.getPath("data/"+name))))
+		n.stopProcess(n.startProcess(noFault))
+		n.expectMarker("data", true)
+	}
+}
