@@ -1,11 +1,19 @@
 package client
 
-import "sync/atomic"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // account is one identity's state in one collection.
 type account struct {
 	// position is the highest that the identity has seen in a receipt.
 	position atomic.Uint64
+
+	claimMutex sync.Mutex
+	// ObservePosition raises openClaim. checkedClaim is an earlier one while checkClaims runs. Either may be nil.
+	openClaim, checkedClaim *positionClaim
+	isCheckRunning          bool
 }
 
 func (a *account) observePosition(position uint64) {

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +23,9 @@ type call struct {
 	followsUpgrades, isUnbound bool
 	isFirstAttempt             bool
 	shape                      resultShape
+	// dependencies are the collections whose minimum positions the transaction needs, and claims raise those.
+	dependencies []*collectionState
+	claims       []*positionClaim
 	// reservedBytes is the size that the next submission reserves for the result.
 	reservedBytes          int
 	hasEnlargedReservation bool
@@ -48,8 +53,27 @@ func (c *call) start() {
 	case !isWithinLimits:
 		c.abandon(ErrQueueFull)
 	default:
-		c.route.addCall(c, isCrossShard)
+		c.setDependencies()
+		c.route.addCall(c, c.buildBatchKey(isCrossShard))
 	}
+}
+
+func (c *call) setDependencies() {
+	addDependency := func(dependency *collectionState) {
+		if dependency != nil && !slices.Contains(c.dependencies, dependency) {
+			c.dependencies = append(c.dependencies, dependency)
+		}
+	}
+	for index := range c.transaction.Keys {
+		if id := c.transaction.Keys[index].Collection; id != 0 {
+			addDependency(c.target.findSuperset(id))
+		}
+	}
+	c.claims = c.owner.listClaims(c.target, c.dependencies)
+	for _, claim := range c.claims {
+		addDependency(claim.source)
+	}
+	slices.SortFunc(c.dependencies, func(a, b *collectionState) int { return a.index - b.index })
 }
 
 func (c *call) waitForResult() (*Receipt, error) { return c.startAwaited().waitForResult(c.ctx) }
@@ -83,6 +107,11 @@ func (a awaitedCall) waitForResult(ctx context.Context) (*Receipt, error) {
 func (c *call) findStopCause(now time.Time) error {
 	if err := c.ctx.Err(); err != nil {
 		return err
+	}
+	for _, claim := range c.claims {
+		if claim.isRefuted.Load() {
+			return fmt.Errorf("%w %s:%d", ErrPositionNotReached, claim.source.Name, claim.position.Load())
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -153,6 +182,9 @@ func (c *call) abandon(cause error) {
 	sentAt, reason, isClaimed := c.claimCompletion()
 	if !isClaimed {
 		return
+	}
+	if reason == ReasonMinimumNotReached && c.transaction.HasCall() {
+		c.target.contracts.snapshot.Load().needsRefresh.Store(true)
 	}
 	cause = c.route.explainCause(cause, reason)
 	if sentAt.IsZero() {

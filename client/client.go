@@ -46,6 +46,8 @@ type Client struct {
 	// ownsEngine is set for the result of Open.
 	ownsEngine bool
 	isClosed   atomic.Bool
+	// hasClaims is set by the first ObservePosition.
+	hasClaims atomic.Bool
 	// accounts is indexed by collectionState.index.
 	accounts []account
 }
@@ -127,12 +129,15 @@ func (c *Client) ListCollections() []string { return slices.Sorted(maps.Keys(c.e
 func (c *Client) CountInvalidReceipts() uint64 { return c.engine.invalidReceiptCount.Load() }
 
 // ObservePosition makes c's later reads of collection as a dependency see at least
-// position. A client observes its own receipts; use this for another client's.
-// Such reads stall if collection has not reached position.
+// position. A client observes its own receipts; use this for each entry of another client's ID.
+//
+// If such reads wait for 2 s, c queries collection. If that had not reached position, they end with
+// ErrPositionNotReached, and c forgets position. Without a credential for collection they keep waiting.
 func (c *Client) ObservePosition(collection string, position uint64) error {
 	target, err := c.findCollection(collection)
 	if err == nil {
-		c.accounts[target.index].observePosition(position)
+		c.accounts[target.index].addClaim(target, position)
+		c.hasClaims.Store(true)
 	}
 	return err
 }

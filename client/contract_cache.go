@@ -32,6 +32,13 @@ type contractSnapshot struct {
 	manifest    wire.ContractManifest
 	// versions is aligned with the versions of each entry of manifest, by name.
 	versions map[string][]*contractVersion
+	// needsRefresh is set once a call has timed out waiting for a dependency, which a later version may not read.
+	needsRefresh atomic.Bool
+}
+
+// isUsable reports whether s, which may be nil, was requested after notBefore and needs no refresh.
+func (s *contractSnapshot) isUsable(notBefore time.Time) bool {
+	return s != nil && s.requestedAt.After(notBefore) && !s.needsRefresh.Load()
 }
 
 type contractVersion struct {
@@ -40,9 +47,11 @@ type contractVersion struct {
 	program atomic.Pointer[script.Program]
 }
 
-// submitBody submits a transaction that has no operations, with a new idempotency key.
+// submitBody submits a transaction that has no operations, with a new idempotency key unless it has one.
 func (c *Client) submitBody(ctx context.Context, target *collectionState, body *wire.Transaction) (*Receipt, error) {
-	body.IdempotencyKey = []byte(NewIdempotencyKey())
+	if body.IdempotencyKey == nil {
+		body.IdempotencyKey = []byte(NewIdempotencyKey())
+	}
 	parsed, err := contract.Parse(wire.Encode(body))
 	if err != nil {
 		return nil, &NotSentError{Cause: fmt.Errorf("%w: %w", ErrInvalid, err)}
@@ -53,7 +62,7 @@ func (c *Client) submitBody(ctx context.Context, target *collectionState, body *
 // inspectContracts returns the source with digest, or the manifest if digest is nil. Its
 // error is never a *NotSentError or an *UnknownError, which would describe the caller's transaction.
 func (c *Client) inspectContracts(ctx context.Context, target *collectionState, digest []byte) ([]byte, error) {
-	receipt, err := c.submitBody(ctx, target, &wire.Transaction{Inspection: &wire.Inspection{SourceDigest: digest}})
+	receipt, err := c.submitInspection(ctx, target, digest)
 	if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
 		return nil, fmt.Errorf("read the contracts of %q: %w", target.Name, &QueryError{Reason: unknown.Reason, Cause: unknown.Cause})
 	}
@@ -71,7 +80,7 @@ func (c *Client) inspectContracts(ctx context.Context, target *collectionState, 
 // loadContracts returns a snapshot that was requested after notBefore.
 func (c *Client) loadContracts(ctx context.Context, target *collectionState, notBefore time.Time) (*contractSnapshot, error) {
 	cache := &target.contracts
-	if cached := cache.snapshot.Load(); cached != nil && cached.requestedAt.After(notBefore) {
+	if cached := cache.snapshot.Load(); cached.isUsable(notBefore) {
 		return cached, nil
 	}
 	if err := cache.fetchLock.Acquire(ctx, 1); err != nil {
@@ -79,7 +88,7 @@ func (c *Client) loadContracts(ctx context.Context, target *collectionState, not
 	}
 	defer cache.fetchLock.Release(1)
 	previous := cache.snapshot.Load()
-	if previous != nil && previous.requestedAt.After(notBefore) {
+	if previous.isUsable(notBefore) {
 		return previous, nil
 	}
 	snapshot := &contractSnapshot{requestedAt: time.Now(), versions: make(map[string][]*contractVersion)}

@@ -63,6 +63,8 @@ type collectionState struct {
 	contracts       contractCache
 	key             collectionKey
 	clockEra        clockEra
+	// answeringShard is where askAnyShard starts.
+	answeringShard atomic.Int32
 }
 
 // cluster is the engine's state for one shard of its company.
@@ -136,6 +138,7 @@ func (e *engine) addCollections(keyLease time.Duration) {
 	for index, collection := range e.directory.Collections {
 		target := &collectionState{Collection: collection, directory: e.directory, index: index}
 		target.key.initialize(e.profile, collection, keyLease)
+		target.answeringShard.Store(int32(rand.N(len(e.clusters))))
 		target.contracts.fetchLock = semaphore.NewWeighted(1)
 		for _, c := range e.clusters {
 			target.routes = append(target.routes, &route{

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
@@ -148,7 +149,19 @@ func (r *queryRun) startPage(ctx context.Context, request *wire.Query) (awaitedC
 	return pending.startAwaited(), nil
 }
 
+// fetchAnswer lets any shard answer a query for only the position.
 func (r *queryRun) fetchAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
+	if get := request.GetGet(); get == nil || len(get.Keys) > 0 {
+		return r.fetchShardAnswer(ctx, request)
+	}
+	return askAnyShard(ctx, r.target, func(ctx context.Context, shard int) (query.Answer, error) {
+		moved := proto.CloneOf(request)
+		moved.Shard = uint32(shard)
+		return r.fetchShardAnswer(ctx, moved)
+	})
+}
+
+func (r *queryRun) fetchShardAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
 	for {
 		pending, isStarted := r.prefetcher.takePage(request)
 		if !isStarted {

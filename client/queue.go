@@ -2,6 +2,7 @@ package client
 
 import (
 	"container/heap"
+	"encoding/binary"
 	"slices"
 	"time"
 )
@@ -41,6 +42,20 @@ type batchKey struct {
 	owner        *Client
 	isCrossShard bool
 	isKeyProbe   bool
+	// A submission has one credential, and orderers reject all of it for one minimum position.
+	credentialIndex int
+	dependencyIDs   string
+}
+
+func (c *call) buildBatchKey(isCrossShard bool) batchKey {
+	var dependencyIDs []byte
+	for _, dependency := range c.dependencies {
+		dependencyIDs = binary.BigEndian.AppendUint64(dependencyIDs, uint64(dependency.ID))
+	}
+	return batchKey{
+		owner: c.owner, isCrossShard: isCrossShard, dependencyIDs: string(dependencyIDs),
+		credentialIndex: c.owner.identity.FindCredential(c.target.Collection, c.transaction, time.Now()),
+	}
 }
 
 // sendQueue holds the requests of one route that no orderer has. A submission
@@ -82,13 +97,13 @@ func (q *sendQueue) closeBatch(r *request) {
 }
 
 // addCall queues pending behind every older transaction of the route.
-func (t *route) addCall(pending *call, isCrossShard bool) {
+func (t *route) addCall(pending *call, key batchKey) {
 	t.mutex.Lock()
 	isClosed := t.isClosed
 	if !isClosed {
 		now := time.Now()
 		pending.reservedBytes = t.sizer.chooseReservation(pending.shape)
-		t.queue.addCall(batchKey{owner: pending.owner, isCrossShard: isCrossShard}, pending, now)
+		t.queue.addCall(key, pending, now)
 		t.scheduleFlush(now)
 	}
 	t.mutex.Unlock()

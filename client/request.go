@@ -17,7 +17,7 @@ const (
 	maxResendAge = submissionLifetime / 2
 	// maxNotExecutedCount bounds the retries after "expired", a pending dependency or a rotation.
 	maxNotExecutedCount = 12
-	// maxBudgetShortageCount replaces it if a budget of a block was exhausted. That is about 90 s, in
+	// maxBudgetShortageCount bounds those after a budget of a block was exhausted. That is about 90 s, in
 	// which a backlog of expensive calls drains at the client's rate of steps.
 	maxBudgetShortageCount = 64
 	// maxImmediateRetryCount bounds the retries after "reservation_exceeded" or "replayed".
@@ -36,9 +36,9 @@ type request struct {
 	// lastCallAt is when the newest of calls was submitted.
 	lastCallAt time.Time
 	// sealed is nil until the request first enters the window.
-	sealed                                *submission.Sealed
-	sealedAt                              time.Time
-	notExecutedCount, immediateRetryCount int
+	sealed   *submission.Sealed
+	sealedAt time.Time
+	retryCounts
 	// isExpensive is set once a block had too few steps for one of the calls.
 	isExpensive bool
 
@@ -62,11 +62,14 @@ type request struct {
 	delayCount        int
 }
 
+// retryCounts has a separate count for each limit, so that retries for one reason do not use up those for another.
+type retryCounts struct{ notExecutedCount, budgetShortageCount, immediateRetryCount int }
+
 // renew returns an unsealed request for some of r's calls.
 func (r *request) renew(calls []*call) *request {
 	return &request{
 		batchKey: r.batchKey, route: r.route, sequence: r.sequence, calls: slices.Clone(calls), lastCallAt: r.lastCallAt,
-		notExecutedCount: r.notExecutedCount, immediateRetryCount: r.immediateRetryCount, isExpensive: r.isExpensive,
+		retryCounts: r.retryCounts, isExpensive: r.isExpensive,
 	}
 }
 
@@ -122,32 +125,32 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 		Now:          now,
 		Expiry:       now.Add(submissionLifetime),
 		ClockEra:     r.route.target.clockEra.getLatest(),
+		Minimums:     r.listMinimums(),
 		Transactions: make([]*contract.Transaction, len(r.calls)),
 		ResultBytes:  make([]int, len(r.calls)),
 	}
 	for index, pending := range r.calls {
 		draft.Transactions[index], draft.ResultBytes[index] = pending.transaction, pending.reservedBytes
-		for _, key := range pending.transaction.Keys {
-			if key.Collection != 0 {
-				draft.Minimums = r.appendMinimum(draft.Minimums, key.Collection)
-			}
-		}
 	}
 	return draft
 }
 
-// appendMinimum adds the position that the identity has seen of a collection that
-// it reads. The envelope is clear, so it names nothing but supersets. One that the descriptor
-// lacks always has a minimum, so that a block without its entry does not refuse the read.
-func (r *request) appendMinimum(minimums []*wire.MinimumPosition, id ledger.CollectionID) []*wire.MinimumPosition {
-	target := r.route.target
-	dependency := target.findSuperset(id)
-	if dependency == nil || slices.ContainsFunc(minimums, func(m *wire.MinimumPosition) bool { return m.Collection == uint64(id) }) {
-		return minimums
-	}
-	_, isInDescriptor := target.FindDependency(id)
-	if position := r.owner.accounts[dependency.index].position.Load(); position > 0 || !isInDescriptor {
-		minimums = append(minimums, &wire.MinimumPosition{Collection: uint64(id), Position: position})
+// listMinimums returns the positions that the identity has seen of the dependencies, which all calls of r have in
+// common. The envelope is clear, so it names nothing but supersets. One that the descriptor lacks
+// always has a minimum, so that a block without its entry does not refuse the read.
+func (r *request) listMinimums() (minimums []*wire.MinimumPosition) {
+	for _, dependency := range r.calls[0].dependencies {
+		position := r.owner.accounts[dependency.index].position.Load()
+		for _, pending := range r.calls {
+			for _, claim := range pending.claims {
+				if claim.source == dependency {
+					position = max(position, claim.position.Load())
+				}
+			}
+		}
+		if _, isInDescriptor := r.route.target.FindDependency(dependency.ID); position > 0 || !isInDescriptor {
+			minimums = append(minimums, &wire.MinimumPosition{Collection: uint64(dependency.ID), Position: position})
+		}
 	}
 	return minimums
 }
@@ -177,7 +180,7 @@ func (r *request) verifyReceipts(from *link, message *wire.Receipts) {
 // were not executed for a reason that a new submission can remove.
 func (r *request) completeCalls(replies []submission.Receipt) {
 	var retries, immediateRetries []*call
-	isExpensive := r.isExpensive
+	counts := r.retryCounts
 	for index, pending := range r.calls {
 		result := &replies[index].Result
 		if result.Verdict != wire.Verdict_VERDICT_NOT_EXECUTED {
@@ -195,12 +198,14 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 		}
 		pending.setReason(convertReason(result.Reason))
 		lacksBudget := result.Reason == wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED || result.Reason == wire.Reason_REASON_RESULT_TOO_LARGE
-		isExpensive = isExpensive || lacksBudget
 		isTransient := result.Reason == wire.Reason_REASON_EXPIRED ||
 			result.Reason == wire.Reason_REASON_DEPENDENCY_PENDING || result.Reason == wire.Reason_REASON_WRONG_KEY_EPOCH && !r.isKeyProbe
-		if isTransient && r.notExecutedCount < maxNotExecutedCount || lacksBudget && r.notExecutedCount < maxBudgetShortageCount {
-			retries = append(retries, pending)
-		} else {
+		switch {
+		case isTransient && r.notExecutedCount < maxNotExecutedCount:
+			retries, counts.notExecutedCount = append(retries, pending), r.notExecutedCount+1
+		case lacksBudget && r.budgetShortageCount < maxBudgetShortageCount:
+			retries, counts.budgetShortageCount = append(retries, pending), r.budgetShortageCount+1
+		default:
 			pending.abandon(nil)
 		}
 	}
@@ -208,9 +213,8 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 	// Halving gets under a size budget, and the delay moves the retry to a later block.
 	for calls := range slices.Chunk(retries, (len(r.calls)+1)/2) {
 		retry := r.renew(calls)
-		retry.retryAt = time.Now().Add(computeBackoff(r.notExecutedCount))
-		retry.notExecutedCount++
-		retry.isExpensive = isExpensive
+		retry.retryAt = time.Now().Add(computeBackoff(r.notExecutedCount + r.budgetShortageCount))
+		retry.retryCounts, retry.isExpensive = counts, counts.budgetShortageCount > 0
 		r.route.addRetry(retry)
 	}
 }

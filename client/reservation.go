@@ -31,7 +31,7 @@ const (
 	// maxSampleCount is the count at which a histogram halves, so that it follows a changing workload.
 	maxSampleCount = 2048
 	// sizeClassCount has one class for each bit length of a size up to ledger.MaxReservedBytes.
-	sizeClassCount = 23
+	sizeClassCount = 24
 )
 
 // resultKind separates transactions whose result sizes are unrelated.

@@ -109,7 +109,8 @@ func (s *contractSnapshot) listEarlierPositions(body *wire.Transaction) (positio
 // is the only one to send. Otherwise c.start leaves the encoding to followUpgrades.
 func (c *call) setCalls(body *wire.Transaction) (err error) {
 	c.followsUpgrades = true
-	if snapshot := c.target.contracts.snapshot.Load(); snapshot != nil && (c.isFirstAttempt || len(snapshot.listEarlierPositions(body)) == 0) {
+	snapshot := c.target.contracts.snapshot.Load()
+	if snapshot.isUsable(time.Time{}) && (c.isFirstAttempt || len(snapshot.listEarlierPositions(body)) == 0) {
 		if c.transaction, err = c.target.bindCalls(body, snapshot, latestPosition); err == nil {
 			return nil
 		}

@@ -63,7 +63,7 @@ func addIdentityFlags(command *cobra.Command, options *clientcli.Options) {
 }
 
 func addAfterFlag(command *cobra.Command, options *clientcli.Options) {
-	command.Flags().StringArrayVar(&options.After, "after", nil, "read a dependency at `COLLECTION:POSITION` or later")
+	command.Flags().StringArrayVar(&options.After, "after", nil, "read a dependency at `COLLECTION:POSITION` or later; of a transaction ID, every entry counts")
 }
 
 var negativeNumber = regexp.MustCompile(`^-[0-9]`)

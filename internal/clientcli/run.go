@@ -144,6 +144,14 @@ func observePositions(ledger *client.Client, entries []string) error {
 		if err := ledger.ObservePosition(collection, position); err != nil {
 			return fmt.Errorf("--after: %w", err)
 		}
+		dependencyPositions, err := clientjson.ParseDependencyPositions(entry)
+		if err != nil {
+			return fmt.Errorf("--after %w", err)
+		}
+		for dependency, position := range dependencyPositions {
+			// This fails only for a collection that is newer than the profile, which cannot read it.
+			_ = ledger.ObservePosition(dependency, position)
+		}
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func ParsePosition(text, collection string) (uint64, error) {
 	return 0, fmt.Errorf("%q is neither a position such as 42, nor a transaction ID with an entry such as %s:42", text, collection)
 }
 
-// ParseMinimumPosition parses COLLECTION:POSITION. Of a whole transaction ID, only the first position counts.
+// ParseMinimumPosition parses COLLECTION:POSITION. Of a whole transaction ID, it returns the first position.
 func ParseMinimumPosition(entry string) (collection string, position uint64, err error) {
 	collection, text, _ := strings.Cut(entry, ":")
 	text, _, _ = strings.Cut(text, "[")
@@ -32,6 +32,24 @@ func ParseMinimumPosition(entry string) (collection string, position uint64, err
 		return "", 0, fmt.Errorf("%q is not COLLECTION:POSITION", entry)
 	}
 	return collection, position, nil
+}
+
+// ParseDependencyPositions returns, by collection, the entries in the brackets of a transaction ID, which may have none.
+func ParseDependencyPositions(id string) (map[string]uint64, error) {
+	_, entries, isOpened := strings.Cut(id, "[")
+	entries, isClosed := strings.CutSuffix(entries, "]")
+	if isOpened != isClosed || strings.ContainsAny(entries, "[]") {
+		return nil, fmt.Errorf("%q is not a transaction ID such as region:1[all:2]", id)
+	}
+	positions := make(map[string]uint64)
+	for entry := range strings.FieldsFuncSeq(entries, func(character rune) bool { return character == ',' || character == ' ' }) {
+		collection, position, err := ParseMinimumPosition(entry)
+		if err != nil {
+			return nil, err
+		}
+		positions[collection] = max(positions[collection], position)
+	}
+	return positions, nil
 }
 
 // ParseDisclosure parses the names of a receipt's parts. Nil selects all but the dependencies.

@@ -14,8 +14,9 @@ const (
 	EncapsulationSize = 32
 	// BytesPerEncapsulation bounds the request ciphertext and the results that one encapsulation protects.
 	BytesPerEncapsulation = 16 << 10
-	// MaxReservedBytes bounds Envelope.ResultBytes. It exceeds the encoding of the largest result.
-	MaxReservedBytes = MaxResultBytes + MaxResultBytes/2
+	// MaxReservedBytes bounds Envelope.ResultBytes. It exceeds the encoding of the largest result, which is a full
+	// page of a feed that ends with the keys, the values and the events of the largest transaction.
+	MaxReservedBytes = 5 << 20
 	// MaxEncapsulationsPerSubmission follows from the other limits.
 	MaxEncapsulationsPerSubmission = (MaxSubmissionBytes + MaxReservedBytes) / BytesPerEncapsulation
 )

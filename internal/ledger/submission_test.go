@@ -58,8 +58,8 @@ func TestSubmissionNeedsOneEncapsulationPer16KiB(t *testing.T) {
 		{fittingBytes, 2, false},
 		{fittingBytes + 1, 1, false},
 		{fittingBytes + 1, 2, true},
-		{ledger.MaxReservedBytes, 193, true},
-		{ledger.MaxReservedBytes + 1, 193, false},
+		{ledger.MaxReservedBytes, 321, true},
+		{ledger.MaxReservedBytes + 1, 321, false},
 	} {
 		body := &buildSignedSubmission(test.resultBytes).Body
 		body.Encapsulation = make([]byte, test.encapsulationCount*ledger.EncapsulationSize)

@@ -20,7 +20,7 @@ func TestReservedResultsAreLimitedAndSharedAmongClients(t *testing.T) {
 	c.checkAdmission(firstClient, setResultBytes(256<<10), reasonOverloaded)
 	c.checkAdmission(firstClient, setResultBytes(1<<10), reasonOverloaded)
 	// Other clients still get the largest reservation, until twice the quota is reserved.
-	c.checkAdmission(secondClient, setResultBytes(ledger.MaxReservedBytes), reasonNone)
+	c.checkAdmission(secondClient, setResultBytes(3<<20), reasonNone)
 	c.checkAdmission(secondClient, setResultBytes(256<<10), reasonOverloaded)
 	c.checkAdmission(ledger.NewClientID(1, 3), setResultBytes(ledger.MaxReservedBytes), reasonNone)
 	smallReader := ledger.NewClientID(1, 4)

@@ -11,6 +11,9 @@ import (
 // FreshnessBound is how long after an orderer could use a position a leader may still record an earlier one.
 const FreshnessBound = time.Second
 
+// sampleRetention exceeds FreshnessBound by the time that a proposal may wait for its first check.
+const sampleRetention = 16 * FreshnessBound
+
 // Log is one collection's log, as far as its dependents need it.
 type Log interface {
 	GetDelivered() *ledger.Header
@@ -27,8 +30,8 @@ type Frontier struct {
 	collection *ledger.Collection
 	log        Log
 	usable     *ledger.Header
-	// samples holds usable heights, oldest first, about FreshnessBound apart.
-	samples [3]heightSample
+	// samples holds, oldest first, every advance within sampleRetention of the last one, and one before those.
+	samples []heightSample
 }
 
 type heightSample struct {
@@ -41,14 +44,16 @@ func NewFrontier(collection *ledger.Collection, log Log) *Frontier {
 	return &Frontier{collection: collection, log: log, usable: ledger.NewGenesisHeader(collection)}
 }
 
-// getFreshHeight returns a height that has been usable for FreshnessBound before moment.
-func (f *Frontier) getFreshHeight(moment time.Time) (height uint64) {
-	for _, sample := range f.samples {
-		if moment.Sub(sample.time) >= FreshnessBound {
-			height = sample.height
-		}
+func (f *Frontier) countSamplesThrough(moment time.Time) int {
+	return sort.Search(len(f.samples), func(index int) bool { return f.samples[index].time.After(moment) })
+}
+
+// getFreshHeight returns the highest height that has been usable for FreshnessBound before moment.
+func (f *Frontier) getFreshHeight(moment time.Time) uint64 {
+	if count := f.countSamplesThrough(moment.Add(-FreshnessBound)); count > 0 {
+		return f.samples[count-1].height
 	}
-	return height
+	return 0
 }
 
 // Frontiers holds the frontier of each of an orderer's collections.
@@ -90,10 +95,8 @@ func (all Frontiers) AdvanceFrontier(id ledger.CollectionID, now time.Time) bool
 		})
 		f.usable = f.log.GetHeader(first + uint64(count))
 	}
-	f.samples[2] = heightSample{f.usable.Height, now}
-	if now.Sub(f.samples[1].time) >= FreshnessBound {
-		f.samples[0], f.samples[1] = f.samples[1], f.samples[2]
-	}
+	expiredCount := max(f.countSamplesThrough(now.Add(-sampleRetention))-1, 0)
+	f.samples = append(f.samples[expiredCount:], heightSample{f.usable.Height, now})
 	return true
 }
 

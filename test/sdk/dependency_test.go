@@ -1,0 +1,73 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/test/harness"
+)
+
+const unreachedPosition = 1_000_000
+
+func (c consortium) testReadsUnderTwoScopes(t *testing.T) {
+	scoped, results := c.openClient(t, "a:a+b+c", "a:a+b"), make(chan client.Result, 200)
+	for index := range cap(results) {
+		read := buildTransaction(client.GetFrom([]string{"a+b+c", "a+b"}[index%2], "price"))
+		scoped.SubmitAsync(newContext(t), read, func(result client.Result) { results <- result })
+	}
+	for range cap(results) {
+		require.NoError(t, (<-results).Err)
+	}
+}
+
+func (c consortium) testEveryEntryOfIDCounts(t *testing.T) {
+	command := []string{
+		"get", "a", "price", "--from", "a+b+c", "--profile", c.GetClientProfilePath("a", 0), "--timeout", harness.Timeout.String(), "--after",
+	}
+	harness.RunCommand(t, append(command, "a+b:0[a+b+c:0,0x0000000000000001:7]")...)
+	for after, expected := range map[string]string{
+		"a+b:0[a+b+c:1000000]": "position a+b+c:1000000", "a+b:1000000": "position a+b:1000000", "a+b:0[a+b+c:1": "not a transaction ID",
+	} {
+		read := harness.StartCommand(t, nil, append(command, after)...)
+		if err := read.WaitForExit(); err == nil || !strings.Contains(read.GetStandardError(), expected) {
+			t.Errorf("--after %s gave %q and the error %v, expected a failure with %q", after, read.GetStandardError(), err, expected)
+		}
+	}
+}
+
+func (c consortium) testFalsePositionIsForgotten(t *testing.T) {
+	reader, read := c.openClient(t), client.GetFrom("a+b+c", "price")
+	require.NoError(t, reader.ObservePosition("a+b+c", unreachedPosition))
+	_, err := reader.Submit(newContext(t), buildTransaction(read))
+	require.ErrorIs(t, err, client.ErrPositionNotReached)
+	requireApplied(t, reader, read)
+}
+
+// testFalsePositionOfScopedProfile also uses the stall to check that a call follows an upgrade which removes the read.
+func (c consortium) testFalsePositionOfScopedProfile(t *testing.T) {
+	c.installContract(t, "reader", "def run_keys(args): return [read('price', 'a+b+c')]\ndef run(ctx, args): pass\n")
+	scoped, run := c.openClient(t, "a:a+b+c"), client.Call("reader", "run", nil)
+	requireApplied(t, scoped, run)
+	require.NoError(t, scoped.ObservePosition("a+b+c", unreachedPosition))
+	var violation error
+	harness.WaitUntil(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		_, err := scoped.Submit(ctx, buildTransaction(run))
+		if unknown, _ := errors.AsType[*client.UnknownError](err); unknown == nil || unknown.Reason != client.ReasonMinimumNotReached {
+			return errors.Join(errors.New("the call did not wait for its minimum"), err)
+		}
+		if !errors.Is(err, client.ErrPositionNotReached) {
+			violation = err
+		}
+		return nil
+	})
+	require.ExpectFailure(t, violation)
+	c.installContract(t, "reader", "def run_keys(args): return []\ndef run(ctx, args): pass\n")
+	requireApplied(t, scoped, run)
+}
