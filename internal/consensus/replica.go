@@ -274,5 +274,7 @@ func (r *Replica) saveRecord(then func()) {
 		Complaint:     r.complaint,
 		Recovering:    r.joining.isRecovering,
 	})
+	startedAt := r.env.Now()
+	r.storage.Sync(func() { r.timeouts.syncLatencies.AddSample(r.env.Now().Sub(startedAt)) })
 	r.storage.Sync(r.skipAfterEnd(then))
 }

@@ -17,7 +17,7 @@ const silentLeaderDivisor = 3
 // it was sent. It grows linearly with the terms that have failed in a row.
 func (r *Replica) GetLeaderTimeout() time.Duration {
 	failedTermCount := r.rules.Term - r.getCommittedTerm()
-	return r.timeouts.getLeaderTimeout() * time.Duration(2+failedTermCount) / 2
+	return max(r.timeouts.getLeaderTimeout(), r.timeouts.getSyncTimeout()) * time.Duration(2+failedTermCount) / 2
 }
 
 // getCommittedTerm returns the last term of this epoch with a commit, or its first term.
