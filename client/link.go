@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -21,6 +22,8 @@ const (
 	maxRedialDelay = 2 * time.Second
 	// maxBusyRedialDelay replaces maxRedialDelay while the cluster has pending transactions.
 	maxBusyRedialDelay = 200 * time.Millisecond
+	// transferTimeout is the pause after which a transfer counts as finished or stalled.
+	transferTimeout = time.Second
 )
 
 var errNotConnected = errors.New("not connected")
@@ -31,6 +34,11 @@ type connection interface {
 	Receive() (*wire.Message, error)
 	Close() error
 }
+
+// transferReporter is a connection whose messages can take time to cross it.
+type transferReporter interface{ GetLastTransferTime() time.Time }
+
+var _ transferReporter = (*transport.ClientConn)(nil)
 
 type dialFunc func(context.Context, *wire.ClientProfile, *ledger.Directory, ledger.NodeID) (connection, error)
 
@@ -83,6 +91,12 @@ func (l *link) getError() error {
 		return state.err
 	}
 	return nil
+}
+
+// isTransferring reports whether a large message is crossing the connection, in either direction.
+func (l *link) isTransferring(now time.Time) bool {
+	current, canReport := l.state.Load().connection.(transferReporter)
+	return canReport && now.Sub(current.GetLastTransferTime()) < transferTimeout
 }
 
 func (l *link) recordMisbehavior(cause error, now time.Time) {

@@ -47,12 +47,14 @@ type windowScan struct {
 
 func (t *route) enterWindow(r *request) {
 	r.windowShare = len(r.calls)
+	t.window.large.addRequest(r)
 	t.window.inFlightCount += r.windowShare
 	t.window.peakCount = max(t.window.peakCount, t.window.inFlightCount)
 }
 
 func (t *route) leaveWindow(r *request) {
 	t.window.inFlightCount -= r.windowShare
+	t.window.large.removeRequest(r)
 	r.windowShare, r.link, r.failedBy = 0, nil, 0
 }
 
@@ -144,6 +146,7 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 	}
 	t.selector.recordAnswer(from, sentAt, r.timeoutCount > 0 && r.link != from)
 	t.retries.recordAnswer(sentAt, now)
+	t.window.large.recordAnswer(r, now)
 	overBudgetCount := 0
 	for index, pending := range r.calls {
 		result := &replies[index].Result
@@ -198,6 +201,9 @@ func (t *route) handleRejection(from *link, rejection *wire.Rejection) {
 		t.selector.recordRejection(from, now)
 	}
 	switch reason {
+	case ReasonMinimumNotReached:
+		// The link has carried the request, and its repetitions must leave room for others.
+		t.window.large.recordAnswer(r, now)
 	case ReasonOverloaded:
 		if (r.failedBy | from.bit).countMembers() > t.cluster.faultBound {
 			t.returnToQueue(r, now)
@@ -280,7 +286,7 @@ func (t *route) scanWindow(now time.Time) {
 			t.removeRequest(r)
 		case r.link == nil:
 			t.resendRequest(r, now)
-		case r.answeredBy&r.link.bit != 0:
+		case r.answeredBy&r.link.bit != 0, t.window.large.isInTransit(r, now):
 		case r.timeoutCount == 0 && t.selector.hasStopped(r.link):
 			r.timeoutCount++
 			t.failOver(r, now)

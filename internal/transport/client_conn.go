@@ -30,7 +30,8 @@ type ClientConn struct {
 	// records lies between session and its TCP connection.
 	records recordJoiner
 	// isMonitored is true while monitorStalls runs.
-	isMonitored atomic.Bool
+	isMonitored   atomic.Bool
+	transferredAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// changed signals that a write is due, or a change of failure, to the writer goroutine.
@@ -152,6 +153,15 @@ func (c *ClientConn) writeFrames() {
 // Receive blocks until the next message, which the caller may retain. An error
 // is final. Call it from one goroutine at a time.
 func (c *ClientConn) Receive() (*wire.Message, error) {
+	for {
+		if message, err := c.readMessage(); !isTransferNotice(message) {
+			return message, err
+		}
+		c.transferredAt.Store(new(time.Now()))
+	}
+}
+
+func (c *ClientConn) readMessage() (*wire.Message, error) {
 	for len(c.inbox) == 0 {
 		if c.readErr != nil {
 			return nil, c.recordFailure(c.readErr)
@@ -159,6 +169,9 @@ func (c *ClientConn) Receive() (*wire.Message, error) {
 		count, readErr := c.session.tls.Read(c.readBuffer)
 		if c.inbox, c.readErr = c.splitter.appendMessages(c.inbox, c.readBuffer[:count]); c.readErr == nil {
 			c.readErr = readErr
+		}
+		if c.splitter.isInLargeFrame() {
+			c.transferredAt.Store(new(time.Now()))
 		}
 	}
 	message, err := decodeMessage(ledger.RoleOrderer, ledger.RoleClient, c.inbox[0])

@@ -52,6 +52,8 @@ type connection struct {
 	isFull, isWritableWatched bool
 	// writtenBytes counts the ciphertext that the kernel has taken.
 	writtenBytes uint64
+	// noticedAt is the time of the last transfer notice to a client.
+	noticedAt time.Time
 	// accountedBytes is a client connection's share of clientAccounts.bufferedBytes.
 	accountedBytes int
 }

@@ -51,6 +51,7 @@ func (n *Network) decryptInput(c *connection, ciphertext []byte) {
 		c.isUndelivered = true
 		n.undelivered = append(n.undelivered, c)
 	}
+	n.sendTransferNotice(c)
 	n.updateClientAccount(c)
 }
 

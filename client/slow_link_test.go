@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/submission/submissiontest"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const slowLinkBytesPerSecond = 250_000
+
+// slowLink is a bandwidth limit that all connections of a client share, in both directions.
+type slowLink struct {
+	mutex     sync.Mutex
+	idleAt    time.Time
+	byteCount int
+}
+
+func (l *slowLink) reserveBytes(byteCount int) (finishedAt time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.byteCount += byteCount
+	l.idleAt = time.Now().Add(max(time.Until(l.idleAt), 0) + time.Duration(byteCount)*time.Second/slowLinkBytesPerSecond)
+	return l.idleAt
+}
+
+// slowConnection passes the messages of a simulatedConnection through a slowLink.
+type slowConnection struct {
+	*simulatedConnection
+	link          *slowLink
+	uploads       chan *wire.Message
+	transferredAt atomic.Int64
+}
+
+func (c *slowConnection) GetLastTransferTime() time.Time { return time.Unix(0, c.transferredAt.Load()) }
+
+func (c *slowConnection) transferMessage(message *wire.Message) {
+	const segmentBytes = 16 << 10
+	for remaining := message.SizeVT(); remaining > 0; remaining -= segmentBytes {
+		select {
+		case <-time.After(time.Until(c.link.reserveBytes(min(remaining, segmentBytes)))):
+		case <-c.ctx.Done():
+			return
+		}
+		if remaining > segmentBytes {
+			c.transferredAt.Store(time.Now().UnixNano())
+		}
+	}
+}
+
+func (c *slowConnection) SendPaced(message *wire.Message, _ time.Duration) error {
+	c.uploads <- message
+	return nil
+}
+
+func (c *slowConnection) uploadMessages() {
+	for {
+		select {
+		case message := <-c.uploads:
+			if c.transferMessage(message); c.ctx.Err() == nil && c.simulatedConnection.SendPaced(message, 0) != nil {
+				c.cancel()
+			}
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *slowConnection) Receive() (*wire.Message, error) {
+	message, err := c.simulatedConnection.Receive()
+	c.transferMessage(message)
+	return message, err
+}
+
+// The values need 67 s on the link, which exceeds the lifetime of a submission.
+func TestLargeValuesCrossSlowLinkOnce(t *testing.T) {
+	const valueCount = 64
+	put := func(key string) Operation { return Put(key, make([]byte, ledger.MaxValueBytes)) }
+	for name, buildOperation := range map[string]func(string) Operation{"put": put, "get": Get} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+				var link slowLink
+				slowClient := openClient(t, cluster.Cluster, func(o *options) {
+					o.dial = func(ctx context.Context, _ *wire.ClientProfile, _ *ledger.Directory, id ledger.NodeID) (connection, error) {
+						dialed, err := cluster.dial(ctx, nil, nil, id)
+						c := &slowConnection{simulatedConnection: dialed.(*simulatedConnection), link: &link}
+						c.uploads = make(chan *wire.Message, 1<<12)
+						go c.uploadMessages()
+						return c, err
+					}
+				})
+				submitAll := func(client *Client, buildOperation func(string) Operation) {
+					ctx, pending := newTimeoutContext(t, 5*time.Minute), make([]<-chan Result, valueCount)
+					for index := range pending {
+						operation := buildOperation(fmt.Sprint("{counter}", index))
+						pending[index] = submitAsync(ctx, client, Transaction{Collection: "maker", Operations: []Operation{operation}})
+					}
+					for _, results := range pending {
+						if result := <-results; result.Err != nil {
+							t.Fatal(result.Err)
+						}
+					}
+				}
+				submitAll(cluster.client, put)
+				submitAll(slowClient, buildOperation)
+				link.mutex.Lock()
+				defer link.mutex.Unlock()
+				if neededBytes := valueCount * ledger.MaxValueBytes; link.byteCount > neededBytes*5/4 {
+					t.Errorf("the link carried %d bytes, of %d needed", link.byteCount, neededBytes)
+				}
+			})
+		})
+	}
+}
+
+func TestLargeRequestsThatAwaitAPositionDoNotFillTheWindow(t *testing.T) {
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		cluster.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
+			if len(received.Encoded) > maxSmallSubmissionBytes {
+				return submissiontest.RejectWith(wire.RejectionReason_REJECTION_REASON_MINIMUM_NOT_REACHED)(orderer, received)
+			}
+			return submissiontest.AnswerCorrectly(orderer, received)
+		})
+		put := Transaction{Collection: "maker", Operations: []Operation{Put("counter", make([]byte, ledger.MaxValueBytes))}}
+		for range 256 {
+			submitAsync(t.Context(), cluster.client, put)
+		}
+		time.Sleep(100 * time.Millisecond)
+		requireStatus(t, submitAsync(newTimeoutContext(t, time.Second), cluster.client, increment), StatusApplied)
+	})
+}
