@@ -1,5 +1,5 @@
 def build_args(doses):
-    return {"allocation": "week-1", "doses": doses}
+    return {"allocation": "week-1", "reservation": "request-%d" % doses, "doses": doses}
 
 def test_never_over_allocated(t):
     t.call("offer", build_args(100), company = "maker")
@@ -16,3 +16,10 @@ def test_invalid_calls(t):
     t.assert_contains(t.expect_refusal("offer", build_args(1), company = "maker"), "already exists")
     t.assert_contains(t.expect_refusal("reserve", build_args(1), company = "maker"), "only hospitals")
     t.assert_contains(t.expect_refusal("reserve", build_args(-5), company = "hospital-a"), "positive integer")
+
+def test_repeated_reservation_counts_once(t):
+    t.call("offer", build_args(100), company = "maker")
+    for company in ["hospital-a", "hospital-a", "hospital-b", "hospital-a", "hospital-b"]:
+        t.call("reserve", build_args(40), company = company)
+    t.assert_contains(t.expect_refusal("reserve", dict(build_args(40), doses = 5), company = "hospital-a"), "exists with 40 doses")
+    t.assert_equal(t.get_json("allocation/week-1"), {"remaining": 20, "reserved": {"hospital-a": 40, "hospital-b": 40}})

@@ -1,11 +1,14 @@
 """A company's packs, in its private collection.
 
-A pack enters by commission or unpack, and leaves once, by pack or dispense. The
-rules read shared collections, whose other members do not see these calls.
+A pack enters by commission or unpack, and leaves once, by pack or dispense. Only cancel_case returns it, from a case
+that can no longer ship. The rules read shared collections, whose other members do not see these calls.
 """
 
-PROTECTED_PREFIXES = ["pack/", "case/", "made/", "used/", "override/pack/"]
+PROTECTED_PREFIXES = ["pack/", "case/", "dispatch/", "made/", "used/", "override/pack/"]
 MAX_HEARTBEAT_AGE_SECONDS = 60
+
+# A shipment of n packs, with its events, takes 3n+8 of a transaction's 256 keys.
+MAX_PACKS_PER_CASE = 80
 
 def declare_packs(args):
     return [write("pack/" + pack) for pack in args["packs"]]
@@ -32,11 +35,16 @@ def make_lot_keys(args):
     return keys
 
 def make_lot(ctx, args):
+    if ctx.company != "maker":
+        refuse("only the maker makes lots")
     if ctx.get("made/" + args["lot"]) != None:
         refuse("the lot already exists")
     if not args["materials"]:
         refuse("a lot needs raw materials")
     for material in args["materials"]:
+        # The contract orders protects order/ only in a supplier's collection. Elsewhere any client can write it.
+        if not material["supplier"].startswith("supplier-"):
+            refuse("%s is not a supplier" % material["supplier"])
         order = ctx.get_json("order/" + material["order"], "maker+" + material["supplier"])
         if order == None or "lot" not in order or order["lot"] != material["lot"]:
             refuse("%s has not delivered that raw material" % material["supplier"])
@@ -57,19 +65,80 @@ def commission(ctx, args):
     add_packs(ctx, args["lot"], args["packs"])
 
 def pack_keys(args):
-    return [write("case/" + args["case"])] + declare_packs(args)
+    return [write("case/" + args["case"]), write("dispatch/" + args["case"])] + declare_packs(args)
 
 def pack(ctx, args):
     if ctx.get("case/" + args["case"]) != None:
         refuse("the case is already packed")
+    if len(args["packs"]) > MAX_PACKS_PER_CASE:
+        refuse("a case holds at most %d packs" % MAX_PACKS_PER_CASE)
     remove_packs(ctx, args["lot"], args["packs"], "packed")
     ctx.put_json("case/" + args["case"], args["packs"])
+    ctx.put_json("dispatch/" + args["case"], {})
+
+def get_shipment(ctx, case, sender, receiver):
+    # The contract shipping, which protects shipment/, is not installed in a supplier's collection.
+    collection = sender + "+" + receiver
+    if "+supplier-" in collection:
+        refuse("a supplier receives no cases")
+    return ctx.get_json("shipment/" + case, collection)
+
+def declare_case(args):
+    """args["receivers"] lists the receiver, or all of the sender's if the case has no record under dispatch/."""
+    keys = [read("case/" + args["case"]), write("dispatch/" + args["case"])]
+    return keys + [read("shipment/" + args["case"], args["sender"] + "+" + receiver) for receiver in args["receivers"]]
+
+def check_packed_case(ctx, args):
+    """Requires that args describes a case that this company packed, and returns its assigned receiver or None."""
+    packs, dispatch = ctx.get_json("case/" + args["case"]), ctx.get_json("dispatch/" + args["case"]) or {}
+    if args["sender"] != ctx.company or packs == None:
+        refuse("this company has not packed the case")
+    if dispatch.get("is_cancelled"):
+        refuse("the case is cancelled")
+    if sorted(args["packs"]) != sorted(packs) or any([ctx.get_json("pack/" + pack)["lot"] != args["lot"] for pack in packs]):
+        refuse("the contents differ from the packed case")
+    return dispatch.get("receiver")
+
+def require_unshipped(ctx, args, receivers):
+    """Also detects a case that the first version of this example shipped, which has no record under dispatch/."""
+    for receiver in receivers:
+        shipment = get_shipment(ctx, args["case"], args["sender"], receiver)
+        if shipment != None and shipment["status"] != "cancelled":
+            refuse("the case is already shipped to " + receiver)
+
+def dispatch_case_keys(args):
+    return declare_case(args) + [read("pack/" + pack) for pack in args["packs"]]
+
+def dispatch_case(ctx, args):
+    """Assigns a packed case to its only receiver. It is idempotent, so that a failed shipment can be retried."""
+    assigned_receiver = check_packed_case(ctx, args)
+    if args["receiver"] not in args["receivers"]:
+        refuse("this company cannot ship to " + args["receiver"])
+    if assigned_receiver not in [None, args["receiver"]]:
+        refuse("the case is already assigned to " + assigned_receiver)
+    require_unshipped(ctx, args, [receiver for receiver in args["receivers"] if receiver != args["receiver"]])
+    ctx.put_json("dispatch/" + args["case"], {"receiver": args["receiver"]})
+
+def cancel_case_keys(args):
+    return declare_case(args) + declare_packs(args)
+
+def cancel_case(ctx, args):
+    """Returns the packs of an unshipped case to stock."""
+    assigned_receiver = check_packed_case(ctx, args)
+    require_unshipped(ctx, args, args["receivers"])
+
+    # An absent record does not exclude a pending shipment, or one after the dependency position.
+    if assigned_receiver != None and get_shipment(ctx, args["case"], args["sender"], assigned_receiver) == None:
+        refuse("the shipment to %s is not cancelled" % assigned_receiver)
+    for pack in args["packs"]:
+        ctx.put_json("pack/" + pack, {"lot": args["lot"], "status": "in_stock"})
+    ctx.put_json("dispatch/" + args["case"], {"is_cancelled": True})
 
 def unpack_keys(args):
     return [read("shipment/" + args["case"], args["sender"] + "+" + args["receiver"])] + declare_packs(args)
 
 def unpack(ctx, args):
-    shipment = ctx.get_json("shipment/" + args["case"], args["sender"] + "+" + args["receiver"])
+    shipment = get_shipment(ctx, args["case"], args["sender"], args["receiver"])
     if args["receiver"] != ctx.company or shipment == None or shipment["status"] != "received":
         refuse("this company has not received the case")
     add_packs(ctx, shipment["lot"], shipment["packs"])

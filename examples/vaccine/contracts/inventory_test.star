@@ -17,23 +17,23 @@ def stock_hospital(t):
     t.put_json("heartbeat/time", NOW, collection = "all")
 
 def test_lot_needs_delivered_material(t):
-    t.assert_contains(t.expect_refusal("make_lot", dict(LOT, materials = [])), "needs raw materials")
-    t.assert_contains(t.expect_refusal("make_lot", LOT), "has not delivered")
+    t.assert_contains(t.expect_refusal("make_lot", dict(LOT, materials = []), company = "maker"), "needs raw materials")
+    t.assert_contains(t.expect_refusal("make_lot", LOT, company = "maker"), "has not delivered")
     t.put_json("order/1", {"material": "antigen", "quantity": 10}, collection = "maker+supplier-a")
-    t.assert_contains(t.expect_refusal("make_lot", LOT), "has not delivered")
+    t.assert_contains(t.expect_refusal("make_lot", LOT, company = "maker"), "has not delivered")
 
 def test_material_is_used_once(t):
     deliver_material(t)
-    t.call("make_lot", LOT)
-    t.assert_contains(t.expect_refusal("make_lot", LOT), "already exists")
+    t.call("make_lot", LOT, company = "maker")
+    t.assert_contains(t.expect_refusal("make_lot", LOT, company = "maker"), "already exists")
     second = dict(LOT, lot = "L2")
-    t.assert_equal(t.expect_refusal("make_lot", second), "only 4 units of antigen remain")
-    t.assert_contains(t.expect_refusal("make_lot", dict(second, materials = [dict(MATERIAL, quantity = -6)])), "positive integer")
+    t.assert_equal(t.expect_refusal("make_lot", second, company = "maker"), "only 4 units of antigen remain")
+    t.assert_contains(t.expect_refusal("make_lot", dict(second, materials = [dict(MATERIAL, quantity = -6)]), company = "maker"), "positive integer")
 
 def test_pack_enters_one_case(t):
     t.assert_contains(t.expect_refusal("commission", CASE), "has not made")
     deliver_material(t)
-    t.call("make_lot", LOT)
+    t.call("make_lot", LOT, company = "maker")
     t.call("commission", CASE)
     t.call("pack", dict(CASE, packs = ["P1"]))
     t.assert_contains(t.expect_refusal("pack", dict(CASE, packs = ["P2"])), "already packed")
@@ -79,3 +79,42 @@ def test_override_is_recorded_and_skips_no_known_recall(t):
     expected = {"lot": "L1", "reason": "confirmed by phone", "client": "ana", "time": NOW + 61, "heartbeat_time": NOW}
     t.assert_equal(events, [("recall_check_overridden", expected)])
     t.assert_equal(t.get_json("override/pack/P1"), expected)
+
+def test_unprotected_order_is_not_trusted(t):
+    t.put_json("order/1", {"material": "antigen", "quantity": 10, "lot": "R1"}, collection = "maker+distributor-a")
+    forged = dict(LOT, materials = [dict(MATERIAL, supplier = "distributor-a")])
+    t.assert_contains(t.expect_refusal("make_lot", forged, company = "maker"), "not a supplier")
+
+def test_unprotected_shipment_is_not_trusted(t):
+    t.put_json("shipment/C1", {"lot": "L1", "packs": ["P1", "P2"], "status": "received"}, collection = "maker+supplier-a")
+    forged = dict(CASE, sender = "maker", receiver = "supplier-a")
+    t.assert_contains(t.expect_refusal("unpack", forged, company = "supplier-a"), "receives no cases")
+
+def test_supplier_cannot_use_delivered_material(t):
+    deliver_material(t)
+    t.assert_contains(t.expect_refusal("make_lot", LOT, company = "supplier-a"), "only the maker")
+
+OUTGOING = dict(CASE, sender = "maker", receiver = "distributor-a", receivers = ["distributor-a", "distributor-b"])
+
+def pack_case(t):
+    deliver_material(t)
+    t.call("make_lot", LOT, company = "maker")
+    t.call("commission", OUTGOING)
+    t.call("pack", OUTGOING)
+
+def test_case_with_a_pending_shipment_stays_packed(t):
+    pack_case(t)
+    t.call("dispatch_case", OUTGOING, company = "maker")
+    t.assert_contains(t.expect_refusal("cancel_case", OUTGOING, company = "maker"), "not cancelled")
+    t.expect_failure("cancel_case", dict(OUTGOING, receivers = []), company = "maker")
+    t.put_json("shipment/C1", {"status": "cancelled"}, collection = "maker+distributor-a")
+    t.call("cancel_case", OUTGOING, company = "maker")
+    t.call("pack", dict(OUTGOING, case = "C2"))
+    for function in ["cancel_case", "dispatch_case"]:
+        t.assert_equal(t.expect_refusal(function, OUTGOING, company = "maker"), "the case is cancelled")
+
+def test_case_shipped_before_the_upgrade_stays_shipped(t):
+    pack_case(t)
+    t.put_json("shipment/C1", {"status": "received"}, collection = "maker+distributor-b")
+    for function in ["cancel_case", "dispatch_case"]:
+        t.assert_contains(t.expect_refusal(function, OUTGOING, company = "maker"), "already shipped to distributor-b")

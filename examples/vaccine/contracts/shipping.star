@@ -2,6 +2,7 @@
 
 PROTECTED_PREFIXES = ["shipment/", "override/case/"]
 MAX_HEARTBEAT_AGE_SECONDS = 60
+CANCELLED = {"status": "cancelled"}
 
 def check_lot(ctx, args, override_key):
     """Requires a released lot, and a recent view of the recalls or else a reason, which it records.
@@ -35,9 +36,21 @@ def ship(ctx, args):
     if ctx.company != ctx.collection.split("+")[0]:
         refuse("only the sender ships")
     if ctx.get(key) != None:
-        refuse("the case is already shipped")
+        refuse("the case is cancelled" if ctx.get_json(key) == CANCELLED else "the case is already shipped")
     check_lot(ctx, args, "override/case/" + args["case"])
     ctx.put_json(key, {"lot": args["lot"], "packs": args["packs"], "status": "in_transit"})
+
+def cancel_shipment_keys(args):
+    return [write("shipment/" + args["case"])]
+
+def cancel_shipment(ctx, args):
+    """Makes every later ship of the case fail, including one that is pending. It is idempotent."""
+    key = "shipment/" + args["case"]
+    if ctx.company != ctx.collection.split("+")[0]:
+        refuse("only the sender cancels")
+    if ctx.get_json(key) not in [None, CANCELLED]:
+        refuse("the case is already shipped")
+    ctx.put_json(key, CANCELLED)
 
 def receive_keys(args):
     return [write("shipment/" + args["case"])]

@@ -51,3 +51,11 @@ def test_override_is_recorded_and_skips_no_known_recall(t):
     expected = {"lot": "L1", "reason": "confirmed by phone", "client": "ana", "time": NOW + 61, "heartbeat_time": NOW}
     t.assert_equal(events, [("recall_check_overridden", expected)])
     t.assert_equal(t.get_json("override/case/C1"), expected)
+
+def test_cancellation_excludes_a_later_shipment(t):
+    release_lot(t)
+    t.assert_contains(t.expect_refusal("cancel_shipment", CASE, **RECEIVER), "only the sender")
+    t.call("cancel_shipment", CASE, **SENDER)
+    t.call("cancel_shipment", CASE, **SENDER)
+    t.assert_equal(t.expect_refusal("ship", CASE, **SENDER), "the case is cancelled")
+    t.assert_contains(t.expect_refusal("receive", CASE, **RECEIVER), "not in transit")

@@ -89,7 +89,9 @@ func (s *story) allocateDoses(ctx context.Context) {
 	outcomes := make([]error, requestCount)
 	var group sync.WaitGroup
 	for index := range outcomes {
-		group.Go(func() { outcomes[index] = s.companies[hospitals[index%2]].ReserveDoses(ctx, "week-1", requestDoses) })
+		group.Go(func() {
+			outcomes[index] = s.companies[hospitals[index%2]].ReserveDoses(ctx, "week-1", fmt.Sprint("request-", index), requestDoses)
+		})
 	}
 	group.Wait()
 	granted, refusalCount := map[string]int{}, 0

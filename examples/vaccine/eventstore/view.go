@@ -59,7 +59,11 @@ func OpenView(ctx context.Context, ledger *client.Client, onInvalid func(collect
 // buildQuery returns a query at the latest position of collection. If a shared collection does not answer, the query
 // is at the last position that the company has received, and isStale is true.
 func buildQuery(ctx context.Context, ledger *client.Client, collection string) (query client.Query, isStale bool, err error) {
-	query = client.Query{Collection: collection, Via: ledger.GetCompany(), PageTimeout: requestTimeout}
+	via, err := ledger.GetPrivateCollection()
+	if err != nil {
+		return query, false, err
+	}
+	query = client.Query{Collection: collection, Via: via, PageTimeout: requestTimeout}
 	if collection != query.Via {
 		positionCtx, cancel := context.WithTimeout(ctx, positionTimeout)
 		defer cancel()

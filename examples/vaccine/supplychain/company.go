@@ -21,7 +21,7 @@ type Company struct{ *client.Client }
 func (c Company) ApproveContracts(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, collection := range c.ListCollections() {
-		for _, name := range contracts.ListNames(collection) {
+		for _, name := range c.listContractNames(collection) {
 			group.Go(func() error {
 				source, err := contracts.ReadSource(name)
 				if err == nil {
@@ -34,8 +34,18 @@ func (c Company) ApproveContracts(ctx context.Context) error {
 	return group.Wait()
 }
 
+func (c Company) listContractNames(collection string) []string {
+	if name, err := c.GetPrivateCollection(); err == nil && name == collection {
+		return contracts.ListNames(c.GetCompany())
+	}
+	return contracts.ListNames(collection)
+}
+
 // object is a JSON object: the arguments of a call, or an EPCIS event.
 type object = map[string]any
+
+// privateCollection, as the collection of a step, selects the company's private collection under any name.
+const privateCollection = ""
 
 type step struct {
 	collection string
@@ -43,7 +53,12 @@ type step struct {
 	events     []object
 }
 
-func (c Company) submitStep(ctx context.Context, s step) error {
+func (c Company) submitStep(ctx context.Context, s step) (err error) {
+	if s.collection == privateCollection {
+		if s.collection, err = c.GetPrivateCollection(); err != nil {
+			return err
+		}
+	}
 	operations := []client.Operation{s.call}
 	for _, fields := range s.events {
 		text, err := json.Marshal(fields)

@@ -76,3 +76,7 @@ func (c Case) buildArguments() object {
 func (c Case) buildPackingEvent() object {
 	return newEvent(epcis.AggregationEvent, "packing", c.PackedAt, object{"action": "ADD", "parentID": c.getID(), "childEPCs": c.Lot.listPackIDs(c.Serials)})
 }
+
+func (c Case) buildUnpackingEvent() object {
+	return newEvent(epcis.AggregationEvent, "unpacking", time.Now(), object{"action": "DELETE", "parentID": c.getID()})
+}

@@ -34,7 +34,7 @@ func (c Company) MakeLot(ctx context.Context, lot Lot, materials ...Material) er
 		inputs = append(inputs, object{"epcClass": material.Lot, "quantity": material.Quantity})
 	}
 	return c.submitStep(ctx, step{
-		collection: c.GetCompany(),
+		collection: privateCollection,
 		call:       client.Call("inventory", "make_lot", object{"lot": lot.GetID(), "materials": materials}),
 		events: []object{newEvent(epcis.TransformationEvent, "creating_class_instance", lot.MadeAt,
 			object{"inputQuantityList": inputs, "outputQuantityList": []object{{"epcClass": lot.GetID()}}})},
@@ -44,7 +44,7 @@ func (c Company) MakeLot(ctx context.Context, lot Lot, materials ...Material) er
 // CommissionPacks adds up to 80 packs of lot to the maker's stock.
 func (c Company) CommissionPacks(ctx context.Context, lot Lot, serials ...string) error {
 	return c.submitStep(ctx, step{
-		collection: c.GetCompany(),
+		collection: privateCollection,
 		call:       client.Call("inventory", "commission", object{"lot": lot.GetID(), "packs": lot.listPackIDs(serials)}),
 		events:     lot.listCommissioningEvents(serials),
 	})
@@ -73,7 +73,11 @@ func (c Company) RecordHeartbeat(ctx context.Context) error {
 // WaitForRecall follows the change feed until lot is recalled. It reads through the private
 // collection, so no partner sees it, and every later private step of the company sees the recall.
 func (c Company) WaitForRecall(ctx context.Context, lot Lot) (reason string, err error) {
-	for change, err := range c.Watch(ctx, client.Query{Collection: "all", Via: c.GetCompany()}, "lot/"+lot.GetID(), 0) {
+	via, err := c.GetPrivateCollection()
+	if err != nil {
+		return "", err
+	}
+	for change, err := range c.Watch(ctx, client.Query{Collection: "all", Via: via}, "lot/"+lot.GetID(), 0) {
 		if err != nil {
 			return "", err
 		}
@@ -93,14 +97,17 @@ func (c Company) OfferDoses(ctx context.Context, allocation string, doses int) e
 }
 
 // ReserveDoses takes doses from an allocation, or is refused if fewer remain.
-func (c Company) ReserveDoses(ctx context.Context, allocation string, doses int) error {
-	return c.submitStep(ctx, step{collection: "allocation", call: client.Call("allocation", "reserve", object{"allocation": allocation, "doses": doses})})
+// reservationID identifies the request among the company's for that allocation. Repeating a reservation that
+// has applied, from any process and at any time, succeeds and takes no further doses.
+func (c Company) ReserveDoses(ctx context.Context, allocation, reservationID string, doses int) error {
+	arguments := object{"allocation": allocation, "reservation": reservationID, "doses": doses}
+	return c.submitStep(ctx, step{collection: "allocation", call: client.Call("allocation", "reserve", arguments)})
 }
 
 // PackCase takes the packs of shipment from the sender's private stock.
 func (c Company) PackCase(ctx context.Context, shipment Case) error {
 	return c.submitStep(ctx, step{
-		collection: c.GetCompany(),
+		collection: privateCollection,
 		call:       client.Call("inventory", "pack", shipment.buildArguments()),
 		events:     []object{shipment.buildPackingEvent()},
 	})
@@ -108,7 +115,18 @@ func (c Company) PackCase(ctx context.Context, shipment Case) error {
 
 // ShipCase tells the receiver what is on its way, and repeats the events that say what the case holds.
 // overrideReason is as in [Company.DispensePack].
+//
+// A shared collection cannot read the sender's stock, so a private transaction first checks the case and assigns it
+// to the receiver. After an error, call ShipCase again, or [Company.CancelCase].
 func (c Company) ShipCase(ctx context.Context, shipment Case, overrideReason string) error {
+	dispatch, err := c.readDispatch(ctx, shipment)
+	if err != nil {
+		return err
+	}
+	call := c.buildCaseCall("dispatch_case", shipment, dispatch)
+	if err := c.submitStep(ctx, step{collection: privateCollection, call: call}); err != nil {
+		return err
+	}
 	arguments := shipment.buildArguments()
 	arguments["override_reason"] = overrideReason
 	return c.submitStep(ctx, step{
@@ -116,6 +134,28 @@ func (c Company) ShipCase(ctx context.Context, shipment Case, overrideReason str
 		call:       client.Call("shipping", "ship", arguments),
 		events: append(shipment.Lot.listCommissioningEvents(shipment.Serials), shipment.buildPackingEvent(),
 			newEvent(epcis.ObjectEvent, "shipping", time.Now(), object{"action": "OBSERVE", "epcList": []string{shipment.getID()}})),
+	})
+}
+
+// CancelCase returns the packs of a case that the company has packed and not shipped to its stock. The SSCC cannot be
+// used again. If a ShipCase has assigned the case, CancelCase first cancels it in that receiver's collection, so that
+// no pending shipment can apply. After an error, call it again.
+func (c Company) CancelCase(ctx context.Context, shipment Case) error {
+	dispatch, err := c.readDispatch(ctx, shipment)
+	if err != nil {
+		return err
+	}
+	shipment.Sender, shipment.Receiver = c.GetCompany(), dispatch.Receiver
+	if shipment.Receiver != "" {
+		call := client.Call("shipping", "cancel_shipment", object{"case": shipment.getID()})
+		if err := c.submitStep(ctx, step{collection: shipment.getCollection(), call: call}); err != nil {
+			return err
+		}
+	}
+	return c.submitStep(ctx, step{
+		collection: privateCollection,
+		call:       c.buildCaseCall("cancel_case", shipment, dispatch),
+		events:     []object{shipment.buildUnpackingEvent()},
 	})
 }
 
@@ -131,9 +171,9 @@ func (c Company) ReceiveCase(ctx context.Context, scanned Case) error {
 // UnpackCase adds the packs of a received case to the receiver's private stock.
 func (c Company) UnpackCase(ctx context.Context, shipment Case) error {
 	return c.submitStep(ctx, step{
-		collection: c.GetCompany(),
+		collection: privateCollection,
 		call:       client.Call("inventory", "unpack", shipment.buildArguments()),
-		events:     []object{newEvent(epcis.AggregationEvent, "unpacking", time.Now(), object{"action": "DELETE", "parentID": shipment.getID()})},
+		events:     []object{shipment.buildUnpackingEvent()},
 	})
 }
 
@@ -142,7 +182,7 @@ func (c Company) UnpackCase(ctx context.Context, shipment Case) error {
 func (c Company) DispensePack(ctx context.Context, lot Lot, serial, overrideReason string) error {
 	pack := lot.GetPackID(serial)
 	return c.submitStep(ctx, step{
-		collection: c.GetCompany(),
+		collection: privateCollection,
 		call:       client.Call("inventory", "dispense", object{"lot": lot.GetID(), "pack": pack, "override_reason": overrideReason}),
 		events:     []object{newEvent(epcis.ObjectEvent, "dispensing", time.Now(), object{"action": "OBSERVE", "epcList": []string{pack}})},
 	})
