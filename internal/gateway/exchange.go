@@ -29,6 +29,11 @@ func (e *exchange) runRoute(route *route) error {
 	if err := e.parseParameters(route.parameters); err != nil {
 		return err
 	}
+	// Package http reports the length 0 for an omitted body, and for any of HTTP/1.0 without this header.
+	if e.request.Method == http.MethodPut && e.request.ContentLength == 0 && e.request.Header.Get("Content-Length") == "" {
+		return newProblem(codeInvalidRequest,
+			"a PUT needs a Content-Length, or HTTP/1.1 and a chunked body; for an empty body, send Content-Length: 0")
+	}
 	defer func() { e.bodyBytes.Release(e.chargedBytes) }()
 	if err := e.readBody(route.maxBodyBytes); err != nil {
 		return err
