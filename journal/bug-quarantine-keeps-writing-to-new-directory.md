@@ -9,4 +9,4 @@
 **Fix.** The process first replaces its image, and the new image quarantines the store. It costs nothing.
 
 **Test.** `TestCorruptStoreCreatesNoFileInItsSuccessor`, which creates a file while the failing process logs. The case no longer runs,
-because an executor's Pebble database now has no large tables.
+because an executor's Pebble database now has no large tables. It was not ported, so the fix has not been seen against a real log rotation.

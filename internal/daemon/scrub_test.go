@@ -70,3 +70,15 @@ func TestNodeStopsInsteadOfKeepingNinthCorruptStore(t *testing.T) {
 		n.expectFailure(corruptReadFault, "8 corrupt stores")
 	}
 }
+
+func TestOrdererKeepsItsRecordsAfterLossOfSegment(t *testing.T) {
+	n := provisionNode(t, maker.Orderer(0))
+	n.writeMarker()
+	store := require.Value(pebblekv.Open(n.getPath("data"), pebblekv.LogOptions()))
+	var batch kv.Batch
+	batch.Set([]byte{'s'}, 1, []byte{100}) // Segment 1 had 100 synced bytes.
+	requireNoError(t, errors.Join(store.Apply(&batch), store.Close()))
+	n.stopProcess(n.startProcess(noFault))
+	n.expectQuarantineCount(1)
+	n.expectMarker("data", true)
+}

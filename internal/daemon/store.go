@@ -15,6 +15,8 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/migrate"
+	"pinegate.example/cordon/internal/orderer"
+	"pinegate.example/cordon/internal/storage/batchlog"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
@@ -103,15 +105,20 @@ func findOwnExecutable() (string, error) {
 	return os.Executable()
 }
 
-// repairStore discards only the damaged part of an executor's store if it can, and otherwise all of it.
+// repairStore discards only the damaged part of the store if it can, and otherwise all of it.
 // Damage that soon follows a repair is too widespread to be repaired file by file.
 func (d *daemon) repairStore(cause error) error {
-	file, found := records.FindDamagedFile(cause)
-	if !found || time.Since(d.repairedAt) < minRepairInterval {
+	var discard func(kv.Store) error
+	if file, found := records.FindDamagedFile(cause); found {
+		discard = file.Discard
+	} else if segment, found := batchlog.FindDamagedSegment(cause); found {
+		discard = func(store kv.Store) error { return orderer.RepairSegment(store, d.directory, segment) }
+	}
+	if discard == nil || time.Since(d.repairedAt) < minRepairInterval {
 		return d.quarantineStore(cause)
 	}
 	d.repairedAt = time.Now()
-	destination, err := d.discardFile(file)
+	destination, err := d.discardFile(discard)
 	if err != nil {
 		return d.quarantineStore(errors.Join(cause, err))
 	}
@@ -120,7 +127,7 @@ func (d *daemon) repairStore(cause error) error {
 }
 
 // discardFile first keeps a copy of the store, which consists mostly of hard links.
-func (d *daemon) discardFile(file records.DamagedFile) (destination string, err error) {
+func (d *daemon) discardFile(discard func(kv.Store) error) (destination string, err error) {
 	if _, destination, err = chooseQuarantinePath(d.config.DataDirectory); err != nil {
 		return "", err
 	}
@@ -132,7 +139,7 @@ func (d *daemon) discardFile(file records.DamagedFile) (destination string, err 
 	if err := errors.Join(store.WriteBackup(destination), durable.SyncTree(destination)); err != nil {
 		return "", errors.Join(err, os.RemoveAll(destination))
 	}
-	return destination, file.Discard(store)
+	return destination, discard(store)
 }
 
 // quarantineStore replaces the data directory, which is corrupt because of cause, with an empty one.

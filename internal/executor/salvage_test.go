@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -29,12 +30,16 @@ func (w *world) damageAndRepair(id ledger.NodeID, kind string, percent int) {
 	require.NoError(w.t, errors.Join(damaged.Append(content), damaged.Sync(), file.Discard(w.stores[id])))
 }
 
-// checkRecoveryOfFirstShard restarts the executors of shard 0, the last one with an empty disk.
-func (w *world) checkRecoveryOfFirstShard() {
+// restartFirstShard restarts the executors of shard 0, the last one with an empty disk.
+func (w *world) restartFirstShard() {
 	w.stores[getExecutorID(0, 2)] = memorykv.New()
 	for index := range 3 {
 		w.network.FindHost(getExecutorID(0, index)).Restart()
 	}
+}
+
+func (w *world) checkRecoveryOfFirstShard() {
+	w.restartFirstShard()
 	w.waitUntilIdle()
 	w.commitRandomBlocks(40)
 	w.checkAgainstModel()
@@ -69,4 +74,19 @@ func TestFilesOfQuarantinedStoreRestoreTheCluster(t *testing.T) {
 	}
 	w.stores[id], w.stores[getExecutorID(0, 1)] = successor, memorykv.New()
 	w.checkRecoveryOfFirstShard()
+}
+
+// Imported records are copied in whole chunks, so two copies of one chunk with damage at different offsets are not combined.
+func TestChunkWithDifferentDamageOnEveryExecutorIsRecovered(t *testing.T) {
+	w, emptied := newWorld(t, getCheckpointFixture(), 1, maker), getExecutorID(0, 2)
+	w.waitUntilIdle()
+	w.damageAndRepair(getExecutorID(0, 0), "genesis", 0)
+	w.damageAndRepair(getExecutorID(0, 1), "genesis", 15)
+	w.restartFirstShard()
+	w.network.RunFor(time.Minute)
+	var violation error
+	if status := w.getStatus(emptied, "all"); status.WaitingFor != "" {
+		violation = fmt.Errorf("%s waits for %s", emptied, status.WaitingFor)
+	}
+	require.ExpectFailure(t, violation)
 }

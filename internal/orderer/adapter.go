@@ -35,7 +35,7 @@ func (a logAdapter) PrependBlocks(blocks []*rejoin.Block, then func()) {
 }
 
 func (a logAdapter) ReadShardBatches(heights []uint64, maxBytes int, done func([]*ledger.Batch)) {
-	heights = slices.DeleteFunc(heights, func(height uint64) bool { return height < a.GetFirstHeight() })
+	heights = slices.DeleteFunc(heights, func(height uint64) bool { return height < a.GetFirstHeight() || a.log.store.isDamaged(height) })
 	isFull := func(_, byteCount int) bool { return byteCount >= maxBytes }
 	a.log.store.readBlocks(blockSelection{heights, a.log.self.Cluster().Shard, isFull}, func(blocks []*committedBlock) {
 		var batches []*ledger.Batch

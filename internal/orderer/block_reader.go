@@ -51,7 +51,11 @@ type locatedBlock struct {
 }
 
 // readBlocks calls done with the selected blocks, unless the node fails. It waits for the disk only off the event loop.
+// The blocks end before the first damaged one.
 func (s *logStore) readBlocks(selected blockSelection, done func([]*committedBlock)) {
+	if index := slices.IndexFunc(selected.heights, s.isDamaged); index >= 0 {
+		selected.heights = selected.heights[:index]
+	}
 	var located []*locatedBlock
 	var blocks []*committedBlock
 	locateBlocks := func() (err error) {

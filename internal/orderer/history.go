@@ -56,6 +56,9 @@ func loadHistory(store *logStore) (*history, error) {
 	if store.firstHeight, err = store.readFirstHeight(); err != nil {
 		return nil, err
 	}
+	if err := store.loadDamagedHeights(); err != nil {
+		return nil, err
+	}
 	if h.committed, err = readLast(keyCommit); err != nil {
 		return nil, err
 	}
@@ -118,6 +121,9 @@ func (h *history) getHeader(height uint64) *ledger.Header {
 func (h *history) loadBlock(height uint64, shard int) *committedBlock {
 	if block := h.findCached(height); block != nil {
 		return block
+	}
+	if h.store.isDamaged(height) {
+		return nil
 	}
 	block, err := h.store.readBlock(h.getHeader(height), shard)
 	var attestations []*wire.Signature

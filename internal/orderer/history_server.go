@@ -46,6 +46,9 @@ func (l *collectionLog) selectAnchorHeight() uint64 {
 	for height > 0 && l.findCommittee(height+1).Genesis.Height == height {
 		height--
 	}
+	if l.store.isDamaged(height) {
+		return 0
+	}
 	return height
 }
 

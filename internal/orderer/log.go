@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"errors"
 	"fmt"
 
 	"pinegate.example/cordon/internal/consensus"
@@ -39,6 +40,8 @@ type collectionLog struct {
 	catchUp  *catchUp
 	offer    *approvalOffer
 	backfill *rejoin.Backfill
+	// repair fetches the damaged blocks again.
+	repair *rejoin.Backfill
 	// historyThrottle takes the requests of peers that have lost their disks.
 	historyThrottle *peers.Throttle
 
@@ -99,6 +102,7 @@ func (l *collectionLog) connectParts() error {
 	}
 	l.deliverer = delivery.New(l.env, deliveryConfig, adapter)
 	l.backfill = rejoin.NewBackfill(l.env, l.buildRejoinConfig(), l.collection, adapter, l.historyRate)
+	l.repair = rejoin.NewBackfill(l.env, l.buildRejoinConfig(), l.collection, damagedLog{adapter}, l.historyRate)
 	snapshot, err := l.store.readMempoolSnapshot(l.history.committed.Height)
 	if err != nil {
 		return err
@@ -122,6 +126,7 @@ func (l *collectionLog) start() {
 	l.startRole()
 	l.mempool.Start()
 	l.backfill.RequestPage()
+	l.repair.RequestPage()
 }
 
 func (l *collectionLog) send(message *wire.Message, to ...ledger.NodeID) {
@@ -147,7 +152,7 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 	case *wire.Message_HistoryRequest:
 		return l.handleHistoryRequest(from, body.HistoryRequest)
 	case *wire.Message_HistoryPage:
-		return l.backfill.HandlePage(from, body.HistoryPage)
+		return errors.Join(l.backfill.HandlePage(from, body.HistoryPage), l.repair.HandlePage(from, body.HistoryPage))
 	case *wire.Message_Anchor:
 		return nil // The logs have started without this answer.
 	case *wire.Message_Attestations, *wire.Message_Ack, *wire.Message_Probe, *wire.Message_Delivery:

@@ -31,8 +31,10 @@ const (
 	// keyFirstHeight has the lowest stored block of a log that started at an anchor.
 	keyFirstHeight = 'f'
 	// keyDigests has, by height, the BlockDigests of each committed block with batches.
-	keyDigests    = 'g'
-	keyCheckpoint = 'k'
+	keyDigests = 'g'
+	// keyDamagedBlock is empty. It has a version for each height whose bodies must be fetched again.
+	keyDamagedBlock = 'h'
+	keyCheckpoint   = 'k'
 	// keyCheckpointVote has this orderer's last vote for a checkpoint.
 	keyCheckpointVote = 'q'
 	// keyCheckpointRecovery is empty. It is present from a start without a voting record until catchUp has the checkpoint.
@@ -69,6 +71,8 @@ type logStore struct {
 	records kv.Store
 	// firstHeight is the lowest stored block, or 1 if no block is missing.
 	firstHeight uint64
+	// damagedHeights is ascending. The bodies of those blocks must not be read.
+	damagedHeights []uint64
 	// deliveredHeight is the highest block whose attestations this run has saved. The records through flushedHeight are synced.
 	deliveredHeight, flushedHeight uint64
 	// unorderedLocations holds the bodies that saveUnordered wrote, for their blocks to refer to.

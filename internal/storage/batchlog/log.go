@@ -40,7 +40,9 @@ type appendedBody struct {
 	body []byte
 }
 
-func formatSegmentName(segment uint32) string { return fmt.Sprintf("batches-%08d", segment) }
+const segmentNameFormat = "batches-%08d"
+
+func formatSegmentName(segment uint32) string { return fmt.Sprintf(segmentNameFormat, segment) }
 
 // Open returns the log whose segment n has lengths[n-1] synced bytes.
 // It returns files.ErrCorrupt if a segment is missing or shorter.
@@ -51,7 +53,7 @@ func Open(directory files.Directory, lengths []uint32, segmentBytes uint32) (*Lo
 			return nil, err
 		}
 		if file.GetSize() < int64(length) {
-			err = fmt.Errorf("%w: %s has %d bytes, expected %d", files.ErrCorrupt, file.GetName(), file.GetSize(), length)
+			err = files.NewCorruptionError(file.GetName(), "it has %d bytes, expected %d", file.GetSize(), length)
 		}
 		if err := errors.Join(err, file.Close()); err != nil {
 			return nil, err
