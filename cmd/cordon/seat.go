@@ -28,11 +28,12 @@ func newReplaceNodeCommand() *cobra.Command {
 		if options.Inventory, err = loadOptionalInventory(inventoryPath); err != nil {
 			return "", err
 		}
-		hasUpdates, err := directory.ReplaceNode(options)
-		if hasUpdates {
+		needsUpdatesFirst, err := directory.ReplaceNode(options)
+		if needsUpdatesFirst {
 			return fmt.Sprintf("Wrote the bundle and the other nodes' updates to %s. Apply every update, and only then start the new machine.", options.OutputDirectory), err
 		}
-		return fmt.Sprintf("Wrote the bundle to %s. Stop the old machine, and start the new one.", options.OutputDirectory), err
+		return fmt.Sprintf("Wrote the bundle and the other nodes' updates to %s. Stop the old machine, and start the new one. "+
+			"Apply every update, which retires the old certificate.", options.OutputDirectory), err
 	})
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file`")
 	addRequiredFlag(command, &options.OutputDirectory, "output", "new `directory` for the bundle and the updates")

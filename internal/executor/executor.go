@@ -6,6 +6,7 @@ import (
 	"pinegate.example/cordon/internal/executor/release"
 	"pinegate.example/cordon/internal/executor/sessionkeys"
 	"pinegate.example/cordon/internal/executor/statesync"
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/peers"
@@ -38,7 +39,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	if self.Role() != ledger.RoleExecutor || !directory.IsNode(self) {
 		return nil, fmt.Errorf("node %s is not an executor", self)
 	}
-	signer, err := directory.Suite.NewShareSigner(config.ReleaseShare)
+	signer, nextSigner, err := keyring.LoadReleaseSigners(config, directory.Suite)
 	if err != nil {
 		return nil, fmt.Errorf("release share: %w", err)
 	}
@@ -68,7 +69,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 			keys: keyrings[collection.ID],
 			releases: &release.Builder{
 				Directory: directory, Collection: collection, Cluster: self.Cluster(), Store: recordStore,
-				Keys: keyrings[collection.ID], Signer: signer,
+				Keys: keyrings[collection.ID], Signer: signer, NextSigner: nextSigner,
 				ShareGeneration: ledger.FindEncodedClusterKeys(config.Directory, self.Cluster()).GetShareGeneration(),
 			},
 		}, shared)

@@ -21,7 +21,7 @@ func BenchmarkCertifyBatch(b *testing.B) {
 				for sender := range lastRow.quorum {
 					share := log.shares[sender][index%len(log.releases)].GetRelease()
 					statement := require.Value(ledger.ParseStatement(log.id, testCluster, share.Statement))
-					quorums[index] = append(quorums[index], &releaseCopy{sender, statement, share.Body, share.Signature, false})
+					quorums[index] = append(quorums[index], &releaseCopy{sender, statement, share.Body, share.Signature, false, nil})
 				}
 				if !isValid {
 					quorums[index][0].signature = f.shareSigners[0].Sign(secret)

@@ -28,7 +28,7 @@ func TestOnlyUnanimousSharesSkipVerification(t *testing.T) {
 		for sender := range test.copyCount {
 			share := log.shares[sender][0].GetRelease()
 			statement := require.Value(ledger.ParseStatement(log.id, testCluster, share.Statement))
-			copies = append(copies, &releaseCopy{sender, statement, share.Body, share.Signature, false})
+			copies = append(copies, &releaseCopy{sender, statement, share.Body, share.Signature, false, nil})
 		}
 		test.forge(copies)
 		result := lastRow.certifyBatch([][]*releaseCopy{copies})

@@ -21,6 +21,21 @@ func (c certifier) classifyGeneration(generation uint32) (isPrevious, isAccepted
 	return isPrevious, isPrevious || generation == c.shareGeneration
 }
 
+// selectSignatures returns the signatures of release that are of the current and of the previous generation. Each is nil
+// if release lacks it or the filter does not accept it.
+func (c certifier) selectSignatures(release *wire.Release) (current, previous []byte) {
+	for offset, signature := range [][]byte{release.Signature, release.NextSignature} {
+		switch isPrevious, isAccepted := c.classifyGeneration(release.ShareGeneration + uint32(offset)); {
+		case !isAccepted || len(signature) != crypto.ThresholdSignatureSize:
+		case isPrevious:
+			previous = signature
+		default:
+			current = signature
+		}
+	}
+	return current, previous
+}
+
 func (c certifier) getKey(held *releaseCopy) crypto.ThresholdVerifier {
 	if held.isPreviousGeneration {
 		return c.previousKey

@@ -7,7 +7,6 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/stream"
-	"pinegate.example/cordon/internal/wire"
 )
 
 // releaseCopy is one inner neighbor's unverified version of a release. It is
@@ -22,6 +21,8 @@ type releaseCopy struct {
 	signature []byte
 	// isPreviousGeneration is true for a share that the sender attributes to certifier.previousKey.
 	isPreviousGeneration bool
+	// previous is the same copy with the share of the previous generation, if the sender signed with both.
+	previous *releaseCopy
 }
 
 // pendingRelease is a sequence number that has not gone outward.
@@ -59,8 +60,8 @@ func (w *pendingWindow) getFirstEntry() *pendingRelease {
 }
 
 // addCopy stores sender's copy in place of its earlier one. It returns the
-// entry, or nil if the copy is not needed or does not fit.
-func (w *pendingWindow) addCopy(sender int, statement *ledger.Statement, release *wire.Release, isPreviousGeneration bool) *pendingRelease {
+// entry, or nil if the copy is not needed or does not fit. One of the signatures may be nil.
+func (w *pendingWindow) addCopy(sender int, statement *ledger.Statement, body, signature, previousSignature []byte) *pendingRelease {
 	if statement.Sequence < w.first || statement.Sequence-w.first >= stream.WindowEntries {
 		return nil
 	}
@@ -77,12 +78,18 @@ func (w *pendingWindow) addCopy(sender int, statement *ledger.Statement, release
 		return nil
 	}
 	w.removeCopy(entry, sender)
-	added := &releaseCopy{sender, statement, nil, bytes.Clone(release.Signature), isPreviousGeneration}
-	if account := w.accounts[sender]; account.GetUsedBytes() < stream.WindowBytes && account.HasRoomFor(len(release.Body)) {
-		added.body = entry.internBody(release.Body)
+	added := &releaseCopy{sender: sender, statement: statement, signature: bytes.Clone(signature)}
+	if account := w.accounts[sender]; account.GetUsedBytes() < stream.WindowBytes && account.HasRoomFor(len(body)) {
+		added.body = entry.internBody(body)
 		account.AddBytes(len(added.body))
 	}
-	entry.copies[sender], entry.receivedBytes = added, max(entry.receivedBytes, len(release.Body))
+	if previousSignature != nil {
+		added.previous = &releaseCopy{sender, statement, added.body, bytes.Clone(previousSignature), true, nil}
+		if signature == nil {
+			added = added.previous
+		}
+	}
+	entry.copies[sender], entry.receivedBytes = added, max(entry.receivedBytes, len(body))
 	return entry
 }
 
@@ -131,25 +138,48 @@ func (w *pendingWindow) advanceTo(sequence uint64) {
 // findQuorum returns the usable senders' copies of one statement and generation, if there are at least quorum, or nil.
 func (p *pendingRelease) findQuorum(quorum int, isUsable func(sender int) bool) []*releaseCopy {
 	for _, first := range p.copies {
-		if first != nil && isUsable(first.sender) && p.countMatches(first, isUsable) >= quorum {
-			return slices.DeleteFunc(slices.Clone(p.copies), func(other *releaseCopy) bool {
-				return !first.isMatchedBy(other) || !isUsable(other.sender)
-			})
+		if first == nil || !isUsable(first.sender) {
+			continue
+		}
+		if target := p.selectGeneration(first, quorum, isUsable); target != nil {
+			matches := make([]*releaseCopy, 0, len(p.copies))
+			for _, other := range p.copies {
+				if match := target.findMatch(other); match != nil && isUsable(match.sender) {
+					matches = append(matches, match)
+				}
+			}
+			return matches
 		}
 	}
 	return nil
 }
 
+// selectGeneration returns the first of held and held.previous that at least quorum usable senders match, or nil.
+func (p *pendingRelease) selectGeneration(held *releaseCopy, quorum int, isUsable func(sender int) bool) *releaseCopy {
+	for held != nil && p.countMatches(held, isUsable) < quorum {
+		held = held.previous
+	}
+	return held
+}
+
 // countMatches returns the number of usable senders whose copy has target's statement and generation.
 func (p *pendingRelease) countMatches(target *releaseCopy, isUsable func(sender int) bool) (matchCount int) {
 	for _, other := range p.copies {
-		if target.isMatchedBy(other) && isUsable(other.sender) {
+		if target.findMatch(other) != nil && isUsable(other.sender) {
 			matchCount++
 		}
 	}
 	return matchCount
 }
 
+// findMatch returns whichever of other and other.previous has the statement and generation of c, or nil.
+func (c *releaseCopy) findMatch(other *releaseCopy) *releaseCopy {
+	for other != nil && !c.isMatchedBy(other) {
+		other = other.previous
+	}
+	return other
+}
+
 func (c *releaseCopy) isMatchedBy(other *releaseCopy) bool {
-	return other != nil && c.isPreviousGeneration == other.isPreviousGeneration && bytes.Equal(c.statement.Encoded, other.statement.Encoded)
+	return c.isPreviousGeneration == other.isPreviousGeneration && bytes.Equal(c.statement.Encoded, other.statement.Encoded)
 }

@@ -130,11 +130,11 @@ func (r *releaseRelay) handleRelease(from ledger.NodeID, release *wire.Release) 
 	if isBodyMissing(statement, release.Body) && statement.Height >= r.firstBodyHeight {
 		return nil
 	}
-	isPreviousGeneration, isAccepted := r.verifier.certifier.classifyGeneration(release.ShareGeneration)
-	if !isAccepted {
+	signature, previousSignature := r.verifier.certifier.selectSignatures(release)
+	if signature == nil && previousSignature == nil {
 		return nil
 	}
-	if entry := r.pending.addCopy(from.Index(), statement, release, isPreviousGeneration); entry != nil {
+	if entry := r.pending.addCopy(from.Index(), statement, release.Body, signature, previousSignature); entry != nil {
 		r.verifier.noteCopy(r, entry, statement.Height)
 	}
 	return nil

@@ -32,6 +32,18 @@ type Company struct {
 	clusters     []clusterKeys
 	// retiredKeys has, at index n, the key that attests only generations through n.
 	retiredKeys []retiredKey
+	// CertificateGenerations has an entry for each node that was replaced.
+	CertificateGenerations []*wire.CertificateGeneration
+}
+
+// FindCertificateGeneration returns the lowest generation of the TLS certificates of node that entries have not retired.
+func FindCertificateGeneration(entries []*wire.CertificateGeneration, node NodeID) uint32 {
+	for _, entry := range entries {
+		if NodeID(entry.GetNode()) == node {
+			return entry.GetGeneration()
+		}
+	}
+	return 0
 }
 
 // GetGeneration returns the number of orderers that the company has replaced.
@@ -106,6 +118,7 @@ func (d *Directory) addCompany(manifest *wire.Company) error {
 		return fmt.Errorf("authority key: %w", err)
 	}
 	company := &Company{ID: id, Name: manifest.Name, TLSAuthority: manifest.TlsAuthority, Authority: authority}
+	company.CertificateGenerations = manifest.CertificateGenerations
 	for shard, cluster := range manifest.Clusters {
 		if len(cluster.OrdererKeys) != d.OrdererCount() {
 			return fmt.Errorf("shard %d has %d orderer keys, expected %d", shard, len(cluster.OrdererKeys), d.OrdererCount())

@@ -92,5 +92,6 @@ func OmitBody(message *wire.Message) *wire.Message {
 	release := message.GetRelease()
 	return &wire.Message{Collection: message.Collection, Body: &wire.Message_Release{Release: &wire.Release{
 		Statement: release.Statement, Signature: release.Signature, ShareGeneration: release.ShareGeneration,
+		NextSignature: release.NextSignature,
 	}}}
 }

@@ -70,7 +70,7 @@ func (a *authenticator) buildTLSConfig(checkPeer func(ledger.NodeID) error) *tls
 	}
 }
 
-// verifyCertificate returns the ID in certificate if the CA of that ID's company signed it.
+// verifyCertificate returns the ID in certificate if the CA of that ID's company signed it and has not retired it.
 func (a *authenticator) verifyCertificate(certificate *x509.Certificate) (ledger.NodeID, error) {
 	id, err := parseCertificateID(certificate)
 	if err != nil {
@@ -80,7 +80,16 @@ func (a *authenticator) verifyCertificate(certificate *x509.Certificate) (ledger
 	if company == nil {
 		return 0, fmt.Errorf("certificate of %s names an unknown company", id)
 	}
+	if getCertificateGeneration(certificate) < ledger.FindCertificateGeneration(company.CertificateGenerations, id) {
+		return 0, fmt.Errorf("certificate of %s is retired, because the node was replaced", id.FormatName(company.Name))
+	}
 	return id, a.checkIssuer(certificate, company, id.FormatName(company.Name))
+}
+
+// getCertificateGeneration returns the generation that IssueNode was given.
+func getCertificateGeneration(certificate *x509.Certificate) uint32 {
+	generation, _ := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 32) // An absent number means 0.
+	return uint32(generation)
 }
 
 // checkIssuer returns an error unless company's CA signed the certificate of holder, and it is valid now.

@@ -21,7 +21,7 @@ func TestAcceptorChecksIdentityAndPath(t *testing.T) {
 		requireNoError(t, err)
 		authority, err := transport.ImportAuthority(exported)
 		requireNoError(t, err)
-		identity, err := authority.IssueNode(rand.Reader, id, now)
+		identity, err := authority.IssueNode(rand.Reader, id, 0, now)
 		requireNoError(t, err)
 		return identity
 	}
@@ -108,7 +108,7 @@ func TestCollectionStaysAmongItsMembers(t *testing.T) {
 func TestReplacedCertificateIsRefused(t *testing.T) {
 	consortium := transporttest.NewConsortium(t)
 	target, replaced := startNode(t, consortium, maker.Orderer(0)), consortium.BuildNodeConfig(t, maker.Orderer(1))
-	successor, err := consortium.GetMember(maker.Company).TLSAuthority.IssueNode(rand.Reader, maker.Orderer(1), time.Now().Add(time.Minute))
+	successor, err := consortium.GetMember(maker.Company).TLSAuthority.IssueNode(rand.Reader, maker.Orderer(1), 0, time.Now().Add(time.Minute))
 	requireNoError(t, err)
 	requireNoError(t, connectRaw(consortium, target, successor).Close())
 	if _, verdict, err := dialRaw(t, consortium.GetAddress(0, target.id), replaced.Tls, 9); err != nil || verdict == 0 {

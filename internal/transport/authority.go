@@ -80,9 +80,13 @@ func ImportAuthority(identity *wire.TlsIdentity) (*Authority, error) {
 	return &Authority{Certificate: certificate.Raw, parsed: certificate, key: key}, nil
 }
 
-// IssueNode generates the TLS identity of a node of the authority's company.
-func (a *Authority) IssueNode(random io.Reader, node ledger.NodeID, now time.Time) (*wire.TlsIdentity, error) {
+// IssueNode generates the TLS identity of a node of the authority's company. generation increases when the node
+// is replaced, and is the serial number of the certificate's subject.
+func (a *Authority) IssueNode(random io.Reader, node ledger.NodeID, generation uint32, now time.Time) (*wire.TlsIdentity, error) {
 	template := newLeafTemplate(formatIdentity(node), node.String())
+	if generation > 0 {
+		template.Subject.SerialNumber = strconv.FormatUint(uint64(generation), 10)
+	}
 	template.DNSNames, template.ExtKeyUsage = []string{serverName}, append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	return a.issueIdentity(random, template, now)
 }

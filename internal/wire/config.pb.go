@@ -120,9 +120,11 @@ type Company struct {
 	// One entry per shard. Omitted for readers that do not verify this company's nodes.
 	Clusters []*ClusterKeys `protobuf:"bytes,5,rep,name=clusters,proto3" json:"clusters,omitempty"`
 	// The former keys of replaced orderers, oldest first. Their number is the company's generation.
-	RetiredKeys   []*RetiredKey `protobuf:"bytes,6,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetiredKeys []*RetiredKey `protobuf:"bytes,6,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	// One entry for each node that was replaced.
+	CertificateGenerations []*CertificateGeneration `protobuf:"bytes,7,rep,name=certificate_generations,json=certificateGenerations,proto3" json:"certificate_generations,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Company) Reset() {
@@ -197,6 +199,66 @@ func (x *Company) GetRetiredKeys() []*RetiredKey {
 	return nil
 }
 
+func (x *Company) GetCertificateGenerations() []*CertificateGeneration {
+	if x != nil {
+		return x.CertificateGenerations
+	}
+	return nil
+}
+
+// CertificateGeneration retires the TLS certificates of node that have a lower generation.
+type CertificateGeneration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Generation    uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateGeneration) Reset() {
+	*x = CertificateGeneration{}
+	mi := &file_cordon_v1_config_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateGeneration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateGeneration) ProtoMessage() {}
+
+func (x *CertificateGeneration) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateGeneration.ProtoReflect.Descriptor instead.
+func (*CertificateGeneration) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CertificateGeneration) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *CertificateGeneration) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // RetiredKey at index n of Company.retired_keys attests only generations through n.
 type RetiredKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -208,7 +270,7 @@ type RetiredKey struct {
 
 func (x *RetiredKey) Reset() {
 	*x = RetiredKey{}
-	mi := &file_cordon_v1_config_proto_msgTypes[2]
+	mi := &file_cordon_v1_config_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +282,7 @@ func (x *RetiredKey) String() string {
 func (*RetiredKey) ProtoMessage() {}
 
 func (x *RetiredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[2]
+	mi := &file_cordon_v1_config_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +295,7 @@ func (x *RetiredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredKey.ProtoReflect.Descriptor instead.
 func (*RetiredKey) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetiredKey) GetOrderer() uint32 {
@@ -269,7 +331,7 @@ type ClusterKeys struct {
 
 func (x *ClusterKeys) Reset() {
 	*x = ClusterKeys{}
-	mi := &file_cordon_v1_config_proto_msgTypes[3]
+	mi := &file_cordon_v1_config_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +343,7 @@ func (x *ClusterKeys) String() string {
 func (*ClusterKeys) ProtoMessage() {}
 
 func (x *ClusterKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[3]
+	mi := &file_cordon_v1_config_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +356,7 @@ func (x *ClusterKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterKeys.ProtoReflect.Descriptor instead.
 func (*ClusterKeys) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterKeys) GetOrdererKeys() [][]byte {
@@ -352,7 +414,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_cordon_v1_config_proto_msgTypes[4]
+	mi := &file_cordon_v1_config_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +426,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[4]
+	mi := &file_cordon_v1_config_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +439,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Descriptor) GetName() string {
@@ -439,7 +501,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_cordon_v1_config_proto_msgTypes[5]
+	mi := &file_cordon_v1_config_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +513,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[5]
+	mi := &file_cordon_v1_config_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +526,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Seat) GetCompany() uint32 {
@@ -513,7 +575,7 @@ type SignedDescriptor struct {
 
 func (x *SignedDescriptor) Reset() {
 	*x = SignedDescriptor{}
-	mi := &file_cordon_v1_config_proto_msgTypes[6]
+	mi := &file_cordon_v1_config_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +587,7 @@ func (x *SignedDescriptor) String() string {
 func (*SignedDescriptor) ProtoMessage() {}
 
 func (x *SignedDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[6]
+	mi := &file_cordon_v1_config_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +600,7 @@ func (x *SignedDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedDescriptor.ProtoReflect.Descriptor instead.
 func (*SignedDescriptor) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignedDescriptor) GetEncodedDescriptor() []byte {
@@ -573,7 +635,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_cordon_v1_config_proto_msgTypes[7]
+	mi := &file_cordon_v1_config_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +647,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[7]
+	mi := &file_cordon_v1_config_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +660,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetCollection() uint64 {
@@ -655,7 +717,7 @@ type ChangeApproval struct {
 
 func (x *ChangeApproval) Reset() {
 	*x = ChangeApproval{}
-	mi := &file_cordon_v1_config_proto_msgTypes[8]
+	mi := &file_cordon_v1_config_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +729,7 @@ func (x *ChangeApproval) String() string {
 func (*ChangeApproval) ProtoMessage() {}
 
 func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[8]
+	mi := &file_cordon_v1_config_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +742,7 @@ func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApproval.ProtoReflect.Descriptor instead.
 func (*ChangeApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeApproval) GetChange() []byte {
@@ -718,7 +780,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cordon_v1_config_proto_msgTypes[9]
+	mi := &file_cordon_v1_config_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +792,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[9]
+	mi := &file_cordon_v1_config_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +805,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Directory) GetParameters() *Parameters {
@@ -786,7 +848,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[10]
+	mi := &file_cordon_v1_config_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +860,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[10]
+	mi := &file_cordon_v1_config_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +873,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Endpoint) GetNode() uint32 {
@@ -839,7 +901,7 @@ type TlsIdentity struct {
 
 func (x *TlsIdentity) Reset() {
 	*x = TlsIdentity{}
-	mi := &file_cordon_v1_config_proto_msgTypes[11]
+	mi := &file_cordon_v1_config_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +913,7 @@ func (x *TlsIdentity) String() string {
 func (*TlsIdentity) ProtoMessage() {}
 
 func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[11]
+	mi := &file_cordon_v1_config_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +926,7 @@ func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TlsIdentity.ProtoReflect.Descriptor instead.
 func (*TlsIdentity) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TlsIdentity) GetCertificate() []byte {
@@ -896,7 +958,7 @@ type CollectionSecret struct {
 
 func (x *CollectionSecret) Reset() {
 	*x = CollectionSecret{}
-	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +970,7 @@ func (x *CollectionSecret) String() string {
 func (*CollectionSecret) ProtoMessage() {}
 
 func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +983,7 @@ func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSecret.ProtoReflect.Descriptor instead.
 func (*CollectionSecret) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CollectionSecret) GetCollection() uint64 {
@@ -970,7 +1032,7 @@ type KeyShare struct {
 
 func (x *KeyShare) Reset() {
 	*x = KeyShare{}
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1044,7 @@ func (x *KeyShare) String() string {
 func (*KeyShare) ProtoMessage() {}
 
 func (x *KeyShare) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1057,7 @@ func (x *KeyShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyShare.ProtoReflect.Descriptor instead.
 func (*KeyShare) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyShare) GetPublicKey() []byte {
@@ -1069,7 +1131,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1143,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1156,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeConfig) GetFormatVersion() uint32 {
@@ -1228,13 +1290,15 @@ type ReshareState struct {
 	NextShare        []byte `protobuf:"bytes,4,opt,name=next_share,json=nextShare,proto3" json:"next_share,omitempty"`
 	// The new shares of the collection keys. The executor uses them beside the old ones.
 	NextCollectionSecrets []*CollectionSecret `protobuf:"bytes,5,rep,name=next_collection_secrets,json=nextCollectionSecrets,proto3" json:"next_collection_secrets,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The ReshareRequest.serial of request_digest.
+	RequestSerial uint32 `protobuf:"varint,6,opt,name=request_serial,json=requestSerial,proto3" json:"request_serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReshareState) Reset() {
 	*x = ReshareState{}
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1310,7 @@ func (x *ReshareState) String() string {
 func (*ReshareState) ProtoMessage() {}
 
 func (x *ReshareState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1323,7 @@ func (x *ReshareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareState.ProtoReflect.Descriptor instead.
 func (*ReshareState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReshareState) GetRequestDigest() []byte {
@@ -1297,22 +1361,32 @@ func (x *ReshareState) GetNextCollectionSecrets() []*CollectionSecret {
 	return nil
 }
 
+func (x *ReshareState) GetRequestSerial() uint32 {
+	if x != nil {
+		return x.RequestSerial
+	}
+	return 0
+}
+
 // NodeUpdate changes the configuration of a provisioned node.
 type NodeUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The node, revision, directory and TLS identity of the new configuration. Peers
 	// and collection secrets are added to the node's. A wiring replaces all addresses.
+	// Without a TLS identity, the node keeps its own.
 	Config *NodeConfig `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
 	// The collections that the node has never run, in which an orderer has cast no vote.
 	NewCollections []uint64 `protobuf:"fixed64,3,rep,packed,name=new_collections,json=newCollections,proto3" json:"new_collections,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For an executor, the encoded ReshareTranscript of its cluster's last finished resharing.
+	ReshareTranscript []byte `protobuf:"bytes,4,opt,name=reshare_transcript,json=reshareTranscript,proto3" json:"reshare_transcript,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeUpdate) Reset() {
 	*x = NodeUpdate{}
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1398,7 @@ func (x *NodeUpdate) String() string {
 func (*NodeUpdate) ProtoMessage() {}
 
 func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1411,7 @@ func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUpdate.ProtoReflect.Descriptor instead.
 func (*NodeUpdate) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeUpdate) GetFormatVersion() uint32 {
@@ -1361,6 +1435,13 @@ func (x *NodeUpdate) GetNewCollections() []uint64 {
 	return nil
 }
 
+func (x *NodeUpdate) GetReshareTranscript() []byte {
+	if x != nil {
+		return x.ReshareTranscript
+	}
+	return nil
+}
+
 // MachineWiring is what one machine needs to check its separation.
 type MachineWiring struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1378,7 +1459,7 @@ type MachineWiring struct {
 
 func (x *MachineWiring) Reset() {
 	*x = MachineWiring{}
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1471,7 @@ func (x *MachineWiring) String() string {
 func (*MachineWiring) ProtoMessage() {}
 
 func (x *MachineWiring) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1484,7 @@ func (x *MachineWiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineWiring.ProtoReflect.Descriptor instead.
 func (*MachineWiring) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MachineWiring) GetMachine() string {
@@ -1456,7 +1537,7 @@ type PlannedInterface struct {
 
 func (x *PlannedInterface) Reset() {
 	*x = PlannedInterface{}
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1549,7 @@ func (x *PlannedInterface) String() string {
 func (*PlannedInterface) ProtoMessage() {}
 
 func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1562,7 @@ func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedInterface.ProtoReflect.Descriptor instead.
 func (*PlannedInterface) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlannedInterface) GetName() string {
@@ -1527,7 +1608,7 @@ type ForbiddenEndpoint struct {
 
 func (x *ForbiddenEndpoint) Reset() {
 	*x = ForbiddenEndpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1620,7 @@ func (x *ForbiddenEndpoint) String() string {
 func (*ForbiddenEndpoint) ProtoMessage() {}
 
 func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1633,7 @@ func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForbiddenEndpoint.ProtoReflect.Descriptor instead.
 func (*ForbiddenEndpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForbiddenEndpoint) GetNode() uint32 {
@@ -1604,7 +1685,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1697,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1710,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Credential) GetCompany() uint32 {
@@ -1727,7 +1808,7 @@ type SignedCredential struct {
 
 func (x *SignedCredential) Reset() {
 	*x = SignedCredential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1820,7 @@ func (x *SignedCredential) String() string {
 func (*SignedCredential) ProtoMessage() {}
 
 func (x *SignedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1833,7 @@ func (x *SignedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCredential.ProtoReflect.Descriptor instead.
 func (*SignedCredential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SignedCredential) GetCredential() []byte {
@@ -1789,7 +1870,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1882,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1895,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -1893,14 +1974,20 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0eorderer_faults\x18\x03 \x01(\rR\rordererFaults\x12'\n" +
 	"\x0fexecutor_faults\x18\x04 \x01(\rR\x0eexecutorFaults\x12#\n" +
 	"\rfilter_faults\x18\x05 \x01(\rR\ffilterFaults\x12)\n" +
-	"\x10checkpoint_bytes\x18\x06 \x01(\x04R\x0fcheckpointBytes\"\xe5\x01\n" +
+	"\x10checkpoint_bytes\x18\x06 \x01(\x04R\x0fcheckpointBytes\"\xc0\x02\n" +
 	"\aCompany\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
 	"\rtls_authority\x18\x03 \x01(\fR\ftlsAuthority\x12#\n" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x122\n" +
 	"\bclusters\x18\x05 \x03(\v2\x16.cordon.v1.ClusterKeysR\bclusters\x128\n" +
-	"\fretired_keys\x18\x06 \x03(\v2\x15.cordon.v1.RetiredKeyR\vretiredKeys\"8\n" +
+	"\fretired_keys\x18\x06 \x03(\v2\x15.cordon.v1.RetiredKeyR\vretiredKeys\x12Y\n" +
+	"\x17certificate_generations\x18\a \x03(\v2 .cordon.v1.CertificateGenerationR\x16certificateGenerations\"K\n" +
+	"\x15CertificateGeneration\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\"8\n" +
 	"\n" +
 	"RetiredKey\x12\x18\n" +
 	"\aorderer\x18\x01 \x01(\rR\aorderer\x12\x10\n" +
@@ -1996,19 +2083,21 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x06wiring\x18\r \x01(\v2\x18.cordon.v1.MachineWiringR\x06wiring\x12)\n" +
 	"\x10development_mode\x18\x0e \x01(\bR\x0fdevelopmentMode\x12)\n" +
 	"\x10operator_address\x18\x0f \x01(\tR\x0foperatorAddress\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\x04R\brevision\"\x81\x02\n" +
+	"\brevision\x18\x10 \x01(\x04R\brevision\"\xa8\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +
 	"\x10replacement_seed\x18\x02 \x01(\fR\x0freplacementSeed\x12+\n" +
 	"\x11decryption_secret\x18\x03 \x01(\fR\x10decryptionSecret\x12\x1d\n" +
 	"\n" +
 	"next_share\x18\x04 \x01(\fR\tnextShare\x12S\n" +
-	"\x17next_collection_secrets\x18\x05 \x03(\v2\x1b.cordon.v1.CollectionSecretR\x15nextCollectionSecrets\"\x8b\x01\n" +
+	"\x17next_collection_secrets\x18\x05 \x03(\v2\x1b.cordon.v1.CollectionSecretR\x15nextCollectionSecrets\x12%\n" +
+	"\x0erequest_serial\x18\x06 \x01(\rR\rrequestSerial\"\xba\x01\n" +
 	"\n" +
 	"NodeUpdate\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\x06config\x18\x02 \x01(\v2\x15.cordon.v1.NodeConfigR\x06config\x12'\n" +
-	"\x0fnew_collections\x18\x03 \x03(\x06R\x0enewCollections\"\x9d\x02\n" +
+	"\x0fnew_collections\x18\x03 \x03(\x06R\x0enewCollections\x12-\n" +
+	"\x12reshare_transcript\x18\x04 \x01(\fR\x11reshareTranscript\"\x9d\x02\n" +
 	"\rMachineWiring\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12,\n" +
 	"\x12is_virtual_network\x18\x02 \x01(\bR\x10isVirtualNetwork\x12;\n" +
@@ -2074,63 +2163,65 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_cordon_v1_config_proto_goTypes = []any{
-	(*Parameters)(nil),        // 0: cordon.v1.Parameters
-	(*Company)(nil),           // 1: cordon.v1.Company
-	(*RetiredKey)(nil),        // 2: cordon.v1.RetiredKey
-	(*ClusterKeys)(nil),       // 3: cordon.v1.ClusterKeys
-	(*Descriptor)(nil),        // 4: cordon.v1.Descriptor
-	(*Seat)(nil),              // 5: cordon.v1.Seat
-	(*SignedDescriptor)(nil),  // 6: cordon.v1.SignedDescriptor
-	(*Change)(nil),            // 7: cordon.v1.Change
-	(*ChangeApproval)(nil),    // 8: cordon.v1.ChangeApproval
-	(*Directory)(nil),         // 9: cordon.v1.Directory
-	(*Endpoint)(nil),          // 10: cordon.v1.Endpoint
-	(*TlsIdentity)(nil),       // 11: cordon.v1.TlsIdentity
-	(*CollectionSecret)(nil),  // 12: cordon.v1.CollectionSecret
-	(*KeyShare)(nil),          // 13: cordon.v1.KeyShare
-	(*NodeConfig)(nil),        // 14: cordon.v1.NodeConfig
-	(*ReshareState)(nil),      // 15: cordon.v1.ReshareState
-	(*NodeUpdate)(nil),        // 16: cordon.v1.NodeUpdate
-	(*MachineWiring)(nil),     // 17: cordon.v1.MachineWiring
-	(*PlannedInterface)(nil),  // 18: cordon.v1.PlannedInterface
-	(*ForbiddenEndpoint)(nil), // 19: cordon.v1.ForbiddenEndpoint
-	(*Credential)(nil),        // 20: cordon.v1.Credential
-	(*SignedCredential)(nil),  // 21: cordon.v1.SignedCredential
-	(*ClientProfile)(nil),     // 22: cordon.v1.ClientProfile
+	(*Parameters)(nil),            // 0: cordon.v1.Parameters
+	(*Company)(nil),               // 1: cordon.v1.Company
+	(*CertificateGeneration)(nil), // 2: cordon.v1.CertificateGeneration
+	(*RetiredKey)(nil),            // 3: cordon.v1.RetiredKey
+	(*ClusterKeys)(nil),           // 4: cordon.v1.ClusterKeys
+	(*Descriptor)(nil),            // 5: cordon.v1.Descriptor
+	(*Seat)(nil),                  // 6: cordon.v1.Seat
+	(*SignedDescriptor)(nil),      // 7: cordon.v1.SignedDescriptor
+	(*Change)(nil),                // 8: cordon.v1.Change
+	(*ChangeApproval)(nil),        // 9: cordon.v1.ChangeApproval
+	(*Directory)(nil),             // 10: cordon.v1.Directory
+	(*Endpoint)(nil),              // 11: cordon.v1.Endpoint
+	(*TlsIdentity)(nil),           // 12: cordon.v1.TlsIdentity
+	(*CollectionSecret)(nil),      // 13: cordon.v1.CollectionSecret
+	(*KeyShare)(nil),              // 14: cordon.v1.KeyShare
+	(*NodeConfig)(nil),            // 15: cordon.v1.NodeConfig
+	(*ReshareState)(nil),          // 16: cordon.v1.ReshareState
+	(*NodeUpdate)(nil),            // 17: cordon.v1.NodeUpdate
+	(*MachineWiring)(nil),         // 18: cordon.v1.MachineWiring
+	(*PlannedInterface)(nil),      // 19: cordon.v1.PlannedInterface
+	(*ForbiddenEndpoint)(nil),     // 20: cordon.v1.ForbiddenEndpoint
+	(*Credential)(nil),            // 21: cordon.v1.Credential
+	(*SignedCredential)(nil),      // 22: cordon.v1.SignedCredential
+	(*ClientProfile)(nil),         // 23: cordon.v1.ClientProfile
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
-	3,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
-	2,  // 1: cordon.v1.Company.retired_keys:type_name -> cordon.v1.RetiredKey
-	5,  // 2: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
-	5,  // 3: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
-	0,  // 4: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
-	1,  // 5: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
-	6,  // 6: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
-	8,  // 7: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
-	13, // 8: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
-	9,  // 9: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	11, // 10: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	10, // 11: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	12, // 12: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	15, // 13: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	17, // 14: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	12, // 15: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	14, // 16: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	18, // 17: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	10, // 18: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	19, // 19: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	9,  // 20: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	11, // 21: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	10, // 22: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	21, // 23: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	7,  // 24: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
+	3,  // 1: cordon.v1.Company.retired_keys:type_name -> cordon.v1.RetiredKey
+	2,  // 2: cordon.v1.Company.certificate_generations:type_name -> cordon.v1.CertificateGeneration
+	6,  // 3: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
+	6,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
+	0,  // 5: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
+	1,  // 6: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
+	7,  // 7: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
+	9,  // 8: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
+	14, // 9: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	10, // 10: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	12, // 11: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	11, // 12: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	13, // 13: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	16, // 14: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	18, // 15: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	13, // 16: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	15, // 17: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	19, // 18: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	11, // 19: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	20, // 20: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	10, // 21: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	12, // 22: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	11, // 23: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	22, // 24: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	8,  // 25: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -2144,7 +2235,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

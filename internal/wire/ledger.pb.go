@@ -1099,8 +1099,10 @@ type Release struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// From an executor, the ClusterKeys.share_generation of its share.
 	ShareGeneration uint32 `protobuf:"varint,4,opt,name=share_generation,json=shareGeneration,proto3" json:"share_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From an executor that has confirmed a resharing and not switched yet, its share of the next generation.
+	NextSignature []byte `protobuf:"bytes,5,opt,name=next_signature,json=nextSignature,proto3" json:"next_signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
@@ -1159,6 +1161,13 @@ func (x *Release) GetShareGeneration() uint32 {
 		return x.ShareGeneration
 	}
 	return 0
+}
+
+func (x *Release) GetNextSignature() []byte {
+	if x != nil {
+		return x.NextSignature
+	}
+	return nil
 }
 
 // Bundle is one block's replies from one cluster, in position order.
@@ -1441,12 +1450,13 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\v \x01(\rR\n" +
 	"generation\x12\x1b\n" +
-	"\tkey_epoch\x18\f \x01(\rR\bkeyEpoch\"\x84\x01\n" +
+	"\tkey_epoch\x18\f \x01(\rR\bkeyEpoch\"\xab\x01\n" +
 	"\aRelease\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12)\n" +
-	"\x10share_generation\x18\x04 \x01(\rR\x0fshareGeneration\"H\n" +
+	"\x10share_generation\x18\x04 \x01(\rR\x0fshareGeneration\x12%\n" +
+	"\x0enext_signature\x18\x05 \x01(\fR\rnextSignature\"H\n" +
 	"\x06Bundle\x12>\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x1c.cordon.v1.SubmissionRepliesR\vsubmissions\"R\n" +
 	"\x11SubmissionReplies\x12#\n" +

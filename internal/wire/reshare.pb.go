@@ -104,8 +104,10 @@ type ReshareRequest struct {
 	Keys *ClusterKeys `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
 	// By executor index, the Ed25519 key of a replacement. Empty for a survivor.
 	ReplacementKeys [][]byte `protobuf:"bytes,5,rep,name=replacement_keys,json=replacementKeys,proto3" json:"replacement_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Counts the company's requests. Each one abandons those before it.
+	Serial        uint32 `protobuf:"varint,6,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReshareRequest) Reset() {
@@ -171,6 +173,13 @@ func (x *ReshareRequest) GetReplacementKeys() [][]byte {
 		return x.ReplacementKeys
 	}
 	return nil
+}
+
+func (x *ReshareRequest) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
 }
 
 // ReshareEntry is what one executor has contributed. A survivor signs its key
@@ -443,13 +452,14 @@ const file_cordon_v1_reshare_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x121\n" +
-	"\aentries\x18\x04 \x03(\v2\x17.cordon.v1.ReshareEntryR\aentries\"\xb3\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x17.cordon.v1.ReshareEntryR\aentries\"\xcb\x01\n" +
 	"\x0eReshareRequest\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12*\n" +
 	"\x04keys\x18\x04 \x01(\v2\x16.cordon.v1.ClusterKeysR\x04keys\x12)\n" +
-	"\x10replacement_keys\x18\x05 \x03(\fR\x0freplacementKeys\"\xda\x01\n" +
+	"\x10replacement_keys\x18\x05 \x03(\fR\x0freplacementKeys\x12\x16\n" +
+	"\x06serial\x18\x06 \x01(\rR\x06serial\"\xda\x01\n" +
 	"\fReshareEntry\x12%\n" +
 	"\x0eencryption_key\x18\x01 \x01(\fR\rencryptionKey\x128\n" +
 	"\x18encryption_key_signature\x18\x02 \x01(\fR\x16encryptionKeySignature\x12\x18\n" +

@@ -215,7 +215,7 @@ var mutations = []mutation{
 	{"Offer: no seat while recovering", "internal/orderer/approval_offer.go", "|| !isRecovering", "|| !isRecovering || true"},
 	{"Offer: no abandoned rotation", "internal/orderer/approval_offer.go", "&& !isAbandoned", "&& (!isAbandoned || true)"},
 	disable("Update: an orderer skips no new collection", "internal/deploy/update/merge.go", "earlier.FindCollection(collection.ID) == nil"),
-	{"Reshare: a confirmed share survives", "internal/deploy/reshare/executor.go", "NextShare: state.GetNextShare(),", ""},
+	disable("Reshare: a confirmed share survives", "internal/deploy/reshare/executor.go", "t.Request.Serial <= state.RequestSerial"),
 
 	// Membership.
 	disable("Transport: sends only to members", "internal/transport/send.go", "!isPermitted(collection, peer)"),

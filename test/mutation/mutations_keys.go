@@ -30,7 +30,7 @@ func init() {
 		{"Keys: a polynomial per company", "internal/keyring/deal.go", "executor.Cluster().Company", "0"},
 		disable("Keys: executors get shares", "internal/deploy/provision/node_config.go", "findKeyFormat(collection, secret.KeyEpoch) != ledger.Format1"),
 		{"Keys: resharing erases the old shares", reshare + "executor.go", "switchCollectionKeys(nodeConfig)", ""},
-		{"Keys: confirmed shares survive", reshare + "executor.go", "NextCollectionSecrets: state.GetNextCollectionSecrets(),", ""},
+		disable("Keys: confirmed shares survive", reshare+"executor.go", "!bytes.Equal(share, confirmed)"),
 		disable("Keys: one confirmation per release share", reshare+"executor.go", "!areSecretsEqual(secrets, *destination)"),
 		{"Keys: confirmations cover the dealings", reshare + "transcript.go", "append(content, digest[:]...)", "append(content, digest[:0]...)"},
 		disable("Keys: stored encapsulations serve their key epoch", "internal/executor/release/encapsulations.go", "record.ParsedHeader.KeyEpoch != keyEpoch"),

@@ -63,7 +63,7 @@ func (c *consortium) installExpiredCertificate(node local.Node) {
 	nodeConfig, err := config.ReadNodeConfig(node.GetConfigPath())
 	require.NoError(c.t, err)
 	authority.Lifetime = time.Hour
-	nodeConfig.Tls, err = authority.IssueNode(rand.Reader, node.ID, time.Now().Add(-2*time.Hour))
+	nodeConfig.Tls, err = authority.IssueNode(rand.Reader, node.ID, 0, time.Now().Add(-2*time.Hour))
 	require.NoError(c.t, err)
 	require.NoError(c.t, config.SaveNodeConfig(node.GetConfigPath(), nodeConfig))
 }

@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/datadir"
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -128,7 +129,7 @@ func (d *Directory) rebuildConfig(member *provision.Member, plan *wiring.Plan, p
 		return nil, fmt.Errorf("%s is of an executor whose replacement is not finished", path)
 	}
 	nodeConfig.Revision, nodeConfig.Reshare = earlier.Revision, earlier.Reshare
-	return []*wire.NodeConfig{nodeConfig}, nil
+	return []*wire.NodeConfig{nodeConfig}, reshare.SwitchShare(nodeConfig)
 }
 
 // eraseKeys erases the keys of configs and, with the last executor's, the collection secrets.

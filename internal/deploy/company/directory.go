@@ -55,6 +55,8 @@ type state struct {
 	Revision uint64 `json:"revision"`
 	// ReshareRequest is the encoded wire.ReshareRequest of the resharing in progress, if any.
 	ReshareRequest []byte `json:"reshare_request,omitempty"`
+	// ReshareSerial is that of the last request, and the certificate generation of that request's replacements.
+	ReshareSerial uint32 `json:"reshare_serial,omitempty"`
 }
 
 // collectionState is the progress of the agreement on one collection.

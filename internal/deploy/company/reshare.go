@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -41,7 +42,11 @@ func (d *Directory) ReplaceExecutors(options BundleOptions) error {
 	if err != nil {
 		return err
 	}
-	transcript, err := reshare.Start(d.env.Random, member.Directory, authority, d.state.Revision, configs)
+	d.state.ReshareSerial++
+	if err := d.issueReshareCertificates(configs); err != nil {
+		return err
+	}
+	transcript, err := reshare.Start(d.env.Random, member.Directory, authority, d.state.Revision, d.state.ReshareSerial, configs)
 	if err != nil {
 		return err
 	}
@@ -104,8 +109,8 @@ func (d *Directory) joinForReshare() (*provision.Member, error) {
 }
 
 // FinishReshare adopts the share keys of a complete transcript, and writes to outputDirectory the updates
-// with which the cluster's last row of filters accepts both generations. The next ordinary update switches
-// the executors and then makes the filters refuse the old generation.
+// with which the cluster's last row of filters accepts both generations, and every peer of a replaced executor refuses
+// its certificate. The next ordinary update switches the executors and then makes the filters refuse the old generation.
 func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error {
 	member, err := d.joinForReshare()
 	if err != nil {
@@ -115,24 +120,67 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 	if err != nil {
 		return err
 	}
-	// member shares these keys with the manifest.
-	keys := d.state.Manifest.Company.Clusters[transcript.Cluster.Shard]
-	keys.PreviousShareKeys, keys.ShareKeys, keys.ShareGeneration = keys.ShareKeys, transcript.NextKeys.ShareKeys, transcript.NextKeys.ShareGeneration
+	var replaced []ledger.NodeID
+	for index, key := range transcript.Request.ReplacementKeys {
+		if node := transcript.Cluster.Executor(index); len(key) > 0 {
+			replaced, err = append(replaced, node), errors.Join(err, d.retireCertificates(node, transcript.Request.Serial))
+		}
+	}
+	if err := errors.Join(err, d.saveTranscript(transcript)); err != nil {
+		return err
+	}
+	executors := slices.DeleteFunc(member.Parameters.ListCompanyNodes(member.GetID()), func(node ledger.NodeID) bool {
+		return node.Role() != ledger.RoleExecutor || slices.Contains(replaced, node)
+	})
 	d.state.Revision++
 	d.state.ReshareRequest = nil
 	return d.commitOutput(outputDirectory, func(stagingDirectory string) error {
-		for _, node := range member.Parameters.ListOuterNeighbors(transcript.Cluster.Executor(0)) {
-			update, err := d.buildUpdate(member, nil, node)
-			if err == nil {
-				err = config.SaveNodeUpdate(filepath.Join(stagingDirectory, node.FormatName(d.getName())), update)
-			}
-			if err != nil {
-				return err
-			}
+		// The executors' updates lack the new share keys, so that no survivor switches before the filters have those.
+		if err := d.writeReshareUpdates(stagingDirectory, member, executors); err != nil {
+			return err
 		}
+		// member shares these keys with the manifest.
+		keys := d.state.Manifest.Company.Clusters[transcript.Cluster.Shard]
+		keys.PreviousShareKeys, keys.ShareKeys, keys.ShareGeneration = keys.ShareKeys, transcript.NextKeys.ShareKeys, transcript.NextKeys.ShareGeneration
+		err := d.writeReshareUpdates(stagingDirectory, member, member.Parameters.ListOuterNeighbors(replaced[0]))
 		keys.PreviousShareKeys = nil
-		return d.signManifest()
+		return errors.Join(err, d.signManifest())
 	})
+}
+
+// writeReshareUpdates writes updates without a TLS identity, since a survivor needs its own to recover its new share.
+func (d *Directory) writeReshareUpdates(parentDirectory string, member *provision.Member, nodes []ledger.NodeID) error {
+	for _, node := range nodes {
+		update, err := d.buildUpdate(member, nil, node)
+		if err != nil {
+			return err
+		}
+		update.Config.Tls = nil
+		if err := config.SaveNodeUpdate(filepath.Join(parentDirectory, node.FormatName(d.getName())), update); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Directory) getTranscriptPath(shard int, generation uint32) string {
+	return filepath.Join(d.path, fmt.Sprintf("reshare-%d-%d.json", shard, generation))
+}
+
+func (d *Directory) saveTranscript(transcript *reshare.Transcript) error {
+	path := d.getTranscriptPath(transcript.Cluster.Shard, transcript.NextKeys.ShareGeneration)
+	return config.SaveReshareTranscript(path, transcript.Encoded)
+}
+
+// encodeLastTranscript returns the transcript that led to the current share keys of shard, or nil if the directory has none.
+func (d *Directory) encodeLastTranscript(shard int) ([]byte, error) {
+	transcript, err := config.LoadReshareTranscript(d.getTranscriptPath(shard, d.company.Manifest.Clusters[shard].ShareGeneration))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return wire.Encode(transcript), nil
 }
 
 func (d *Directory) loadCompleteTranscript(member *provision.Member, path string) (*reshare.Transcript, error) {

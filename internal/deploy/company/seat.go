@@ -58,9 +58,9 @@ func (d *Directory) checkOfferedSeat(seat *wire.Seat) error {
 }
 
 // ReplaceNode writes a bundle with new keys and no data for the orderer or filter in options.NodeNames. As in
-// ReplaceExecutors, options.ReusedConfigPath may name it instead. For an orderer it also writes the other nodes'
-// updates, which retire the old key, and reports that they must be applied before the new machine starts.
-func (d *Directory) ReplaceNode(options BundleOptions) (hasUpdates bool, err error) {
+// ReplaceExecutors, options.ReusedConfigPath may name it instead. It also writes the other nodes' updates, which retire
+// the old keys, and reports whether they must be applied before the new machine starts.
+func (d *Directory) ReplaceNode(options BundleOptions) (needsUpdatesFirst bool, err error) {
 	member, err := d.joinForReshare()
 	if err != nil {
 		return false, err
@@ -76,17 +76,21 @@ func (d *Directory) ReplaceNode(options BundleOptions) (hasUpdates bool, err err
 		}
 		return config.SaveNodeConfig(filepath.Join(stagingDirectory, node.FormatName(d.getName()), provision.ConfigName), nodeConfig)
 	}
-	switch node.Role() {
-	case ledger.RoleFilter:
-		return false, d.commitOutput(options.OutputDirectory, writeBundle)
-	case ledger.RoleExecutor:
+	if node.Role() == ledger.RoleExecutor {
 		return false, errors.New("an executor's share must be reshared; run \"cordon company replace-executor\"")
 	}
-	if member, err = d.replaceOrdererKey(member, nodeConfig); err != nil {
+	generation := ledger.FindCertificateGeneration(member.Manifest.CertificateGenerations, node) + 1
+	if err := errors.Join(d.issueCertificate(nodeConfig, generation), d.retireCertificates(node, generation)); err != nil {
 		return false, err
 	}
+	isOrderer := node.Role() == ledger.RoleOrderer
+	if isOrderer {
+		if member, err = d.replaceOrdererKey(member, nodeConfig); err != nil {
+			return false, err
+		}
+	}
 	_, err = d.WriteUpdates(UpdateOptions{Inventory: options.Inventory, OutputDirectory: options.OutputDirectory, replaced: node, writeBundle: writeBundle})
-	return true, err
+	return isOrderer, err
 }
 
 // buildReplacement returns a nil plan if options reuse an earlier configuration's addresses.

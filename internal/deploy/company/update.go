@@ -107,6 +107,9 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 		err = plan.ConfigureNode(nodeConfig)
 	}
 	update := &wire.NodeUpdate{Config: nodeConfig}
+	if err == nil && node.Role() == ledger.RoleExecutor {
+		update.ReshareTranscript, err = d.encodeLastTranscript(node.Cluster().Shard)
+	}
 	for _, collection := range member.Directory.Collections {
 		if member.GetAgreement(collection.ID).Secret != nil {
 			update.NewCollections = append(update.NewCollections, uint64(collection.ID))

@@ -27,7 +27,8 @@ func (m *Member) BuildNodeConfig(env Environment, node ledger.NodeID, getAddress
 	if node.Cluster().Company != m.GetID() || !m.Parameters.IsNode(node) {
 		return nil, fmt.Errorf("%s is not a node of company %q", node, m.Manifest.Name)
 	}
-	identity, err := m.TLSAuthority.IssueNode(env.Random, node, env.Now)
+	generation := ledger.FindCertificateGeneration(m.Manifest.CertificateGenerations, node)
+	identity, err := m.TLSAuthority.IssueNode(env.Random, node, generation, env.Now)
 	if err != nil {
 		return nil, err
 	}

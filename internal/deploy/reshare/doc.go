@@ -10,5 +10,6 @@
 //   - A dealer encrypts only to keys that the old shares or the company's request authenticate.
 //   - A transcript is complete only if every executor has stored a new share that matches one
 //     list of share keys. No old share is erased before that.
+//   - Only a later request replaces a confirmed share.
 //   - The old shares and the decryption key are erased together, by SwitchShare.
 package reshare

@@ -2,6 +2,7 @@ package reshare
 
 import (
 	"bytes"
+	"crypto/sha3"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +33,9 @@ func (t *Transcript) Advance(random io.Reader, nodeConfig *wire.NodeConfig) erro
 	if nodeConfig.Revision != t.Request.Revision {
 		return fmt.Errorf("the transcript is for revision %d, but this node is at revision %d; update the nodes, and start the replacement again", t.Request.Revision, nodeConfig.Revision)
 	}
+	if state := nodeConfig.Reshare; len(state.GetRequestDigest()) > 0 && !t.isRequestOf(state) && t.Request.Serial <= state.RequestSerial {
+		return errors.New("the transcript was abandoned: this executor has taken part in a later replacement")
+	}
 	p := &participant{Transcript: t, random: random, config: nodeConfig, index: node.Index()}
 	if err := p.loadSigner(); err != nil {
 		return err
@@ -41,6 +45,8 @@ func (t *Transcript) Advance(random io.Reader, nodeConfig *wire.NodeConfig) erro
 		return err
 	}
 	if t.NextKeys == nil && slices.Contains(t.ListAwaited(), p.index) {
+		// An earlier copy of the transcript gets the same dealing again, and so leads to the same shares.
+		p.random = p.deriveRandom(dealingDomain, nodeConfig.Reshare.DecryptionSecret)
 		if err := p.dealShare(); err != nil {
 			return err
 		}
@@ -49,6 +55,17 @@ func (t *Transcript) Advance(random io.Reader, nodeConfig *wire.NodeConfig) erro
 		return nil
 	}
 	return p.confirmShare(key)
+}
+
+func (t *Transcript) isRequestOf(state *wire.ReshareState) bool {
+	return bytes.Equal(state.GetRequestDigest(), t.requestDigest[:])
+}
+
+// deriveRandom returns a pseudorandom stream that depends on secret, domain, the request and the executor.
+func (p *participant) deriveRandom(domain string, secret []byte) io.Reader {
+	stream := sha3.NewSHAKE256()
+	_, _ = stream.Write(p.frameMessage(domain, p.index, secret)) // It never fails.
+	return stream
 }
 
 func (p *participant) loadSigner() (err error) {
@@ -61,7 +78,7 @@ func (p *participant) loadSigner() (err error) {
 		return err
 	}
 	if !isShareOf(p.config.ReleaseShare, p.Request.Keys, p.index) {
-		return fmt.Errorf("this executor does not have its share of generation %d", p.Request.Keys.ShareGeneration)
+		return fmt.Errorf("this executor does not have its share of generation %d; apply the last update to it", p.Request.Keys.ShareGeneration)
 	}
 	p.signer, err = p.directory.Suite.NewShareSigner(p.config.ReleaseShare)
 	return err
@@ -72,17 +89,21 @@ func isShareOf(share []byte, keys *wire.ClusterKeys, index int) bool {
 	return err == nil && index < len(keys.GetShareKeys()) && bytes.Equal(shareKey, keys.ShareKeys[index])
 }
 
-// publishEncryptionKey generates one key per request, and so discards that of any other. A confirmed share
-// stays until the next confirmation, since the other request may be the current one and this an abandoned one.
+// publishEncryptionKey generates one key per request, and discards the state of an abandoned request. A survivor derives
+// its key from its share and its TLS key, which every update replaces, so that RecoverShare needs only its last backup.
 func (p *participant) publishEncryptionKey() (*seal.CollectionKey, error) {
-	if state := p.config.Reshare; !bytes.Equal(state.GetRequestDigest(), p.requestDigest[:]) {
-		secret, err := seal.GenerateCollectionSecret(p.random)
+	if state := p.config.Reshare; !p.isRequestOf(state) {
+		random := p.random
+		if !p.isReplaced(p.index) {
+			random = p.deriveRandom(encryptionKeyDomain, slices.Concat(p.config.ReleaseShare, p.config.Tls.GetPrivateKey()))
+		}
+		secret, err := seal.GenerateCollectionSecret(random)
 		if err != nil {
 			return nil, err
 		}
 		p.config.Reshare = &wire.ReshareState{
-			RequestDigest: p.requestDigest[:], ReplacementSeed: state.GetReplacementSeed(), DecryptionSecret: secret,
-			NextShare: state.GetNextShare(), NextCollectionSecrets: state.GetNextCollectionSecrets(),
+			RequestDigest: p.requestDigest[:], RequestSerial: p.Request.Serial,
+			ReplacementSeed: state.GetReplacementSeed(), DecryptionSecret: secret,
 		}
 	}
 	key, err := seal.NewCollectionKey(p.config.Reshare.DecryptionSecret)
@@ -156,6 +177,9 @@ func (p *participant) confirmShare(key *seal.CollectionKey) error {
 	if err != nil {
 		return err
 	}
+	if confirmed := p.config.Reshare.NextShare; len(confirmed) > 0 && !bytes.Equal(share, confirmed) {
+		return errors.New("this executor has confirmed other dealings; use the latest copy of the transcript, or start a new replacement")
+	}
 	// A replacement has no old shares, so it uses the new ones at once.
 	destination := &p.config.Reshare.NextCollectionSecrets
 	if p.isReplaced(p.index) {
@@ -185,6 +209,26 @@ func (p *participant) openPayload(key *seal.CollectionKey, dealing crypto.Dealin
 		return nil, fmt.Errorf("sub-share %d does not decrypt", p.index)
 	}
 	return payload, dealing.CheckSubShare(p.index, payload.SubShare)
+}
+
+// RecoverShare gives a survivor the new shares of t, a transcript that the company has finished, if nodeConfig was
+// restored from a backup that predates its confirmation. Any other configuration stays unchanged.
+func (t *Transcript) RecoverShare(nodeConfig *wire.NodeConfig) error {
+	p := &participant{Transcript: t, config: nodeConfig, index: ledger.NodeID(nodeConfig.Node).Index()}
+	if t.NextKeys == nil || !isShareOf(nodeConfig.ReleaseShare, t.Request.Keys, p.index) || t.isReplaced(p.index) ||
+		isShareOf(nodeConfig.Reshare.GetNextShare(), t.NextKeys, p.index) {
+		return nil
+	}
+	nodeConfig.Reshare = nil
+	if err := p.loadSigner(); err != nil {
+		return err
+	}
+	key, err := p.publishEncryptionKey()
+	if err != nil {
+		return fmt.Errorf("this executor has no share of generation %d; restore its configuration of revision %d, or replace it",
+			t.NextKeys.ShareGeneration, t.Request.Revision)
+	}
+	return p.confirmShare(key)
 }
 
 // SwitchShare makes an executor's shares those of the directory in nodeConfig, which an update has just

@@ -43,7 +43,7 @@ func startCeremony(t *testing.T, executorFaults int, replacedIndexes ...int) *ce
 			}
 		}
 	}
-	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, replacements))
+	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, 1, replacements))
 	return c
 }
 
@@ -124,16 +124,36 @@ func TestCeremonyReplacesEveryShare(t *testing.T) {
 // An operator who has started over may still carry the first transcript to the survivors.
 func TestAbandonedTranscriptErasesNoConfirmedShare(t *testing.T) {
 	c := startCeremony(t, 1, 2)
+	c.advance(2)
 	abandoned := c.encoded
-	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, c.configs[2:]))
+	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, 2, c.configs[2:]))
 	c.advance(2, 0, 1, 0, 1, 2)
 	nextKeys := c.verify().NextKeys
 	c.encoded = abandoned
-	c.advance(0, 1)
+	for _, index := range []int{0, 1, 0, 1} {
+		if err := c.verify().Advance(rand.Reader, c.configs[index]); err == nil {
+			t.Errorf("executor %d takes a step in the abandoned transcript", index)
+		}
+	}
 	for index, survivor := range c.configs[:2] {
 		ledger.FindEncodedClusterKeys(survivor.Directory, testCluster).ShareKeys = nextKeys.ShareKeys
 		require.NoError(t, SwitchShare(survivor))
 		c.requireNewKeyShares(index)
+	}
+}
+
+func TestEarlierCopyOfTranscriptErasesNoConfirmedShare(t *testing.T) {
+	c := startCeremony(t, 1, 2)
+	c.advance(0, 1, 2)
+	earlierCopy := proto.CloneOf(c.encoded)
+	c.advance(0, 1, 2, 0)
+	confirmed := []*wire.NodeConfig{proto.CloneOf(c.configs[0]), proto.CloneOf(c.configs[1]), proto.CloneOf(c.configs[2])}
+	c.encoded = earlierCopy
+	c.advance(0, 1, 2, 0)
+	for index, expected := range confirmed {
+		if !proto.Equal(c.configs[index], expected) {
+			t.Errorf("the earlier copy changed the shares of executor %d", index)
+		}
 	}
 }
 
@@ -199,6 +219,9 @@ func TestAlteredTranscriptIsRefused(t *testing.T) {
 	// A dealer that deals again voids the confirmations of the earlier dealings.
 	c.encoded = proto.CloneOf(complete)
 	c.encoded.Entries[1].Dealing = nil
+	require.NoError(t, c.getParticipant(c.configs[1]).dealShare())
+	c.expectError(c.configs[0], "has confirmed other dealings")
+	c.configs[1].Reshare.NextShare = nil
 	if c.advance(1); !slices.Equal(c.verify().ListAwaited(), []int{0, 2}) {
 		t.Errorf("the transcript awaits %v, expected 0 and 2", c.verify().ListAwaited())
 	}
@@ -207,7 +230,7 @@ func TestAlteredTranscriptIsRefused(t *testing.T) {
 func TestStartRequiresEnoughSurvivorsOfOneCluster(t *testing.T) {
 	c := startCeremony(t, 1, 2)
 	for _, replacements := range [][]*wire.NodeConfig{nil, c.configs[:2], {{Node: uint32(testCluster.Orderer(0))}}} {
-		if _, err := Start(rand.Reader, c.directory, nil, 0, replacements); err == nil {
+		if _, err := Start(rand.Reader, c.directory, nil, 0, 1, replacements); err == nil {
 			t.Errorf("%d invalid replacements are accepted", len(replacements))
 		}
 	}

@@ -24,14 +24,17 @@ const (
 
 // Start returns a transcript that replaces the executors of the configurations in replacements, which
 // must be at most g of one cluster. It removes their secrets, and gives each revision and its replacement key.
-func Start(random io.Reader, directory *ledger.Directory, authority crypto.Signer, revision uint64, replacements []*wire.NodeConfig) (*wire.ReshareTranscript, error) {
+// serial must exceed that of the company's earlier requests.
+func Start(
+	random io.Reader, directory *ledger.Directory, authority crypto.Signer, revision uint64, serial uint32, replacements []*wire.NodeConfig,
+) (*wire.ReshareTranscript, error) {
 	if len(replacements) < 1 || len(replacements) > directory.ExecutorFaults {
 		return nil, fmt.Errorf("%d executors to replace, but a resharing needs %d survivors of %d", len(replacements), directory.ExecutorFaults+1, directory.ExecutorCount())
 	}
 	first := replacements[0]
 	cluster := ledger.NodeID(first.Node).Cluster()
 	request := &wire.ReshareRequest{
-		Company: uint32(cluster.Company), Shard: uint32(cluster.Shard), Revision: revision,
+		Company: uint32(cluster.Company), Shard: uint32(cluster.Shard), Revision: revision, Serial: serial,
 		Keys: ledger.FindEncodedClusterKeys(first.Directory, cluster), ReplacementKeys: make([][]byte, directory.ExecutorCount()),
 	}
 	for _, replacement := range replacements {
@@ -56,6 +59,7 @@ func Start(random io.Reader, directory *ledger.Directory, authority crypto.Signe
 
 // Transcript is a wire.ReshareTranscript whose request, encryption keys and commitments are verified.
 type Transcript struct {
+	Encoded *wire.ReshareTranscript
 	Request wire.ReshareRequest
 	Cluster ledger.ClusterID
 	// NextKeys is nil until g+1 survivors have dealt.
@@ -72,7 +76,7 @@ type Transcript struct {
 
 // Verify checks all that is public in encoded, which company must have started. The result aliases encoded.
 func Verify(directory *ledger.Directory, company ledger.CompanyID, encoded *wire.ReshareTranscript) (t *Transcript, err error) {
-	t = &Transcript{directory: directory, entries: encoded.Entries, requestDigest: ledger.ComputeHash(requestDomain, encoded.Request)}
+	t = &Transcript{Encoded: encoded, directory: directory, entries: encoded.Entries, requestDigest: ledger.ComputeHash(requestDomain, encoded.Request)}
 	issuer := directory.FindCompany(company)
 	if issuer == nil || !issuer.Authority.Verify(ledger.FrameMessage(requestDomain, encoded.Request), encoded.Signature) {
 		return nil, errors.New("the request was altered, or is from another company directory")

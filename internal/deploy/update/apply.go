@@ -39,7 +39,7 @@ func Apply(ctx context.Context, configPath, updateDirectory string) (Outcome, er
 	if err != nil {
 		return "", err
 	}
-	merged, err := mergeConfig(stored, update.Config)
+	merged, err := mergeConfig(stored, update)
 	if err != nil {
 		return "", fmt.Errorf("update %s: %w", updateDirectory, err)
 	}

@@ -83,6 +83,11 @@ func checkCompaniesKept(earlier, later []*wire.Company) error {
 		if !extendsOrdererKeys(held, updated) {
 			return fmt.Errorf("it lacks the replacement of an orderer of %q", held.Name)
 		}
+		for _, entry := range held.CertificateGenerations {
+			if node := ledger.NodeID(entry.Node); ledger.FindCertificateGeneration(updated.CertificateGenerations, node) < entry.Generation {
+				return fmt.Errorf("it lacks the replacement of %s", node.FormatName(held.Name))
+			}
+		}
 		for shard, keys := range held.Clusters {
 			if !extendsShareKeys(keys, updated.Clusters[shard]) {
 				return fmt.Errorf("it lacks share generation %d of shard %d of %q", keys.ShareGeneration, shard, held.Name)

@@ -2,6 +2,7 @@ package update
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -17,8 +18,9 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// mergeConfig returns current with the changes of a wire.NodeUpdate.
-func mergeConfig(current, changes *wire.NodeConfig) (*wire.NodeConfig, error) {
+// mergeConfig returns current with the changes of update.
+func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate) (*wire.NodeConfig, error) {
+	changes := update.Config
 	directory, err := ledger.NewDirectory(changes.GetDirectory(), crypto.NewSuite())
 	if err != nil {
 		return nil, err
@@ -36,7 +38,10 @@ func mergeConfig(current, changes *wire.NodeConfig) (*wire.NodeConfig, error) {
 		return nil, err
 	}
 	merged := proto.CloneOf(current)
-	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, changes.Tls
+	if err := recoverShare(merged, directory, update.ReshareTranscript); err != nil {
+		return nil, err
+	}
+	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, cmp.Or(changes.Tls, merged.Tls)
 	if err := mergeSecrets(merged, changes, directory); err != nil {
 		return nil, err
 	}

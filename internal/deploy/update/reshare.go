@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // AdvanceReshare adds the steps of the executor at configPath to the transcript at transcriptPath, and
@@ -48,6 +49,22 @@ func AdvanceReshare(ctx context.Context, configPath, transcriptPath string) (awa
 		err = reloadIfRunning(ctx, configPath)
 	}
 	return transcript.ListAwaitedNames(), err
+}
+
+// recoverShare applies NodeUpdate.ReshareTranscript, which may be empty, to nodeConfig.
+func recoverShare(nodeConfig *wire.NodeConfig, directory *ledger.Directory, content []byte) error {
+	if len(content) == 0 {
+		return nil
+	}
+	encoded := &wire.ReshareTranscript{}
+	if err := encoded.UnmarshalVT(content); err != nil {
+		return fmt.Errorf("decode its resharing transcript: %w", err)
+	}
+	transcript, err := reshare.Verify(directory, ledger.NodeID(nodeConfig.Node).Cluster().Company, encoded)
+	if err != nil {
+		return fmt.Errorf("verify its resharing transcript: %w", err)
+	}
+	return transcript.RecoverShare(nodeConfig)
 }
 
 func reloadIfRunning(ctx context.Context, configPath string) error {

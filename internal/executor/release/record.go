@@ -32,6 +32,8 @@ type Builder struct {
 	// Signer holds this executor's share of the cluster's key, whose generation is ShareGeneration.
 	Signer          crypto.Signer
 	ShareGeneration uint32
+	// NextSigner holds its share of the next generation during a resharing, and is otherwise nil.
+	NextSigner crypto.Signer
 }
 
 // Record is a block record in both of its forms.

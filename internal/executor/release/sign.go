@@ -50,5 +50,8 @@ func (b *Builder) signRelease(statement, body []byte) *wire.Message {
 		Signature:       b.Signer.Sign(ledger.FrameStatement(statement)),
 		ShareGeneration: b.ShareGeneration,
 	}
+	if b.NextSigner != nil {
+		release.NextSignature = b.NextSigner.Sign(ledger.FrameStatement(statement))
+	}
 	return &wire.Message{Collection: uint64(b.Collection.ID), Body: &wire.Message_Release{Release: release}}
 }

@@ -39,7 +39,7 @@ func (s *scenario) reshareKey(replacedIndex int) *resharing {
 	}
 	authority, err := member.Directory.Suite.NewSigner(member.AuthoritySeed)
 	s.requireNoError(err)
-	encoded, err := reshare.Start(random, member.Directory, authority, 0, r.confirmedConfigs[replacedIndex:replacedIndex+1])
+	encoded, err := reshare.Start(random, member.Directory, authority, 0, 1, r.confirmedConfigs[replacedIndex:replacedIndex+1])
 	s.requireNoError(err)
 	transcript, err := reshare.Verify(member.Directory, firstCluster.Company, encoded)
 	s.requireNoError(err)
@@ -135,6 +135,44 @@ func TestReshareKeepsReceiptsFlowingAndRetiresOldShares(t *testing.T) {
 				// The g executors that still have old shares of the collection key cannot decrypt until they are updated.
 				for _, n := range r.executors[1 : executorFaults+1] {
 					r.applyNextKeys(n, nil)
+				}
+			})
+		})
+	}
+}
+
+// Until the last update, the replacement has only a new share, and the survivors' directories only the old share keys.
+func TestReshareToleratesFaultBeforeLastUpdate(t *testing.T) {
+	require.SkipIfShort(t)
+	const replacedIndex = 1
+	for name, injectFault := range map[string]func(r *resharing){
+		"survivor crashes": func(r *resharing) { r.executors[0].Crash(sim.KillProcess) },
+		"survivor is restored and replacement crashes": func(r *resharing) {
+			r.loadConfig(r.executors[0], proto.CloneOf(r.oldConfigs[0]))
+			r.runFor(2 * time.Second)
+			r.executors[replacedIndex].Crash(sim.KillProcess)
+		},
+		"only a filter without the old share keys runs": func(r *resharing) {
+			r.applyNextKeys(r.lastRow[0], nil)
+			r.lastRow[1].Crash(sim.KillProcess)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, sim.NewTopology(1, 1, 1, 1, "a"), func(s *scenario) {
+				collection := s.FindCollection("a")
+				s.startNodes()
+				r := s.reshareKey(replacedIndex)
+				r.executors[replacedIndex].Crash(sim.LosePower)
+				s.passCheckpoints(collection, 2)
+				steps := r.listSteps(replacedIndex)
+				lastUpdateIndex := len(steps) - len(r.executors) - len(r.lastRow)
+				for index, step := range steps {
+					if index == lastUpdateIndex {
+						injectFault(r)
+						s.awaitReceipt(s.submitAdd(1, collection, 0))
+					}
+					step()
+					s.runFor(2 * time.Second)
 				}
 			})
 		})

@@ -1,0 +1,93 @@
+package company
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/update"
+	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/transport"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func (c ceremony) readConfig(node string) *wire.NodeConfig {
+	return require.Value(config.ReadNodeConfig(c.getConfigPath(node)))
+}
+
+// replaceMachine installs a replacement of node, and leaves the other nodes' updates in the directory "replacement".
+func (c ceremony) replaceMachine(node string, inventory *wiring.Inventory) {
+	isExecutor := ledger.NodeID(c.readConfig(node).Node).Role() == ledger.RoleExecutor
+	output := filepath.Join(c.root, "replacement")
+	options := BundleOptions{Inventory: inventory, NodeNames: []string{node}, OutputDirectory: output}
+	c.requireNoError(c.runStep("a", func(d *Directory) error {
+		if isExecutor {
+			options.OutputDirectory += "-bundle"
+			return d.ReplaceExecutors(options)
+		}
+		_, err := d.ReplaceNode(options)
+		return err
+	}))
+	c.requireNoError(os.Rename(filepath.Join(options.OutputDirectory, node, "config.json"), c.getConfigPath(node)))
+	if isExecutor {
+		transcriptPath := filepath.Join(options.OutputDirectory, TranscriptName)
+		for visit := range 7 {
+			require.Value(update.AdvanceReshare(c.Context(), c.getConfigPath(fmt.Sprint("a-s0-executor", visit%3)), transcriptPath))
+		}
+		c.requireNoError(c.runStep("a", func(d *Directory) error { return d.FinishReshare(transcriptPath, output) }))
+	}
+}
+
+func TestRestoredSurvivorRecoversItsNewShares(t *testing.T) {
+	const survivor = "a-s0-executor0"
+	for _, outputs := range [][]string{{"last"}, {"replacement", "last"}} {
+		c := startBundledCeremony(t)
+		backup := c.readConfig(survivor)
+		c.replaceMachine("a-s0-executor1", &wiring.Inventory{})
+		c.requireNoError(c.writeUpdates("last"))
+		c.replaceTree(filepath.Join(c.root, "control"), filepath.Join(c.root, "last"))
+		c.requireNoError(c.applyUpdate("control", survivor))
+		expected := c.readConfig(survivor)
+
+		c.requireNoError(config.RewriteNodeConfig(c.getConfigPath(survivor), backup))
+		for _, output := range outputs {
+			c.requireNoError(c.applyUpdate(output, survivor))
+		}
+		if !proto.Equal(c.readConfig(survivor), expected) {
+			t.Errorf("after the updates %q, the restored survivor differs from one that was not restored", outputs)
+		}
+	}
+}
+
+func TestReplacementRetiresCertificateInPeerConfiguration(t *testing.T) {
+	for node, peers := range map[string][]string{
+		"a-s0-executor1":    {"a-s0-executor0", "a-s0-row1-filter0"},
+		"a-s0-row1-filter0": {"a-s0-executor0", "a-s0-row0-filter0"},
+		"a-s0-orderer1":     {"a-s0-orderer0", "a-s0-row0-filter0"},
+	} {
+		c := startBundledCeremony(t)
+		retired := c.readConfig(node)
+		c.replaceMachine(node, &wiring.Inventory{})
+		identities := []*wire.TlsIdentity{c.readConfig(node).Tls}
+		c.requireNoError(c.writeUpdates("routine"))
+		c.requireNoError(c.applyUpdate("routine", node))
+		identities = append(identities, c.readConfig(node).Tls)
+		for _, peer := range peers {
+			for _, output := range []string{"replacement", "routine"} {
+				c.requireNoError(c.applyUpdate(output, peer))
+				directory := require.Value(ledger.NewDirectory(c.readConfig(peer).Directory, crypto.NewSuite()))
+				c.requireError(transport.CheckIdentity(directory, ledger.NodeID(retired.Node), retired.Tls), "is retired")
+				for _, identity := range identities {
+					c.requireNoError(transport.CheckIdentity(directory, ledger.NodeID(retired.Node), identity))
+				}
+			}
+		}
+	}
+}
