@@ -110,13 +110,21 @@ func TestOperationsReplaceOrdererAndFilter(t *testing.T) {
 	harness.RunCommand(t, "dev", "apply", "--dir", c.Directory, c.getPath("orderer"))
 	c.waitForEpoch("maker+supplier", 1, replaced)
 	c.waitForEpoch("maker", 1, replaced)
-	// The old machine still runs, and attests with its retired key.
-	harness.WaitUntil(t, func() error {
-		if !strings.Contains(c.ReadLog(peer), "invalid signature of "+replaced.ID.String()) {
-			return fmt.Errorf("%s has refused no signature of the old machine", peer.Name)
-		}
-		return nil
-	})
+	waitForRefusal := func(expected string) {
+		harness.WaitUntil(t, func() error {
+			if !strings.Contains(c.ReadLog(peer), expected) {
+				return fmt.Errorf("the log of %s lacks %q", peer.Name, expected)
+			}
+			return nil
+		})
+	}
+	// The old machine still runs. Given its successor's certificate, it connects and attests with its retired key.
+	waitForRefusal("certificate of " + replaced.Name + " is retired")
+	oldConfig.Tls = require.Value(config.ReadNodeConfig(c.getPath("orderer", replaced.Name, "config.json"))).Tls
+	c.KillNodes(replaced)
+	require.NoError(t, config.SaveNodeConfig(replaced.GetConfigPath(), oldConfig))
+	c.LaunchNodes(replaced)
+	waitForRefusal("invalid signature of " + replaced.ID.String())
 	c.installReplacement(replaced, c.getPath("orderer"))
 	c.runAs("maker", "company replace-node --reuse-addresses %s --output %s", filter.GetConfigPath(), c.getPath("filter"))
 	c.installReplacement(filter, c.getPath("filter"))

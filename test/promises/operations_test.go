@@ -216,6 +216,9 @@ func (in *injector) replaceNode(replaced local.Node, directory string) {
 	}
 	require.NoError(in.t, os.Rename(filepath.Join(output, replaced.Name, "config.json"), replaced.GetConfigPath()))
 	in.StartNodes(replaced)
+	if !isOrderer(replaced) {
+		harness.RunCommand(in.t, "dev", "apply", "--dir", in.Directory, output)
+	}
 	in.waitForChanges(replaced.Company)
 }
 
