@@ -22,10 +22,11 @@ func (d *Directory) retireCertificates(node ledger.NodeID, generation uint32) er
 }
 
 func setCertificateGeneration(manifest *wire.Company, node ledger.NodeID, generation uint32) {
-	others := slices.DeleteFunc(slices.Clone(manifest.CertificateGenerations), func(entry *wire.CertificateGeneration) bool {
+	entries := slices.DeleteFunc(slices.Clone(manifest.CertificateGenerations), func(entry *wire.CertificateGeneration) bool {
 		return ledger.NodeID(entry.Node) == node
 	})
-	manifest.CertificateGenerations = append(others, &wire.CertificateGeneration{Node: uint32(node), Generation: generation})
+	entries = append(entries, &wire.CertificateGeneration{Node: uint32(node), Generation: generation})
+	manifest.CertificateGenerations = entries
 }
 
 // issueReshareCertificates gives each of replacements a certificate of the request's generation, and a directory that
