@@ -27,13 +27,33 @@ func (next continuation) continueAfter(ctx context.Context, receipt *Receipt, er
 	return next(ctx, receipt)
 }
 
+// compileProposal accepts a source that only format 1 allows if isInstalled, since approving that is a withdrawal.
+func compileProposal(approved Contract, isInstalled func() bool) (*script.Program, error) {
+	if err := contract.CheckName(approved.Name); err != nil {
+		return nil, err
+	}
+	err := script.CheckSourceText(approved.Name, approved.Source)
+	if err == nil {
+		program, failure := contract.Compile(approved.Name, approved.Source, &script.Budget{Steps: script.MaxSteps})
+		if failure == nil {
+			return program, nil
+		}
+		err = failure
+	}
+	program, failure := contract.CompileInstalled(approved.Name, &wire.ContractVersion{}, approved.Source)
+	if failure == nil && isInstalled() {
+		return program, nil
+	}
+	return nil, err
+}
+
 // reviewedApproval approves only if nothing was written under the newly protected prefixes since the review.
 // A tentative approval makes the executors watch them, and the change feed covers the time before it.
 type reviewedApproval struct {
 	client   *Client
 	target   *collectionState
 	approved Contract
-	// needsReview is false if the source protects no prefix, or the collection has no other member.
+	// needsReview is false if the source protects no prefix, or if the collection is private and no position was given.
 	needsReview bool
 	// basePosition is wire.Approval.BasePosition.
 	basePosition uint64

@@ -31,3 +31,12 @@ func TestApprovalNamesThePositionAtWhichItBegan(t *testing.T) {
 		}
 	})
 }
+
+func TestSourceOfFormat1IsAcceptedOnlyIfInstalled(t *testing.T) {
+	approved := Contract{Name: "rules", Source: []byte("def f():\n \tpass")}
+	for _, isInstalled := range []bool{false, true} {
+		if _, err := compileProposal(approved, func() bool { return isInstalled }); (err == nil) != isInstalled {
+			t.Errorf("with isInstalled=%t, got the error %v", isInstalled, err)
+		}
+	}
+}

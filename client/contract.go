@@ -138,15 +138,15 @@ func (c *Client) ApproveContract(ctx context.Context, collection string, approve
 	if err != nil {
 		return nil, &NotSentError{Cause: err}
 	}
-	if err := cmp.Or(contract.CheckName(approved.Name), script.CheckSourceText(approved.Name, approved.Source)); err != nil {
+	program, err := compileProposal(approved, func() bool {
+		installed, err := c.GetContract(ctx, collection, approved.Name)
+		return err == nil && bytes.Equal(installed.Source, approved.Source)
+	})
+	if err != nil {
 		return nil, &NotSentError{Cause: fmt.Errorf("%w: %w", ErrInvalid, err)}
 	}
-	program, failure := contract.Compile(approved.Name, approved.Source, &script.Budget{Steps: script.MaxSteps})
-	if failure != nil {
-		return nil, &NotSentError{Cause: fmt.Errorf("%w: %w", ErrInvalid, failure)}
-	}
 	approved.Source = bytes.Clone(approved.Source) // Resolve may use it after this call has returned.
-	needsReview := len(program.ProtectedPrefixes) > 0 && len(target.Committee) > 1
+	needsReview := len(program.ProtectedPrefixes) > 0 && (len(target.Committee) > 1 || approved.ReviewedPosition != nil)
 	receipt, err := reviewedApproval{client: c, target: target, approved: approved, needsReview: needsReview}.submitApproval(ctx)
 	if err != nil {
 		return nil, err

@@ -45,7 +45,13 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	r, name, source := env.Registry, strings.Clone(t.Approval.Contract), t.Approval.Source
 	env.UsedSteps = 0
 	budget := env.getBudget()
-	budget.UsesFormat1Dialect = env.IsFormat1
+	// An approval of the installed source only withdraws, so that source need not meet later rules.
+	digest := sha256.Sum256(source)
+	hasFormat1Rules := env.IsFormat1 || slices.ContainsFunc(r.manifest.Contracts, func(entry *wire.ContractEntry) bool {
+		version := GetInstalledVersion(entry)
+		return entry.Name == name && bytes.Equal(version.GetSourceDigest(), digest[:]) && !version.HasFormat2Dialect
+	})
+	budget.UsesFormat1Dialect, budget.AllowsLossyJSON = hasFormat1Rules, hasFormat1Rules
 	budget.Consume(ApprovalSteps + len(r.encodedManifest)/8)
 	program, failure := Compile(name, source, &budget)
 	if env.setBudget(budget); failure != nil {
@@ -54,7 +60,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	refuse := func(format string, arguments ...any) Effect {
 		return Effect{Result: buildRefusal(wire.Reason_REASON_CONTRACT_INVALID, fmt.Sprintf(format, arguments...))}
 	}
-	if err := script.CheckSourceText(name+".star", source); err != nil && !env.IsFormat1 {
+	if err := script.CheckSourceText(name+".star", source); err != nil && !hasFormat1Rules {
 		return refuse("%v", err)
 	}
 	for _, prefix := range program.ProtectedPrefixes {
@@ -68,7 +74,6 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	if !found {
 		contracts = slices.Insert(contracts, index, &wire.ContractEntry{Name: name})
 	}
-	digest := sha256.Sum256(source)
 	base := &wire.ApprovalBase{Company: env.Caller.Company, Contract: name}
 	base.Position = min(cmp.Or(t.Approval.BasePosition, env.Position), env.Position)
 	if !env.IsFormat1 && r.isSuperseded(contracts[index], base) {
@@ -77,7 +82,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	approval := &wire.PendingApproval{Company: env.Caller.Company, SourceDigest: digest[:]}
 	if !env.IsFormat1 {
 		approval.Position, approval.AddedPrefixes = env.Position, r.listAddedPrefixes(name, program)
-		approval.Tentative = t.Approval.Tentative && len(approval.AddedPrefixes) > 0 && len(r.collection.Committee) > 1
+		approval.Tentative = t.Approval.Tentative && len(approval.AddedPrefixes) > 0
 	}
 	entry := addApproval(contracts[index], approval)
 	if !env.IsFormat1 {

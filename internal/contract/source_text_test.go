@@ -41,3 +41,16 @@ func TestUnambiguousSourceIsAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestWithdrawalAcceptsAnInstalledSourceOfFormat1(t *testing.T) {
+	for _, source := range []string{"def f():\n \tpass", "x = list(None)"} {
+		c := newTestChain()
+		c.env.IsFormat1 = true
+		c.install("c", source)
+		c.env.IsFormat1 = false
+		c.approve(1, "c", "#")
+		if requireApplied(t, c.approve(1, "c", source)); len(c.env.Registry.manifest.Contracts[0].Approvals) != 0 {
+			t.Errorf("approving the installed source %q withdraws nothing", source)
+		}
+	}
+}

@@ -124,7 +124,7 @@ type Approval struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Contract string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
 	Source   []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	// Since format 2. If other members must approve and the source protects new prefixes, the approval does
+	// Since format 2. If the source protects new prefixes, the approval does
 	// not count yet. It only makes the executors watch those prefixes.
 	Tentative bool `protobuf:"varint,3,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	// Since format 2. The approval is refused unless the company has a pending one of the same source from

@@ -32,4 +32,14 @@ func (c consortium) testReviewedApproval(t *testing.T) {
 	writeCredit()
 	requireEqual(t, fmt.Sprint(approveContract(t, b, shared, "credit", source).WaitingFor), "[a]")
 	requireEqual(t, approveContract(t, a, shared, "credit", source).Contract.Version, 1)
+
+	// A private collection checks an explicit position too.
+	written := submitOperations(t, a, "a", "", client.Add("credit/b", 100)).ID.Position
+	for _, position := range []uint64{written - 1, written} {
+		approved := client.Contract{Name: "credit", Source: []byte(source), ReviewedPosition: &position}
+		approval, err := a.ApproveContract(newContext(t), "a", approved)
+		_, isRefused := errors.AsType[*client.RefusedError](err)
+		requireEqual(t, isRefused, position < written)
+		requireEqual(t, err == nil && approval.Contract.Version == 1, !isRefused)
+	}
 }
