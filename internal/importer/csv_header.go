@@ -148,12 +148,22 @@ func (o Options) parseHeader(head []byte, line, offset int) (best *table) {
 			t.columns = append(t.columns, bytes.Clone(bytes.TrimSpace(cell)))
 		}
 		t.valueIndex = findColumn(t.columns, []byte(cmp.Or(o.ValueColumn, valueColumn)))
-		if o.ValueColumn == "" && countNonemptyCells(t.columns) > len(t.keyIndexes)+1 {
+		if o.ValueColumn == "" && t.hasOtherColumn() {
 			t.valueIndex = -1
 		}
 		best = t
 	}
 	return best
+}
+
+// hasOtherColumn reports whether a named column is neither a key column nor the value column.
+func (t *table) hasOtherColumn() bool {
+	for index, column := range t.columns {
+		if len(column) > 0 && index != t.valueIndex && !slices.Contains(t.keyIndexes, index) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *table) checkColumns() error {

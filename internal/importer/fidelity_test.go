@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-var lotKey = Options{KeyColumns: []string{"lot"}}
+var lotKey, valueKey = Options{KeyColumns: []string{"lot"}}, Options{KeyColumns: []string{"Value"}}
 
 func encodeUTF16(ascii string) string { return strings.Join(strings.Split(ascii, ""), "\x00") + "\x00" }
 
@@ -34,6 +34,10 @@ func TestOrdinaryFilesImportExactly(t *testing.T) {
 		{"selected-header.csv", Options{HeaderLine: 2}, "Author,Ada\nkey,value\na,1\n", "a=1\n"},
 		{"wrapped-header.csv", lotKey, "Lot,\"Qty\nleft\"\nA1,5\n", `A1={"Lot":"A1","Qty\nleft":"5"}` + "\n"},
 		{"column-name-as-data.csv", Options{}, "key,value\nkey,1\na,key\n", "key=1\na=key\n"},
+		{"key-named-value.csv", valueKey, "Value,Label\n03,x\n", `03={"Value":"03","Label":"x"}` + "\n"},
+		{"key-named-value.jsonl", valueKey, `{"value":"03","label":"x"}`, `03={"value":"03","label":"x"}` + "\n"},
+		{"key-named-value-base64.jsonl", valueKey, `{"value_base64":"YQ==","b":1}`, `a={"value_base64":"YQ==","b":1}` + "\n"},
+		{"empty-rows.csv", Options{}, "key,value\na,1\n" + strings.Repeat(strings.Repeat(",", 39)+"\n", 1<<20), "a=1\n"},
 		{"column-name-as-unit.csv", lotKey, "Lot,Unit\nA1,lot\n", `A1={"Lot":"A1","Unit":"lot"}` + "\n"},
 	} {
 		records, err := readRecords(writeFiles(t, test.options, test.name, test.content))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -117,6 +118,15 @@ func (r *jsonRow) readField(name string) (content []byte, found bool, err error)
 	return content, true, nil
 }
 
+// hasOnlyKeyAndValue reports whether exactly one field is outside the key, and that field is valueColumn.
+func (r *jsonRow) hasOnlyKeyAndValue(keyColumns []string) bool {
+	isValueName := func(name string) bool {
+		return strings.EqualFold(name, valueColumn) || strings.EqualFold(name, valueColumn+base64Suffix)
+	}
+	return len(r.fields) == len(keyColumns)+1 && !slices.ContainsFunc(keyColumns, isValueName) &&
+		(r.findIndex(valueColumn) >= 0 || r.findIndex(valueColumn+base64Suffix) >= 0)
+}
+
 func (r *jsonRow) convertLine(content, key, value []byte) (_, _ []byte, err error) {
 	if err := r.parseLine(content); err != nil {
 		return nil, nil, err
@@ -132,8 +142,7 @@ func (r *jsonRow) convertLine(content, key, value []byte) (_, _ []byte, err erro
 		}
 	}
 	name := cmp.Or(r.ValueColumn, valueColumn)
-	isFieldValue := r.ValueColumn != "" ||
-		len(r.fields) == len(keyColumns)+1 && (r.findIndex(name) >= 0 || r.findIndex(name+base64Suffix) >= 0)
+	isFieldValue := r.ValueColumn != "" || r.hasOnlyKeyAndValue(keyColumns)
 	r.hasFieldValues, r.hasObjectValues = r.hasFieldValues || isFieldValue, r.hasObjectValues || !isFieldValue
 	if r.hasFieldValues && r.hasObjectValues {
 		return nil, nil, fmt.Errorf("some lines have only the key and the field %q, and others do not, so the value "+
