@@ -21,6 +21,9 @@ const (
 	bufferRecordCount = 4096
 )
 
+// readersPerShard bounds the parts that are read concurrently, each of which holds several MiB of buffers.
+const readersPerShard = 2
+
 // Source supplies the records with which a collection starts, in any order and without duplicate keys.
 type Source struct {
 	// RecordCount may be an estimate. It drives the progress display, and large sources start first.
@@ -70,7 +73,7 @@ func Build(ctx context.Context, directory string, id ledger.CollectionID, shardC
 		l.builders = append(l.builders, &lockedBuilder{GenesisBuilder: builder})
 	}
 	readers, readerContext := errgroup.WithContext(ctx)
-	readers.SetLimit(runtime.GOMAXPROCS(0))
+	readers.SetLimit(min(runtime.GOMAXPROCS(0), readersPerShard*shardCount))
 	for part := 0; source.ReadPart != nil && part < max(1, source.PartCount); part++ {
 		readers.Go(func() error { return l.readPart(readerContext, source, part) })
 	}
