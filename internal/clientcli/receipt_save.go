@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/durable"
 )
 
 // checkDependencyNames requires that collection depends on each of names.
@@ -27,8 +28,8 @@ func (o *Options) checkDependencyNames(collection string, names []string) error 
 	return clientjson.CheckDisclosedDependencies(directory, collection, names)
 }
 
-// prepareReceiptFile creates the file that options name, so that a wrong path or disclosure
-// fails before the transaction is sent. The result fills the file, or removes it if receipt is nil.
+// prepareReceiptFile checks the file that options name, so that a wrong path or disclosure
+// fails before the transaction is sent. The result creates the file, unless receipt is nil.
 func prepareReceiptFile(options Options, collection string) (save func(receipt *client.Receipt) error, err error) {
 	if options.ReceiptPath == "" {
 		if options.Disclosure != nil {
@@ -43,19 +44,21 @@ func prepareReceiptFile(options Options, collection string) (save func(receipt *
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(options.ReceiptPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	if err := durable.CheckCreatable(options.ReceiptPath); err != nil {
 		return nil, fmt.Errorf("--receipt: %w", err)
 	}
 	return func(receipt *client.Receipt) error {
 		if receipt == nil {
-			return errors.Join(file.Close(), os.Remove(file.Name()))
+			return nil
 		}
-		content, err := receipt.BuildFile(disclosure)
-		if err == nil {
-			_, err = file.Write(content)
-		}
-		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		err := durable.CreateFileWith(options.ReceiptPath, func(file *os.File) error {
+			content, err := receipt.BuildFile(disclosure)
+			if err == nil {
+				_, err = file.Write(content)
+			}
+			return err
+		})
+		if err != nil {
 			return fmt.Errorf("save the receipt of %s transaction %s: %w", receipt.Status, receipt.ID, err)
 		}
 		return nil

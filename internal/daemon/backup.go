@@ -80,14 +80,9 @@ func FetchBackup(ctx context.Context, configPath, outputPath string) (err error)
 	if ledger.NodeID(nodeConfig.Node).Role() == ledger.RoleFilter {
 		return errors.New("a filter has no store to back up")
 	}
-	file, err := os.OpenFile(outputPath, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	if err = errors.Join(downloadBackup(ctx, nodeConfig.AdminSocket, file), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(outputPath))
-	}
-	return durable.SyncPath(filepath.Dir(outputPath))
+	return durable.CreateFileWith(outputPath, func(file *os.File) error {
+		return downloadBackup(ctx, nodeConfig.AdminSocket, file)
+	})
 }
 
 func downloadBackup(ctx context.Context, socketPath string, file *os.File) error {

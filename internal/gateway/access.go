@@ -12,7 +12,6 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 
@@ -57,15 +56,14 @@ func loadOrCreateToken(path string) (tokenDigest, error) {
 
 // createToken does nothing if path exists.
 func createToken(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	err := durable.CreateFileWith(path, func(file *os.File) error {
+		_, err := fmt.Fprintln(file, rand.Text())
+		return err
+	})
 	if errors.Is(err, fs.ErrExist) {
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintln(file, rand.Text())
-	return errors.Join(err, file.Sync(), file.Close(), durable.SyncPath(filepath.Dir(path)))
+	return err
 }
 
 // checkAccess requires the token. That alone defeats cross-site requests and DNS rebinding,

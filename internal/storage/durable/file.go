@@ -55,12 +55,20 @@ func RewriteFile(path string, content []byte) error {
 }
 
 func replaceFile(path string, prepare func(*os.File) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	return installFile(path, prepare, os.Rename)
+}
+
+func createTemporaryFile(path string) (*os.File, error) {
+	return os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+}
+
+func installFile(path string, prepare func(*os.File) error, rename func(oldPath, newPath string) error) error {
+	file, err := createTemporaryFile(path)
 	if err != nil {
 		return err
 	}
 	if err = errors.Join(prepare(file), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = rename(file.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
