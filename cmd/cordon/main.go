@@ -50,10 +50,12 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addSection("On one machine", newDemoCommand(), newDevCommand(), newBenchCommand())
-	addSection("Transactions", append(newTransactionCommands(), newContractCommand(), newReceiptCommand(), newGatewayCommand())...)
-	addSection("Queries", append(newQueryCommands(), newExportCommand())...)
+	transactionCommands := handleInterrupts(append(newTransactionCommands(), newContractCommand(), newReceiptCommand())...)
+	addSection("Transactions", append(transactionCommands, newGatewayCommand())...)
+	addSection("Queries", handleInterrupts(append(newQueryCommands(), newExportCommand())...)...)
 	addSection("Provisioning", newCompanyCommand(), newCollectionCommand(), newImportCommand(), newClientCommand(), newOperatorCommand())
 	addSection("Operations", newNodeCommand(), newNetCommand(), newStatusCommand(), newAuditCommand())
+	requireDecimalFlags(root)
 	return root
 }
 

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -21,6 +23,10 @@ type exportedRecord struct {
 
 // Export replaces the file at path with the collection's records as JSON Lines, once it has all of them.
 func (q *QueryCommand) Export(ctx context.Context, path string) error {
+	targetPath, err := resolveExportPath(path)
+	if err != nil {
+		return err
+	}
 	if q.query.At == nil {
 		snapshot, err := q.ledger.GetAt(ctx, q.query)
 		if err != nil {
@@ -29,7 +35,7 @@ func (q *QueryCommand) Export(ctx context.Context, path string) error {
 		q.query.At = &snapshot.Position
 	}
 	recordCount := 0
-	err := durable.ReplaceFileWith(path, 0o600, func(file io.Writer) error {
+	err = durable.ReplaceFileWith(targetPath, 0o600, func(file io.Writer) error {
 		buffer := bufio.NewWriterSize(file, outputBufferBytes)
 		encoder := json.NewEncoder(buffer)
 		encoder.SetEscapeHTML(false)
@@ -49,4 +55,19 @@ func (q *QueryCommand) Export(ctx context.Context, path string) error {
 		_, err = fmt.Fprintf(q.stdout, "Exported %d records as of %s:%d to %s.\n", recordCount, q.query.Collection, *q.query.At, path)
 	}
 	return err
+}
+
+// resolveExportPath follows symbolic links. It rejects a pipe or a device, which the rename would replace.
+func resolveExportPath(path string) (string, error) {
+	if durable.IsAbsent(path) {
+		return path, nil
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", fmt.Errorf("resolve the output path: %w", err)
+	}
+	if !info.Mode().IsRegular() {
+		return "", fmt.Errorf(`%s is not a regular file; to stream records, use "cordon scan --json"`, path)
+	}
+	return filepath.EvalSymlinks(path)
 }

@@ -49,6 +49,9 @@ func parseFirstOperation(arguments []string) (operation clientjson.Operation, re
 		if !hasValue || !slices.Contains(optional, name) {
 			break
 		}
+		if slices.ContainsFunc(options, func(option string) bool { return strings.HasPrefix(option, name+"=") }) {
+			return operation, nil, fmt.Errorf("the option %s is repeated", name)
+		}
 		operands, options = operands[:len(operands)-1], append(options, operands[len(operands)-1])
 	}
 	if operation, err = ParseOperation(arguments[0], operands); err != nil {
@@ -88,6 +91,7 @@ func setField(o *clientjson.Operation, field, text string) (err error) {
 		o.Value = &text
 	case "to":
 		o.Destinations = append(o.Destinations, text)
+		return checkDestination(text)
 	case "function":
 		o.Function = text
 	case "arguments":
@@ -105,6 +109,21 @@ func setField(o *clientjson.Operation, field, text string) (err error) {
 	}
 	if err != nil {
 		return fmt.Errorf("%s is not a decimal 64-bit integer", field)
+	}
+	return nil
+}
+
+// checkDestination rejects a misplaced option or separator, which a list of destinations would take for a key.
+func checkDestination(text string) error {
+	const remedy = `if it is a key, use "cordon tx --file"`
+	if name, _, hasValue := strings.Cut(text, "="); hasValue && slices.Contains([]string{"from", "min", "max"}, name) {
+		return fmt.Errorf("destination %q looks like an option that is misplaced or does not apply; %s", text, remedy)
+	}
+	if index := strings.LastIndex(text, separator); index >= 0 {
+		suffix := text[index+len(separator):]
+		if _, _, err := clientjson.GetOperationFields(suffix); err == nil || suffix == "" {
+			return fmt.Errorf("the comma in destination %q looks like a separator, which needs a space on each side; %s", text, remedy)
+		}
 	}
 	return nil
 }

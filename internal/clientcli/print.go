@@ -8,15 +8,39 @@ import (
 	"pinegate.example/cordon/internal/clientjson"
 )
 
-func printText(stdout, stderr io.Writer, receipt *client.Receipt) error {
+func printText(stdout, stderr io.Writer, receipt *client.Receipt, operations []clientjson.Operation) error {
 	fmt.Fprintln(stderr, receipt.Status, receipt.ID)
 	for _, event := range receipt.Events {
 		fmt.Fprintf(stderr, "event %s %s %s\n", event.Contract, formatText(event.Name), clientjson.EscapeUnprintable(event.Data))
 	}
-	if err := printValues(stdout, receipt.Values); err != nil {
-		return fmt.Errorf("print the values of applied transaction %s: %w", receipt.ID, err)
+	isCallResult := findCallResults(operations)
+	for index, value := range receipt.Values {
+		line := formatValue(value)
+		if isCallResult[index] && value.Exists {
+			line = string(clientjson.EscapeUnprintable(value.Data))
+		}
+		if _, err := fmt.Fprintln(stdout, line); err != nil {
+			return fmt.Errorf("print the values of applied transaction %s: %w", receipt.ID, err)
+		}
 	}
 	return nil
+}
+
+// findCallResults returns the indexes of the values that the calls among operations return.
+func findCallResults(operations []clientjson.Operation) map[int]bool {
+	indexes, valueCount := map[int]bool{}, 0
+	for _, operation := range operations {
+		switch operation.Name {
+		case "call":
+			indexes[valueCount] = true
+			valueCount++
+		case "get", "add", "copy":
+			valueCount++
+		case "transfer":
+			valueCount += 1 + len(operation.Destinations)
+		}
+	}
+	return indexes
 }
 
 func printValues(stdout io.Writer, values []client.Value) error {

@@ -144,7 +144,7 @@ func (q *QueryCommand) PrintChanges(ctx context.Context, prefix, after string) (
 	if _, isQueryFailure := errors.AsType[*client.QueryError](err); isQueryFailure && !errors.Is(err, client.ErrPositionNotReached) {
 		fmt.Fprintf(q.stderr, "resume with --after %d\n", position)
 	}
-	if errors.Is(err, context.Canceled) {
+	if errors.Is(err, context.Canceled) && q.query.At == nil && q.query.Limit == 0 {
 		return nil
 	}
 	return err
@@ -196,7 +196,8 @@ const submissionLifetime = 61 * time.Second
 // printItems streams items as text or as JSON Lines.
 func printItems[T, J any](q *QueryCommand, items iter.Seq2[T, error], pluralName string, appendText func([]byte, T) []byte, convertItem func(T) J) (err error) {
 	output := &delayedWriter{buffer: bufio.NewWriterSize(q.stdout, outputBufferBytes)}
-	defer func() { err = errors.Join(err, output.flush()) }()
+	// A failed write replaces the query's error, which would imply that the earlier items were printed.
+	defer func() { err = cmp.Or(output.flush(), err) }()
 	var line []byte
 	isEmpty := true
 	for item, err := range items {

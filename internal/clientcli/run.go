@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/clientjson"
@@ -98,6 +99,9 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 	if options.IsRaw && (options.IsJSON || len(operations) != 1) {
 		return errors.New("--raw needs exactly one key and excludes --json")
 	}
+	if options.IsJSON && !utf8.ValidString(options.IdempotencyKey) {
+		return errors.New("--idempotency-key is not UTF-8, so --json cannot print it")
+	}
 	if options.At != "" {
 		return runGetQuery(ctx, stdout, stderr, options, collection, operations)
 	}
@@ -130,7 +134,7 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 	case outcomeErr == nil && options.IsRaw:
 		err = printRaw(stdout, result.Receipt.Values, result.Receipt.ID.String())
 	case outcomeErr == nil:
-		err = printText(stdout, stderr, result.Receipt)
+		err = printText(stdout, stderr, result.Receipt, operations)
 	}
 	return errors.Join(outcomeErr, err, saveErr)
 }

@@ -1,0 +1,28 @@
+package main
+
+import (
+	"testing"
+
+	"pinegate.example/cordon/internal/clientcli"
+	"pinegate.example/cordon/internal/submission/submissiontest"
+)
+
+func TestArgumentsAreParsedExactlyOrRejected(t *testing.T) {
+	t.Setenv(clientcli.ProfileVariable, submissiontest.StartCluster(t).WriteProfile())
+	runTransactionSteps(t, []transactionStep{
+		{"put maker a 105", "", 0, ""},
+		{"add maker a -0030 --min 0100", "", 3, "out_of_bounds"},
+		{"add maker a 4 --max 0109", "", 0, "109\n"},
+		{"add maker a 1 --min 0x10", "", 1, "decimal"},
+		{"scan maker --limit 0b1 --timeout 1ms", "", 1, "decimal"},
+		{"tx maker transfer a 5 b min=0", "", 1, "looks like an option"},
+		{"tx maker copy a from=all b", "", 1, "looks like an option"},
+		{"copy maker a b from=all", "", 1, "looks like an option"},
+		{"tx maker transfer a 5 b, add c 1", "", 1, "looks like a separator"},
+		{"tx maker transfer a 5 b ,add c 1", "", 1, "looks like a separator"},
+		{"tx maker transfer a 5 b,add c 1", "", 1, "looks like a separator"},
+		{"tx maker add a 1 min=0 min=500", "", 1, "min is repeated"},
+		{"add maker a 1 --json --idempotency-key \xff", "", 1, "not UTF-8"},
+		{"tx maker transfer a 1 site=basel b,c", "", 0, "107\n1\n1\n"},
+	})
+}
