@@ -30,11 +30,14 @@ type FeedReader struct {
 	// quietCount is the number of consecutive rounds that found only the reader's own queries.
 	quietCount int
 	isCaughtUp bool
+	// needsStartCheck is set while the range is empty, and no answer has shown that its start was reached.
+	needsStartCheck bool
 }
 
 // NewFeedReader returns the reader of the changes after a position.
 func NewFeedReader(scope Scope, prefix []byte, after uint64) *FeedReader {
 	r := &FeedReader{Scope: scope, prefix: prefix, returned: after, head: after}
+	r.needsStartCheck = after >= r.getEnd()
 	for _, shard := range listPrefixShards(prefix, scope.ShardCount) {
 		r.shards = append(r.shards, &feedShard{shardBuffer{shard: shard}, after})
 	}
@@ -56,6 +59,11 @@ func (r *FeedReader) getEnd() uint64 {
 
 // BuildQueries implements Reader.
 func (r *FeedReader) BuildQueries() (queries []*wire.Query) {
+	if r.needsStartCheck {
+		query := r.newQuery(r.shards[0].shard)
+		query.Position, query.Kind = nil, &wire.Query_Get{Get: &wire.GetQuery{}}
+		return []*wire.Query{query}
+	}
 	r.round = r.round[:0]
 	for index, s := range r.shards {
 		if r.Position != nil && s.through >= *r.Position || !s.hasRoom() || r.quietCount >= minQuietRounds && index > 0 {
@@ -90,6 +98,10 @@ func (r *FeedReader) AddAnswers(answers []Answer) ([]Row, error) {
 	horizon, previousHead := findLowestHorizon(answers), r.head
 	if err := checkPosition(r.returned, horizon); err != nil {
 		return nil, err
+	}
+	if r.needsStartCheck {
+		r.needsStartCheck = false
+		return nil, nil
 	}
 	var ownPositions []uint64
 	isTruncated := false
