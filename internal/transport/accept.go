@@ -22,6 +22,20 @@ const (
 	refusalLogInterval = time.Second
 )
 
+// handshakeQueue holds the cancellations of a listener's newest handshakes.
+type handshakeQueue []context.CancelFunc
+
+// addHandshake returns the context of a new handshake, and ends the oldest one past maxHandshakeCount.
+func (q *handshakeQueue) addHandshake(parent context.Context) (context.Context, context.CancelFunc) {
+	if len(*q) == maxHandshakeCount {
+		(*q)[0]()
+		*q = (*q)[1:]
+	}
+	ctx, cancel := context.WithCancel(parent)
+	*q = append(*q, cancel)
+	return ctx, cancel
+}
+
 func (n *Network) acceptConnections(listener net.Listener) {
 	var isLogMuted atomic.Bool
 	logRefusal := func(err error) {
@@ -32,7 +46,7 @@ func (n *Network) acceptConnections(listener net.Listener) {
 			time.AfterFunc(refusalLogInterval, func() { isLogMuted.Store(false) })
 		}
 	}
-	var handshakes []context.CancelFunc
+	var handshakes handshakeQueue
 	for n.ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -43,12 +57,7 @@ func (n *Network) acceptConnections(listener net.Listener) {
 			}
 			continue
 		}
-		if len(handshakes) == maxHandshakeCount {
-			handshakes[0]()
-			handshakes = handshakes[1:]
-		}
-		ctx, cancel := context.WithCancel(n.ctx)
-		handshakes = append(handshakes, cancel)
+		ctx, cancel := handshakes.addHandshake(n.ctx)
 		n.goroutines.Go(func() {
 			defer cancel()
 			s, err := n.authenticator.acceptSession(ctx, conn, func(peer ledger.NodeID) error { return n.checkDialer(peer, conn) })

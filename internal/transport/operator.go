@@ -13,7 +13,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
-// ListenForOperators returns a TLS listener whose handshakes succeed only with an operator
+// ListenForOperators returns a TLS listener that accepts a connection only after a handshake with an operator
 // certificate of this node's company. It refuses to face the next tier outward: in a physical
 // network by its interface, and in a virtual one by the addresses of that tier's nodes.
 func (n *Network) ListenForOperators(address string) (net.Listener, error) {
@@ -35,7 +35,7 @@ func (n *Network) ListenForOperators(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.NewListener(&guardedListener{listener, outerAddresses}, &tls.Config{
+	return newAuthenticatedListener(&guardedListener{listener, outerAddresses}, &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{n.authenticator.certificate},
 		ClientAuth:             tls.RequireAnyClientCert,

@@ -55,7 +55,7 @@ func (h *host) startServers(config *wire.NodeConfig) (stop func(), err error) {
 			stop()
 			return nil, fmt.Errorf("listen on operator_address %s: %w", config.OperatorAddress, err)
 		}
-		// Any host of the segment can cause a failed handshake, so those must not fill the log.
+		// The listener returns only authenticated connections, so no other counts against the limit.
 		serve(netutil.LimitListener(listener, maxOperatorConnectionCount), h.newOperatorMux(), slog.LevelDebug)
 	}
 	return stop, nil
