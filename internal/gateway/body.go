@@ -26,6 +26,9 @@ const (
 
 // readBody sets e.body. Even after an error, the caller must release e.chargedBytes from e.bodyBytes.
 func (e *exchange) readBody(maxBytes int64) error {
+	if err := checkWriteHeaders(e.request); err != nil {
+		return err
+	}
 	header, lengthBound := e.request.Header, e.request.ContentLength
 	switch {
 	case lengthBound == 0:

@@ -60,7 +60,7 @@ func TestExhaustedLimitsRejectAndRecover(t *testing.T) {
 		size                 int64
 	}{
 		{http.MethodPost, "transactions", strings.Repeat("invalid", bodyChunkBytes), g.bodyBytes, maxPendingBodyBytes},
-		{http.MethodGet, "records?cursor=invalid", "", g.pageSlots, maxPageCount},
+		{http.MethodGet, "records?cursor=invalid", "", g.slotsByCollection["maker"].pages, maxPageCount},
 	} {
 		for _, expectedStatus := range []int{http.StatusTooManyRequests, http.StatusBadRequest} {
 			if !test.limit.TryAcquire(test.size) {
@@ -91,7 +91,7 @@ func TestExhaustedLimitsRejectAndRecover(t *testing.T) {
 func TestStreamIsBoundedAndKeptAlive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
-		g := &gateway{stopping: context.Background(), streamSlots: semaphore.NewWeighted(1)}
+		g := &gateway{stopping: context.Background(), slotsByCollection: map[string]querySlots{"": {streams: semaphore.NewWeighted(1)}}}
 		e := &exchange{gateway: g, writer: recorder, request: httptest.NewRequest(http.MethodGet, "/", nil)}
 		output := require.Value(e.openStream("text/plain", "-"))
 		if _, err := e.openStream("text/plain", ""); err == nil {

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/require"
 )
@@ -27,7 +25,7 @@ func TestFailedLinesAreNoSuccessOverHTTP10(t *testing.T) {
 			yield(0, errors.New("no reply"))
 		}
 	}
-	g := &gateway{stopping: t.Context(), streamSlots: semaphore.NewWeighted(1)}
+	g := &gateway{stopping: t.Context()}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		e := &exchange{gateway: g, writer: writer, request: request}
 		if err := sendLines(e, "", iterateUntilError, func(item int) int { return item }); err != nil {

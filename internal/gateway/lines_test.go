@@ -24,7 +24,7 @@ func TestIncompleteLinesBreakTheConnection(t *testing.T) {
 				yield(0, errors.New("no reply"))
 			}
 		}
-		g := &gateway{stopping: t.Context(), streamSlots: semaphore.NewWeighted(1)}
+		g := &gateway{stopping: t.Context(), slotsByCollection: map[string]querySlots{"": {streams: semaphore.NewWeighted(1)}}}
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			_ = sendLines(&exchange{gateway: g, writer: writer, request: request}, "", failLate, func(item int) int { return item })
 		}))
@@ -33,7 +33,7 @@ func TestIncompleteLinesBreakTheConnection(t *testing.T) {
 			_, err = io.ReadAll(response.Body)
 			response.Body.Close()
 		}
-		if server.Close(); err == nil || !g.streamSlots.TryAcquire(1) {
+		if server.Close(); err == nil || !g.slotsByCollection[""].streams.TryAcquire(1) {
 			t.Errorf("after %d items: error %v, expected a broken connection and a released slot", itemCount, err)
 		}
 	}

@@ -37,14 +37,6 @@ func (e *exchange) parseQuery(positionName string) (query client.Query, err erro
 	return query, err
 }
 
-// acquirePageSlot waits for one of e.pageSlots, which the caller must release.
-func (e *exchange) acquirePageSlot() error {
-	if e.pageSlots.Acquire(e.ctx, 1) != nil {
-		return newProblem(codeOverloaded, "the pages in progress have reached the limit of %d", maxPageCount)
-	}
-	return nil
-}
-
 func (e *exchange) readSnapshot(keys ...string) (*client.Snapshot, error) {
 	query, err := e.parseQuery("at")
 	if err != nil {
@@ -74,16 +66,18 @@ func (e *exchange) getRecord() error {
 func (e *exchange) getValues() error {
 	keys := e.parameters["key"]
 	if len(keys) > 1 {
-		if err := e.acquirePageSlot(); err != nil {
+		release, err := e.acquirePageSlot(e.getQuerySlots().pages)
+		if err != nil {
 			return err
 		}
-		defer e.pageSlots.Release(1)
+		defer release()
 	}
 	snapshot, err := e.readSnapshot(keys...)
 	if err != nil {
 		return err
 	}
-	return e.sendJSON(clientjson.ConvertSnapshot(e.collection, snapshot))
+	converted := clientjson.ConvertSnapshot(e.collection, snapshot)
+	return e.sendValues(http.StatusOK, "application/json", &converted, &converted.Values)
 }
 
 func (e *exchange) scanRecords() error {
@@ -126,14 +120,20 @@ func sendPage[T, J any](
 	if err != nil {
 		return err
 	}
-	if err := e.acquirePageSlot(); err != nil {
+	release, err := e.acquirePageSlot(e.getQuerySlots().pages)
+	if err != nil {
 		return err
 	}
-	defer e.pageSlots.Release(1)
+	defer release()
 	page, err := getPage(e.ctx, query, subject)
 	if err != nil {
 		return err
 	}
+	releaseEncoded, err := e.acquirePageSlot(e.encodedPageSlots)
+	if err != nil {
+		return err
+	}
+	defer releaseEncoded()
 	body, err := encodePage(page, convertItem)
 	if err != nil {
 		panic("a page cannot be encoded as JSON") // As in sendValue.
@@ -159,12 +159,12 @@ func (e *exchange) getOutcome() error {
 	for index, execution := range outcome.Executions {
 		executions[index] = clientjson.ConvertResult(clientjson.BuildExecutionResult(execution), idempotencyKey)
 	}
-	return e.sendJSON(struct {
+	return e.sendValues(http.StatusOK, "application/json", struct {
 		Executions []clientjson.Outcome `json:"executions"`
 		Position   uint64               `json:"searched_position"`
 		Since      time.Time            `json:"searched_since"`
 		Time       time.Time            `json:"time"`
-	}{executions, outcome.Position, outcome.Since, outcome.Time})
+	}{executions, outcome.Position, outcome.Since, outcome.Time}, nil)
 }
 
 func (e *exchange) listCollections() error {

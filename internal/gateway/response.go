@@ -32,21 +32,29 @@ func (w deadlineWriter) Write(data []byte) (int, error) {
 
 // sendBytes ignores a failed write: the caller has disconnected, or sees a short body.
 func sendBytes(writer http.ResponseWriter, status int, contentType string, body []byte) {
-	// The wait for the ledger may have outlasted the server's deadline, and an empty body does not renew it.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
-	writer.Header().Set("Content-Type", contentType)
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	writer.WriteHeader(status)
+	sendHeader(writer, status, contentType, len(body))
 	_, _ = deadlineWriter{writer}.Write(body)
 }
 
+func sendHeader(writer http.ResponseWriter, status int, contentType string, contentLength int) {
+	// The wait for the ledger may have outlasted the server's deadline, and an empty body does not renew it.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(contentLength))
+	writer.WriteHeader(status)
+}
+
 func sendValue(writer http.ResponseWriter, status int, contentType string, value any) {
+	sendBytes(writer, status, contentType, encodeLine(value))
+}
+
+func encodeLine(value any) []byte {
 	var body bytes.Buffer
 	if err := clientjson.WriteLine(&body, value); err != nil {
 		// The server recovers and closes the connection, which claims no outcome.
 		panic(fmt.Sprintf("%T cannot be encoded as JSON", value))
 	}
-	sendBytes(writer, status, contentType, body.Bytes())
+	return body.Bytes()
 }
 
 func (e *exchange) sendJSON(value any) error {

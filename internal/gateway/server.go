@@ -30,7 +30,10 @@ const (
 	maxHeaderBytes = 64 << 10
 	// maxPendingBodyBytes bounds the bodies in progress that have at least bodyChunkBytes.
 	maxPendingBodyBytes = 256 << 20
-	// maxPageCount bounds the pages that are being read or sent, and maxStreamCount the open streams.
+	// maxPendingResponseBytes bounds the results in progress that have at least writeChunkBytes.
+	maxPendingResponseBytes = 256 << 20
+	// maxPageCount bounds the pages of one collection that are being read or sent, and those of all collections that
+	// are being sent. maxStreamCount bounds the open streams of one collection.
 	maxPageCount, maxStreamCount = 64, 256
 	// ballastBytes count as live heap, and are never touched. They make collections, which
 	// scan every connection's stack, less frequent; see journal/gateway.md.
@@ -64,8 +67,9 @@ type gateway struct {
 	timeout     time.Duration
 	mux         *http.ServeMux
 	// stopping ends when the shutdown begins.
-	stopping                          context.Context
-	bodyBytes, pageSlots, streamSlots *semaphore.Weighted
+	stopping                                   context.Context
+	bodyBytes, responseBytes, encodedPageSlots *semaphore.Weighted
+	slotsByCollection                          map[string]querySlots
 	// headroomMutex lets one request at a time test the headroom of bodyBytes.
 	headroomMutex sync.Mutex
 }
@@ -138,7 +142,8 @@ func openGateway(stopping context.Context, options Options) (*gateway, error) {
 	}
 	g := &gateway{
 		timeout: options.Timeout, stopping: stopping, bodyBytes: semaphore.NewWeighted(maxPendingBodyBytes),
-		pageSlots: semaphore.NewWeighted(maxPageCount), streamSlots: semaphore.NewWeighted(maxStreamCount),
+		responseBytes: semaphore.NewWeighted(maxPendingResponseBytes), encodedPageSlots: semaphore.NewWeighted(maxPageCount),
+		slotsByCollection: map[string]querySlots{},
 	}
 	g.mux = g.buildMux()
 	profile, err := config.LoadClientProfile(options.ProfilePath)
@@ -147,6 +152,9 @@ func openGateway(stopping context.Context, options Options) (*gateway, error) {
 	}
 	if g.directory, err = ledger.NewDirectory(profile.Directory, crypto.NewSuite()); err != nil {
 		return nil, fmt.Errorf("profile %s: %w", options.ProfilePath, err)
+	}
+	for _, collection := range g.directory.Collections {
+		g.slotsByCollection[collection.Name] = newQuerySlots()
 	}
 	if g.tokenDigest, err = loadOrCreateToken(options.TokenPath); err != nil {
 		return nil, fmt.Errorf("--token-file: %w", err)

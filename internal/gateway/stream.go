@@ -35,7 +35,8 @@ type stream struct {
 
 // openStream sends nothing yet, so that a problem can replace the response until the first Write.
 func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
-	if !e.streamSlots.TryAcquire(1) {
+	slots := e.getQuerySlots().streams
+	if !slots.TryAcquire(1) {
 		return nil, newProblem(codeOverloaded, "the open streams have reached the limit of %d", maxStreamCount)
 	}
 	s := &stream{writer: e.writer, keepAlive: keepAlive, buffer: bufio.NewWriterSize(deadlineWriter{e.writer}, writeChunkBytes)}
@@ -43,7 +44,7 @@ func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
 	unregister := context.AfterFunc(e.stopping, s.cancel)
 	s.release = func() {
 		unregister()
-		e.streamSlots.Release(1)
+		slots.Release(1)
 	}
 	e.writer.Header().Set("Content-Type", contentType)
 	return s, nil

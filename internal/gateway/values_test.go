@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/clientjson"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+)
+
+func TestStreamedValuesEqualTheirEncoding(t *testing.T) {
+	snapshot := clientjson.Snapshot{Collection: emptyValuesJSON, Values: []clientjson.Value{
+		{Exists: true, Text: new(strings.Repeat("a\x00é\u200c😀\"<", 20_000)), Position: 3},
+		{}, {Exists: true, Text: new("")}, {Exists: true, Binary: []byte{0xff}},
+	}}
+	var expected bytes.Buffer
+	require.NoError(t, clientjson.WriteLine(&expected, snapshot))
+	recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
+	e := &exchange{gateway: openTestGateway(t, time.Minute), writer: recorder}
+	require.NoError(t, e.sendValues(http.StatusOK, "application/json", &snapshot, &snapshot.Values))
+	if recorder.Body.String() != expected.String() || recorder.Result().ContentLength != int64(expected.Len()) {
+		t.Errorf("the body of %d bytes or its length differs from the encoding of %d bytes", recorder.Body.Len(), expected.Len())
+	}
+}
+
+// heapRecorder discards a response, and measures the live heap at its first write.
+type heapRecorder struct {
+	*deadlineRecorder
+	heapBytes int64
+}
+
+func (r *heapRecorder) Write(data []byte) (int, error) {
+	if r.heapBytes == 0 {
+		r.heapBytes = measureLiveHeap()
+	}
+	return len(data), nil
+}
+
+func measureLiveHeap() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second collection empties every sync.Pool.
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+func TestLargeResultsAreBounded(t *testing.T) {
+	g := openTestGateway(t, time.Minute)
+	value := strings.Repeat(`\u0000`, ledger.MaxValueBytes)
+	if response := postBody(g, strings.NewReader(`[{"op":"put","key":"k","value":"`+value+`"}]`)); response.Code != http.StatusOK {
+		t.Fatal(response.Body)
+	}
+	readRecords := func() *heapRecorder {
+		const get = `{"op":"get","key":"k"}`
+		request := httptest.NewRequest(http.MethodPost, transactionsPath, strings.NewReader("["+strings.Repeat(get+",", 7)+get+"]"))
+		request.Header.Set("Idempotency-Key", "read")
+		recorder := &heapRecorder{deadlineRecorder: &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}}
+		g.mux.ServeHTTP(recorder, request)
+		return recorder
+	}
+	require.NoError(t, g.responseBytes.Acquire(t.Context(), maxPendingResponseBytes))
+	if status := readRecords().Code; status != http.StatusGatewayTimeout {
+		t.Errorf("a result past the limit has status %d, expected 504", status)
+	}
+	g.responseBytes.Release(maxPendingResponseBytes)
+	initialBytes := measureLiveHeap()
+	response := readRecords()
+	if heldBytes := response.heapBytes - initialBytes; response.Code != http.StatusOK || heldBytes > 10<<20 {
+		t.Errorf("a response with status %d holds %d bytes, expected 200 and less than its 12 MiB of JSON", response.Code, heldBytes)
+	}
+	if !g.responseBytes.TryAcquire(maxPendingResponseBytes) {
+		t.Error("the response has not released its bytes")
+	}
+}
