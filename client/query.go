@@ -62,6 +62,7 @@ type Query struct {
 	// Cursor continues after the Page that returned it, at the same position.
 	Cursor string
 	// PageTimeout, if positive, bounds the wait for each answer, and not the whole query.
+	// It restarts when the shard answers that other queries used up the work of a block.
 	PageTimeout time.Duration
 }
 

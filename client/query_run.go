@@ -116,11 +116,6 @@ func (r *queryRun) waitFor(ctx context.Context, delay time.Duration) error {
 }
 
 func (r *queryRun) fetchAnswers(ctx context.Context, queries []*wire.Query) ([]query.Answer, error) {
-	if r.pageTimeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, r.pageTimeout)
-		defer cancel()
-	}
 	answers := make([]query.Answer, len(queries))
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range queries {
@@ -162,6 +157,8 @@ func (r *queryRun) fetchAnswer(ctx context.Context, request *wire.Query) (query.
 }
 
 func (r *queryRun) fetchShardAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for {
 		pending, isStarted := r.prefetcher.takePage(request)
 		if !isStarted {
@@ -170,7 +167,7 @@ func (r *queryRun) fetchShardAnswer(ctx context.Context, request *wire.Query) (q
 				return query.Answer{}, err
 			}
 		}
-		receipt, err := pending.waitForResult(ctx)
+		receipt, err := r.waitForPage(ctx, pending)
 		if notSent, isNotSent := errors.AsType[*NotSentError](err); isNotSent {
 			return query.Answer{}, &QueryError{Cause: notSent.Cause}
 		}
@@ -183,6 +180,35 @@ func (r *queryRun) fetchShardAnswer(ctx context.Context, request *wire.Query) (q
 			return query.Answer{}, &QueryError{Reason: unknown.Reason, Cause: unknown.Cause}
 		}
 	}
+}
+
+// waitForPage abandons pending after r.pageTimeout. While the page only waits for its share of a block's work, the
+// timeout restarts at each certified answer of the shard that a query got none.
+func (r *queryRun) waitForPage(ctx context.Context, pending awaitedCall) (*Receipt, error) {
+	if r.pageTimeout <= 0 {
+		return pending.waitForResult(ctx)
+	}
+	for timeout := r.pageTimeout; timeout > 0; timeout = time.Until(pending.call.getBudgetShortageTime().Add(r.pageTimeout)) {
+		select {
+		case result := <-pending.results:
+			return result.Receipt, result.Err
+		case <-ctx.Done():
+			return pending.waitForResult(ctx)
+		case <-time.After(timeout):
+		}
+	}
+	pending.call.abandon(context.DeadlineExceeded)
+	return pending.waitForResult(ctx)
+}
+
+// getBudgetShortageTime returns the route's queryShortageAt, or the zero time if the call waits for another reason.
+func (c *call) getBudgetShortageTime() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if at := c.route.queryShortageAt.Load(); at != nil && (c.reason == ReasonNoReply || c.reason == ReasonResultTooLarge) {
+		return *at
+	}
+	return time.Time{}
 }
 
 func (r *queryRun) parseAnswer(receipt *Receipt) (query.Answer, error) {

@@ -198,6 +198,9 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 		}
 		pending.setReason(convertReason(result.Reason))
 		lacksBudget := result.Reason == wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED || result.Reason == wire.Reason_REASON_RESULT_TOO_LARGE
+		if lacksBudget && pending.transaction.Query != nil {
+			r.route.queryShortageAt.Store(new(time.Now()))
+		}
 		isTransient := result.Reason == wire.Reason_REASON_EXPIRED ||
 			result.Reason == wire.Reason_REASON_DEPENDENCY_PENDING || result.Reason == wire.Reason_REASON_WRONG_KEY_EPOCH && !r.isKeyProbe
 		switch {
@@ -215,6 +218,10 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 		retry := r.renew(calls)
 		retry.retryAt = time.Now().Add(computeBackoff(r.notExecutedCount + r.budgetShortageCount))
 		retry.retryCounts, retry.isExpensive = counts, counts.budgetShortageCount > 0
+		if retry.isExpensive && !slices.ContainsFunc(calls, func(pending *call) bool { return pending.transaction.Query == nil }) {
+			// Otherwise a backlog of large pages would fill the window until its last page is answered.
+			retry.sequence = r.route.takeSequence()
+		}
 		r.route.addRetry(retry)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -23,6 +24,8 @@ type route struct {
 	workers *workerPool
 	session sessionSlot
 	size    queueSize
+	// queryShortageAt is when a reply last said that its block had no work left for a query.
+	queryShortageAt atomic.Pointer[time.Time]
 
 	mutex        sync.Mutex
 	isClosed     bool
@@ -110,6 +113,14 @@ func (t *route) sendRequest(r *request, now time.Time) {
 	if r.link.sendMessage(message, max(t.computeFlushInterval()-now.Sub(r.lastCallAt), 0)) != nil {
 		t.returnToQueue(r, now)
 	}
+}
+
+// takeSequence returns a rank behind every request of the route.
+func (t *route) takeSequence() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.queue.lastSequence++
+	return t.queue.lastSequence
 }
 
 func (t *route) findRequest(submissionID []byte) *request {

@@ -1,5 +1,11 @@
 package query
 
+import (
+	"math"
+
+	"pinegate.example/cordon/internal/wire"
+)
+
 // Work is counted in bytes: those that a page returns, plus the charges below for what
 // it reads. See journal/queries.md. These constants are part of the stored format: an
 // executor computes old pages again, and cannot send one that comes out differently.
@@ -10,6 +16,8 @@ const (
 	BlockWork = 2 * PageWork
 	// minPageWork lets a small query finish in a block that has very many.
 	minPageWork = 4 << 10
+	// reserveWork is what queries other than feeds can use after BlockWork, which one large change can exhaust.
+	reserveWork = 128 << 10
 
 	// queryWork is charged once per query.
 	queryWork = 512
@@ -30,6 +38,17 @@ type Budget struct{ remainingWork, remainingCount int }
 
 // NewBudget returns the budget of a block with queryCount queries.
 func NewBudget(queryCount int) *Budget { return &Budget{BlockWork, queryCount} }
+
+// NewReserve returns the second budget that a block has from format 2. It gives each query minPageWork.
+func NewReserve() *Budget { return &Budget{reserveWork, math.MaxInt} }
+
+// SelectBudget returns reserve if b is exhausted and query is no feed, and otherwise b. reserve may be nil.
+func (b *Budget) SelectBudget(query *wire.Query, reserve *Budget) *Budget {
+	if reserve != nil && b.remainingWork <= 0 && query.GetFeed() == nil {
+		return reserve
+	}
+	return b
+}
 
 // takeAllowance gives the next query an equal part of what the earlier ones left, or 0.
 func (b *Budget) takeAllowance() int {

@@ -51,10 +51,12 @@ func interleaveClients(height uint64, queries []*apply.Answer) []*apply.Answer {
 // answerQueries sets the results of a block's queries. It runs when the block is signed: all earlier
 // blocks are then stored, later ones execute meanwhile, and only the replying company does the work.
 func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) (err error) {
+	budget := query.NewBudget(len(queries))
+	var reserve *query.Budget
 	if header.GetFormat() != ledger.Format1 && len(queries) > 1 {
 		queries = interleaveClients(header.Height, queries)
+		reserve = query.NewReserve()
 	}
-	budget := query.NewBudget(len(queries))
 	for _, a := range queries {
 		request := a.Transaction.Body.Query
 		storage := &queryStorage{builder: b, header: header, collection: b.Collection, submission: a.Transaction.Opened}
@@ -64,7 +66,7 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 				header.Dependencies[index],
 			), header.DependencyPositions[index]
 		}
-		a.Result, err = budget.Answer(request, source)
+		a.Result, err = budget.SelectBudget(request, reserve).Answer(request, source)
 		if errors.Is(err, apply.ErrOutsideScope) {
 			a.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_NOT_EXECUTED, Reason: wire.Reason_REASON_UNAUTHORIZED}
 		} else if err != nil {

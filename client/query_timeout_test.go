@@ -1,0 +1,25 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func TestPageTimeoutStartsAtTheLastBudgetShortage(t *testing.T) {
+	const shortageDuration, pageTimeout = time.Minute, 15 * time.Second
+	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+		c.Executor.Intercept = func(*submission.Opened) wire.Reason { return wire.Reason_REASON_RESULT_TOO_LARGE }
+		defer time.AfterFunc(shortageDuration, func() { c.setDown(true, 0, 1, 2, 3) }).Stop()
+		startedAt := time.Now()
+		_, err := c.client.GetChangePage(t.Context(), Query{Collection: "maker", PageTimeout: pageTimeout}, "", 0)
+		elapsed := time.Since(startedAt)
+		if !errors.Is(err, context.DeadlineExceeded) || elapsed < shortageDuration || elapsed > shortageDuration+pageTimeout {
+			t.Errorf("the query ended after %s with %v, expected a timeout once the ledger is silent", elapsed, err)
+		}
+	})
+}
