@@ -14,5 +14,4 @@ retried at the end of the queue. From format 2, a block has a reserve of 128 KiB
 **Cost.** A page can wait longer than `PageTimeout` while its shard is overloaded. A block's query work can be 128 KiB
 and one record higher.
 
-**Test.** `TestPageTimeoutStartsAtTheLastBudgetShortage`, `TestLargeChangeLeavesWorkForSmallReads`. The original script
-passes.
+**Test.** `TestPageTimeoutStartsAtTheLastBudgetShortage`, `TestLargeChangeLeavesWorkForSmallReads`.
