@@ -13,7 +13,7 @@ import (
 func TestPageTimeoutStartsAtTheLastBudgetShortage(t *testing.T) {
 	const shortageDuration, pageTimeout = time.Minute, 15 * time.Second
 	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
-		c.Executor.Intercept = func(*submission.Opened) wire.Reason { return wire.Reason_REASON_RESULT_TOO_LARGE }
+		c.Intercept = func(*submission.Opened) wire.Reason { return wire.Reason_REASON_RESULT_TOO_LARGE }
 		defer time.AfterFunc(shortageDuration, func() { c.setDown(true, 0, 1, 2, 3) }).Stop()
 		startedAt := time.Now()
 		_, err := c.client.GetChangePage(t.Context(), Query{Collection: "maker", PageTimeout: pageTimeout}, "", 0)
