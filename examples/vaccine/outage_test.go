@@ -79,3 +79,28 @@ func TestEventUnderItsLegacyIDIsReadOnceAndRetracted(t *testing.T) {
 		t.Errorf("after the retraction the trace is %q with the error %v, expected no event", stdout, err)
 	}
 }
+
+func TestCorrectionOfALegacyEventIsStored(t *testing.T) {
+	const pack = "https://id.gs1.org/01/09521234000174/21/1"
+	const corrective = `{"type":"ObjectEvent","eventTime":"2026-01-01T00:00:00Z","eventTimeZoneOffset":"+00:00","action":"ADD",` +
+		`"epcList":["` + pack + `"]}`
+	erroneous := strings.Replace(corrective, "/21/", "/10/WRONG/21/", 1)
+	legacyID, err := epcis.ComputeLegacyID(epcis.Original{Format: epcis.FormatJSON, Text: erroneous})
+	requireNoError(t, err)
+	d := startTestDeployment(t)
+	call := client.Call("events", "capture", map[string]any{
+		"name": "maker/" + legacyID, "digests": []string{fmt.Sprintf("%.16x", sha256.Sum256([]byte(pack)))},
+		"record": fmt.Sprintf(`{"format":%q,"text":%q}`, epcis.FormatJSON, erroneous),
+	})
+	_, err = d.maker.Submit(t.Context(), client.Transaction{Collection: "maker", Operations: []client.Operation{call}})
+	requireNoError(t, err)
+	d.runAsMaker(t, "capture", "maker", writeFile(t, `{"errorDeclaration":{"declarationTime":"2026-03-02T00:00:00Z"},`+erroneous[1:]))
+	for _, expected := range []string{"1 new", "0 new"} {
+		if stdout, _ := d.runAsMaker(t, "capture", "maker", writeFile(t, corrective)); !strings.Contains(stdout, expected) {
+			t.Errorf("capture printed %q, expected %q", stdout, expected)
+		}
+	}
+	if stdout, stderr := d.runAsMaker(t, "trace", pack); strings.Count(stdout, "ObjectEvent") != 1 {
+		t.Errorf("the trace is %q with the warnings %q, expected one event", stdout, stderr)
+	}
+}

@@ -109,16 +109,21 @@ func writeTrace(output io.Writer, entries []eventstore.TraceEvent) error {
 	fmt.Fprintln(table, "TIME (UTC)\tSTEP\tCAPTURED BY\tCOLLECTIONS")
 	for _, entry := range entries {
 		// A partner wrote the description, so its control characters are escaped.
-		description := strings.Trim(strconv.Quote(describeEvent(entry.Event)), `"`)
+		description := strings.Trim(strconv.Quote(describeEvent(entry)), `"`)
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", entry.Time.Format(time.DateTime), description, strings.Join(entry.Companies, ", "), strings.Join(entry.Collections, ", "))
 	}
 	return table.Flush()
 }
 
-func describeEvent(event *epcis.Event) string {
+func describeEvent(event eventstore.TraceEvent) string {
 	description := cmp.Or(event.BusinessStep, string(event.Type))
-	if event.Disposition != "" {
+	if event.IsUnconfirmedRecall {
+		description += " (unconfirmed recall; the lot is released)"
+	} else if event.Disposition != "" {
 		description += " (" + event.Disposition + ")"
+	}
+	if part := event.PartOfLot; part != nil {
+		description += ", " + strings.TrimSpace(strconv.FormatFloat(part.Amount, 'f', -1, 64)+" "+part.Unit) + " of the lot"
 	}
 	return description
 }

@@ -70,7 +70,7 @@ func canonicalizeSensorValue(name, original string) string {
 		return text
 	case "deviceID", "deviceMetadata", "rawData", "dataProcessingMethod", "bizRules", "uriValue":
 		identifier, _ := CanonicalizeIdentifier(text) // A malformed identifier is returned as written.
-		return identifier
+		return appendLinkAttributes(identifier, parseLinkAttributes(text, identifier))
 	}
 	return original
 }

@@ -38,18 +38,34 @@ var shortNames = map[string]string{
 	"sscc": "00", "gtin": "01", "lot": "10", "ser": "21", "cpv": "22", "gdti": "253", "glnx": "254",
 	"gcn": "255", "ginc": "401", "gsin": "402", "gln": "414", "party": "417", "grai": "8003",
 	"giai": "8004", "itip": "8006", "cpid": "8010", "cpsn": "8011", "gsrnp": "8017", "gsrn": "8018",
+	"exp": "17",
 }
 
 // productVariantCode qualifies a GTIN, but is not part of any EPC.
 const productVariantCode = "22"
 
-// convertDigitalLink returns "" if uri is not a Digital Link. The path may have
-// any prefix, so it is read from its end: qualifier pairs, then the primary key.
+// digitalLink is a parsed URI. code and value are its primary key, and query is still escaped.
+type digitalLink struct {
+	code, value, query string
+	qualifiers         map[string]string
+}
+
+// convertDigitalLink returns "" if uri is not a Digital Link.
 func convertDigitalLink(uri string) (string, error) {
+	link := parseDigitalLink(uri)
+	if link.code == "" {
+		return "", nil
+	}
+	return primaryKeys[link.code].convertPath(link.code, link.value, link.qualifiers, link.query)
+}
+
+// parseDigitalLink returns the zero value if uri has no primary key. The path may have
+// any prefix, so it is read from its end: qualifier pairs, then the primary key.
+func parseDigitalLink(uri string) digitalLink {
 	location, found := cutPrefixFold(uri, "https://")
 	if !found {
 		if location, found = cutPrefixFold(uri, "http://"); !found {
-			return "", nil
+			return digitalLink{}
 		}
 	}
 	location, _, _ = strings.Cut(location, "#")
@@ -62,14 +78,14 @@ func convertDigitalLink(uri string) (string, error) {
 		code := cmp.Or(shortNames[segments[index]], segments[index])
 		value, err := url.PathUnescape(segments[index+1])
 		if err != nil || value == "" || qualifiers[code] != "" {
-			return "", nil
+			return digitalLink{}
 		}
-		if key, isPrimary := primaryKeys[code]; isPrimary {
-			return key.convertPath(code, value, qualifiers, query)
+		if _, isPrimary := primaryKeys[code]; isPrimary {
+			return digitalLink{code, value, query, qualifiers}
 		}
 		qualifiers[code] = value
 	}
-	return "", nil
+	return digitalLink{}
 }
 
 func (k primaryKey) convertPath(code, value string, qualifiers map[string]string, query string) (string, error) {
@@ -108,12 +124,14 @@ func (k primaryKey) convertPath(code, value string, qualifiers map[string]string
 }
 
 func formatDigitalLink(code, key, qualifierCode, qualifier string) string {
-	// In an SGLN, extension 0 means that the GLN has no extension.
-	if qualifierCode == "" || (qualifierCode == "254" && qualifier == "0") {
+	if qualifierCode == "" || isEmptyExtension(qualifierCode, qualifier) {
 		return canonicalPrefix + code + "/" + escapeSegment(key)
 	}
 	return canonicalPrefix + code + "/" + escapeSegment(key) + "/" + qualifierCode + "/" + escapeSegment(qualifier)
 }
+
+// isEmptyExtension reports whether a qualifier is the extension 0 of an SGLN, which means that the GLN has none.
+func isEmptyExtension(code, value string) bool { return code == "254" && value == "0" }
 
 // escapeSegment percent-encodes all but the unreserved characters of RFC 3986.
 func escapeSegment(value string) string {

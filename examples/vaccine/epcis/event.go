@@ -70,6 +70,7 @@ type Event struct {
 	// sensor data and the identifiers, CBV values and quantities below. An event
 	// has the same ID in XML and JSON if its other values, which are those of vendor
 	// extensions, have the same text. It is not the CBV's event hash ID.
+	// A Digital Link's lot, expiry and other attributes are content, unless they repeat Lot or Expiry.
 	ID string
 	// EventID is the sender's optional eventID. It is not unique: an error
 	// declaration repeats the EventID of the event that it retracts.
@@ -105,6 +106,8 @@ type Event struct {
 	// lotNumber and itemExpirationDate. For the lot in an LGTIN, see [SplitGTIN].
 	Lot    string
 	Expiry string
+	// LotsByIdentifier holds the lot numbers other than Lot that the Digital Links of serialized objects state.
+	LotsByIdentifier map[string][]string
 
 	// ErrorDeclaration is non-nil if this event retracts an earlier one. Such an
 	// event must not be applied as if it had occurred a second time.

@@ -25,11 +25,16 @@ var (
 type fieldReader struct {
 	*parser
 	err error
+	// These become the Event fields of the same names.
+	lot, expiry      string
+	lotsByIdentifier map[string][]string
 }
 
 // appendEvent appends the event in root, whose name is the event type.
 func (p *parser) appendEvent(root *node, original Original) error {
 	r := fieldReader{parser: p}
+	r.lot = r.readText(r.findAttribute(root, "lotNumber"))
+	r.expiry = r.readDate(r.findAttribute(root, "itemExpirationDate"))
 	event := Event{
 		Line:             p.findLine(root.offset),
 		Original:         original,
@@ -59,8 +64,8 @@ func (p *parser) appendEvent(root *node, original Original) error {
 		Sources:              r.readReferences(root, "sourceList", SourceDestinationTypes),
 		Destinations:         r.readReferences(root, "destinationList", SourceDestinationTypes),
 
-		Lot:    r.readText(r.findAttribute(root, "lotNumber")),
-		Expiry: r.readDate(r.findAttribute(root, "itemExpirationDate")),
+		Lot:    r.lot,
+		Expiry: r.expiry,
 	}
 	if event.Type == QuantityEvent {
 		event.Quantities = append(event.Quantities, r.readQuantity(root))
@@ -84,7 +89,7 @@ func (p *parser) appendEvent(root *node, original Original) error {
 	if r.err != nil {
 		return r.err
 	}
-	event.ID = computeID(root, "recordTime")
+	event.ID, event.LotsByIdentifier = computeID(root, "recordTime"), r.lotsByIdentifier
 	p.document.Events = append(p.document.Events, event)
 	return nil
 }
@@ -239,12 +244,15 @@ func (r *fieldReader) readIdentifier(field *node) string {
 	if field == nil {
 		return ""
 	}
-	var err error
-	field.text, err = CanonicalizeIdentifier(r.readText(field))
+	uri := r.readText(field)
+	canonical, err := CanonicalizeIdentifier(uri)
 	if err != nil {
 		r.addWarning(field, err.Error())
 	}
-	return field.text
+	if field.text = canonical; !r.usesLegacyIDs {
+		field.text = appendLinkAttributes(canonical, r.readLinkAttributes(uri, canonical))
+	}
+	return canonical
 }
 
 func (r *fieldReader) requireIdentifier(field *node) string {

@@ -82,10 +82,19 @@ func Read(input io.Reader) (*Document, error) {
 func ParseEvent(original Original) (Event, error) { return parseEvent(original, false) }
 
 // ComputeLegacyID returns the [Event.ID] under which the first version of this package stored original. That ID
-// depends on the spelling of every value that is not a field of Event, such as sensor data.
+// depends on the spelling of every value that is not a field of Event, such as sensor data, and ignores the
+// attributes of Digital Links.
 func ComputeLegacyID(original Original) (string, error) {
 	event, err := parseEvent(original, true)
 	return event.ID, err
+}
+
+// ComputeLegacyRetractedID returns the [ComputeLegacyID] of the event that original retracts, or "" if there is none.
+func ComputeLegacyRetractedID(original Original) string {
+	if event, err := parseEvent(original, true); err == nil && event.ErrorDeclaration != nil {
+		return event.ErrorDeclaration.RetractedID
+	}
+	return ""
 }
 
 func parseEvent(original Original, usesLegacyIDs bool) (Event, error) {

@@ -54,7 +54,16 @@ func Capture(ctx context.Context, ledger *client.Client, collection string, even
 	if _, err := submitCalls(ctx, ledger, collection, listPartCalls(events)); err != nil {
 		return 0, err
 	}
-	return submitCalls(ctx, ledger, collection, listEventCalls(ledger.GetCompany(), events))
+	newCount, err = submitCalls(ctx, ledger, collection, listEventCalls(ledger.GetCompany(), events))
+	if err != nil || newCount == len(events) {
+		return newCount, err
+	}
+	collisions, err := findLegacyCollisions(ctx, ledger, collection, events)
+	if err != nil {
+		return newCount, err
+	}
+	collisionCount, err := submitCalls(ctx, ledger, collection, listEventCalls(ledger.GetCompany(), collisions))
+	return newCount + collisionCount, err
 }
 
 // callSequence yields calls with their estimated size in bytes.

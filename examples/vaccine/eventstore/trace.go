@@ -4,15 +4,15 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net/url"
 	"slices"
+	"sort"
 	"time"
 
 	"pinegate.example/cordon/examples/vaccine/epcis"
 )
 
-// maxTraceIntervals bounds the containers, lots and raw materials that one trace follows.
-const maxTraceIntervals = 10_000
+// maxTraceIdentifiers bounds the containers, lots and raw materials that one trace follows.
+const maxTraceIdentifiers = 10_000
 
 var endOfTime = time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)
 
@@ -20,102 +20,179 @@ var endOfTime = time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)
 type TraceEvent struct {
 	*epcis.Event
 	Companies, Collections []string
+	// PartOfLot is set if the event concerns a quantity that may be less than the whole lot, and so may exclude the pack.
+	PartOfLot *epcis.Quantity
+	// IsUnconfirmedRecall is set if the event claims a recall while the contract lots has the pack's lot as released.
+	IsUnconfirmedRecall bool
 }
 
 // Trace returns the history of a pack, ordered by event time: the events of
-// the pack, of each container while it held the pack, of its whole lot, and of the raw materials
-// until they were used. An event that its author has retracted is left out.
+// the pack, of each container while it held the pack, of its lot, and of the raw materials
+// until they were used. An event that its author has retracted is left out, but a recall that the
+// contract lots has recorded is always included; if it has no stored event, its Original is empty.
 func (v *View) Trace(ctx context.Context, pack string) ([]TraceEvent, error) {
-	pack, _ = epcis.CanonicalizeIdentifier(pack)
-	return traceObject(pack, func(identifier string) ([]Entry, error) { return v.Find(ctx, identifier) })
+	canonical, _ := epcis.CanonicalizeIdentifier(pack)
+	t := newTracer(canonical, func(identifier string) ([]Entry, error) { return v.Find(ctx, identifier) })
+	if err := t.followPack(); err != nil {
+		return nil, err
+	}
+	lots, err := v.findRecordedLots(ctx, canonical, t.allEntries[canonical])
+	if err != nil {
+		return nil, err
+	}
+	// The lot in the argument must not make an unknown serial number look known.
+	if len(t.history) > 0 {
+		lots = append(lots, buildLotIDs(canonical, epcis.ListLinkLots(pack))...)
+	}
+	for _, lot := range lots {
+		t.packLots[lot] = true
+		if err := t.followInterval(interval{identifier: lot, end: endOfTime, isLot: true}); err != nil {
+			return nil, err
+		}
+	}
+	if err := v.applyLotStatuses(ctx, t); err != nil {
+		return nil, err
+	}
+	return t.listEvents(), nil
 }
 
 // interval selects the events of one identifier, from start through end.
 type interval struct {
 	identifier string
 	start, end time.Time
-	// isLot excludes the events about a part of the lot, which may not include the pack.
+	// isLot selects only the events of selectLotEvent.
 	isLot bool
+	// isMaterial is set for a raw material, and for its lot and containers.
+	isMaterial bool
 }
 
 type tracer struct {
-	find    func(identifier string) ([]Entry, error)
-	cache   map[string][]Entry
-	visited map[interval]bool
-	history map[string]TraceEvent // by event ID
+	pack string
+	find func(identifier string) ([]Entry, error)
 
+	// These are indexed by identifier. cache holds the results of findValidEntries, and allEntries those of find.
+	cache, allEntries map[string][]Entry
+	containments      map[string][]containment
+	packLots          map[string]bool
+
+	visited                map[interval]bool
 	visitedTransformations map[string]bool
+
+	// These are indexed by event ID. recallClaims excludes the recalls of raw materials.
+	history      map[string]TraceEvent
+	recallClaims map[string]bool
 }
 
-func traceObject(identifier string, find func(identifier string) ([]Entry, error)) ([]TraceEvent, error) {
-	t := &tracer{find, map[string][]Entry{}, map[interval]bool{}, map[string]TraceEvent{}, map[string]bool{}}
-	if err := t.followInterval(interval{identifier: identifier, end: endOfTime}); err != nil {
-		return nil, err
+func newTracer(pack string, find func(identifier string) ([]Entry, error)) *tracer {
+	return &tracer{
+		pack: pack, find: find, cache: map[string][]Entry{}, allEntries: map[string][]Entry{},
+		containments: map[string][]containment{}, packLots: map[string]bool{},
+		visited: map[interval]bool{}, visitedTransformations: map[string]bool{},
+		history: map[string]TraceEvent{}, recallClaims: map[string]bool{},
 	}
-	return slices.SortedFunc(maps.Values(t.history), func(a, b TraceEvent) int { return compareEvents(a.Event, b.Event) }), nil
+}
+
+func (t *tracer) followPack() error {
+	if _, lotNumber, _ := epcis.SplitGTIN(t.pack); lotNumber != "" {
+		t.packLots[t.pack] = true
+	}
+	return t.followInterval(interval{identifier: t.pack, end: endOfTime})
+}
+
+func (t *tracer) listEvents() []TraceEvent {
+	return slices.SortedFunc(maps.Values(t.history), func(a, b TraceEvent) int { return compareEvents(a.Event, b.Event) })
 }
 
 func (t *tracer) followInterval(current interval) error {
 	if current.identifier == "" || t.visited[current] {
 		return nil
 	}
-	if t.visited[current] = true; len(t.visited) > maxTraceIntervals {
-		return fmt.Errorf("trace has more than %d containers, lots and raw materials", maxTraceIntervals)
-	}
-	entries, err := t.findValidEntries(current.identifier)
+	t.visited[current] = true
+	related, err := t.addIntervalEntries(current)
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		if !current.selectsEvent(entry.Event) {
-			continue
-		}
-		t.addEntry(entry)
-		related, err := t.listRelatedIntervals(current, entry.Event)
-		if err != nil {
+	containers, err := t.findContainerIntervals(current)
+	if err != nil {
+		return err
+	}
+	for _, next := range append(related, containers...) {
+		if err := t.followInterval(next); err != nil {
 			return err
-		}
-		for _, next := range related {
-			if err := t.followInterval(next); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
 }
 
-func (i interval) selectsEvent(event *epcis.Event) bool {
-	switch {
-	case event.Time.Before(i.start) || event.Time.After(i.end):
-		return false
-	case i.isLot:
-		return hasClass(event.OutputQuantities, i.identifier) || slices.Contains(event.Quantities, epcis.Quantity{Class: i.identifier})
-	default:
-		// Packing and unpacking a container concerns the children, and is found from them.
-		return event.Type != epcis.AggregationEvent || event.Parent != i.identifier
-	}
-}
-
-func (t *tracer) listRelatedIntervals(current interval, event *epcis.Event) (related []interval, err error) {
+// addIntervalEntries adds the events that current selects, and returns the lots and raw materials that they name.
+func (t *tracer) addIntervalEntries(current interval) (related []interval, err error) {
 	identifier := current.identifier
-	if gtin, _, serial := epcis.SplitGTIN(identifier); serial != "" && event.Lot != "" && !slices.Contains(event.Inputs, identifier) {
-		related = append(related, interval{identifier: BuildLotID(gtin, event.Lot), end: endOfTime, isLot: true})
+	entries, err := t.findValidEntries(identifier)
+	if err != nil {
+		return nil, err
 	}
-	if slices.Contains(event.Outputs, identifier) || hasClass(event.OutputQuantities, identifier) {
-		inputs, err := t.findTransformationInputs(event)
-		if err != nil {
-			return nil, err
-		}
-		related = append(related, inputs...)
+	var lotSizes map[string]float64
+	if current.isLot {
+		lotSizes = computeLotSizes(entries, identifier)
 	}
-	if event.Type == epcis.AggregationEvent && event.Action != epcis.ActionDelete && event.Parent != "" && slices.Contains(event.Children, identifier) {
-		container := interval{identifier: event.Parent, start: event.Time, end: current.end}
-		if container.end, err = t.findUnpackingTime(container, identifier); err != nil {
-			return nil, err
+	for _, entry := range selectEntries(entries, current.start, current.end) {
+		var part *epcis.Quantity
+		// Packing and unpacking a container concerns the children, and is found from them.
+		isSelected := entry.Type != epcis.AggregationEvent || entry.Parent != identifier || entry.Action == epcis.ActionObserve
+		if current.isLot {
+			part, isSelected = selectLotEvent(entry.Event, identifier, lotSizes)
 		}
-		related = append(related, container)
+		if !isSelected {
+			continue
+		}
+		t.addEntry(entry, part)
+		if isRecall(entry.Event) && !current.isMaterial {
+			t.recallClaims[entry.ID] = true
+		}
+		for _, lot := range listEventLots(entry.Event, identifier) {
+			if identifier == t.pack {
+				t.packLots[lot] = true
+			}
+			related = append(related, interval{lot, current.start, current.end, true, current.isMaterial})
+		}
+		if slices.Contains(entry.Outputs, identifier) || hasClass(entry.OutputQuantities, identifier) {
+			inputs, err := t.findTransformationInputs(entry.Event)
+			if err != nil {
+				return nil, err
+			}
+			related = append(related, inputs...)
+		}
 	}
 	return related, nil
+}
+
+// findContainerIntervals returns each container of the object during current, and adds the events that unpack the object.
+func (t *tracer) findContainerIntervals(current interval) (containers []interval, err error) {
+	if current.isLot {
+		return nil, nil
+	}
+	periods, err := t.findContainments(current.identifier, current.start, current.end)
+	for _, period := range periods {
+		container := current
+		container.identifier = period.parent
+		if period.start.After(current.start) {
+			container.start = period.start
+		}
+		if !period.end.After(current.end) {
+			container.end = period.end
+			for _, removal := range period.removals {
+				t.addEntry(removal, nil)
+			}
+		}
+		containers = append(containers, container)
+	}
+	return containers, err
+}
+
+// selectEntries returns the entries from start through end. entries must be ordered by event time.
+func selectEntries(entries []Entry, start, end time.Time) []Entry {
+	entries = entries[sort.Search(len(entries), func(index int) bool { return !entries[index].Time.Before(start) }):]
+	return entries[:sort.Search(len(entries), func(index int) bool { return entries[index].Time.After(end) })]
 }
 
 // findTransformationInputs returns the inputs of event, and of each event with its transformationID, which it adds.
@@ -129,7 +206,7 @@ func (t *tracer) findTransformationInputs(event *epcis.Event) (inputs []interval
 	entries, err := t.findValidEntries(event.TransformationID)
 	for _, entry := range entries {
 		if entryInputs := listInputIntervals(entry.Event); entry.TransformationID == event.TransformationID && len(entryInputs) > 0 {
-			t.addEntry(entry)
+			t.addEntry(entry, nil)
 			inputs = append(inputs, entryInputs...)
 		}
 	}
@@ -138,36 +215,29 @@ func (t *tracer) findTransformationInputs(event *epcis.Event) (inputs []interval
 
 func listInputIntervals(event *epcis.Event) (inputs []interval) {
 	for _, input := range event.Inputs {
-		inputs = append(inputs, interval{identifier: input, end: event.Time})
+		inputs = append(inputs, interval{identifier: input, end: event.Time, isMaterial: true})
 	}
 	for _, input := range event.InputQuantities {
-		inputs = append(inputs, interval{identifier: input.Class, end: event.Time})
+		inputs = append(inputs, interval{identifier: input.Class, end: event.Time, isMaterial: true})
 	}
 	return inputs
 }
 
-// findUnpackingTime adds the event that takes child out of container and returns its time, or else container.end.
-func (t *tracer) findUnpackingTime(container interval, child string) (time.Time, error) {
-	entries, err := t.findValidEntries(container.identifier)
-	for _, entry := range entries {
-		isUnpacking := entry.Type == epcis.AggregationEvent && entry.Action == epcis.ActionDelete && entry.Parent == container.identifier
-		// An event without children removes them all.
-		removesChild := len(entry.Children)+len(entry.ChildQuantities) == 0 || slices.Contains(entry.Children, child)
-		if isUnpacking && removesChild && entry.Time.After(container.start) && !entry.Time.After(container.end) {
-			t.addEntry(entry)
-			container.end = entry.Time
-		}
+// addEntry adds entry to the history. part is as [TraceEvent.PartOfLot]; nil prevails if an event is added twice.
+func (t *tracer) addEntry(entry Entry, part *epcis.Quantity) {
+	event, exists := t.history[entry.ID]
+	if !exists || part == nil {
+		event.Event, event.PartOfLot = entry.Event, part
 	}
-	return container.end, err
-}
-
-func (t *tracer) addEntry(entry Entry) {
-	known := t.history[entry.ID]
-	t.history[entry.ID] = TraceEvent{entry.Event, insertName(known.Companies, entry.Company), insertName(known.Collections, entry.Collection)}
+	event.Companies, event.Collections = insertName(event.Companies, entry.Company), insertName(event.Collections, entry.Collection)
+	t.history[entry.ID] = event
 }
 
 func insertName(names []string, name string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(append(names, name))))
+	if index, exists := slices.BinarySearch(names, name); !exists {
+		return slices.Insert(names, index, name)
+	}
+	return names
 }
 
 // findValidEntries omits error declarations and what they retract. A company can retract only its own entry.
@@ -175,25 +245,28 @@ func (t *tracer) findValidEntries(identifier string) ([]Entry, error) {
 	if entries, exists := t.cache[identifier]; exists {
 		return entries, nil
 	}
-	entries, err := t.find(identifier)
-	retracted := map[[2]string]bool{}
-	for _, entry := range entries {
-		if entry.ErrorDeclaration != nil {
-			retracted[[2]string{entry.Company, entry.ErrorDeclaration.RetractedID}] = true
-		}
+	if len(t.cache) > maxTraceIdentifiers {
+		return nil, fmt.Errorf("trace has more than %d containers, lots and raw materials", maxTraceIdentifiers)
 	}
-	t.cache[identifier] = slices.DeleteFunc(entries, func(entry Entry) bool {
-		return entry.ErrorDeclaration != nil || retracted[[2]string{entry.Company, entry.ID}]
-	})
+	entries, err := t.find(identifier)
+	t.allEntries[identifier], t.cache[identifier] = entries, removeRetractedEntries(slices.Clone(entries))
 	return t.cache[identifier], err
 }
 
-func hasClass(quantities []epcis.Quantity, class string) bool {
-	return slices.ContainsFunc(quantities, func(quantity epcis.Quantity) bool { return quantity.Class == class })
-}
-
-// BuildLotID returns the canonical identifier of a lot of the product gtin.
-func BuildLotID(gtin, lotNumber string) string {
-	identifier, _ := epcis.CanonicalizeIdentifier("https://id.gs1.org/01/" + gtin + "/10/" + url.PathEscape(lotNumber))
-	return identifier
+func removeRetractedEntries(entries []Entry) []Entry {
+	retracted, legacyRetracted := map[[2]string]bool{}, map[[2]string]bool{}
+	for _, entry := range entries {
+		if entry.ErrorDeclaration == nil {
+			continue
+		}
+		retracted[[2]string{entry.Company, entry.ErrorDeclaration.RetractedID}] = true
+		// The first version ignored the attributes of Digital Links, so what it stored still matches without them.
+		key := [2]string{entry.Company, epcis.ComputeLegacyRetractedID(entry.Original)}
+		legacyRetracted[key] = true
+		retracted[key] = retracted[key] || entry.legacyID != ""
+	}
+	return slices.DeleteFunc(entries, func(entry Entry) bool {
+		return entry.ErrorDeclaration != nil || retracted[[2]string{entry.Company, entry.ID}] ||
+			entry.legacyID != "" && legacyRetracted[[2]string{entry.Company, entry.legacyID}]
+	})
 }

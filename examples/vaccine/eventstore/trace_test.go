@@ -28,11 +28,12 @@ func newEntry(t *testing.T, company string, hour int, name, eventType, fields st
 
 func checkTrace(t *testing.T, entries []Entry, expected string) {
 	t.Helper()
-	history, err := traceObject(testPack, func(identifier string) ([]Entry, error) {
+	tracer := newTracer(testPack, func(identifier string) ([]Entry, error) {
 		return slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return !slices.Contains(entry.ListIdentifiers(), identifier) }), nil
 	})
+	err := tracer.followPack()
 	var names []string
-	for _, entry := range history {
+	for _, entry := range tracer.listEvents() {
 		names = append(names, entry.BusinessStep)
 	}
 	if actual := strings.Join(names, " "); actual != expected || err != nil {
@@ -81,4 +82,18 @@ func TestTraceEndsOnACycle(t *testing.T) {
 		newEntry(t, "a", 1, "inward", "Aggregation", `'action':'ADD','parentID':'urn:case','childEPCs':['PACK']`),
 		newEntry(t, "a", 2, "outward", "Aggregation", `'action':'ADD','parentID':'PACK','childEPCs':['urn:case']`),
 	}, "inward outward")
+}
+
+func TestLegacyRetractionIgnoresLinkAttributes(t *testing.T) {
+	const declaration = `,'errorDeclaration':{'declarationTime':'2026-03-02T00:00:00Z'}`
+	const plain, withLot = `'action':'ADD','epcList':['PACK']`, `'action':'ADD','epcList':['PACK?10=L2']`
+	entries := []Entry{
+		newEntry(t, "a", 1, "first", "Object", plain), newEntry(t, "a", 1, "first", "Object", withLot+declaration),
+		newEntry(t, "a", 2, "second", "Object", withLot), newEntry(t, "a", 2, "second", "Object", plain+declaration),
+	}
+	checkTrace(t, entries, "first second")
+	for _, index := range []int{1, 2} {
+		entries[index].legacyID, _ = epcis.ComputeLegacyID(entries[index].Original)
+	}
+	checkTrace(t, entries, "")
 }

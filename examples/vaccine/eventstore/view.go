@@ -26,6 +26,10 @@ const positionTimeout = 5 * time.Second
 type Entry struct {
 	*epcis.Event
 	Collection, Company string
+	// position is that of the capturing transaction.
+	position uint64
+	// legacyID is the ID under which the first version stored the event, if that differs from Event.ID.
+	legacyID string
 }
 
 // View reads all collections of one company, each at a fixed position. It is safe for concurrent use.
@@ -130,7 +134,11 @@ func (v *View) findInCollection(ctx context.Context, query client.Query, identif
 			return nil, err
 		}
 		if err == nil && hasID(&event, id) && (identifier == "" || slices.Contains(event.ListIdentifiers(), identifier)) {
-			entries = append(entries, Entry{&event, query.Collection, company})
+			entry := Entry{Event: &event, Collection: query.Collection, Company: company, position: stored.Position}
+			if !strings.HasPrefix(id, event.ID) {
+				entry.legacyID = id
+			}
+			entries = append(entries, entry)
 		} else if v.onInvalid != nil {
 			v.onInvalid(query.Collection, stored.Key)
 		}
@@ -139,7 +147,7 @@ func (v *View) findInCollection(ctx context.Context, query client.Query, identif
 }
 
 func hasID(event *epcis.Event, id string) bool {
-	if event.ID == id {
+	if event.ID == strings.TrimSuffix(id, collisionSuffix) {
 		return true
 	}
 	legacyID, err := epcis.ComputeLegacyID(event.Original)
