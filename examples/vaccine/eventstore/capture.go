@@ -2,6 +2,7 @@ package eventstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"sync"
@@ -102,12 +103,16 @@ func listEventCalls(company string, events []epcis.Event) callSequence {
 	}
 }
 
+type submitter interface {
+	SubmitAsync(ctx context.Context, transaction client.Transaction, done func(client.Result))
+}
+
 // submitCalls submits each call as a transaction, thousands at a time, and counts those that
 // return true. The SDK batches whatever is pending, so this takes few round trips and signatures.
-func submitCalls(ctx context.Context, ledger *client.Client, collection string, calls callSequence) (int, error) {
+func submitCalls(ctx context.Context, ledger submitter, collection string, calls callSequence) (int, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	var trueCount atomic.Int64
+	var trueCount, receiptCount atomic.Int64
 	var pending sync.WaitGroup
 	pendingBytes := semaphore.NewWeighted(maxPendingBytes)
 	for call, size := range calls {
@@ -115,8 +120,8 @@ func submitCalls(ctx context.Context, ledger *client.Client, collection string, 
 			break
 		}
 		pending.Add(1)
-		callCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-		ledger.SubmitAsync(callCtx, client.Transaction{Collection: collection, Operations: []client.Operation{call}}, func(result client.Result) {
+		transaction := client.Transaction{Collection: collection, Operations: []client.Operation{call}}
+		submitWithRetries(ctx, ledger, transaction, &receiptCount, func(result client.Result) {
 			switch receipt := result.Receipt; {
 			case result.Err != nil:
 				abort(result.Err)
@@ -125,11 +130,35 @@ func submitCalls(ctx context.Context, ledger *client.Client, collection string, 
 			case string(receipt.Values[0].Data) == "true":
 				trueCount.Add(1)
 			}
-			cancel()
 			pendingBytes.Release(int64(size))
 			pending.Done()
 		})
 	}
 	pending.Wait()
 	return int(trueCount.Load()), context.Cause(ctx)
+}
+
+// submitWithRetries submits transaction again after a timeout if receiptCount has increased during the attempt.
+// A backlog drains at the client's rate of steps, which other processes may share, so one call can wait for minutes.
+func submitWithRetries(
+	ctx context.Context, ledger submitter, transaction client.Transaction, receiptCount *atomic.Int64, done func(client.Result),
+) {
+	initialCount := receiptCount.Load()
+	attemptCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ledger.SubmitAsync(attemptCtx, transaction, func(result client.Result) {
+		cancel()
+		retry, isTimeout := transaction, errors.Is(result.Err, context.DeadlineExceeded)
+		if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown {
+			retry.IdempotencyKey = unknown.IdempotencyKey
+			isTimeout = isTimeout || unknown.Reason == client.ReasonBlockStepsExhausted
+		}
+		if isTimeout && ctx.Err() == nil && receiptCount.Load() > initialCount {
+			go submitWithRetries(ctx, ledger, retry, receiptCount, done)
+			return
+		}
+		if result.Err == nil {
+			receiptCount.Add(1)
+		}
+		done(result)
+	})
 }
