@@ -23,9 +23,12 @@ type blockConnection struct {
 }
 
 func (c *blockConnection) SendPaced(message *wire.Message, _ time.Duration) error {
-	if message.GetPing() != nil {
+	switch {
+	case message.GetPing() != nil:
 		c.outbound <- message
-	} else {
+	case message.GetKeyCheck() != nil:
+		c.outbound <- c.executor.AnswerKeyCheck(message)
+	default:
 		c.inbound <- message
 	}
 	return nil

@@ -63,6 +63,8 @@ type collectionState struct {
 	contracts       contractCache
 	key             collectionKey
 	clockEra        clockEra
+	// keyChecks is indexed by shard.
+	keyChecks []keyCheck
 	// answeringShard is where askAnyShard starts.
 	answeringShard atomic.Int32
 }
@@ -141,6 +143,7 @@ func (e *engine) addCollections(keyLease time.Duration) {
 		target.answeringShard.Store(int32(rand.N(len(e.clusters))))
 		target.contracts.fetchLock = semaphore.NewWeighted(1)
 		for _, c := range e.clusters {
+			target.keyChecks = append(target.keyChecks, keyCheck{reports: make([]keyReport, len(c.links))})
 			target.routes = append(target.routes, &route{
 				target:   target,
 				cluster:  c,

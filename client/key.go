@@ -20,6 +20,7 @@ const DefaultKeyLease = 10 * time.Minute
 // WithKeyLease sets how long a collection's key is used after a certified reply, or the issue of the
 // profile, last showed it to be current. A later transaction first waits for an empty probe. So no
 // transaction that is submitted more than lease after a rotation is encrypted to the retired key.
+// That bound holds even if the orderers, which the client also asks, do not know of the rotation.
 // With a lease of 0, every transaction takes two round trips.
 func WithKeyLease(lease time.Duration) Option {
 	return func(o *options) { o.keyLease = lease }
@@ -74,10 +75,16 @@ func (k *collectionKey) confirmKey(key submission.PublicKey, sealedAt time.Time)
 	}
 }
 
-// needsKeyProbe reports whether r has a call that was submitted after the end of the key's lease.
-func (r *request) needsKeyProbe() bool {
+// hasExpiredLease reports whether r has a call that was submitted after the end of the key's lease.
+func (r *request) hasExpiredLease() bool {
 	key := &r.route.target.key
-	return r.sealed == nil && !r.isKeyProbe && time.Duration(r.lastCallAt.UnixNano()-key.confirmedAtNs.Load()) > key.lease
+	return time.Duration(r.lastCallAt.UnixNano()-key.confirmedAtNs.Load()) > key.lease
+}
+
+// needsKeyProbe reports whether r has a call that neither a later reply covers, nor both the lease and the orderers' reports.
+func (r *request) needsKeyProbe() bool {
+	coveredThroughNs := max(r.route.target.key.confirmedAtNs.Load(), r.route.getKeyCheck().coveredThroughNs)
+	return r.sealed == nil && !r.isKeyProbe && (r.hasExpiredLease() || r.lastCallAt.UnixNano() > coveredThroughNs)
 }
 
 // hasRetiredKey reports whether r is sealed with a key that the client has since replaced.

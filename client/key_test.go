@@ -104,6 +104,50 @@ func TestIdleClientProbesAfterItsLease(t *testing.T) {
 	}
 }
 
+func TestDefaultClientSendsNothingToRetiredKey(t *testing.T) {
+	// One orderer lies and one lags. The other two know of the rotation, but the client may not hear from them.
+	for name, impairInformedOrderers := range map[string]func(*simulatedCluster){
+		"reachable":   func(*simulatedCluster) {},
+		"unreachable": func(c *simulatedCluster) { c.setDown(true, 2, 3) },
+		"slow": func(c *simulatedCluster) {
+			c.runLocked(func() { c.getDelay = func(index int) time.Duration { return time.Duration(index/2) * time.Minute } })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+				requireStatus(t, submitAsync(t.Context(), c.client, increment), StatusApplied)
+				c.RotateKey("maker", 1)
+				c.runLocked(func() { c.staleOrdererCount = 2 })
+				impairInformedOrderers(c)
+				use := &keyUse{}
+				use.observe(c.Cluster, submissiontest.AnswerCorrectly)
+				started := openClient(t, c.Cluster, func(o *options) { o.dial = c.dial })
+				requireStatus(t, submitAsync(t.Context(), started, increment), StatusApplied)
+				time.Sleep(keyCheckValidity)
+				requireCounter(t, c.client, 2)
+				if count := use.firstEpochCount.Load(); count != 0 {
+					t.Errorf("%d submissions were encrypted to the retired key", count)
+				}
+			})
+		})
+	}
+}
+
+func TestSlowKeyReportsDoNotStarveGrowingBatch(t *testing.T) {
+	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+		const delay = 2 * keyCheckValidity
+		c.runLocked(func() { c.getDelay = func(int) time.Duration { return delay } })
+		startedAt, first := time.Now(), submitAsync(t.Context(), c.client, increment)
+		for range 100 {
+			time.Sleep(keyCheckValidity / 4)
+			submitAsync(t.Context(), c.client, increment)
+		}
+		if waited := requireStatus(t, first, StatusApplied).SentAt.Sub(startedAt); waited > 2*delay {
+			t.Errorf("the first transaction was sent after %s, expected about %s", waited, delay)
+		}
+	})
+}
+
 func TestProfileWithUncommittedRotationUsesCurrentKey(t *testing.T) {
 	cluster := submissiontest.StartCluster(t)
 	client := openEditedProfile(t, cluster, func(profile *wire.ClientProfile) {

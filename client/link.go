@@ -181,6 +181,8 @@ func (l *link) serveConnection(ctx context.Context) error {
 		switch body := message.Body.(type) {
 		case *wire.Message_Receipts:
 			target.routes[l.cluster.id.Shard].handleReceipts(l, body.Receipts)
+		case *wire.Message_KeyCheck:
+			target.routes[l.cluster.id.Shard].handleKeyReport(l, body.KeyCheck)
 		case *wire.Message_Rejection:
 			target.routes[l.cluster.id.Shard].handleRejection(l, body.Rejection)
 		}

@@ -49,6 +49,10 @@ func (c *boundedConnection) SendPaced(message *wire.Message, _ time.Duration) er
 		return nil
 	}
 	cluster := c.cluster
+	if message.GetKeyCheck() != nil {
+		c.outbound <- cluster.executor.AnswerKeyCheck(message)
+		return nil
+	}
 	collection := cluster.executor.Directory.FindCollection(ledger.CollectionID(message.Collection))
 	received, err := ledger.ParseSubmission(collection, message.GetSubmission())
 	if err != nil {

@@ -58,13 +58,13 @@ func TestOneFastOrdererDoesNotAttractEveryClient(t *testing.T) {
 	})
 }
 
-func TestLoneTransactionUsesOneConnectionAndNoPing(t *testing.T) {
+func TestLoneTransactionUsesOneSubmissionAndNoPing(t *testing.T) {
 	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
 		c.runLoad(t, simulatedArrival)
 		time.Sleep(time.Minute)
 		c.runLocked(func() {
-			if c.pingCount > 0 || c.connections[1] != nil {
-				t.Errorf("%d pings and the connections %v", c.pingCount, c.connections)
+			if c.pingCount > 0 || c.submissionCounts != [4]int{1} {
+				t.Errorf("%d pings and the submission counts %v", c.pingCount, c.submissionCounts)
 			}
 		})
 	})

@@ -133,12 +133,15 @@ func (t *route) addRetry(r *request) {
 // canSend holds only while an orderer is connected, so that calls stay "not sent" until then.
 func (t *route) canSend(now time.Time) bool {
 	return len(t.queue.waiting) > 0 && t.window.isOpen(now) && t.selector.selectLink(now, 0) != nil &&
-		(!t.isProbingKey || !t.queue.waiting[0].needsKeyProbe())
+		!t.isAwaitingKey(t.queue.waiting[0], now)
 }
 
 // scheduleFlush starts a task if there is none, or if those that exist are behind.
 func (t *route) scheduleFlush(now time.Time) {
 	q := &t.queue
+	if len(q.waiting) > 0 {
+		t.requestKeyReports(now)
+	}
 	unassignedCount := len(q.waiting) + len(q.renewed) - q.flushCount*requestsPerFlush
 	switch {
 	case unassignedCount <= 0 || q.flushCount >= t.workers.size:

@@ -33,6 +33,8 @@ type simulatedCluster struct {
 	connections      [4]*simulatedConnection
 	submissionCounts [4]int
 	pingCount        int
+	// The first staleOrdererCount orderers report key epoch 0.
+	staleOrdererCount int
 }
 
 type simulatedConnection struct {
@@ -90,9 +92,14 @@ func (c *simulatedConnection) SendPaced(message *wire.Message, _ time.Duration) 
 	cluster, answer, latency := c.cluster, message, simulatedRoundTrip
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	if message.GetPing() != nil {
+	switch {
+	case message.GetPing() != nil:
 		cluster.pingCount++
-	} else {
+	case message.GetKeyCheck() != nil:
+		if c.index >= cluster.staleOrdererCount {
+			answer = cluster.AnswerKeyCheck(message)
+		}
+	default:
 		cluster.submissionCounts[c.index]++
 		var err error
 		if answer, err = cluster.Orderers[c.index].AnswerSubmission(message); err != nil {

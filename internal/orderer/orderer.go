@@ -151,6 +151,8 @@ func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 func (o *Orderer) handleClientMessage(client ledger.NodeID, log *collectionLog, message *wire.Message) error {
 	body, isSubmission := message.Body.(*wire.Message_Submission)
 	switch {
+	case message.GetKeyCheck() != nil:
+		o.answerKeyCheck(client, message)
 	case !isSubmission:
 		return fmt.Errorf("unexpected %T", message.Body)
 	case log == nil:

@@ -94,7 +94,7 @@ func listLargestBetweenOrderers() []proto.Message {
 		&wire.Probe{Checkpoint: buildLargestCheckpoint()}, &wire.Ack{Checkpoint: buildLargestCheckpoint()},
 		// These have only fields of a fixed size.
 		&wire.BlockRequest{}, &wire.IntervalRequest{}, &wire.SlowOrderers{}, &wire.CatchUpRequest{}, &wire.Ping{},
-		&wire.AnchorRequest{}, &wire.HistoryRequest{},
+		&wire.AnchorRequest{}, &wire.HistoryRequest{}, &wire.KeyCheck{},
 	}
 }
 

@@ -97,6 +97,7 @@ type Message struct {
 	//	*Message_Submission
 	//	*Message_Receipts
 	//	*Message_Rejection
+	//	*Message_KeyCheck
 	//	*Message_Proposal
 	//	*Message_Votes
 	//	*Message_TermStart
@@ -203,6 +204,15 @@ func (x *Message) GetRejection() *Rejection {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Rejection); ok {
 			return x.Rejection
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetKeyCheck() *KeyCheck {
+	if x != nil {
+		if x, ok := x.Body.(*Message_KeyCheck); ok {
+			return x.KeyCheck
 		}
 	}
 	return nil
@@ -478,6 +488,11 @@ type Message_Rejection struct {
 	Rejection *Rejection `protobuf:"bytes,4,opt,name=rejection,proto3,oneof"`
 }
 
+type Message_KeyCheck struct {
+	// From a client to an orderer, which returns it with the key epoch.
+	KeyCheck *KeyCheck `protobuf:"bytes,70,opt,name=key_check,json=keyCheck,proto3,oneof"`
+}
+
 type Message_Proposal struct {
 	// Between the orderers of a committee.
 	Proposal *Proposal `protobuf:"bytes,5,opt,name=proposal,proto3,oneof"`
@@ -604,6 +619,8 @@ func (*Message_Receipts) isMessage_Body() {}
 
 func (*Message_Rejection) isMessage_Body() {}
 
+func (*Message_KeyCheck) isMessage_Body() {}
+
 func (*Message_Proposal) isMessage_Body() {}
 
 func (*Message_Votes) isMessage_Body() {}
@@ -660,6 +677,61 @@ func (*Message_StreamedBatch) isMessage_Body() {}
 
 func (*Message_Executor) isMessage_Body() {}
 
+// KeyCheck asks whether a collection's key has been rotated, or is about to be.
+type KeyCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The client's clock when it asked.
+	AskedAtNs int64 `protobuf:"fixed64,1,opt,name=asked_at_ns,json=askedAtNs,proto3" json:"asked_at_ns,omitempty"`
+	// In the answer, the highest key epoch that the orderer has seen committed, or that its company has approved.
+	KeyEpoch      uint32 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyCheck) Reset() {
+	*x = KeyCheck{}
+	mi := &file_cordon_v1_message_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyCheck) ProtoMessage() {}
+
+func (x *KeyCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyCheck.ProtoReflect.Descriptor instead.
+func (*KeyCheck) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyCheck) GetAskedAtNs() int64 {
+	if x != nil {
+		return x.AskedAtNs
+	}
+	return 0
+}
+
+func (x *KeyCheck) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
 // Ping measures a round trip. The receiver returns it as an answer.
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -671,7 +743,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_cordon_v1_message_proto_msgTypes[1]
+	mi := &file_cordon_v1_message_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +755,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[1]
+	mi := &file_cordon_v1_message_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +768,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{1}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -724,7 +796,7 @@ type SlowOrderers struct {
 
 func (x *SlowOrderers) Reset() {
 	*x = SlowOrderers{}
-	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	mi := &file_cordon_v1_message_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +808,7 @@ func (x *SlowOrderers) String() string {
 func (*SlowOrderers) ProtoMessage() {}
 
 func (x *SlowOrderers) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	mi := &file_cordon_v1_message_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +821,7 @@ func (x *SlowOrderers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowOrderers.ProtoReflect.Descriptor instead.
 func (*SlowOrderers) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SlowOrderers) GetIndexMask() uint32 {
@@ -769,7 +841,7 @@ type CatchUpRequest struct {
 
 func (x *CatchUpRequest) Reset() {
 	*x = CatchUpRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[3]
+	mi := &file_cordon_v1_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +853,7 @@ func (x *CatchUpRequest) String() string {
 func (*CatchUpRequest) ProtoMessage() {}
 
 func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[3]
+	mi := &file_cordon_v1_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +866,7 @@ func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpRequest.ProtoReflect.Descriptor instead.
 func (*CatchUpRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatchUpRequest) GetNonce() uint64 {
@@ -825,7 +897,7 @@ type CatchUpAnswer struct {
 
 func (x *CatchUpAnswer) Reset() {
 	*x = CatchUpAnswer{}
-	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +909,7 @@ func (x *CatchUpAnswer) String() string {
 func (*CatchUpAnswer) ProtoMessage() {}
 
 func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +922,7 @@ func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpAnswer.ProtoReflect.Descriptor instead.
 func (*CatchUpAnswer) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatchUpAnswer) GetNonce() uint64 {
@@ -905,7 +977,7 @@ type ChangeApprovals struct {
 
 func (x *ChangeApprovals) Reset() {
 	*x = ChangeApprovals{}
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +989,7 @@ func (x *ChangeApprovals) String() string {
 func (*ChangeApprovals) ProtoMessage() {}
 
 func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1002,7 @@ func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApprovals.ProtoReflect.Descriptor instead.
 func (*ChangeApprovals) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
@@ -951,7 +1023,7 @@ type IntervalRequest struct {
 
 func (x *IntervalRequest) Reset() {
 	*x = IntervalRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1035,7 @@ func (x *IntervalRequest) String() string {
 func (*IntervalRequest) ProtoMessage() {}
 
 func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1048,7 @@ func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntervalRequest.ProtoReflect.Descriptor instead.
 func (*IntervalRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IntervalRequest) GetStepCount() uint32 {
@@ -1000,7 +1072,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1084,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1097,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -1077,7 +1149,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1161,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1174,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -1193,7 +1265,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1277,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1290,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -1274,7 +1346,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1358,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1371,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -1320,7 +1392,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\"\xff\r\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\"\xb3\x0e\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1330,7 +1402,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"submission\x18\x02 \x01(\fH\x00R\n" +
 	"submission\x121\n" +
 	"\breceipts\x18\x03 \x01(\v2\x13.cordon.v1.ReceiptsH\x00R\breceipts\x124\n" +
-	"\trejection\x18\x04 \x01(\v2\x14.cordon.v1.RejectionH\x00R\trejection\x121\n" +
+	"\trejection\x18\x04 \x01(\v2\x14.cordon.v1.RejectionH\x00R\trejection\x122\n" +
+	"\tkey_check\x18F \x01(\v2\x13.cordon.v1.KeyCheckH\x00R\bkeyCheck\x121\n" +
 	"\bproposal\x18\x05 \x01(\v2\x13.cordon.v1.ProposalH\x00R\bproposal\x12(\n" +
 	"\x05votes\x18\x06 \x01(\v2\x10.cordon.v1.VotesH\x00R\x05votes\x125\n" +
 	"\n" +
@@ -1364,7 +1437,10 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x03ack\x18\r \x01(\v2\x0e.cordon.v1.AckH\x00R\x03ack\x12A\n" +
 	"\x0estreamed_batch\x18< \x01(\v2\x18.cordon.v1.StreamedBatchH\x00R\rstreamedBatch\x128\n" +
 	"\bexecutor\x18\x0e \x01(\v2\x1a.cordon.v1.ExecutorMessageH\x00R\bexecutorB\x06\n" +
-	"\x04body\"4\n" +
+	"\x04body\"G\n" +
+	"\bKeyCheck\x12\x1e\n" +
+	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x1b\n" +
+	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\"4\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\"-\n" +
@@ -1440,83 +1516,85 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(RejectionReason)(0),     // 0: cordon.v1.RejectionReason
 	(*Message)(nil),          // 1: cordon.v1.Message
-	(*Ping)(nil),             // 2: cordon.v1.Ping
-	(*SlowOrderers)(nil),     // 3: cordon.v1.SlowOrderers
-	(*CatchUpRequest)(nil),   // 4: cordon.v1.CatchUpRequest
-	(*CatchUpAnswer)(nil),    // 5: cordon.v1.CatchUpAnswer
-	(*ChangeApprovals)(nil),  // 6: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),  // 7: cordon.v1.IntervalRequest
-	(*Probe)(nil),            // 8: cordon.v1.Probe
-	(*Ack)(nil),              // 9: cordon.v1.Ack
-	(*Receipts)(nil),         // 10: cordon.v1.Receipts
-	(*Rejection)(nil),        // 11: cordon.v1.Rejection
-	(*Proposal)(nil),         // 12: cordon.v1.Proposal
-	(*Votes)(nil),            // 13: cordon.v1.Votes
-	(*TermStart)(nil),        // 14: cordon.v1.TermStart
-	(*Status)(nil),           // 15: cordon.v1.Status
-	(*BlockRequest)(nil),     // 16: cordon.v1.BlockRequest
-	(*Blocks)(nil),           // 17: cordon.v1.Blocks
-	(*BatchRequest)(nil),     // 18: cordon.v1.BatchRequest
-	(*Batches)(nil),          // 19: cordon.v1.Batches
-	(*BatchFetch)(nil),       // 20: cordon.v1.BatchFetch
-	(*Availability)(nil),     // 21: cordon.v1.Availability
-	(*Attestations)(nil),     // 22: cordon.v1.Attestations
-	(*StableCheckpoint)(nil), // 23: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),    // 24: cordon.v1.AnchorRequest
-	(*Anchor)(nil),           // 25: cordon.v1.Anchor
-	(*HistoryRequest)(nil),   // 26: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),      // 27: cordon.v1.HistoryPage
-	(*Delivery)(nil),         // 28: cordon.v1.Delivery
-	(*Release)(nil),          // 29: cordon.v1.Release
-	(*StreamedBatch)(nil),    // 30: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),  // 31: cordon.v1.ExecutorMessage
-	(*ChangeApproval)(nil),   // 32: cordon.v1.ChangeApproval
+	(*KeyCheck)(nil),         // 2: cordon.v1.KeyCheck
+	(*Ping)(nil),             // 3: cordon.v1.Ping
+	(*SlowOrderers)(nil),     // 4: cordon.v1.SlowOrderers
+	(*CatchUpRequest)(nil),   // 5: cordon.v1.CatchUpRequest
+	(*CatchUpAnswer)(nil),    // 6: cordon.v1.CatchUpAnswer
+	(*ChangeApprovals)(nil),  // 7: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),  // 8: cordon.v1.IntervalRequest
+	(*Probe)(nil),            // 9: cordon.v1.Probe
+	(*Ack)(nil),              // 10: cordon.v1.Ack
+	(*Receipts)(nil),         // 11: cordon.v1.Receipts
+	(*Rejection)(nil),        // 12: cordon.v1.Rejection
+	(*Proposal)(nil),         // 13: cordon.v1.Proposal
+	(*Votes)(nil),            // 14: cordon.v1.Votes
+	(*TermStart)(nil),        // 15: cordon.v1.TermStart
+	(*Status)(nil),           // 16: cordon.v1.Status
+	(*BlockRequest)(nil),     // 17: cordon.v1.BlockRequest
+	(*Blocks)(nil),           // 18: cordon.v1.Blocks
+	(*BatchRequest)(nil),     // 19: cordon.v1.BatchRequest
+	(*Batches)(nil),          // 20: cordon.v1.Batches
+	(*BatchFetch)(nil),       // 21: cordon.v1.BatchFetch
+	(*Availability)(nil),     // 22: cordon.v1.Availability
+	(*Attestations)(nil),     // 23: cordon.v1.Attestations
+	(*StableCheckpoint)(nil), // 24: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),    // 25: cordon.v1.AnchorRequest
+	(*Anchor)(nil),           // 26: cordon.v1.Anchor
+	(*HistoryRequest)(nil),   // 27: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),      // 28: cordon.v1.HistoryPage
+	(*Delivery)(nil),         // 29: cordon.v1.Delivery
+	(*Release)(nil),          // 30: cordon.v1.Release
+	(*StreamedBatch)(nil),    // 31: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),  // 32: cordon.v1.ExecutorMessage
+	(*ChangeApproval)(nil),   // 33: cordon.v1.ChangeApproval
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	10, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	11, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	12, // 2: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	13, // 3: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	14, // 4: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	15, // 5: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	16, // 6: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	17, // 7: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	18, // 8: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	7,  // 9: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	6,  // 10: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	3,  // 11: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	4,  // 12: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	5,  // 13: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	19, // 14: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	20, // 15: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	21, // 16: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	2,  // 17: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	22, // 18: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	23, // 19: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	24, // 20: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	25, // 21: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	26, // 22: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	27, // 23: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	28, // 24: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	29, // 25: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	8,  // 26: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	9,  // 27: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	30, // 28: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	31, // 29: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	23, // 30: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	32, // 31: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	23, // 32: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	23, // 33: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	0,  // 34: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	11, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	12, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	2,  // 2: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
+	13, // 3: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	14, // 4: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	15, // 5: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	16, // 6: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	17, // 7: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	18, // 8: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	19, // 9: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	8,  // 10: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	7,  // 11: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	4,  // 12: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	5,  // 13: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	6,  // 14: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	20, // 15: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	21, // 16: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	22, // 17: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	3,  // 18: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	23, // 19: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	24, // 20: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	25, // 21: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	26, // 22: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	27, // 23: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	28, // 24: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	29, // 25: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	30, // 26: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	9,  // 27: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	10, // 28: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	31, // 29: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	32, // 30: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	24, // 31: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	33, // 32: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	24, // 33: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	24, // 34: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	0,  // 35: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -1534,6 +1612,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Submission)(nil),
 		(*Message_Receipts)(nil),
 		(*Message_Rejection)(nil),
+		(*Message_KeyCheck)(nil),
 		(*Message_Proposal)(nil),
 		(*Message_Votes)(nil),
 		(*Message_TermStart)(nil),
@@ -1569,7 +1648,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -106,7 +106,13 @@ func WithholdReply(orderer *Orderer, received *ledger.Submission) *wire.Message 
 
 // HandleMessage implements transport.Handler.
 func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
-	answer, err := o.AnswerSubmission(message)
+	var answer *wire.Message
+	var err error
+	if message.GetKeyCheck() != nil {
+		answer = o.cluster.AnswerKeyCheck(message)
+	} else {
+		answer, err = o.AnswerSubmission(message)
+	}
 	if answer != nil {
 		err = o.network.Send(answer, from)
 	}

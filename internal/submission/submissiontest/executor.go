@@ -33,6 +33,7 @@ type Executor struct {
 
 	mutex     sync.Mutex
 	positions map[ledger.CollectionID]uint64
+	keyEpochs map[ledger.CollectionID]uint32
 	records   map[recordKey]*wire.Value
 	outcomes  map[recordKey]*wire.Outcome
 }
@@ -50,6 +51,7 @@ func NewExecutor(t testing.TB, consortium *provision.Consortium, company ledger.
 		t:         t,
 		signers:   map[ledger.ClusterID][]crypto.Signer{},
 		positions: map[ledger.CollectionID]uint64{},
+		keyEpochs: map[ledger.CollectionID]uint32{},
 		records:   map[recordKey]*wire.Value{},
 		outcomes:  map[recordKey]*wire.Outcome{},
 	}
@@ -76,7 +78,16 @@ func (e *Executor) RotateKey(name string, keyEpoch uint32) *submission.Opener {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.Openers[collection.ID] = submission.NewOpener(e.Directory, collection, key, keyEpoch)
+	e.keyEpochs[collection.ID] = keyEpoch
 	return e.Openers[collection.ID]
+}
+
+// AnswerKeyCheck returns an honest orderer's answer to request.
+func (e *Executor) AnswerKeyCheck(request *wire.Message) *wire.Message {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	answer := &wire.KeyCheck{AskedAtNs: request.GetKeyCheck().AskedAtNs, KeyEpoch: e.keyEpochs[ledger.CollectionID(request.Collection)]}
+	return &wire.Message{Collection: request.Collection, Body: &wire.Message_KeyCheck{KeyCheck: answer}}
 }
 
 // ExecuteBlock executes submissions, which must decrypt and have one collection and

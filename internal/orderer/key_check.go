@@ -1,0 +1,20 @@
+package orderer
+
+import (
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// answerKeyCheck includes approved rotations, because this orderer may learn of a commit late.
+func (o *Orderer) answerKeyCheck(client ledger.NodeID, request *wire.Message) {
+	id, answer := ledger.CollectionID(request.Collection), &wire.KeyCheck{AskedAtNs: request.GetKeyCheck().AskedAtNs}
+	if collection := o.directory.FindCollection(id); collection != nil {
+		for _, approval := range collection.Approvals {
+			answer.KeyEpoch = max(answer.KeyEpoch, approval.KeyEpoch)
+		}
+	}
+	if log := o.logByID[id]; log != nil {
+		answer.KeyEpoch = max(answer.KeyEpoch, log.history.committed.KeyEpoch)
+	}
+	o.env.Send(&wire.Message{Collection: request.Collection, Body: &wire.Message_KeyCheck{KeyCheck: answer}}, client)
+}
