@@ -201,11 +201,11 @@ func (r *queryRun) waitForPage(ctx context.Context, pending awaitedCall) (*Recei
 	return pending.waitForResult(ctx)
 }
 
-// getBudgetShortageTime returns the route's queryShortageAt, or the zero time if the call waits for another reason.
+// getBudgetShortageTime returns the route's queryShortageAt, or the zero time if the call waits for a dependency.
 func (c *call) getBudgetShortageTime() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if at := c.route.queryShortageAt.Load(); at != nil && (c.reason == ReasonNoReply || c.reason == ReasonResultTooLarge) {
+	if at := c.route.queryShortageAt.Load(); at != nil && c.reason != ReasonMinimumNotReached {
 		return *at
 	}
 	return time.Time{}

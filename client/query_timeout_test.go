@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -15,6 +16,10 @@ func TestPageTimeoutStartsAtTheLastBudgetShortage(t *testing.T) {
 	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
 		c.Intercept = func(*submission.Opened) wire.Reason { return wire.Reason_REASON_RESULT_TOO_LARGE }
 		defer time.AfterFunc(shortageDuration, func() { c.setDown(true, 0, 1, 2, 3) }).Stop()
+		// The first timeout falls into a period of rejections.
+		rejectAll := submissiontest.RejectWith(wire.RejectionReason_REJECTION_REASON_OVERLOADED)
+		defer time.AfterFunc(pageTimeout-4*time.Second, func() { c.SetBehavior(rejectAll) }).Stop()
+		defer time.AfterFunc(pageTimeout+time.Second, func() { c.SetBehavior(submissiontest.AnswerCorrectly) }).Stop()
 		startedAt := time.Now()
 		_, err := c.client.GetChangePage(t.Context(), Query{Collection: "maker", PageTimeout: pageTimeout}, "", 0)
 		elapsed := time.Since(startedAt)
