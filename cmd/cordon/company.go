@@ -40,7 +40,7 @@ func newDirectoryCommand(use, summary string, run func(*company.Directory) (stri
 func newCompanyCommand() *cobra.Command {
 	return newGroupCommand("company", "Provision one company's keys and machines",
 		newCompanyInitCommand(), newManifestCommand(), newAddPeerCommand(), newBundleCommand(),
-		newReplaceNodeCommand(), newReplaceExecutorCommand(), newFinishReshareCommand(), newUpdateCommand())
+		newReplaceNodeCommand(), newReplaceExecutorCommand(), newFinishReshareCommand(), newUpdateCommand(), newRecoverCommand())
 }
 
 func newCompanyInitCommand() *cobra.Command {

@@ -26,13 +26,28 @@ func newUpdateCommand() *cobra.Command {
 	})
 	addRequiredFlag(command, &options.OutputDirectory, "output", "new `directory` for the updates")
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file`, if an address or a partner is new")
-	command.Flags().DurationVar(&options.CertificateLifetime, "certificate-lifetime", transport.DefaultCertificateLifetime, "how long the new certificates are valid")
+	command.Flags().DurationVar(&options.CertificateLifetime, "certificate-lifetime", transport.DefaultCertificateLifetime,
+		"how long the new certificates, and those of replacements until the next update, are valid")
+	command.Flags().StringVar(&options.ExchangeDirectory, "exchange", "", "`directory` with newer manifests of partners, if one has a new address")
+	return command
+}
+
+func newRecoverCommand() *cobra.Command {
+	var configPaths []string
+	const summary = "Bring a company directory from an old backup up to date, from its orderers' configurations"
+	command := newDirectoryCommand("recover", summary, func(directory *company.Directory) (string, error) {
+		revision, err := directory.RecoverState(configPaths)
+		return fmt.Sprintf("Recovered revision %d. Next, send the partners a new manifest: cordon company manifest", revision), err
+	})
+	command.Flags().StringArrayVar(&configPaths, "from", nil, "an orderer's current configuration `file`; repeat it for f+1 orderers of one cluster")
+	command.MarkFlagsOneRequired("from")
 	return command
 }
 
 func newApplyCommand() *cobra.Command {
 	var configPath string
 	var timeout time.Duration
+	var isAfterLoss bool
 	command := &cobra.Command{
 		Use:   "apply --config FILE UPDATE_DIRECTORY",
 		Short: "Apply this node's update from \"cordon company update\", without stopping its process",
@@ -40,7 +55,11 @@ func newApplyCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			outcome, err := update.Apply(ctx, configPath, arguments[0])
+			applyUpdate := update.Apply
+			if isAfterLoss {
+				applyUpdate = update.ApplyAfterLoss
+			}
+			outcome, err := applyUpdate(ctx, configPath, arguments[0])
 			if err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "Applied the update; %s.\n", outcome)
 			}
@@ -49,6 +68,8 @@ func newApplyCommand() *cobra.Command {
 	}
 	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
 	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait until the node works again")
+	command.Flags().BoolVar(&isAfterLoss, "after-loss", false,
+		"go on without a lost update or lost imported records; never for a configuration that was restored from an older backup")
 	return command
 }
 

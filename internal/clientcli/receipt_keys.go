@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
@@ -52,8 +53,13 @@ func ExportKeys(stdout, stderr io.Writer, options Options) error {
 	return err
 }
 
-// computeFingerprint covers the whole key file, however it is formatted.
+// computeFingerprint covers the key file, however it is formatted. It omits the keys of single nodes, which
+// verify no receipt and change when a node is replaced.
 func computeFingerprint(keys *wire.Directory) string {
+	keys = proto.CloneOf(keys)
+	for shard, cluster := range keys.Companies[0].Clusters {
+		keys.Companies[0].Clusters[shard] = &wire.ClusterKeys{ReleaseKey: cluster.GetReleaseKey()}
+	}
 	hash := ledger.ComputeHash("key-file", wire.Encode(keys))
 	return hex.EncodeToString(hash[:])
 }

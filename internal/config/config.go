@@ -67,9 +67,12 @@ func RewriteNodeConfig(path string, config *wire.NodeConfig) error {
 // UpdateName is the file in a node's update directory that holds its wire.NodeUpdate.
 const UpdateName = "update.json"
 
+// UpdateGenesisPrefix starts the name of every result of GetUpdateGenesisPath.
+const UpdateGenesisPrefix = "genesis-"
+
 // GetUpdateGenesisPath returns the directory in an executor's update that has a new collection's imported records, if any.
 func GetUpdateGenesisPath(directory string, collection uint64) string {
-	return filepath.Join(directory, fmt.Sprintf("genesis-%016x", collection))
+	return filepath.Join(directory, fmt.Sprintf("%s%016x", UpdateGenesisPrefix, collection))
 }
 
 // LoadNodeUpdate reads the update in directory.

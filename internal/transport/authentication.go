@@ -19,6 +19,8 @@ type authenticator struct {
 	directory   *ledger.Directory
 	self        ledger.NodeID
 	certificate tls.Certificate
+	// partners is nil in a client.
+	partners *partnerGenerations
 }
 
 // newAuthenticator checks that identity is a valid certificate and key of self.
@@ -80,10 +82,17 @@ func (a *authenticator) verifyCertificate(certificate *x509.Certificate) (ledger
 	if company == nil {
 		return 0, fmt.Errorf("certificate of %s names an unknown company", id)
 	}
-	if getCertificateGeneration(certificate) < ledger.FindCertificateGeneration(company.CertificateGenerations, id) {
+	if err := a.checkIssuer(certificate, company, id.FormatName(company.Name)); err != nil {
+		return 0, err
+	}
+	generation, minimum := getCertificateGeneration(certificate), ledger.FindCertificateGeneration(company.CertificateGenerations, id)
+	if a.partners != nil && company.ID != a.self.Cluster().Company && a.directory.IsNode(id) && a.directory.IsPathAllowed(a.self, id) {
+		minimum = max(minimum, a.partners.observeGeneration(id, generation))
+	}
+	if generation < minimum {
 		return 0, fmt.Errorf("certificate of %s is retired, because the node was replaced", id.FormatName(company.Name))
 	}
-	return id, a.checkIssuer(certificate, company, id.FormatName(company.Name))
+	return id, nil
 }
 
 // getCertificateGeneration returns the generation that IssueNode was given.

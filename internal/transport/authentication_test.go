@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"crypto/rand"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -122,6 +123,24 @@ func TestReplacedCertificateIsRefused(t *testing.T) {
 	if len(target.events) > 0 {
 		t.Errorf("the target reported %+v, expected its link to stay down", target.receiveEvent())
 	}
+}
+
+func TestPartnerRefusesRetiredCertificateAfterRestart(t *testing.T) {
+	consortium := transporttest.NewConsortium(t)
+	replaced, partner := maker.Orderer(1), supplier.Orderer(0)
+	successor, err := consortium.GetMember(maker.Company).TLSAuthority.IssueNode(rand.Reader, replaced, 1, time.Now())
+	requireNoError(t, err)
+	partnerConfig := consortium.BuildNodeConfig(t, partner)
+	partnerConfig.DataDirectory = filepath.Join(t.TempDir(), "data")
+	target := startConfiguredNode(t, partnerConfig, consortium.GetDirectory(partner))
+	connectRaw(consortium, target, successor)
+	target.stop()
+
+	target = startConfiguredNode(t, partnerConfig, consortium.GetDirectory(partner))
+	if _, _, err := dialRaw(t, consortium.GetAddress(0, partner), consortium.BuildNodeConfig(t, replaced).Tls, 9); err == nil {
+		t.Fatal("the handshake with the retired certificate succeeded")
+	}
+	connectRaw(consortium, target, successor)
 }
 
 func TestInvalidFrameEndsTheConnection(t *testing.T) {

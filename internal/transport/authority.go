@@ -36,7 +36,7 @@ const (
 type Authority struct {
 	// Certificate is the DER certificate that goes into Company.tls_authority.
 	Certificate []byte
-	// Lifetime is the validity of the certificates that it issues. Zero means DefaultCertificateLifetime.
+	// Lifetime is the validity of the node and operator certificates that it issues. Zero means DefaultCertificateLifetime.
 	Lifetime time.Duration
 
 	parsed *x509.Certificate
@@ -93,7 +93,9 @@ func (a *Authority) IssueNode(random io.Reader, node ledger.NodeID, generation u
 
 // IssueClient generates the TLS identity of a client of company, which must be the authority's.
 func (a *Authority) IssueClient(random io.Reader, company ledger.CompanyID, name string, now time.Time) (*wire.TlsIdentity, error) {
-	return a.issueIdentity(random, newLeafTemplate(formatIdentity(ledger.NewClientID(company, 0)), name), now)
+	issuer := *a
+	issuer.Lifetime = 0 // A client's credential has its own lifetime.
+	return issuer.issueIdentity(random, newLeafTemplate(formatIdentity(ledger.NewClientID(company, 0)), name), now)
 }
 
 // IssueOperator generates a TLS identity that may read the status and metrics of the company's nodes.

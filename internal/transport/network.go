@@ -95,6 +95,7 @@ func Listen(config *wire.NodeConfig, directory *ledger.Directory, logger *slog.L
 	if n.authenticator, err = newAuthenticator(directory, n.self, config.Tls); err != nil {
 		return nil, err
 	}
+	n.authenticator.partners = loadPartnerGenerations(config.DataDirectory, logger)
 	if n.poller, err = poller.New(); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,8 @@ type Statistics struct {
 	ConnectionCount int    `json:"connection_count"`
 	ReadCount       uint64 `json:"read_count"`
 	WriteCount      uint64 `json:"write_count"`
+	// InnerConnectionCount is the number of connected nodes of the next tier inward.
+	InnerConnectionCount int `json:"inner_connection_count"`
 	// DownPeers names the nodes whose link is down.
 	DownPeers []string `json:"down_peers,omitempty"`
 	// Traffic is keyed by the name of the field in Message.body.
@@ -59,6 +61,11 @@ func (n *Network) GetStatistics() Statistics {
 	for peer, l := range n.links {
 		if l.isDown && peer.Role() != ledger.RoleClient {
 			statistics.DownPeers = append(statistics.DownPeers, n.directory.FormatNodeName(peer))
+		}
+	}
+	for _, peer := range n.directory.ListInnerNeighbors(n.self) {
+		if l := n.links[peer]; l != nil && l.connection != nil {
+			statistics.InnerConnectionCount++
 		}
 	}
 	slices.Sort(statistics.DownPeers)

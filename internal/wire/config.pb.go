@@ -1380,8 +1380,10 @@ type NodeUpdate struct {
 	NewCollections []uint64 `protobuf:"fixed64,3,rep,packed,name=new_collections,json=newCollections,proto3" json:"new_collections,omitempty"`
 	// For an executor, the encoded ReshareTranscript of its cluster's last finished resharing.
 	ReshareTranscript []byte `protobuf:"bytes,4,opt,name=reshare_transcript,json=reshareTranscript,proto3" json:"reshare_transcript,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For an executor, the IssuedKeys of each earlier update since that resharing, encrypted to its release share.
+	IssuedKeys    [][]byte `protobuf:"bytes,5,rep,name=issued_keys,json=issuedKeys,proto3" json:"issued_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeUpdate) Reset() {
@@ -1442,6 +1444,58 @@ func (x *NodeUpdate) GetReshareTranscript() []byte {
 	return nil
 }
 
+func (x *NodeUpdate) GetIssuedKeys() [][]byte {
+	if x != nil {
+		return x.IssuedKeys
+	}
+	return nil
+}
+
+// IssuedKeys are the keys in one update of one executor.
+type IssuedKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Secrets       []*CollectionSecret    `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuedKeys) Reset() {
+	*x = IssuedKeys{}
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuedKeys) ProtoMessage() {}
+
+func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuedKeys.ProtoReflect.Descriptor instead.
+func (*IssuedKeys) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *IssuedKeys) GetSecrets() []*CollectionSecret {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
 // MachineWiring is what one machine needs to check its separation.
 type MachineWiring struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1459,7 +1513,7 @@ type MachineWiring struct {
 
 func (x *MachineWiring) Reset() {
 	*x = MachineWiring{}
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1525,7 @@ func (x *MachineWiring) String() string {
 func (*MachineWiring) ProtoMessage() {}
 
 func (x *MachineWiring) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1538,7 @@ func (x *MachineWiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineWiring.ProtoReflect.Descriptor instead.
 func (*MachineWiring) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MachineWiring) GetMachine() string {
@@ -1537,7 +1591,7 @@ type PlannedInterface struct {
 
 func (x *PlannedInterface) Reset() {
 	*x = PlannedInterface{}
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1603,7 @@ func (x *PlannedInterface) String() string {
 func (*PlannedInterface) ProtoMessage() {}
 
 func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1616,7 @@ func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedInterface.ProtoReflect.Descriptor instead.
 func (*PlannedInterface) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlannedInterface) GetName() string {
@@ -1608,7 +1662,7 @@ type ForbiddenEndpoint struct {
 
 func (x *ForbiddenEndpoint) Reset() {
 	*x = ForbiddenEndpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1674,7 @@ func (x *ForbiddenEndpoint) String() string {
 func (*ForbiddenEndpoint) ProtoMessage() {}
 
 func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1687,7 @@ func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForbiddenEndpoint.ProtoReflect.Descriptor instead.
 func (*ForbiddenEndpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForbiddenEndpoint) GetNode() uint32 {
@@ -1685,7 +1739,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1751,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1764,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Credential) GetCompany() uint32 {
@@ -1808,7 +1862,7 @@ type SignedCredential struct {
 
 func (x *SignedCredential) Reset() {
 	*x = SignedCredential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1874,7 @@ func (x *SignedCredential) String() string {
 func (*SignedCredential) ProtoMessage() {}
 
 func (x *SignedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1887,7 @@ func (x *SignedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCredential.ProtoReflect.Descriptor instead.
 func (*SignedCredential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SignedCredential) GetCredential() []byte {
@@ -1870,7 +1924,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1936,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1949,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -2091,13 +2145,18 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"next_share\x18\x04 \x01(\fR\tnextShare\x12S\n" +
 	"\x17next_collection_secrets\x18\x05 \x03(\v2\x1b.cordon.v1.CollectionSecretR\x15nextCollectionSecrets\x12%\n" +
-	"\x0erequest_serial\x18\x06 \x01(\rR\rrequestSerial\"\xba\x01\n" +
+	"\x0erequest_serial\x18\x06 \x01(\rR\rrequestSerial\"\xdb\x01\n" +
 	"\n" +
 	"NodeUpdate\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\x06config\x18\x02 \x01(\v2\x15.cordon.v1.NodeConfigR\x06config\x12'\n" +
 	"\x0fnew_collections\x18\x03 \x03(\x06R\x0enewCollections\x12-\n" +
-	"\x12reshare_transcript\x18\x04 \x01(\fR\x11reshareTranscript\"\x9d\x02\n" +
+	"\x12reshare_transcript\x18\x04 \x01(\fR\x11reshareTranscript\x12\x1f\n" +
+	"\vissued_keys\x18\x05 \x03(\fR\n" +
+	"issuedKeys\"C\n" +
+	"\n" +
+	"IssuedKeys\x125\n" +
+	"\asecrets\x18\x01 \x03(\v2\x1b.cordon.v1.CollectionSecretR\asecrets\"\x9d\x02\n" +
 	"\rMachineWiring\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12,\n" +
 	"\x12is_virtual_network\x18\x02 \x01(\bR\x10isVirtualNetwork\x12;\n" +
@@ -2163,7 +2222,7 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),            // 0: cordon.v1.Parameters
 	(*Company)(nil),               // 1: cordon.v1.Company
@@ -2183,12 +2242,13 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*NodeConfig)(nil),            // 15: cordon.v1.NodeConfig
 	(*ReshareState)(nil),          // 16: cordon.v1.ReshareState
 	(*NodeUpdate)(nil),            // 17: cordon.v1.NodeUpdate
-	(*MachineWiring)(nil),         // 18: cordon.v1.MachineWiring
-	(*PlannedInterface)(nil),      // 19: cordon.v1.PlannedInterface
-	(*ForbiddenEndpoint)(nil),     // 20: cordon.v1.ForbiddenEndpoint
-	(*Credential)(nil),            // 21: cordon.v1.Credential
-	(*SignedCredential)(nil),      // 22: cordon.v1.SignedCredential
-	(*ClientProfile)(nil),         // 23: cordon.v1.ClientProfile
+	(*IssuedKeys)(nil),            // 18: cordon.v1.IssuedKeys
+	(*MachineWiring)(nil),         // 19: cordon.v1.MachineWiring
+	(*PlannedInterface)(nil),      // 20: cordon.v1.PlannedInterface
+	(*ForbiddenEndpoint)(nil),     // 21: cordon.v1.ForbiddenEndpoint
+	(*Credential)(nil),            // 22: cordon.v1.Credential
+	(*SignedCredential)(nil),      // 23: cordon.v1.SignedCredential
+	(*ClientProfile)(nil),         // 24: cordon.v1.ClientProfile
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -2206,22 +2266,23 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	11, // 12: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
 	13, // 13: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
 	16, // 14: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	18, // 15: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	19, // 15: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
 	13, // 16: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
 	15, // 17: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	19, // 18: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	11, // 19: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	20, // 20: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	10, // 21: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	12, // 22: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	11, // 23: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	22, // 24: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	8,  // 25: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 18: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	20, // 19: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	11, // 20: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	21, // 21: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	10, // 22: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	12, // 23: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	11, // 24: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	23, // 25: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	8,  // 26: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -2235,7 +2296,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -67,7 +67,7 @@ func (d *Directory) Propose(exchangeDirectory string) error {
 	if len(pending) == 0 {
 		return errAccepted
 	}
-	if err := d.refreshPeers(exchangeDirectory); err != nil {
+	if err := errors.Join(d.checkImportsUsed(), d.refreshPeers(exchangeDirectory)); err != nil {
 		return err
 	}
 	seats, err := d.company.AssignSeats(d.env, pending)

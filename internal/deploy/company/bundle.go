@@ -51,6 +51,7 @@ func (d *Directory) WriteBundles(options BundleOptions) (bundleCount int, err er
 	if err != nil {
 		return 0, err
 	}
+	d.state.Inventory = newSavedInventory(options.Inventory)
 	return len(configs), d.commitOutput(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, nodeConfig := range configs {
 			d.setDevelopmentMode(nodeConfig, plan, options.IsDevelopment)

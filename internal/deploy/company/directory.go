@@ -35,6 +35,8 @@ type Directory struct {
 	env      provision.Environment
 	company  *provision.Company
 	state    state
+	// recoveredOutput is the absolute path of the output that Open completed, if any.
+	recoveredOutput string
 }
 
 // state is the content of company.json.
@@ -57,6 +59,13 @@ type state struct {
 	ReshareRequest []byte `json:"reshare_request,omitempty"`
 	// ReshareSerial is that of the last request, and the certificate generation of that request's replacements.
 	ReshareSerial uint32 `json:"reshare_serial,omitempty"`
+	// Inventory is the last one that nodes were configured from, and ReshareInventory that of ReshareRequest. Either may be nil.
+	Inventory        *savedInventory `json:"inventory,omitempty"`
+	ReshareInventory *savedInventory `json:"reshare_inventory,omitempty"`
+	// CertificateLifetime is the last one that an update was given, or zero.
+	CertificateLifetime time.Duration `json:"certificate_lifetime_ns,omitempty"`
+	// OutputCount is the number of calls of commitOutput that have saved the state.
+	OutputCount uint64 `json:"output_count,omitempty"`
 }
 
 // collectionState is the progress of the agreement on one collection.
@@ -168,7 +177,10 @@ func lockDirectory(path string) (*Directory, error) {
 func Open(path string) (*Directory, error) {
 	d, err := lockDirectory(path)
 	if err == nil {
-		if err = d.loadState(); err != nil {
+		if err = d.loadState(); err == nil {
+			err = d.recoverOutput()
+		}
+		if err != nil {
 			d.Close()
 		}
 	}
@@ -199,6 +211,7 @@ func (d *Directory) loadState() error {
 	}) {
 		return fmt.Errorf("%s is damaged: its keys do not match its parameters", path)
 	}
+	tlsAuthority.Lifetime = s.CertificateLifetime
 	d.company = &provision.Company{Parameters: parameters, Manifest: s.Manifest.Company, TLSAuthority: tlsAuthority, AuthoritySeed: s.AuthoritySeed, Clusters: s.Clusters}
 	return nil
 }

@@ -10,5 +10,6 @@
 // Invariants: a message is signed, encrypted to one recipient and padded, and names
 // only collections that the recipient belongs to. A company signs one descriptor per
 // collection. A node's key, a collection's secret and an orderer's initial voting state
-// are handed out once, and erased from the directory.
+// are handed out once, and erased from the directory. It keeps each executor's shares only
+// encrypted to that executor.
 package company

@@ -85,6 +85,11 @@ func TestExecutorCannotSkipUpdateWithKey(t *testing.T) {
 			return err
 		}))
 	}
+	// As if v0.1.0, which kept no issued keys, had written the first update.
+	secondPath := filepath.Join(c.root, "second", "a-s0-executor0")
+	second := require.Value(config.LoadNodeUpdate(secondPath))
+	second.IssuedKeys = nil
+	c.requireNoError(config.SaveNodeUpdate(secondPath, second))
 	c.requireError(apply("second"), `key epoch 1 of collection "a" is in an earlier update`)
 	c.requireNoError(apply("first"))
 	c.requireNoError(apply("second"))

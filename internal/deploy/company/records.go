@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"pinegate.example/cordon/internal/deploy/genesis"
 	"pinegate.example/cordon/internal/deploy/provision"
@@ -15,9 +16,11 @@ import (
 	"pinegate.example/cordon/internal/storage/records"
 )
 
+const recordsPrefix = "records-"
+
 // getRecordsPath returns the directory that holds a collection's imported records until every executor has been given them.
 func (d *Directory) getRecordsPath(collection string) string {
-	return filepath.Join(d.path, fmt.Sprintf("records-%016x", uint64(d.company.Parameters.ComputeCollectionID(collection))))
+	return filepath.Join(d.path, fmt.Sprintf("%s%016x", recordsPrefix, uint64(d.company.Parameters.ComputeCollectionID(collection))))
 }
 
 // ImportRecords makes the records of source, in place of an earlier import, those with which a
@@ -56,7 +59,41 @@ func (d *Directory) ImportRecords(ctx context.Context, collection string, source
 	if err != nil {
 		return 0, "", err
 	}
-	return recordCount, formatDigest(roots), nil
+	return recordCount, formatDigest(roots), d.removeUnusedImports(roots)
+}
+
+// listUnusedImports returns the directories of imported records whose collection the consortium file no longer has.
+func (d *Directory) listUnusedImports() (paths []string, _ error) {
+	entries, err := os.ReadDir(d.path)
+	for _, entry := range entries {
+		path := filepath.Join(d.path, entry.Name())
+		if strings.HasPrefix(entry.Name(), recordsPrefix) && filepath.Ext(entry.Name()) == "" &&
+			!slices.ContainsFunc(d.state.Spec.Collections, func(c provision.Collection) bool { return d.getRecordsPath(c.Name) == path }) {
+			paths = append(paths, path)
+		}
+	}
+	return paths, err
+}
+
+// removeUnusedImports deletes the unused imports that have roots, whose records were imported under another name.
+func (d *Directory) removeUnusedImports(roots []ledger.Hash) error {
+	paths, err := d.listUnusedImports()
+	for _, path := range paths {
+		if unusedRoots, readErr := d.readGenesisRoots(path); readErr == nil && slices.Equal(unusedRoots, roots) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+// checkImportsUsed keeps a collection that was renamed after its import from starting empty.
+func (d *Directory) checkImportsUsed() error {
+	paths, err := d.listUnusedImports()
+	if err == nil && len(paths) > 0 {
+		err = fmt.Errorf("%s has records that were imported for a collection that the consortium file no longer has; "+
+			"import them again under its new name, with --config, or delete that directory", paths[0])
+	}
+	return err
 }
 
 func formatDigest(roots []ledger.Hash) string {
@@ -73,12 +110,16 @@ func (d *Directory) hasRecords(collection string) bool {
 }
 
 func (d *Directory) listGenesisRoots(collection string) ([]ledger.Hash, error) {
-	roots, err := provision.ListEmptyGenesisRoots(d.state.Spec.ShardCount)
-	if err != nil || !d.hasRecords(collection) {
-		return roots, err
+	if !d.hasRecords(collection) {
+		return provision.ListEmptyGenesisRoots(d.state.Spec.ShardCount)
 	}
+	return d.readGenesisRoots(d.getRecordsPath(collection))
+}
+
+func (d *Directory) readGenesisRoots(recordsPath string) (roots []ledger.Hash, err error) {
+	roots = make([]ledger.Hash, d.state.Spec.ShardCount)
 	for shard := range roots {
-		roots[shard], err = records.ReadGenesisRoot(genesis.GetShardDirectory(d.getRecordsPath(collection), shard))
+		roots[shard], err = records.ReadGenesisRoot(genesis.GetShardDirectory(recordsPath, shard))
 		if err != nil {
 			return nil, err
 		}
@@ -126,11 +167,11 @@ func (d *Directory) explainRecordsError(collection string, err error) error {
 		d.getRecordsPath(collection), collection, err)
 }
 
-// copyArtifacts copies the imported records that node has not been given to getDestination of their collection.
-// It verifies each copy, since the original is deleted once every executor has one.
+// copyArtifacts copies the imported records that node has not been given, or that were imported again, to
+// getDestination of their collection. It verifies each copy, since the original is deleted once every executor has one.
 func (d *Directory) copyArtifacts(member *provision.Member, node ledger.NodeID, getDestination func(ledger.CollectionID) string) error {
 	for _, collection := range member.Directory.Collections {
-		if node.Role() != ledger.RoleExecutor || member.GetAgreement(collection.ID).Secret == nil {
+		if node.Role() != ledger.RoleExecutor || member.GetAgreement(collection.ID).Secret == nil && !d.hasRecords(collection.Name) {
 			continue
 		}
 		if err := d.checkGenesisRoots(collection.Name); err != nil {

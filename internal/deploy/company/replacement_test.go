@@ -1,15 +1,19 @@
 package company
 
 import (
+	"crypto/x509"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
@@ -88,6 +92,65 @@ func TestReplacementRetiresCertificateInPeerConfiguration(t *testing.T) {
 					c.requireNoError(transport.CheckIdentity(directory, ledger.NodeID(retired.Node), identity))
 				}
 			}
+		}
+	}
+}
+
+func parseInventory(content string) *wiring.Inventory {
+	return require.Value(wiring.ParseInventory("inventory.yaml", []byte(content)))
+}
+
+func (c ceremony) requirePeerAddress(nodeConfig *wire.NodeConfig, address string) {
+	c.Helper()
+	if !slices.ContainsFunc(nodeConfig.Peers, func(peer *wire.Endpoint) bool { return peer.Address == address }) {
+		c.Errorf("%s lacks the peer address %s", ledger.NodeID(nodeConfig.Node), address)
+	}
+}
+
+func TestReplacementAnnouncesItsNewAddress(t *testing.T) {
+	for node, neighbor := range map[string]string{"a-s0-executor1": "a-s0-row1-filter0", "a-s0-row1-filter0": "a-s0-row0-filter0"} {
+		c := startBundledCeremony(t)
+		c.replaceMachine(node, parseInventory(fmt.Sprintf("nodes: {%s: {port: 7777}}", node)))
+		c.requireNoError(c.applyUpdate("replacement", neighbor))
+		c.requirePeerAddress(c.readConfig(neighbor), c.readConfig(node).ListenAddresses[0])
+	}
+}
+
+func TestUpdateTakesNewAddressOfPartner(t *testing.T) {
+	c := startBundledCeremony(t)
+	var address string
+	c.requireNoError(c.runStep("b", func(d *Directory) error {
+		_, err := d.WriteManifest(parseInventory("nodes: {b-s0-orderer1: {port: 7777}}"), c.exchange)
+		address = d.state.Manifest.Orderers[1].Address
+		return err
+	}))
+	c.writeUpdatesWith("updates", UpdateOptions{ExchangeDirectory: c.exchange})
+	c.requireNoError(c.applyUpdate("updates", "a-s0-orderer0"))
+	c.requirePeerAddress(c.readConfig("a-s0-orderer0"), address)
+}
+
+func TestReplacementKeepsCertificateLifetime(t *testing.T) {
+	const lifetime = 2400 * time.Hour
+	isShortLived := func(identity *wire.TlsIdentity) bool {
+		return time.Until(require.Value(x509.ParseCertificate(identity.Certificate)).NotAfter) <= lifetime
+	}
+	for _, node := range []string{"a-s0-executor1", "a-s0-orderer1"} {
+		c := startBundledCeremony(t)
+		c.writeUpdatesWith("updates", UpdateOptions{CertificateLifetime: lifetime})
+		for _, other := range []string{"a-s0-executor0", "a-s0-executor2", "a-s0-row1-filter0"} {
+			c.requireNoError(c.applyUpdate("updates", other))
+		}
+		c.replaceMachine(node, &wiring.Inventory{})
+		c.requireNoError(c.applyUpdate("replacement", "a-s0-row1-filter0"))
+		if !isShortLived(c.readConfig(node).Tls) || !isShortLived(c.readConfig("a-s0-row1-filter0").Tls) {
+			t.Errorf("the replacement of %s issued a certificate for more than %s", node, lifetime)
+		}
+		profilePath := filepath.Join(c.root, "profile.json")
+		c.requireNoError(c.runStep("a", func(d *Directory) error {
+			return d.IssueClient(provision.ClientSpec{Name: "orders", Lifetime: 2 * lifetime}, profilePath)
+		}))
+		if isShortLived(require.Value(config.LoadClientProfile(profilePath)).Tls) {
+			t.Error("a client's certificate ends before its credential")
 		}
 	}
 }

@@ -2,6 +2,7 @@ package company
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -50,7 +51,7 @@ func (d *Directory) ReplaceExecutors(options BundleOptions) error {
 	if err != nil {
 		return err
 	}
-	d.state.ReshareRequest = transcript.Request
+	d.state.ReshareRequest, d.state.ReshareInventory = transcript.Request, newSavedInventory(options.Inventory)
 	return d.commitOutput(options.OutputDirectory, func(stagingDirectory string) (err error) {
 		for _, nodeConfig := range configs {
 			if plan != nil {
@@ -120,6 +121,10 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 	if err != nil {
 		return err
 	}
+	plan, err := d.buildSavedPlan(d.state.ReshareInventory)
+	if err != nil {
+		return err
+	}
 	var replaced []ledger.NodeID
 	for index, key := range transcript.Request.ReplacementKeys {
 		if node := transcript.Cluster.Executor(index); len(key) > 0 {
@@ -133,25 +138,26 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 		return node.Role() != ledger.RoleExecutor || slices.Contains(replaced, node)
 	})
 	d.state.Revision++
-	d.state.ReshareRequest = nil
+	d.state.Inventory = cmp.Or(d.state.ReshareInventory, d.state.Inventory)
+	d.state.ReshareRequest, d.state.ReshareInventory = nil, nil
 	return d.commitOutput(outputDirectory, func(stagingDirectory string) error {
 		// The executors' updates lack the new share keys, so that no survivor switches before the filters have those.
-		if err := d.writeReshareUpdates(stagingDirectory, member, executors); err != nil {
+		if err := d.writeReshareUpdates(stagingDirectory, member, plan, executors); err != nil {
 			return err
 		}
 		// member shares these keys with the manifest.
 		keys := d.state.Manifest.Company.Clusters[transcript.Cluster.Shard]
 		keys.PreviousShareKeys, keys.ShareKeys, keys.ShareGeneration = keys.ShareKeys, transcript.NextKeys.ShareKeys, transcript.NextKeys.ShareGeneration
-		err := d.writeReshareUpdates(stagingDirectory, member, member.Parameters.ListOuterNeighbors(replaced[0]))
+		err := d.writeReshareUpdates(stagingDirectory, member, plan, member.Parameters.ListOuterNeighbors(replaced[0]))
 		keys.PreviousShareKeys = nil
 		return errors.Join(err, d.signManifest())
 	})
 }
 
 // writeReshareUpdates writes updates without a TLS identity, since a survivor needs its own to recover its new share.
-func (d *Directory) writeReshareUpdates(parentDirectory string, member *provision.Member, nodes []ledger.NodeID) error {
+func (d *Directory) writeReshareUpdates(parentDirectory string, member *provision.Member, plan *wiring.Plan, nodes []ledger.NodeID) error {
 	for _, node := range nodes {
-		update, err := d.buildUpdate(member, nil, node)
+		update, err := d.buildUpdate(member, plan, node)
 		if err != nil {
 			return err
 		}

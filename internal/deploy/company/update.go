@@ -1,8 +1,10 @@
 package company
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -17,12 +19,14 @@ import (
 
 // UpdateOptions are the inputs of WriteUpdates.
 type UpdateOptions struct {
-	// Inventory of nil keeps the nodes' wiring, and suits a new partner only in development mode.
+	// Inventory of nil keeps the addresses of the company's own nodes.
 	Inventory *wiring.Inventory
 	// OutputDirectory must not exist. It receives one directory per node.
 	OutputDirectory string
-	// CertificateLifetime of zero means transport.DefaultCertificateLifetime.
+	// CertificateLifetime of zero keeps the last one, at first transport.DefaultCertificateLifetime.
 	CertificateLifetime time.Duration
+	// ExchangeDirectory, unless it is empty, may have newer manifests of the peers.
+	ExchangeDirectory string
 
 	// replaced gets the files of writeBundle instead of an update, unless it is zero.
 	replaced    ledger.NodeID
@@ -32,6 +36,14 @@ type UpdateOptions struct {
 // WriteUpdates writes, for each node, the company's collections and partners, the secrets that it
 // lacks and a new TLS identity. It erases those secrets, and returns the new revision.
 func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err error) {
+	if options.ExchangeDirectory != "" {
+		if _, err := os.Stat(options.ExchangeDirectory); err != nil {
+			return 0, err
+		}
+		if err := d.refreshPeers(options.ExchangeDirectory); err != nil {
+			return 0, err
+		}
+	}
 	if err := d.approveCurrentKeys(); err != nil {
 		return 0, err
 	}
@@ -51,8 +63,15 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 		if plan, err = d.buildPublishedPlan(options.Inventory); err != nil {
 			return 0, err
 		}
+		d.state.Inventory = newSavedInventory(options.Inventory)
 	}
-	member.TLSAuthority.Lifetime = options.CertificateLifetime
+	// Without a plan, an orderer refuses an update that has a partner's new address, and takes any other.
+	ordererPlan := plan
+	if savedPlan, err := d.buildSavedPlan(d.state.Inventory); err == nil {
+		ordererPlan = savedPlan
+	}
+	d.state.CertificateLifetime = cmp.Or(options.CertificateLifetime, d.state.CertificateLifetime)
+	member.TLSAuthority.Lifetime = d.state.CertificateLifetime
 	d.state.Revision++
 	return d.state.Revision, d.commitOutput(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, node := range nodes {
@@ -62,10 +81,14 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 				}
 				continue
 			}
-			update, err := d.buildUpdate(member, plan, node)
+			nodePlan := plan
+			if node.Role() == ledger.RoleOrderer {
+				nodePlan = ordererPlan
+			}
+			update, err := d.buildUpdate(member, nodePlan, node)
 			if path := filepath.Join(stagingDirectory, node.FormatName(d.getName())); err == nil {
 				getGenesisPath := func(id ledger.CollectionID) string { return config.GetUpdateGenesisPath(path, uint64(id)) }
-				err = errors.Join(config.SaveNodeUpdate(path, update), d.copyArtifacts(member, node, getGenesisPath))
+				err = errors.Join(config.SaveNodeUpdate(path, update), d.copyArtifacts(member, node, getGenesisPath), d.saveIssuedKeys(update.Config))
 			}
 			if err != nil {
 				return err
@@ -108,7 +131,9 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 	}
 	update := &wire.NodeUpdate{Config: nodeConfig}
 	if err == nil && node.Role() == ledger.RoleExecutor {
-		update.ReshareTranscript, err = d.encodeLastTranscript(node.Cluster().Shard)
+		if update.ReshareTranscript, err = d.encodeLastTranscript(node.Cluster().Shard); err == nil {
+			update.IssuedKeys, err = d.loadIssuedKeys(node)
+		}
 	}
 	for _, collection := range member.Directory.Collections {
 		if member.GetAgreement(collection.ID).Secret != nil {

@@ -88,13 +88,14 @@ func (d *Deployment) exchangeKeys(exchangeDirectory, sender string) error {
 }
 
 func (d *Deployment) updateCompany(ctx context.Context, name, updateDirectory string) error {
-	if durable.IsAbsent(updateDirectory) {
-		if err := d.useCompany(name, func(directory *company.Directory) error {
-			_, err := directory.WriteUpdates(company.UpdateOptions{OutputDirectory: updateDirectory})
-			return err
-		}); err != nil {
-			return err
+	// Opening the company's directory completes the updates of an interrupted call.
+	if err := d.useCompany(name, func(directory *company.Directory) (err error) {
+		if durable.IsAbsent(updateDirectory) {
+			_, err = directory.WriteUpdates(company.UpdateOptions{OutputDirectory: updateDirectory})
 		}
+		return err
+	}); err != nil {
+		return err
 	}
 	if _, err := d.ApplyUpdates(ctx, updateDirectory); !errors.Is(err, errNoUpdate) {
 		return err

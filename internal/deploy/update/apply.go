@@ -6,17 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
-	"time"
+	"strings"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/durable"
-	"pinegate.example/cordon/internal/wire"
 )
-
-const pollPeriod = 20 * time.Millisecond
 
 // Outcome says when a node uses an update that was applied.
 type Outcome string
@@ -28,9 +24,19 @@ const (
 	OutcomeNeedsRestart Outcome = "its addresses changed, so restart the node"
 )
 
-// Apply applies and deletes the update in updateDirectory. If the node at configPath is running,
-// Apply makes it load the result, and waits until it works again or ctx is done.
+// Apply applies and deletes the update in updateDirectory. If the node at configPath is running, Apply makes it
+// load the result, and waits until it works again or ctx is done. A repetition finishes an interrupted call.
 func Apply(ctx context.Context, configPath, updateDirectory string) (Outcome, error) {
+	return applyUpdate(ctx, configPath, updateDirectory, false)
+}
+
+// ApplyAfterLoss is Apply for a node that cannot get an earlier update, or this one's imported records. The
+// caller asserts that the node has never run a collection that its configuration lacks.
+func ApplyAfterLoss(ctx context.Context, configPath, updateDirectory string) (Outcome, error) {
+	return applyUpdate(ctx, configPath, updateDirectory, true)
+}
+
+func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfterLoss bool) (Outcome, error) {
 	update, err := config.LoadNodeUpdate(updateDirectory)
 	if err != nil {
 		return "", err
@@ -39,79 +45,58 @@ func Apply(ctx context.Context, configPath, updateDirectory string) (Outcome, er
 	if err != nil {
 		return "", err
 	}
-	merged, err := mergeConfig(stored, update)
-	if err != nil {
-		return "", fmt.Errorf("update %s: %w", updateDirectory, err)
-	}
 	paths, err := config.LoadNodeConfig(configPath)
 	if err != nil {
 		return "", err
 	}
-	if err := checkNewCollections(stored, update, paths.DataDirectory); err != nil {
-		return "", fmt.Errorf("update %s: %w", updateDirectory, err)
+	merged := stored
+	if !isMerged(stored, update.Config) {
+		var newCollections []uint64
+		if merged, err = mergeConfig(stored, update); err == nil {
+			newCollections, err = listNewCollections(stored, update, paths.DataDirectory, isAfterLoss)
+		}
+		if err != nil {
+			return "", fmt.Errorf("update %s: %w", updateDirectory, err)
+		}
+		incoming := incomingWriter{paths.DataDirectory, updateDirectory, merged, isAfterLoss}
+		if err := incoming.writeCollections(newCollections); err != nil {
+			return "", errors.Join(err, incoming.removeCollections(newCollections))
+		}
+		if err := config.RewriteNodeConfig(configPath, merged); err != nil {
+			return "", err
+		}
 	}
-	if err := writeIncoming(paths.DataDirectory, updateDirectory, merged, update.NewCollections); err != nil {
-		return "", err
+	// The update outlasts the signal, so that a repetition can send that.
+	var before *host.Status
+	pid, err := daemon.FindLockHolder(paths.DataDirectory)
+	if pid != 0 && !daemon.NeedsRestart(stored, merged) {
+		before, err = startReload(ctx, pid, paths.AdminSocket)
 	}
-	if err := config.RewriteNodeConfig(configPath, merged); err != nil {
-		return "", err
+	if err != nil {
+		return "", fmt.Errorf("%w; repeat this command", err)
 	}
-	if err := removeUpdate(updateDirectory, update); err != nil {
-		return "", fmt.Errorf("the update is applied, but must still be deleted, and the node sent SIGHUP: %w", err)
+	if err := removeUpdate(updateDirectory); err != nil {
+		return "", fmt.Errorf("the update is applied, but must still be deleted: %w", err)
 	}
-	switch pid, err := daemon.FindLockHolder(paths.DataDirectory); {
-	case err != nil || pid == 0:
-		return OutcomeStopped, err
-	case daemon.NeedsRestart(stored, merged):
+	switch {
+	case pid == 0:
+		return OutcomeStopped, nil
+	case before == nil:
 		return OutcomeNeedsRestart, nil
+	case merged == stored && before.Revision == stored.Revision:
+		return "", fmt.Errorf("update %s: %w", updateDirectory, newRevisionError(update.Config, stored))
 	default:
-		return OutcomeLoaded, reloadNode(ctx, pid, paths.AdminSocket, merged.Revision)
+		return OutcomeLoaded, awaitReload(ctx, paths.AdminSocket, merged.Revision, before)
 	}
 }
 
-func removeUpdate(directory string, update *wire.NodeUpdate) error {
-	err := os.Remove(filepath.Join(directory, config.UpdateName))
-	for _, id := range update.NewCollections {
-		err = errors.Join(err, os.RemoveAll(config.GetUpdateGenesisPath(directory, id)))
-	}
-	return errors.Join(err, durable.SyncPath(directory))
-}
-
-// reloadNode waits for each collection that the node had. A new one may wait for other companies.
-func reloadNode(ctx context.Context, pid int, socketPath string, revision uint64) error {
-	before, err := host.FetchStatus(ctx, socketPath)
-	if err := errors.Join(err, syscall.Kill(pid, syscall.SIGHUP)); err != nil {
-		return fmt.Errorf("the update is applied, but the node may not have loaded it: %w", err)
-	}
-	heights := map[string]uint64{}
-	for _, collection := range before.Collections {
-		// One that has never started may be waiting for other companies already.
-		if collection.Height > 0 || collection.WaitingFor == "" {
-			heights[collection.Name] = collection.Height
+// removeUpdate deletes the update's file last, since a repetition needs it.
+func removeUpdate(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), config.UpdateGenesisPrefix) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
 		}
 	}
-	wait := "it to load the configuration; see its log"
-	for ctx.Err() == nil {
-		status, err := host.FetchStatus(ctx, socketPath)
-		// A resharing changes the configuration, but not its revision.
-		if err == nil && status.Revision >= revision && !status.LoadedAt.Equal(before.LoadedAt) {
-			if wait = removeResumed(heights, status); wait == "" {
-				return nil
-			}
-		}
-		time.Sleep(pollPeriod)
-	}
-	return fmt.Errorf("the update is applied, but update no other node of this cluster yet: waiting for %s: %w", wait, ctx.Err())
-}
-
-// removeResumed removes the collections that are idle or past their entry of heights, and describes another's wait.
-func removeResumed(heights map[string]uint64, status *host.Status) (wait string) {
-	for _, collection := range status.Collections {
-		if height, isAwaited := heights[collection.Name]; isAwaited && collection.WaitingFor != "" && collection.Height <= height {
-			wait = collection.WaitingFor + " in collection " + collection.Name
-		} else {
-			delete(heights, collection.Name)
-		}
-	}
-	return wait
+	return errors.Join(err, os.Remove(filepath.Join(directory, config.UpdateName)), durable.SyncPath(directory))
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"pinegate.example/cordon/internal/config"
@@ -15,56 +16,121 @@ import (
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// writeIncoming puts the initial state of each of newCollections into dataDirectory. The node ignores that state until
-// its configuration has the collection. The files get the owner of dataDirectory, since the caller may be root.
-func writeIncoming(dataDirectory, updateDirectory string, merged *wire.NodeConfig, newCollections []uint64) error {
-	info, err := os.Stat(dataDirectory)
-	if errors.Is(err, fs.ErrNotExist) {
-		// A node without a data directory treats every collection as lost, which is safe.
-		return nil
-	} else if err != nil {
-		return err
-	}
-	owner := info.Sys().(*syscall.Stat_t)
-	setOwner := func(path string, _ fs.DirEntry, err error) error {
-		return cmp.Or(err, os.Lchown(path, int(owner.Uid), int(owner.Gid)))
-	}
-	directory, err := ledger.NewDirectory(merged.Directory, crypto.NewSuite())
+// storeReserveBytes is the free space that a copy of imported records must leave to the running node.
+const storeReserveBytes = 128 << 20
+
+// incomingWriter puts the initial state of collections into a node's data directory. The node ignores that state
+// until its configuration has the collection.
+type incomingWriter struct {
+	dataDirectory, updateDirectory string
+	merged                         *wire.NodeConfig
+	// isAfterLoss lets an executor go without imported records, which it then fetches from its cluster.
+	isAfterLoss bool
+}
+
+// writeCollections writes each of newCollections, and each other collection whose records the update has.
+func (w incomingWriter) writeCollections(newCollections []uint64) error {
+	directory, err := ledger.NewDirectory(w.merged.Directory, crypto.NewSuite())
 	if err != nil {
 		return err
 	}
-	for _, id := range newCollections {
-		collection := directory.FindCollection(ledger.CollectionID(id))
-		if collection == nil {
-			return fmt.Errorf("the update has no descriptor of its new collection with ID %d", id)
-		}
-		err := durable.ReplaceDirectory(daemon.GetIncomingPath(dataDirectory, collection.ID), func(stagingPath string) error {
-			if err := copyGenesis(merged, collection, config.GetUpdateGenesisPath(updateDirectory, id), stagingPath); err != nil {
-				return err
+	for _, collection := range directory.Collections {
+		source := config.GetUpdateGenesisPath(w.updateDirectory, uint64(collection.ID))
+		switch {
+		case !durable.IsAbsent(source):
+			err = w.writeDirectory(collection, func(path string) error { return w.copyGenesis(collection, source, path) })
+		case slices.Contains(newCollections, uint64(collection.ID)):
+			// A node without a data directory treats every collection as lost, which is safe.
+			if err = w.checkStartsEmpty(collection, source); err == nil && !durable.IsAbsent(w.dataDirectory) {
+				err = w.writeDirectory(collection, func(string) error { return nil })
 			}
-			return filepath.WalkDir(stagingPath, setOwner)
-		})
+		}
 		if err != nil {
-			return fmt.Errorf("collection %q: %w", collection.Name, err)
+			return fmt.Errorf("the update is not applied: collection %q: %w", collection.Name, err)
 		}
 	}
 	return nil
 }
 
-// copyGenesis copies the imported records at source, if there are any, and verifies the copy.
-func copyGenesis(merged *wire.NodeConfig, collection *ledger.Collection, source, destination string) error {
-	if durable.IsAbsent(source) {
+// removeCollections undoes writeCollections.
+func (w incomingWriter) removeCollections(newCollections []uint64) (err error) {
+	for _, id := range newCollections {
+		err = errors.Join(err, os.RemoveAll(daemon.GetIncomingPath(w.dataDirectory, ledger.CollectionID(id))))
+	}
+	return err
+}
+
+// writeDirectory gives the files of write the owner of the data directory, since the caller may be root.
+func (w incomingWriter) writeDirectory(collection *ledger.Collection, write func(path string) error) error {
+	info, err := os.Stat(w.dataDirectory)
+	if err != nil {
+		return fmt.Errorf("%w; create that directory for the node's user", err)
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	return durable.ReplaceDirectory(daemon.GetIncomingPath(w.dataDirectory, collection.ID), func(stagingPath string) error {
+		if err := write(stagingPath); err != nil {
+			return err
+		}
+		return filepath.WalkDir(stagingPath, func(path string, _ fs.DirEntry, err error) error {
+			return cmp.Or(err, os.Lchown(path, int(owner.Uid), int(owner.Gid)))
+		})
+	})
+}
+
+// checkStartsEmpty returns an error if the node needs imported records of collection, which source should have held.
+func (w incomingWriter) checkStartsEmpty(collection *ledger.Collection, source string) error {
+	node := ledger.NodeID(w.merged.Node)
+	if node.Role() != ledger.RoleExecutor || w.isAfterLoss {
 		return nil
+	}
+	key, err := keyring.LoadKey(w.merged, collection.ID, 0)
+	if err != nil {
+		return err
+	}
+	emptyRoot, err := records.ComputeGenesisRoot(nil)
+	if err == nil && !key.IsGenesisRoot(collection, node.Cluster().Shard, emptyRoot) {
+		err = fmt.Errorf("its imported records are missing. Copy %s too or, if another executor of this cluster has "+
+			"them, pass --after-loss, and this one will fetch them", source)
+	}
+	return err
+}
+
+// copyGenesis copies the imported records at source, and verifies the copy.
+func (w incomingWriter) copyGenesis(collection *ledger.Collection, source, destination string) error {
+	if err := checkFreeSpace(source, w.dataDirectory); err != nil {
+		return err
 	}
 	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
 		return err
 	}
-	if _, err := keyring.OpenGenesis(merged, collection, destination); err != nil {
-		return fmt.Errorf("%w; the update is not applied. Copy %s again or, if another executor of this cluster has "+
-			"the records, delete it, and this one will fetch them", err, source)
+	if _, err := keyring.OpenGenesis(w.merged, collection, destination); err != nil {
+		return fmt.Errorf("%w. Copy %s again or, if another executor of this cluster has "+
+			"the records, delete it and pass --after-loss, and this one will fetch them", err, source)
+	}
+	return nil
+}
+
+// checkFreeSpace requires room for the files in source, because a running node stops when its disk is full.
+func checkFreeSpace(source, dataDirectory string) error {
+	entries, err := os.ReadDir(source)
+	var fileSystem syscall.Statfs_t
+	if err := errors.Join(err, syscall.Statfs(dataDirectory, &fileSystem)); err != nil {
+		return err
+	}
+	requiredBytes := uint64(storeReserveBytes)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		requiredBytes += uint64(info.Size())
+	}
+	if freeBytes := fileSystem.Bavail * uint64(fileSystem.Bsize); freeBytes < requiredBytes {
+		return fmt.Errorf("its imported records need %d MiB of free space in %s, which has %d MiB", requiredBytes>>20, dataDirectory, freeBytes>>20)
 	}
 	return nil
 }

@@ -32,13 +32,14 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate) (*wire.NodeC
 	case !bytes.Equal(findAuthorityKey(changes), findAuthorityKey(current)):
 		return nil, errors.New("it is from another company directory")
 	case changes.Revision <= current.Revision:
-		return nil, fmt.Errorf("it has revision %d, and the node is already at revision %d", changes.Revision, current.Revision)
-	}
-	if err := checkConsistency(current, changes, directory); err != nil {
-		return nil, err
+		return nil, newRevisionError(changes, current)
 	}
 	merged := proto.CloneOf(current)
 	if err := recoverShare(merged, directory, update.ReshareTranscript); err != nil {
+		return nil, err
+	}
+	changes = addIssuedKeys(changes, update.IssuedKeys, merged.ReleaseShare, merged.Reshare.GetNextShare())
+	if err := checkConsistency(current, changes, directory); err != nil {
 		return nil, err
 	}
 	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, cmp.Or(changes.Tls, merged.Tls)
@@ -49,6 +50,38 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate) (*wire.NodeC
 		return nil, err
 	}
 	return merged, nil
+}
+
+func newRevisionError(changes, current *wire.NodeConfig) error {
+	return fmt.Errorf("it has revision %d, and the node is already at revision %d", changes.Revision, current.Revision)
+}
+
+// isMerged reports whether current is the result of the update with changes.
+func isMerged(current, changes *wire.NodeConfig) bool {
+	return changes.GetNode() == current.Node && changes.GetRevision() == current.Revision &&
+		proto.Equal(changes.GetDirectory(), current.Directory) && (changes.GetTls() == nil || proto.Equal(changes.Tls, current.Tls))
+}
+
+// addIssuedKeys returns changes with the keys of earlier updates that one of shares decrypts. A ciphertext
+// that none decrypts matters only if the node lacks its keys, which mergeSecrets and checkSecrets report.
+func addIssuedKeys(changes *wire.NodeConfig, ciphertexts [][]byte, shares ...[]byte) *wire.NodeConfig {
+	changes = proto.CloneOf(changes)
+	for _, ciphertext := range ciphertexts {
+		for _, share := range shares {
+			var issued wire.IssuedKeys
+			if plaintext, err := crypto.DecryptWithShare(share, ciphertext); err != nil || issued.UnmarshalVT(plaintext) != nil {
+				continue
+			}
+			for _, secret := range issued.Secrets {
+				if named := keyring.FindSecret(changes.CollectionSecrets, secret.Collection, secret.KeyEpoch); named == nil {
+					changes.CollectionSecrets = append(changes.CollectionSecrets, secret)
+				} else if !keyring.HasKey(named) {
+					named.Secret, named.Share = secret.Secret, secret.Share
+				}
+			}
+		}
+	}
+	return changes
 }
 
 func findAuthorityKey(nodeConfig *wire.NodeConfig) []byte {
@@ -115,7 +148,7 @@ func mergeSecrets(merged, changes *wire.NodeConfig, directory *ledger.Directory)
 
 func checkSecrets(merged *wire.NodeConfig, directory *ledger.Directory) error {
 	for _, collection := range directory.Collections {
-		hasSecret := slices.ContainsFunc(merged.CollectionSecrets, func(secret *wire.CollectionSecret) bool { return secret.GetCollection() == uint64(collection.ID) })
+		hasSecret := keyring.HasKey(keyring.FindSecret(merged.CollectionSecrets, uint64(collection.ID), 0))
 		if !hasSecret && ledger.NodeID(merged.Node).Role() == ledger.RoleExecutor {
 			return fmt.Errorf("the secret of collection %q is in an earlier update; apply that one first", collection.Name)
 		}
@@ -123,27 +156,36 @@ func checkSecrets(merged *wire.NodeConfig, directory *ledger.Directory) error {
 	return nil
 }
 
-// checkNewCollections checks the update's assertion that the node has never run, or voted in, its new collections.
-// An orderer must not skip the update with that assertion either. It would have to recover in the collection, and that
-// never ends if over f of its cluster do. One without data recovers anyway.
-func checkNewCollections(current *wire.NodeConfig, update *wire.NodeUpdate, dataDirectory string) error {
+// listNewCollections checks the update's assertion that the node has never run, or voted in, its new collections, and
+// returns those. An orderer must not skip the update with that assertion either. It would have to recover in the
+// collection, and that never ends if over f of its cluster do. An executor would lack the imported records. A node without
+// data recovers anyway. If isAfterLoss, the operator makes the assertion for the collections of the skipped updates.
+func listNewCollections(current *wire.NodeConfig, update *wire.NodeUpdate, dataDirectory string, isAfterLoss bool) ([]uint64, error) {
 	earlier, earlierErr := ledger.NewDirectory(current.Directory, crypto.NewSuite())
 	later, err := ledger.NewDirectory(update.Config.Directory, crypto.NewSuite())
 	if err := errors.Join(earlierErr, err); err != nil {
-		return err
+		return nil, err
 	}
-	for _, id := range update.NewCollections {
+	ids := slices.Clone(update.NewCollections)
+	for _, id := range ids {
 		if held := earlier.FindCollection(ledger.CollectionID(id)); held != nil {
-			return explainOldCopy(fmt.Errorf("it introduces collection %q, which the node already has", held.Name))
+			return nil, explainOldCopy(fmt.Errorf("it introduces collection %q, which the node already has", held.Name))
+		}
+		if later.FindCollection(ledger.CollectionID(id)) == nil {
+			return nil, fmt.Errorf("it has no descriptor of its new collection with ID %d", id)
 		}
 	}
-	if entries, _ := os.ReadDir(dataDirectory); len(entries) == 0 || ledger.NodeID(current.Node).Role() != ledger.RoleOrderer {
-		return nil
+	if entries, _ := os.ReadDir(dataDirectory); len(entries) == 0 || ledger.NodeID(current.Node).Role() == ledger.RoleFilter {
+		return ids, nil
 	}
 	for _, collection := range later.Collections {
-		if earlier.FindCollection(collection.ID) == nil && !slices.Contains(update.NewCollections, uint64(collection.ID)) {
-			return fmt.Errorf("collection %q is in an earlier update; apply that one first or, if it is lost, stop this orderer and empty its data directory", collection.Name)
+		if earlier.FindCollection(collection.ID) == nil && !slices.Contains(ids, uint64(collection.ID)) {
+			if !isAfterLoss {
+				return nil, fmt.Errorf("collection %q is in an earlier update; apply that one first or, "+
+					"if it is lost or refused and this node has never had the collection, pass --after-loss", collection.Name)
+			}
+			ids = append(ids, uint64(collection.ID))
 		}
 	}
-	return nil
+	return ids, nil
 }

@@ -76,5 +76,9 @@ func reloadIfRunning(ctx context.Context, configPath string) error {
 	if err != nil || pid == 0 {
 		return err
 	}
-	return reloadNode(ctx, pid, paths.AdminSocket, paths.Revision)
+	before, err := startReload(ctx, pid, paths.AdminSocket)
+	if err != nil {
+		return err
+	}
+	return awaitReload(ctx, paths.AdminSocket, paths.Revision, before)
 }

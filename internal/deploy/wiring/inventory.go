@@ -26,6 +26,7 @@ func compileLazily(pattern string) func() *regexp.Regexp {
 // Inventory is a parsed inventory file. The zero value leaves everything to the defaults.
 type Inventory struct {
 	fileName  string
+	content   []byte
 	isVirtual bool
 	port      int
 	// operatorPort of zero leaves the nodes without an operator listener.
@@ -56,6 +57,9 @@ type segmentEntry struct {
 	subnet           netip.Prefix
 }
 
+// GetContent returns the bytes that the inventory was parsed from.
+func (i *Inventory) GetContent() []byte { return i.content }
+
 // LoadInventory reads the inventory file at path.
 func LoadInventory(path string) (*Inventory, error) {
 	content, err := yamlfile.Read(path)
@@ -68,7 +72,7 @@ func LoadInventory(path string) (*Inventory, error) {
 // ParseInventory decodes content. fileName appears only in errors. BuildPlan
 // finds the mistakes that depend on the topology.
 func ParseInventory(fileName string, content []byte) (*Inventory, error) {
-	inventory := &Inventory{fileName: fileName}
+	inventory := &Inventory{fileName: fileName, content: content}
 	root, err := yamlfile.Decode(content, "machines or nodes")
 	if err == nil {
 		err = yamlfile.ParseFields(root, map[string]yamlfile.FieldParser{

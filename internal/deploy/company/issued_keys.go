@@ -1,0 +1,90 @@
+package company
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/keyring"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const issuedKeysExtension = ".bin"
+
+// issuedKeysPattern matches the names of the results of getIssuedKeysPath.
+var issuedKeysPattern = regexp.MustCompile(`^keys-\d+-\d+-\d+$`)
+
+// getIssuedKeysPath returns the directory with the keys that updates have given executor in one share generation. They
+// are encrypted to its release share. A resharing passes them on to the next generation.
+func (d *Directory) getIssuedKeysPath(executor ledger.NodeID, generation uint32) string {
+	return filepath.Join(d.path, fmt.Sprintf("keys-%d-%d-%d", executor.Cluster().Shard, generation, executor.Index()))
+}
+
+// saveIssuedKeys durably stores the keys in changes, the configuration of an update, if it has any.
+func (d *Directory) saveIssuedKeys(changes *wire.NodeConfig) error {
+	secrets := slices.DeleteFunc(slices.Clone(changes.CollectionSecrets), func(secret *wire.CollectionSecret) bool {
+		return !keyring.HasKey(secret)
+	})
+	if len(secrets) == 0 {
+		return nil
+	}
+	executor := ledger.NodeID(changes.Node)
+	keys := d.company.Manifest.Clusters[executor.Cluster().Shard]
+	ciphertext, err := crypto.EncryptToShare(d.env.Random, keys.ShareKeys[executor.Index()], wire.Encode(&wire.IssuedKeys{Secrets: secrets}))
+	parent := d.getIssuedKeysPath(executor, keys.ShareGeneration)
+	if err := errors.Join(err, os.MkdirAll(parent, 0o700)); err != nil {
+		return err
+	}
+	path := filepath.Join(parent, fmt.Sprint(changes.Revision, issuedKeysExtension))
+	return errors.Join(durable.ReplaceFile(path, ciphertext, 0o600), durable.SyncTree(parent))
+}
+
+// loadIssuedKeys returns the value of NodeUpdate.IssuedKeys for executor.
+func (d *Directory) loadIssuedKeys(executor ledger.NodeID) (ciphertexts [][]byte, _ error) {
+	parent := d.getIssuedKeysPath(executor, d.company.Manifest.Clusters[executor.Cluster().Shard].ShareGeneration)
+	entries, err := os.ReadDir(parent)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != issuedKeysExtension {
+			continue
+		}
+		ciphertext, err := os.ReadFile(filepath.Join(parent, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+		ciphertexts = append(ciphertexts, ciphertext)
+	}
+	return ciphertexts, nil
+}
+
+// removeResharedKeys deletes the issued keys of earlier share generations.
+func (d *Directory) removeResharedKeys() (err error) {
+	for shard, keys := range d.company.Manifest.Clusters {
+		cluster := ledger.ClusterID{Company: d.company.GetID(), Shard: shard}
+		for generation := range keys.ShareGeneration {
+			for index := range keys.ShareKeys {
+				err = errors.Join(err, os.RemoveAll(d.getIssuedKeysPath(cluster.Executor(index), generation)))
+			}
+		}
+	}
+	return err
+}
+
+func (d *Directory) removeAllIssuedKeys() error {
+	entries, err := os.ReadDir(d.path)
+	for _, entry := range entries {
+		if entry.IsDir() && issuedKeysPattern.MatchString(entry.Name()) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(d.path, entry.Name())))
+		}
+	}
+	return err
+}

@@ -1,0 +1,141 @@
+package company
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// RecoverState brings a directory that was restored from an old backup to the revision of the orderers with the
+// configurations at configPaths, and returns that. It takes their collections, approvals and public keys.
+func (d *Directory) RecoverState(configPaths []string) (revision uint64, err error) {
+	source, err := d.readAgreeingConfigs(configPaths)
+	if err != nil {
+		return 0, err
+	}
+	directory, err := ledger.NewDirectory(source.Directory, d.env.Suite)
+	if err != nil {
+		return 0, err
+	}
+	index := slices.IndexFunc(source.Directory.Companies, func(company *wire.Company) bool {
+		return company.Id == d.company.Manifest.Id && bytes.Equal(company.AuthorityKey, d.company.Manifest.AuthorityKey)
+	})
+	if index < 0 {
+		return 0, fmt.Errorf("%s is not a configuration from this company directory", configPaths[0])
+	}
+	if source.Revision <= d.state.Revision {
+		return 0, fmt.Errorf("the orderers are at revision %d, and this directory at %d; if it has written updates since it was "+
+			"restored, restore it again", source.Revision, d.state.Revision)
+	}
+	if err := d.adoptCollections(directory, source.Directory); err != nil {
+		return 0, err
+	}
+	d.adoptManifest(source.Directory.Companies[index])
+	d.state.Revision, d.state.ReshareRequest, d.state.Inventory, d.state.ReshareInventory = source.Revision, nil, nil, nil
+	if _, err := d.join(); err != nil {
+		return 0, err
+	}
+	if err := errors.Join(d.generateMessageKey(), d.signManifest(), d.removeAllIssuedKeys()); err != nil {
+		return 0, err
+	}
+	return source.Revision, d.saveState()
+}
+
+// readAgreeingConfigs returns one of the configurations of over f orderers of one cluster, which include an honest one.
+func (d *Directory) readAgreeingConfigs(paths []string) (first *wire.NodeConfig, _ error) {
+	orderers := map[ledger.NodeID]bool{}
+	for _, path := range paths {
+		nodeConfig, err := config.ReadNodeConfig(path)
+		if err != nil {
+			return nil, err
+		}
+		if first == nil {
+			first = nodeConfig
+		}
+		node := ledger.NodeID(nodeConfig.Node)
+		cluster := ledger.ClusterID{Company: d.company.GetID(), Shard: ledger.NodeID(first.Node).Cluster().Shard}
+		if node.Role() != ledger.RoleOrderer || node.Cluster() != cluster {
+			return nil, fmt.Errorf("%s is not the configuration of an orderer of shard %d of this company", path, cluster.Shard)
+		}
+		if nodeConfig.Revision != first.Revision || !proto.Equal(nodeConfig.Directory, first.Directory) {
+			return nil, fmt.Errorf("%s and %s differ in their revision, collections or keys", paths[0], path)
+		}
+		orderers[node] = true
+	}
+	if faultBound := d.company.Parameters.OrdererFaults; len(orderers) <= faultBound {
+		return nil, fmt.Errorf("got the configurations of %d orderers, expected at least %d", len(orderers), faultBound+1)
+	}
+	return first, nil
+}
+
+// adoptManifest takes the company's public keys from manifest, and erases the nodes' keys.
+func (d *Directory) adoptManifest(manifest *wire.Company) {
+	d.company.Manifest, d.state.Manifest.Company = manifest, manifest
+	for _, entry := range manifest.CertificateGenerations {
+		d.state.ReshareSerial = max(d.state.ReshareSerial, entry.Generation)
+	}
+	for _, cluster := range d.state.Clusters {
+		clear(cluster.OrdererSeeds)
+		clear(cluster.ReleaseShares)
+	}
+}
+
+// adoptCollections makes the collections of directory, which was decoded from encoded, accepted and issued.
+// Every other collection is dropped, and must be proposed again.
+func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.Directory) error {
+	for _, name := range slices.Sorted(maps.Keys(d.state.Collections)) {
+		if d.state.Collections[name].IsAccepted && directory.FindCollection(directory.ComputeCollectionID(name)) == nil {
+			return fmt.Errorf("this directory has accepted collection %q, which the orderers lack; restore it again", name)
+		}
+	}
+	d.state.Spec.Collections, d.state.Collections = nil, map[string]*collectionState{}
+	for _, signed := range encoded.Collections {
+		var descriptor wire.Descriptor
+		if err := descriptor.UnmarshalVT(signed.EncodedDescriptor); err != nil {
+			return err
+		}
+		collection := provision.Collection{Name: descriptor.Name}
+		for _, seat := range descriptor.Committee {
+			member := directory.FindCompany(ledger.CompanyID(seat.Company)).Name
+			if _, isKnown := d.state.Peers[member]; !isKnown && member != d.getName() {
+				return fmt.Errorf("no manifest of %q, a member of collection %q; run \"cordon company add-peer\"", member, descriptor.Name)
+			}
+			collection.Members = append(collection.Members, member)
+		}
+		agreement, err := buildIssuedAgreement(directory.ComputeCollectionID(descriptor.Name), signed, encoded.Approvals)
+		if err != nil {
+			return err
+		}
+		d.state.Spec.Collections = append(d.state.Spec.Collections, collection)
+		d.state.Collections[descriptor.Name] = &collectionState{Agreement: agreement, IsAccepted: true}
+	}
+	return nil
+}
+
+// buildIssuedAgreement returns the agreement on collection id, with those of approvals that concern it and no secret.
+func buildIssuedAgreement(id ledger.CollectionID, signed *wire.SignedDescriptor, approvals []*wire.ChangeApproval) (provision.Agreement, error) {
+	agreement := provision.Agreement{Descriptor: signed}
+	for _, approval := range approvals {
+		change, err := ledger.ParseChange(approval.Change)
+		if err != nil {
+			return agreement, err
+		}
+		if ledger.CollectionID(change.Collection) != id {
+			continue
+		}
+		agreement.Approvals = append(agreement.Approvals, approval)
+		if change.KeyEpoch != 0 {
+			agreement.RotatedSecrets = append(agreement.RotatedSecrets, &wire.CollectionSecret{Collection: uint64(id), KeyEpoch: change.KeyEpoch})
+		}
+	}
+	return agreement, nil
+}

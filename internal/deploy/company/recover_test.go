@@ -1,0 +1,43 @@
+package company
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pinegate.example/cordon/internal/deploy/wiring"
+)
+
+func TestOldCompanyDirectoryRecoversFromOrderers(t *testing.T) {
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	updateNodes := func(output string) {
+		c.requireNoError(c.writeUpdates(output))
+		for _, node := range []string{firstExecutor, "a-s0-executor1", "a-s0-row1-filter0", firstOrderer, "a-s0-orderer1"} {
+			c.requireNoError(c.applyUpdate(output, node))
+		}
+	}
+	recoverFrom := func(first, second string) error {
+		return c.runStep("a", func(d *Directory) error {
+			_, err := d.RecoverState([]string{c.getConfigPath(first), c.getConfigPath(second)})
+			return err
+		})
+	}
+	c.replaceTree(backupPath, companyPath)
+	c.replaceMachine("a-s0-executor1", &wiring.Inventory{})
+	c.acceptImportedPair()
+	c.requireNoError(c.rotateKeys("a", "a"))
+	updateNodes("current")
+
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.requireNoError(c.writeUpdates("stale"))
+	c.requireError(recoverFrom(firstOrderer, firstOrderer), "expected at least 2")
+	c.requireError(recoverFrom(firstOrderer, "a-s0-orderer2"), "differ in their revision")
+	c.requireNoError(recoverFrom(firstOrderer, "a-s0-orderer1"))
+	c.requireError(recoverFrom(firstOrderer, "a-s0-orderer1"), "restore it again")
+
+	c.requireNoError(os.RemoveAll(c.exchange))
+	c.requireNoError(c.rotateKeys("a", "a", "a+c"))
+	updateNodes("recovered")
+}

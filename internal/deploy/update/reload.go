@@ -1,0 +1,78 @@
+package update
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"pinegate.example/cordon/internal/node/host"
+)
+
+const pollPeriod = 20 * time.Millisecond
+
+// startReload makes process pid load its configuration, and returns its status from before.
+func startReload(ctx context.Context, pid int, socketPath string) (*host.Status, error) {
+	before, err := host.FetchStatus(ctx, socketPath)
+	if err := errors.Join(err, syscall.Kill(pid, syscall.SIGHUP)); err != nil {
+		return nil, fmt.Errorf("the update is applied, but the node may not have loaded it: %w", err)
+	}
+	return before, nil
+}
+
+// awaitReload waits until the node, whose status was before, has loaded revision and works again.
+func awaitReload(ctx context.Context, socketPath string, revision uint64, before *host.Status) error {
+	tracker, wait := newReloadTracker(before), "it to load the configuration; see its log"
+	for ctx.Err() == nil {
+		status, err := host.FetchStatus(ctx, socketPath)
+		// A resharing changes the configuration, but not its revision.
+		if err == nil && status.Revision >= revision && !status.LoadedAt.Equal(before.LoadedAt) {
+			if wait = tracker.observeStatus(status); wait == "" {
+				return nil
+			}
+		}
+		time.Sleep(pollPeriod)
+	}
+	return fmt.Errorf("the update is applied, but update no other node of this cluster yet: waiting for %s: %w", wait, ctx.Err())
+}
+
+// reloadTracker waits for each collection that the node had. A new one may wait for other companies.
+type reloadTracker struct {
+	// heights has the collections that have not resumed, each with the height that it must pass unless it is idle.
+	heights              map[string]uint64
+	hasObservedStatus    bool
+	needsInnerConnection bool
+}
+
+func newReloadTracker(before *host.Status) *reloadTracker {
+	t := &reloadTracker{heights: map[string]uint64{}, needsInnerConnection: before.Network.InnerConnectionCount > 0}
+	for _, collection := range before.Collections {
+		// One that has never started may be waiting for other companies already.
+		if collection.Height > 0 || collection.WaitingFor == "" {
+			t.heights[collection.Name] = collection.Height
+		}
+	}
+	return t
+}
+
+// observeStatus takes a status from after the reload, and describes what the node still waits for, or returns "".
+func (t *reloadTracker) observeStatus(status *host.Status) (wait string) {
+	if t.needsInnerConnection && status.Network.InnerConnectionCount == 0 {
+		wait = "a connection to the next tier inward"
+	}
+	for _, collection := range status.Collections {
+		height, isAwaited := t.heights[collection.Name]
+		if !t.hasObservedStatus {
+			// The node went on with its old configuration between the earlier status and the reload.
+			height = max(height, collection.Height)
+		}
+		if isAwaited && collection.WaitingFor != "" && collection.Height <= height {
+			t.heights[collection.Name], wait = height, collection.WaitingFor+" in collection "+collection.Name
+		} else {
+			delete(t.heights, collection.Name)
+		}
+	}
+	t.hasObservedStatus = true
+	return wait
+}
