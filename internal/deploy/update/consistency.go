@@ -39,7 +39,7 @@ func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory
 
 func explainOldCopy(cause error) error {
 	return fmt.Errorf("%w, so it was written from an old copy of the company directory; "+
-		"apply it to no node, and restore the latest copy", cause)
+		"apply it to no node, and restore the latest copy or run \"cordon company recover\"", cause)
 }
 
 func checkCollectionsKept(earlier, later *ledger.Directory) error {

@@ -1,0 +1,16 @@
+# A replacement at a new address never became ready
+
+**Found by.** An independent model-run test of the operators' procedures.
+
+**How it showed.** An orderer, a filter and an executor were replaced by machines with new addresses, by the manual's
+steps. None became ready.
+
+**Cause.** A filter's neighbors got no update, `finish-reshare` wrote no addresses, and `company update` read no manifest.
+
+**Fix.** `replace-node` writes updates for a filter too. `finish-reshare` uses the inventory of `replace-executor`.
+`company update --exchange` takes the partners' newer manifests.
+
+**Cost.** A partner must pass `--exchange`, since it has no other source of the address.
+
+**Tests.** `TestReplacementAnnouncesItsNewAddress`, `TestUpdateTakesNewAddressOfPartner`. The reproducer was ported to
+pass that flag.
