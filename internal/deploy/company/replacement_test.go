@@ -1,6 +1,7 @@
 package company
 
 import (
+	"bytes"
 	"crypto/x509"
 	"fmt"
 	"os"
@@ -63,6 +64,9 @@ func TestRestoredSurvivorRecoversItsNewShares(t *testing.T) {
 		c.requireNoError(config.RewriteNodeConfig(c.getConfigPath(survivor), backup))
 		for _, output := range outputs {
 			c.requireNoError(c.applyUpdate(output, survivor))
+			if !bytes.Contains(wire.Encode(c.readConfig(survivor)), expected.ReleaseShare) {
+				t.Errorf("after update %q, the restored survivor lacks its new share", output)
+			}
 		}
 		if !proto.Equal(c.readConfig(survivor), expected) {
 			t.Errorf("after the updates %q, the restored survivor differs from one that was not restored", outputs)

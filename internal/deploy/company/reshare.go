@@ -142,26 +142,31 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 	d.state.ReshareRequest, d.state.ReshareInventory = nil, nil
 	return d.commitOutput(outputDirectory, func(stagingDirectory string) error {
 		// The executors' updates lack the new share keys, so that no survivor switches before the filters have those.
-		if err := d.writeReshareUpdates(stagingDirectory, member, plan, executors); err != nil {
+		if err := d.writeReshareUpdates(stagingDirectory, member, plan, transcript, executors); err != nil {
 			return err
 		}
 		// member shares these keys with the manifest.
 		keys := d.state.Manifest.Company.Clusters[transcript.Cluster.Shard]
 		keys.PreviousShareKeys, keys.ShareKeys, keys.ShareGeneration = keys.ShareKeys, transcript.NextKeys.ShareKeys, transcript.NextKeys.ShareGeneration
-		err := d.writeReshareUpdates(stagingDirectory, member, plan, member.Parameters.ListOuterNeighbors(replaced[0]))
+		err := d.writeReshareUpdates(stagingDirectory, member, plan, transcript, member.Parameters.ListOuterNeighbors(replaced[0]))
 		keys.PreviousShareKeys = nil
 		return errors.Join(err, d.signManifest())
 	})
 }
 
 // writeReshareUpdates writes updates without a TLS identity, since a survivor needs its own to recover its new share.
-func (d *Directory) writeReshareUpdates(parentDirectory string, member *provision.Member, plan *wiring.Plan, nodes []ledger.NodeID) error {
+func (d *Directory) writeReshareUpdates(
+	parentDirectory string, member *provision.Member, plan *wiring.Plan, transcript *reshare.Transcript, nodes []ledger.NodeID,
+) error {
 	for _, node := range nodes {
 		update, err := d.buildUpdate(member, plan, node)
 		if err != nil {
 			return err
 		}
 		update.Config.Tls = nil
+		if node.Role() == ledger.RoleExecutor && node.Cluster() == transcript.Cluster {
+			update.ReshareTranscript = wire.Encode(transcript.Encoded)
+		}
 		if err := config.SaveNodeUpdate(filepath.Join(parentDirectory, node.FormatName(d.getName())), update); err != nil {
 			return err
 		}
