@@ -73,3 +73,31 @@ func TestBurstOfExpensiveTransactionsKeepsOrderingNearExecution(t *testing.T) {
 		t.Errorf("expected 80%% of %d receipts, at most 5 s of unexecuted work, and no rejection of the light client", capacity)
 	}
 }
+
+// Execution lags by 500 ms throughout, and 200 clients keep sending small submissions.
+func TestLargeSubmissionIsAdmittedDuringLastingOverload(t *testing.T) {
+	c := startCluster(t)
+	model := &executorModel{cluster: c}
+	var receiptCount int
+	var isPending bool
+	c.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {
+		isPending = isPending && to != firstClient
+		if to == firstClient && message.GetReceipts() != nil {
+			receiptCount++
+		}
+	}
+	for step := range 10_000 {
+		client, byteCount := ledger.NewClientID(1, uint32(100+step/4%200)), 200
+		if step > 1000 && step%101 == 0 && !isPending {
+			client, byteCount, isPending = firstClient, 512<<10, true
+		}
+		body := &wire.Message_Submission{Submission: c.encodeSubmission(privateName, byteCount, nil)}
+		c.orderers[step%len(c.orderers)].HandleMessage(client, &wire.Message{Collection: uint64(c.subject.collection.ID), Body: body})
+		c.RunFor(time.Millisecond)
+		model.idleAt = c.GetElapsed() + 500*time.Millisecond
+		model.scheduleDelivered()
+	}
+	if receiptCount == 0 {
+		t.Error("no submission of 512 KiB got a receipt in 9 s")
+	}
+}

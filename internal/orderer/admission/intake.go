@@ -53,6 +53,8 @@ type Intake struct {
 	backlog         backlog
 	admittedAt      time.Time
 	deliveredHeight uint64
+	// oversized is the last waiter that canAdmitOversized admitted, or that may have been a probe.
+	oversized *waiter
 
 	shardBatcher, crossBatcher *batcher
 	leaderClock                leaderClock
@@ -94,7 +96,8 @@ func (in *Intake) HandleSubmission(client ledger.NodeID, encoded []byte) {
 	if err == nil {
 		reason = in.findRejectionReason(client, submission)
 	}
-	if reason != reasonNone {
+	isOversized := reason == wire.RejectionReason_REJECTION_REASON_OVERLOADED && in.canAdmitOversized(client, submission)
+	if reason != reasonNone && !isOversized {
 		SendRejection(in.env, client, in.Collection.ID, id, reason)
 		return
 	}
@@ -102,6 +105,9 @@ func (in *Intake) HandleSubmission(client ledger.NodeID, encoded []byte) {
 		client: client, id: id, usage: getUsage(submission), reservedBytes: int(submission.Envelope.ResultBytes),
 	}
 	in.waiters.add(admitted)
+	if isOversized || in.isProbeDue() {
+		in.oversized = admitted
+	}
 	in.admittedAt = in.env.Now()
 	if in.holdsMinimums(submission) {
 		in.addToBatch(submission, admitted)

@@ -38,14 +38,24 @@ const (
 	CongestionFull
 )
 
+// isWithinLimits checks the limits that do not depend on an overload.
+func (in *Intake) isWithinLimits(client ledger.NodeID, submission *ledger.Submission) bool {
+	held := in.waiters.usageByClient[client.GetClient()]
+	return in.log.GetCongestion() != CongestionFull && held.add(getUsage(submission)).isWithin(clientQuota) &&
+		in.waiters.reservations.hasRoom(client.GetClient(), int(submission.Envelope.ResultBytes))
+}
+
+// canAdmitOversized admits one submission at a time that exceeds every share, so that a lasting overload does not starve it.
+func (in *Intake) canAdmitOversized(client ledger.NodeID, submission *ledger.Submission) bool {
+	return (in.oversized == nil || in.oversized.isRemoved) && in.isWithinLimits(client, submission) &&
+		in.waiters.usageByClient[client.GetClient()].transactionCount == 0
+}
+
 // canAdmit reports whether client may add to its unanswered work.
 func (in *Intake) canAdmit(client ledger.NodeID, submission *ledger.Submission) bool {
-	added := getUsage(submission)
 	held, congestion := in.waiters.usageByClient[client.GetClient()], in.log.GetCongestion()
 	switch {
-	case congestion == CongestionFull || !held.add(added).isWithin(clientQuota):
-		return false
-	case !in.waiters.reservations.hasRoom(client.GetClient(), int(submission.Envelope.ResultBytes)):
+	case !in.isWithinLimits(client, submission):
 		return false
 	case congestion == CongestionOverloaded || in.isOverloaded():
 		return in.isLight(held, submission)
@@ -61,6 +71,12 @@ func (in *Intake) isOverloaded() bool {
 		in.verifyingCount >= maxVerifyingCount
 }
 
+// isProbeDue admits a submission of any size. A block whose submissions do not decrypt has no
+// bundle, and only a later submission can then show that the executors are idle.
+func (in *Intake) isProbeDue() bool {
+	return timing.GetRemaining(MaxBacklogAge, in.admittedAt, in.env.Now()) == 0
+}
+
 // isLight reports whether a client with held unanswered work may add more under overload.
 //
 // Both shares are half of an average. With the whole average, every admission
@@ -68,10 +84,7 @@ func (in *Intake) isOverloaded() bool {
 func (in *Intake) isLight(held usage, submission *ledger.Submission) bool {
 	added := getUsage(submission)
 	isSmall := added.isWithin(smallSubmission) && submission.Envelope.ResultBytes <= maxSmallResultBytes
-	// A block whose submissions do not decrypt has no bundle. Only a later submission,
-	// of any size, can then show that the executors are idle.
-	isProbeDue := timing.GetRemaining(MaxBacklogAge, in.admittedAt, in.env.Now()) == 0
-	if held.transactionCount == 0 && (isSmall || isProbeDue) {
+	if held.transactionCount == 0 && (isSmall || in.isProbeDue()) {
 		return true
 	}
 	clientShare := in.waiters.totalUsage.divide(2 * max(len(in.waiters.usageByClient), 1))
