@@ -17,6 +17,8 @@ const (
 	// it is resent soon after an outage. A larger one may need the time to cross a slow link.
 	maxSmallTimeout         = time.Second
 	maxSmallSubmissionBytes = 64 << 10
+	// minOrderedBytesPerSecond also gives a larger one time to reach the other members, since each resend adds a copy.
+	minOrderedBytesPerSecond = 256 << 10
 
 	minBackoff = 10 * time.Millisecond
 	maxBackoff = 2 * time.Second
@@ -59,6 +61,8 @@ func (p *retryPolicy) claimTimeout(r *request, now time.Time) bool {
 	limit := maxTimeout
 	if len(r.sealed.Encoded) <= maxSmallSubmissionBytes {
 		limit = max(timeout, maxSmallTimeout)
+	} else {
+		age -= time.Duration(len(r.sealed.Encoded)) * time.Second / minOrderedBytesPerSecond
 	}
 	if age < timing.ComputeBackoff(timeout, limit, r.timeoutCount) {
 		return false

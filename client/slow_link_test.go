@@ -135,3 +135,20 @@ func TestLargeRequestsThatAwaitAPositionDoNotFillTheWindow(t *testing.T) {
 		requireStatus(t, submitAsync(newTimeoutContext(t, time.Second), cluster.client, increment), StatusApplied)
 	})
 }
+
+// A second orderer would send its own copy over the same links between the members.
+func TestLargeSubmissionIsNotResentWhileItMayCrossLinksBetweenMembers(t *testing.T) {
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		cluster.runLocked(func() { cluster.getDelay = func(int) time.Duration { return 3 * time.Second } })
+		large := Transaction{Collection: "maker"}
+		for index := range 7 {
+			large.Operations = append(large.Operations, Put(fmt.Sprint("{counter}", index), make([]byte, ledger.MaxValueBytes)))
+		}
+		requireStatus(t, submitAsync(t.Context(), cluster.client, large), StatusApplied)
+		cluster.runLocked(func() {
+			if counts := cluster.submissionCounts; counts[0]+counts[1]+counts[2]+counts[3] != 1 {
+				t.Errorf("the orderers got %v submissions, expected one in all", counts)
+			}
+		})
+	})
+}

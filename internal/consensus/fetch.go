@@ -15,6 +15,8 @@ import (
 const (
 	// fetchDelay gives data that is already on its way time to arrive.
 	fetchDelay = 20 * time.Millisecond
+	// relayTimePerByte extends it for the bodies of a shared proposal, which pass through a relay.
+	relayTimePerByte = 80 * time.Nanosecond
 	// A response to a BlockRequest ends at either limit.
 	maxFetchedBlocks = 64
 	maxFetchedBytes  = ledger.MaxBlockBytes
@@ -72,10 +74,14 @@ func (r *Replica) findIncompleteProposal() (incomplete *entry) {
 func (r *Replica) scheduleFetch() {
 	f := &r.fetching
 	var target Round
+	delay := max(fetchDelay, r.timeouts.latency.GetSmoothed())
 	if certificate := r.findMissingCertificate(); certificate != nil {
 		target = getRound(certificate)
 	} else if e := r.findIncompleteProposal(); e != nil {
 		target = e.getRound()
+		if r.committee.countSeats() > 1 {
+			delay += min(time.Duration(e.Header.CountBytes())*relayTimePerByte, r.timeouts.getRelayTimeout())
+		}
 	} else {
 		f.timer.Stop()
 		f.source, f.nextHeight, f.failureCount, f.timeout = 0, 0, 0, timing.TransferTimeout{}
@@ -85,7 +91,7 @@ func (r *Replica) scheduleFetch() {
 	// The delay starts again if what it waited for has arrived.
 	if !f.timer.IsRunning() || f.source == 0 && !f.target.IsAfter(getHeaderRound(r.committed)) {
 		f.target = target
-		f.timer.Reset(max(fetchDelay, r.timeouts.latency.GetSmoothed()))
+		f.timer.Reset(delay)
 	}
 }
 

@@ -27,9 +27,13 @@ func limitUnsentBytes(descriptor, byteCount int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
 }
 
-// countUnsentBytes returns the written bytes that the kernel has not sent once.
-func countUnsentBytes(descriptor int) uint64 {
-	byteCount, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQNSD)
+// countUnsentBytes returns the written bytes that the kernel has not sent once or, with needsAck, that are unacknowledged.
+func countUnsentBytes(descriptor int, needsAck bool) uint64 {
+	request := uint(unix.SIOCOUTQNSD)
+	if needsAck {
+		request = unix.SIOCOUTQ
+	}
+	byteCount, err := unix.IoctlGetUint32(descriptor, request)
 	if err != nil {
 		return 0
 	}

@@ -9,7 +9,7 @@ func configureDescriptor(int) error { return nil }
 func limitUnsentBytes(int, int) error { return nil }
 
 // countUnsentBytes counts every written byte as sent.
-func countUnsentBytes(int) uint64 { return 0 }
+func countUnsentBytes(int, bool) uint64 { return 0 }
 
 // bindToDevice does nothing: only development mode runs here.
 func bindToDevice(int, string) error { return nil }

@@ -142,8 +142,10 @@ func (t *recordTransfer) checkPage(page *wire.RecordPage) (isShort bool, err err
 	fragmentCount, remainingCount := uint64(len(page.Fragments)), t.requestHeight-t.span.baseHeight
 	isFinal := fragmentCount == remainingCount && !page.Truncated
 	isShort = byteCount < pageBytes && !isFinal
+	// A record of format 1 includes its bundle.
+	maxRecordBytes := apply.MaxRecordBytes + t.source.collection.ComputeMaxVectorBytes()
 	if fragmentCount > remainingCount || byteCount > pageBytes || isShort && (page.Truncated || fragmentCount == 0) ||
-		len(t.partial) > apply.MaxRecordBytes {
+		len(t.partial) > maxRecordBytes {
 		return false, fmt.Errorf("page at block %d, offset %d has %d fragments of %d bytes", t.requestHeight, len(t.partial), fragmentCount, byteCount)
 	}
 	return isShort, nil

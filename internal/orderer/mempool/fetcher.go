@@ -39,7 +39,7 @@ type missingBody struct {
 }
 
 // fetcher gets the bodies of committed blocks from this cluster's other orderers.
-// It has one request at a time, and keeps its source until that one times out.
+// It has one request at a time, and keeps its source until that one times out or is slow.
 type fetcher struct {
 	*member
 	// sections is in ascending height.
@@ -52,10 +52,14 @@ type fetcher struct {
 	requestedHeight uint64
 	failureCount    int
 	timer           node.Timer
+	// requestedAt holds the time of each peer's first request for those blocks, and expectedDuration their time on a fast link.
+	requestedAt      map[ledger.NodeID]time.Time
+	expectedDuration time.Duration
+	timeout          timing.TransferTimeout
 }
 
 func newFetcher(m *member) *fetcher {
-	f := &fetcher{member: m, missingByDigest: map[ledger.Hash]missingBody{}}
+	f := &fetcher{member: m, missingByDigest: map[ledger.Hash]missingBody{}, requestedAt: map[ledger.NodeID]time.Time{}}
 	f.timer = m.env.NewTimer(f.handleTimeout)
 	return f
 }
@@ -112,7 +116,38 @@ func (f *fetcher) sendRequest() {
 	// The timeout grows only once every peer has failed.
 	timeout := timing.ComputeBackoff(minFetchTimeout, maxFetchTimeout, f.failureCount/len(f.clusterPeers))
 	costBytes := byteCount + len(request.Blocks)*peers.BlockReadCostBytes
-	f.timer.Reset(timeout + time.Duration(costBytes)*time.Second/minFetchBytesPerSecond)
+	f.expectedDuration = timeout + time.Duration(costBytes)*time.Second/minFetchBytesPerSecond
+	f.timer.Reset(f.timeout.GetTimeout(f.expectedDuration))
+	if _, isRequested := f.requestedAt[f.source]; !isRequested {
+		f.requestedAt[f.source] = f.env.Now()
+	}
+}
+
+// finishRequest runs when sender has supplied the last requested body.
+func (f *fetcher) finishRequest(sender ledger.NodeID) {
+	if requestedAt, isRequested := f.requestedAt[sender]; isRequested {
+		duration := f.env.Now().Sub(requestedAt)
+		if f.timeout.NoteResponse(duration); duration > f.expectedDuration {
+			f.source = 0
+		}
+	}
+	if len(f.sections) == 0 {
+		f.timeout = timing.TransferTimeout{}
+	}
+	clear(f.requestedAt)
+	f.failureCount = 0
+	f.sendRequest()
+}
+
+// handleLinkUp forgets the durations that a broken link has caused, and repeats a request that it has lost.
+func (f *fetcher) handleLinkUp(peer ledger.NodeID) {
+	if _, isRequested := f.requestedAt[peer]; isRequested {
+		delete(f.requestedAt, peer)
+		f.timeout = timing.TransferTimeout{}
+		if peer == f.source {
+			f.timer.Reset(0)
+		}
+	}
 }
 
 func (f *fetcher) handleTimeout() {
@@ -122,7 +157,7 @@ func (f *fetcher) handleTimeout() {
 }
 
 // takeMissing puts batches in the sections that lack them, and returns the other batches.
-func (f *fetcher) takeMissing(batches []*ledger.Batch) (others []*ledger.Batch) {
+func (f *fetcher) takeMissing(sender ledger.NodeID, batches []*ledger.Batch) (others []*ledger.Batch) {
 	var completed []*incompleteSection
 	for _, batch := range batches {
 		missing, isMissing := f.missingByDigest[batch.Digest]
@@ -142,8 +177,7 @@ func (f *fetcher) takeMissing(batches []*ledger.Batch) (others []*ledger.Batch) 
 	}
 	f.sections = slices.DeleteFunc(f.sections, func(section *incompleteSection) bool { return section.missingCount == 0 })
 	if len(f.sections) == 0 || f.sections[0].height > f.requestedHeight {
-		f.failureCount = 0
-		f.sendRequest()
+		f.finishRequest(sender)
 	}
 	for _, section := range completed {
 		section.onComplete(section.batches)

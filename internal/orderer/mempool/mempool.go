@@ -215,6 +215,7 @@ func (m *Mempool) HandleLeaderDown() {
 
 // HandleLinkUp repeats the offers and votes that peer may have lost with its previous connection.
 func (m *Mempool) HandleLinkUp(peer ledger.NodeID) {
+	m.fetcher.handleLinkUp(peer)
 	switch {
 	case peer == m.log.GetLeader():
 		m.shardPool.repeatVotes(func(*heldBatch) bool { return true })

@@ -49,7 +49,7 @@ func (m *Mempool) handleBatches(from ledger.NodeID, message *wire.Batches) (err 
 	if received.batches, err = m.Directory.ParseBatches(m.Collection, message.Batches); err != nil {
 		return err
 	}
-	received.batches = m.fetcher.takeMissing(received.batches)
+	received.batches = m.fetcher.takeMissing(from, received.batches)
 	if missingDigests := m.addOffer(received); len(missingDigests) > 0 {
 		request := &wire.BatchFetch{OfferedDigests: missingDigests, Overdue: message.Overdue}
 		m.send(&wire.Message{Body: &wire.Message_BatchFetch{BatchFetch: request}}, from)

@@ -231,3 +231,18 @@ func TestEmptiedExecutorCopiesManyCollectionsOverSlowLinkWithFewCopies(t *testin
 		s.replaceDiskBehindSlowLink(ledger.ClusterID{Company: 1}.Executor(0), 2*len(names)*putCount*ledger.MaxValueBytes)
 	})
 }
+
+func TestEmptiedFollowerFetchesPrivateBatchesOverSlowLinkWithFewCopies(t *testing.T) {
+	require.SkipIfShort(t)
+	const putsPerShard = 120
+	topology := newBandwidthTopology("a")
+	topology.ShardCount = 2
+	runSeed(t, 0, topology, func(s *scenario) {
+		collection := s.FindCollection("a")
+		s.startNodes()
+		load := s.newLargeValueLoad(collection)
+		load.sendPuts(2*putsPerShard, 40)
+		load.awaitAnswers()
+		s.replaceDiskBehindSlowLink(s.getRemoteCluster(collection).Orderer(3), putsPerShard*ledger.MaxValueBytes)
+	})
+}
