@@ -9,5 +9,6 @@
 // Links behave like the real transport's. Adjacent tiers connect at start and
 // other peers on the first Send, which is queued until the dial ends. A broken
 // link reconnects once both hosts run and no partition separates them. Redials
-// are not events, so a network of idle machines is quiescent.
+// are not events, so a network of idle machines is quiescent. Bandwidth is
+// unlimited, except on the links that pass through a Bottleneck.
 package simnet
