@@ -1,6 +1,9 @@
 package contract
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"github.com/planetscale/vtprotobuf/protohelpers"
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 const (
 	transactionApprovalField = 3
@@ -15,11 +18,12 @@ func ParseFormat1(encoded []byte) (*Transaction, error) {
 // dropLaterApprovalFields removes the fields of an approval that format 1 skipped as unknown, whatever their wire type.
 func dropLaterApprovalFields(encoded []byte) []byte {
 	return mapFields(encoded, func(number protowire.Number, field []byte) []byte {
-		_, wireType, tagLength := protowire.ConsumeTag(field)
+		tag, value := cutVarint(field)
+		wireType := protowire.Type(tag & 7)
 		if number != transactionApprovalField || wireType != protowire.BytesType {
 			return field
 		}
-		approval, _ := protowire.ConsumeBytes(field[tagLength:])
+		_, approval := cutVarint(value)
 		approval = mapFields(approval, func(number protowire.Number, field []byte) []byte {
 			if number > lastFormat1ApprovalField {
 				return nil
@@ -31,12 +35,23 @@ func dropLaterApprovalFields(encoded []byte) []byte {
 }
 
 // mapFields replaces each field of message by the result of convert. It keeps a remainder that does not parse.
+// It delimits and numbers fields as the generated decoders do, which accept more than protowire.
 func mapFields(message []byte, convert func(number protowire.Number, field []byte) []byte) (converted []byte) {
 	for {
-		number, _, length := protowire.ConsumeField(message)
-		if length < 0 {
+		length, err := protohelpers.Skip(message)
+		if err != nil || length > len(message) {
 			return append(converted, message...)
 		}
-		converted, message = append(converted, convert(number, message[:length])...), message[length:]
+		tag, _ := cutVarint(message)
+		converted, message = append(converted, convert(protowire.Number(tag>>3), message[:length])...), message[length:]
+	}
+}
+
+// cutVarint requires that encoded begins with a complete varint. It drops the bits above 64.
+func cutVarint(encoded []byte) (value uint64, rest []byte) {
+	for index := 0; ; index++ {
+		if value |= uint64(encoded[index]&0x7f) << (7 * index); encoded[index] < 0x80 {
+			return value, encoded[index+1:]
+		}
 	}
 }

@@ -84,9 +84,9 @@ func correctReplace(m *machine, a arguments, original implementation) starlark.V
 	if !a.isGiven(3) || a.getInteger(3) < 0 {
 		return original(m, a)
 	}
-	text, old, replacement := a.getString(0), a.getString(1), a.getString(2)
+	text, old := a.getString(0), a.getString(1)
 	m.chargeSearch(text, old)
-	return m.replaceText(text, old, replacement, min(strings.Count(text, old), a.getInteger(3)))
+	return m.replaceText(text, old, a[2], min(strings.Count(text, old), a.getInteger(3)))
 }
 
 func correctAbs(m *machine, a arguments, original implementation) starlark.Value {

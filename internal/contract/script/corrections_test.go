@@ -28,3 +28,22 @@ func TestEdgeCasesAgreeWithStandardStarlark(t *testing.T) {
 		}
 	}
 }
+
+// v0.1.0 charged for the occurrences before it checked the replacement, and its step debts contain that charge.
+func TestFailedReplaceHasTheStepsOfFormat1(t *testing.T) {
+	source := []byte(wrapBody("args.replace('a', None)"))
+	program, failure := Compile("c.star", source, &Budget{Steps: MaxSteps, UsesFormat1Dialect: true})
+	if failure != nil {
+		t.Fatal(failure)
+	}
+	countSteps := func(arguments string) int {
+		budget := Budget{Steps: MaxSteps}
+		if _, _, failure := program.Run(newCall(arguments), &budget); failure == nil {
+			t.Fatalf("the call with %s applied", arguments)
+		}
+		return MaxSteps - budget.Steps
+	}
+	if stepCount := countSteps(`"aaa"`) - countSteps(`"bbb"`); stepCount != 6 {
+		t.Errorf("3 occurrences cost %d steps, expected 6", stepCount)
+	}
+}

@@ -209,7 +209,8 @@ func (r *rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
 		e.X, e.Y = r.rewriteExpression(e.X), r.rewriteExpression(e.Y)
 	case *syntax.SliceExpr:
 		e.X, e.Lo, e.Hi, e.Step = r.rewriteExpression(e.X), r.rewriteExpression(e.Lo), r.rewriteExpression(e.Hi), r.rewriteExpression(e.Step)
-		e.X = r.buildCall(e.Lbrack, operatorPrefix+"slice", e.X)
+		// The interpreter reports a failed slice at the last position before it, so this call, which cannot fail, has none.
+		e.X = r.buildCall(syntax.Position{}, operatorPrefix+"slice", e.X)
 		r.total.steps -= callSteps // The two calls are charged as one.
 		return r.buildCall(e.Lbrack, operatorPrefix+"slice", e)
 	case *syntax.UnaryExpr:

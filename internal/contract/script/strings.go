@@ -124,7 +124,7 @@ func listStringMethods() []*function {
 		definePartition("string.rpartition(separator)", strings.LastIndex, true),
 		defineSearch("string.split(separator, limit?)", splitString),
 		defineSearch("string.replace(old, new)", func(m *machine, text, old string, a arguments) starlark.Value {
-			return m.replaceText(text, old, a.getString(2), strings.Count(text, old))
+			return m.replaceText(text, old, a[2], strings.Count(text, old))
 		}),
 		newFunction("string.format(...)", formatString),
 		newFunction("string.join(sequence)", func(m *machine, a arguments) starlark.Value {
@@ -150,8 +150,10 @@ func listStringMethods() []*function {
 }
 
 // replaceText requires that text has at least count occurrences of old.
-func (m *machine) replaceText(text, old, replacement string, count int) starlark.Value {
+func (m *machine) replaceText(text, old string, value starlark.Value, count int) starlark.Value {
 	m.chargeSteps(2 * count)
+	// The step counts of format 1 include that charge even if this conversion fails.
+	replacement := arguments{value}.getString(0)
 	m.chargeString(len(text) + count*len(replacement))
 	return starlark.String(strings.Replace(text, old, replacement, count))
 }
