@@ -21,3 +21,17 @@ func TestVersionKeepsTheDialectOfItsInstallation(t *testing.T) {
 		}
 	}
 }
+
+func TestApprovalOfFormat1DoesNotCountForAnotherDialect(t *testing.T) {
+	const source = "GLOBAL = ' a'.strip('')"
+	c := newTestChain()
+	c.env.IsFormat1 = true
+	c.approve(1, "c", source)
+	c.env.IsFormat1 = false
+	if c.approve(2, "c", source); len(c.env.Registry.installed) > 0 {
+		t.Fatal("an approval of format 1 installed the source with the built-in functions of format 2")
+	}
+	if c.approve(1, "c", source); c.env.Registry.installed["c"].version != 1 {
+		t.Error("the repeated approval installs nothing")
+	}
+}

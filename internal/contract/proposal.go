@@ -120,11 +120,12 @@ func buildOutdatedReviewRefusal(reviewedPosition uint64) *wire.Result {
 }
 
 // dropOutdatedApprovals removes from entry the other approvals of latest's source that precede writePosition.
-// An approval of format 1 has position zero and no markers, so it always counts as outdated.
+// An approval of format 1, whose position is zero, is always outdated: it has no markers, and is for another dialect.
 func dropOutdatedApprovals(entry *wire.ContractEntry, latest *wire.PendingApproval, writePosition uint64) {
-	if len(latest.AddedPrefixes) > 0 {
-		entry.Approvals = slices.DeleteFunc(entry.Approvals, func(approval *wire.PendingApproval) bool {
-			return bytes.Equal(approval.SourceDigest, latest.SourceDigest) && approval.Position <= writePosition
-		})
+	if len(latest.AddedPrefixes) == 0 {
+		writePosition = 0
 	}
+	entry.Approvals = slices.DeleteFunc(entry.Approvals, func(approval *wire.PendingApproval) bool {
+		return bytes.Equal(approval.SourceDigest, latest.SourceDigest) && approval.Position <= writePosition
+	})
 }
