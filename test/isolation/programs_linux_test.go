@@ -27,6 +27,7 @@ var programs = map[string]func(arguments []string) error{
 	"move-port":        movePort,
 	"connect-switches": connectSwitches,
 	"add-extras":       addExtras,
+	"add-address":      addAddress,
 	"receive":          receiveTraffic,
 	"send":             sendTraffic,
 	"send-from":        sendFromAddress,
@@ -71,6 +72,16 @@ func addExtras(arguments []string) error {
 		netlink.LinkAdd(&netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "management", Flags: net.FlagUp}}),
 		netlink.RouteAdd(&netlink.Route{Gw: net.ParseIP(arguments[0])}),
 	)
+}
+
+// addAddress takes INTERFACE ADDRESS/LENGTH.
+func addAddress(arguments []string) error {
+	link, linkErr := netlink.LinkByName(arguments[0])
+	address, addressErr := netlink.ParseAddr(arguments[1])
+	if err := errors.Join(linkErr, addressErr); err != nil {
+		return err
+	}
+	return netlink.AddrAdd(link, address)
 }
 
 // receiveTraffic prints a line for each TCP connection, UDP datagram and ICMP

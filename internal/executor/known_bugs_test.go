@@ -1,0 +1,68 @@
+package executor
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/executor/apply"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/simnet"
+)
+
+func TestKnownBugFutureTimestampPausesRepayment(t *testing.T) {
+	require.SkipIfShort(t)
+	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
+		const repaymentDuration = 2 * apply.MaxDebtSteps * apply.StepDuration
+		for _, clockError := range []time.Duration{0, ledger.MaxClockError - time.Second} {
+			client, now := w.issueClient(), simnet.StartTime.Add(w.private.elapsedTime)
+			w.private.elapsedTime += clockError
+			w.exhaustSteps(client)
+			// An honest leader stamps the next block.
+			timestamp := time.Unix(0, ledger.ChooseTimestampNs(w.private.header, now.Add(repaymentDuration)))
+			w.private.elapsedTime = timestamp.Sub(simnet.StartTime)
+			var violation error
+			if reason := w.commitCalls(w.newCall(client, mediumLoopCount, true))[0]; reason != reasonApplied {
+				violation = fmt.Errorf("a call %v after the client's last one ends with %v", repaymentDuration, reason)
+			}
+			if clockError == 0 {
+				require.NoError(t, violation)
+			} else {
+				require.ExpectFailure(t, violation)
+			}
+		}
+	})
+}
+
+func TestKnownBugFreeStepsExceedTheRateLimit(t *testing.T) {
+	require.SkipIfShort(t)
+	// A call with loopCount takes between minCallSteps and apply.FreeSteps.
+	const loopCount, minCallSteps, callsPerBlock = 40, 2_500, 200
+	w := newWorld(t, getFixture(), 1, maker)
+	w.commitBlock(w.private, w.private.newApproval(maker, 1))
+	first, second, stepCount := formatKeyOnShard(w, 0, 0), formatKeyOnShard(w, 0, 1), 0
+	const maxBurstSteps = apply.MaxDebtSteps + script.MaxSteps
+	for range maxBurstSteps/(minCallSteps*callsPerBlock) + 1 {
+		var calls []*contract.Transaction
+		for range callsPerBlock {
+			calls = append(calls, w.private.newTransaction(newSumCall(1, loopCount, first, second)))
+		}
+		r := w.private.sealDraft(w.private.newDraft(maker, calls...))
+		w.commitBlock(w.private, r)
+		w.waitUntilIdle()
+		receipts := w.collectReceipts(w.private)[r]
+		for index := range receipts {
+			if receipts[index].Result.Reason == reasonApplied {
+				stepCount += minCallSteps
+			}
+		}
+	}
+	var violation error
+	if stepCount > maxBurstSteps {
+		violation = fmt.Errorf("one key ran at least %d steps at the same log time, expected at most %d", stepCount, maxBurstSteps)
+	}
+	require.ExpectFailure(t, violation)
+}

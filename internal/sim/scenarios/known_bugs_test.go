@@ -1,0 +1,106 @@
+package scenarios
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func TestKnownBugRevokedClientGrowsTheLog(t *testing.T) {
+	runSeed(t, 0, newTopology(1, "a"), func(s *scenario) {
+		const valueBytes = 16 << 10
+		collection := s.FindCollection("a")
+		s.startNodes()
+		revokedClient, operator := s.newRawClient(1, 0), s.newRawClientWithKey(1, 1, 0)
+		operator.awaitApplied(operator.sendDraft(collection, operator.newRevocationDraft(revokedClient)), 0)
+		s.runFor(5 * time.Second)
+
+		put := &wire.Put{Key: revokedClient.findKey(0), Value: make([]byte, valueBytes)}
+		before := s.getTip(collection)
+		revokedClient.sendDraft(collection, revokedClient.newDraft("put", &wire.Operation{Kind: &wire.Operation_Put{Put: put}}))
+		s.runFor(5 * time.Second)
+		var violation error
+		if tip := s.getTip(collection); tip.GetLastPosition() > before.GetLastPosition() {
+			violation = fmt.Errorf("a revoked client's submission was ordered, and added %d log bytes", tip.LogBytes-before.LogBytes)
+		}
+		require.ExpectFailure(t, violation)
+	})
+}
+
+func restartWithStore(n *sim.Node, store *memorykv.Store) {
+	n.Crash(sim.KillProcess)
+	n.Store = store
+	n.Restart()
+}
+
+// A restored orderer votes only after its recovery batch has committed, which needs the vote of the other one.
+func TestKnownBugTwoRestoredOrderersHaltPartners(t *testing.T) {
+	for _, restoredCount := range []int{1, 2} {
+		runSeed(t, 0, newTopology(1, "a+b"), func(s *scenario) {
+			collection := s.FindCollection("a+b")
+			s.startNodes()
+			s.awaitReceipt(s.submitAdd(2, collection, 0))
+			s.requireNoError(s.AwaitConvergence())
+			var originals []*memorykv.Store
+			for index := range restoredCount {
+				n := s.GetNode(firstCluster.Orderer(index))
+				backup := n.CopyDisk()
+				require.NoError(t, orderer.DiscardVotes(backup))
+				originals = append(originals, n.Store)
+				restartWithStore(n, backup)
+			}
+			write := s.submitAdd(2, collection, 0)
+			s.runFor(time.Minute)
+			var violation error
+			if write.Receipt == nil {
+				violation = fmt.Errorf("b's write has no receipt a minute after a restored %d orderers", restoredCount)
+			}
+			if restoredCount == 1 {
+				require.NoError(t, violation)
+				return
+			}
+			require.ExpectFailure(t, violation)
+			// The original disks still have their votes, and let the scenario finish.
+			for index, store := range originals {
+				restartWithStore(s.GetNode(firstCluster.Orderer(index)), store)
+			}
+		})
+	}
+}
+
+func TestKnownBugScopedClientSeesPositionsOfAllDependencies(t *testing.T) {
+	runSeed(t, 0, newTopology(1, "a", "a+b"), func(s *scenario) {
+		private, shared, member := s.FindCollection("a"), s.FindCollection("a+b"), s.Consortium.GetMember(1)
+		s.startNodes()
+		c := s.newRawClient(1, 0)
+		env := provision.Environment{Random: c.script.Env.Random(), Now: s.Network.Now(), Suite: member.Directory.Suite}
+		spec := provision.ClientSpec{Name: "scoped", Scopes: []provision.Scope{{Collection: private.Name}}}
+		profile := require.Value(member.BuildClientProfile(env, spec, provisiontest.GetUnusedAddress))
+		c.identity = require.Value(submission.NewIdentity(env.Suite, profile.SigningSeed, profile.Credentials))
+		sendRead := func(collection ledger.CollectionID) *submission.Sealed {
+			return c.sendDraft(private, c.newDraft("read", newRead(collection, c.findKey(0))))
+		}
+		c.awaitNotExecuted(sendRead(shared.ID), 0, wire.Reason_REASON_UNAUTHORIZED)
+
+		for range 3 {
+			s.awaitReceipt(s.submitAdd(2, shared, 0))
+		}
+		s.runFor(time.Second)
+		var violation error
+		if position := s.getTip(shared).GetLastPosition(); slices.Contains(c.awaitApplied(sendRead(0), 0).DependencyPositions, position) {
+			violation = fmt.Errorf("a client that cannot read %s learns its position %d", shared.Name, position)
+		}
+		require.ExpectFailure(t, violation)
+	})
+}
