@@ -15,3 +15,9 @@ retried at the end of the queue. From format 2, a block has a reserve of 128 KiB
 and one record higher.
 
 **Test.** `TestPageTimeoutStartsAtTheLastBudgetShortage`, `TestLargeChangeLeavesWorkForSmallReads`.
+
+The original script gave no verdict: it stops after 150 s, and the 5 GB of events took 204 s at a load average above 150 on 32
+cores. A copy with the same workload and verdict, which instead stops 60 s after the last event, fails without the fix and passes
+with it (one run each). All 250 feeds completed. Reads through the same gateway meanwhile took up to 10.1 s.
+
+**Failed attempt.** The first fix did not restart the timeout of a page whose last answer was `overloaded`, and 77 feeds closed.
