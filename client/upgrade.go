@@ -232,6 +232,11 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 			return receipt, err
 		}
 		if invalid != nil && f.wasValid {
+			// The refusal makes every shard wait for all others. These queries wait instead while a shard is down.
+			_, err := c.owner.GetOutcome(c.ctx, c.target.Name, string(body.IdempotencyKey))
+			if err != nil && getQueryReason(err) != ReasonUnauthorized {
+				return nil, f.convertError(err)
+			}
 			current, invalid = c.target.encodeRejectedCall(body, snapshot)
 		}
 		if invalid != nil {

@@ -3,8 +3,10 @@ package executor
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -28,6 +30,19 @@ func TestReusedKeyIsRefusedOnEveryWrittenShard(t *testing.T) {
 		key = fmt.Sprint("one block ", index)
 		w.commitBlock(w.all, w.all.newKeyedRequest(key, pair[0]...), w.all.newKeyedRequest(key, pair[1]...))
 	}
+	w.checkAgainstModel()
+}
+
+func TestUndetectedReuseKeepsTheFirstOutcome(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker, supplier)
+	reuse := []*wire.Operation{newAdd(formatKeyOnShard(w, 0, 0), 1), newPut(formatKeyOnShard(w, 1, 2), nil)}
+	payment := newAdd(formatKeyOnShard(w, 1, 1), 1)
+	w.commitBlock(w.all, w.all.newKeyedRequest("three blocks", payment))
+	w.commitBlock(w.all, w.all.newKeyedRequest("three blocks", reuse...))
+	w.requireApplied("the retry", w.executeBlock(w.all, w.all.newKeyedRequest("three blocks", payment))[0])
+	crossPayment := []*wire.Operation{payment, newGet(0, formatKeyOnShard(w, 0, 3))}
+	w.requireApplied("the retry in the same section", w.executeBlock(w.all, w.all.newKeyedRequest("one block", crossPayment...),
+		w.all.newKeyedRequest("one block", reuse...), w.all.newKeyedRequest("one block", crossPayment...))[2])
 	w.checkAgainstModel()
 }
 
@@ -85,5 +100,27 @@ func TestReissuedProfileFindsOutcomeOfRevokedProfile(t *testing.T) {
 	retry = w.executeBlock(w.all, w.all.sealDraftAs(w.issueIdentity(1, provision.ClientSpec{Name: "client"}), payment.draft))[0]
 	if w.requireApplied("the reissued profile", retry); string(retry.Values[0].Data) != "1" {
 		t.Errorf("the reissued profile got %v, expected the first outcome", retry)
+	}
+}
+
+// Format 1 stored an outcome only on the home shard, which a reordered retry may only overwrite.
+func TestFormat1OutcomeIsCheckedOnEveryWrittenShard(t *testing.T) {
+	// The fixture has no format 1, so its block only supplies the opened transaction.
+	w := newWorld(t, getFixture(), 1, maker)
+	w.pauseStorage(w.all)
+	w.commitBlock(w.all, w.all.newRequest(newAdd(formatKeyOnShard(w, 0, 0), 1), newPut(formatKeyOnShard(w, 1, 1), nil)))
+	w.network.RunFor(time.Second)
+	original := w.findPipeline(getExecutorID(0, 0), w.all).unstored[1].Block
+	opened, scope := original.Cross.Transactions[0].Opened, original.Scope
+	entry := plan.Submission{Source: opened.Submission}
+	entry.SetOpened(opened)
+	scope.HasFormat1Outcomes = true
+	section := plan.NewBlock(scope, original.Header, nil, []plan.Submission{entry}, nil).Cross
+	var shards plan.ShardSet
+	for _, slot := range section.Transactions[0].Format1OutcomeSlots {
+		shards |= 1 << section.Keys[slot].Shard
+	}
+	if !shards.HasShard(0) || !shards.HasShard(1) {
+		t.Errorf("the transaction checks the shards %v, expected 0 and 1", shards.ListShards())
 	}
 }

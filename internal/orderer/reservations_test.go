@@ -35,3 +35,10 @@ func TestReservedResultsAreLimitedAndSharedAmongClients(t *testing.T) {
 		c.checkAdmission(firstClient, setResultBytes(256<<10), reasonNone)
 	}
 }
+
+func TestLargestReservationIsAdmittedOnceAfterTheQuota(t *testing.T) {
+	c := startCluster(t)
+	c.checkAdmission(firstClient, setResultBytes(4<<20), reasonNone)
+	c.checkAdmission(secondClient, setResultBytes(ledger.MaxReservedBytes), reasonNone)
+	c.checkAdmission(ledger.NewClientID(1, 3), setResultBytes(ledger.MaxReservedBytes), reasonOverloaded)
+}

@@ -134,14 +134,16 @@ func checkParts(parts []*wire.CommittedPart, commitment []byte) (replyKind, erro
 	return 0, errors.New("parts do not match the commitment of a final reply")
 }
 
-// checkFormat1Finality requires that the opened parts show an executed transaction, since a commitment of format 1
-// does not. Only the reply to an executed transaction has dependency entries.
+// checkFormat1Finality requires that a proof with the request shows an executed transaction, since a commitment of
+// format 1 does not. Only the reply to an executed transaction has dependency entries.
 func (d *Disclosed) checkFormat1Finality() error {
 	switch {
-	case d.Result == nil && len(d.Dependencies) == 0:
-		return errors.New("a proof of format 1 must disclose the result or a dependency, to show that the transaction executed")
 	case d.Result.GetVerdict() == wire.Verdict_VERDICT_NOT_EXECUTED:
 		return errors.New("the transaction was not executed")
+	case d.ClientKey == nil:
+	case d.Result == nil && len(d.Dependencies) == 0:
+		return errors.New("its signature is valid, but without the result a proof of format 1 does not show that this client " +
+			"sent this request; repeat the transaction with its idempotency key for a new receipt")
 	case d.Result.GetReason() == wire.Reason_REASON_CONTRACT_UPGRADED,
 		d.Result.GetReason() == wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED && d.hasCall():
 		return errors.New("the refusal of format 1 is not final: the call may have applied under another contract version")

@@ -96,7 +96,7 @@ func TestOnlyExecutedTransactionHasValidProof(t *testing.T) {
 			}
 		}
 	}
-	for _, disclosure := range conclusive {
+	for _, disclosure := range append(conclusive, submission.Disclosure{Position: true}) {
 		if _, err := submission.VerifyProof(f.Directory, executed.ConvertToFormat1(f.signReply).BuildProof(disclosure)); err != nil {
 			t.Errorf("format 1: the proof %+v of an executed transaction is invalid: %v", disclosure, err)
 		}

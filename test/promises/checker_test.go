@@ -207,7 +207,7 @@ func (c *checker) replayLog(state *collectionState, log []execution) {
 			// The copy may name a replaced version, which writes other shards.
 		case !slices.ContainsFunc(checkedShards, func(shard uint64) bool { return owners[key][shard] != nil }):
 			for _, shard := range storedShards {
-				owners[key][shard] = r
+				owners[key][shard] = cmp.Or(owners[key][shard], r)
 			}
 			state.outcomes[key] = append(state.outcomes[key], each.call)
 			expected = c.records.executeCall(each.call)

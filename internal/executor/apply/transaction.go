@@ -143,7 +143,10 @@ func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.E
 		r.applyApproval(t, effect)
 	}
 	for _, slot := range t.OutcomeCopySlots {
-		r.setRepeatRecord(s, t, slot, encodedOutcome)
+		// A copy must not replace another transaction's record. Every shard that stores or reads the slot has its value.
+		if stored := s.values[slot]; stored != nil && !stored.Exists {
+			r.setRepeatRecord(s, t, slot, encodedOutcome)
+		}
 	}
 	isHomeShard := r.setRepeatRecord(s, t, t.RepeatSlot, encodedOutcome)
 	// The change feed has the transaction on each shard that it writes, and with events also on its home shard.

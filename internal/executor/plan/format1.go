@@ -13,7 +13,7 @@ func isPlannedInFormat1(t *Transaction, isCross bool) bool {
 }
 
 // declareFormat1Outcomes declares the outcome records under the client's keys. A block of format 1 has one of them,
-// and writes it. A later block of the same collection only reads them.
+// and writes it. A later block of the same collection only reads them, on every written shard, since any may have been home.
 func (s *Section) declareFormat1Outcomes(t *Transaction) {
 	if t.Body.IsReadOnly() {
 		return
@@ -24,7 +24,7 @@ func (s *Section) declareFormat1Outcomes(t *Transaction) {
 			t.RepeatSlot = s.declareSystemKey(t.getHomeShard(), name)
 			continue
 		}
-		for _, shard := range t.checkedShards.ListShards() {
+		for _, shard := range t.storedShards.ListShards() {
 			t.Format1OutcomeSlots = append(t.Format1OutcomeSlots, s.declareSystemKey(shard, name))
 		}
 	}

@@ -60,11 +60,17 @@ func (b *Block) listClientKeys(s *Section, findIndex func(slot int32) (int, bool
 				client, lists = len(lists), append(lists, nil)
 				clientIndexes[t.Opened.ClientHash] = client
 			}
-			b.visitSlots(t, func(slot int32, need Need) {
+			addUse := func(slot int32, need Need) {
 				if keyIndex, isListed := findIndex(slot); isListed && need != NeedNothing {
 					lists[client] = append(lists[client], KeyUse{int32(keyIndex), need})
 				}
-			})
+			}
+			for _, slot := range t.OutcomeCopySlots {
+				if !slices.Contains(t.CheckedCopySlots, slot) {
+					addUse(slot, NeedData)
+				}
+			}
+			b.visitSlots(t, addUse)
 		}
 	}
 	return lists

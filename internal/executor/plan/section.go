@@ -118,10 +118,10 @@ func (s *Section) declareSystemKeys(b *Block, t *Transaction, meteredCount int) 
 
 func (s *Section) declareOutcomeCopies(t *Transaction) {
 	for _, shard := range (t.storedShards &^ (1 << t.getHomeShard())).ListShards() {
-		slot := s.declareKey(Key{Name: t.repeatKey.getName(), Space: SpaceExpiring, Shard: uint8(shard)})
+		slot := s.declareKey(Key{Name: t.repeatKey.getName(), Space: SpaceExpiring, Shard: uint8(shard), Need: NeedData})
 		t.OutcomeCopySlots = append(t.OutcomeCopySlots, slot)
 		if t.checkedShards.HasShard(shard) {
-			s.Keys[slot].Need, t.CheckedCopySlots = NeedData, append(t.CheckedCopySlots, slot)
+			t.CheckedCopySlots = append(t.CheckedCopySlots, slot)
 		}
 	}
 }

@@ -32,7 +32,7 @@ type Transaction struct {
 	// Format1OutcomeSlots are the outcome records that the transaction only reads.
 	Format1OutcomeSlots []int32
 	// OutcomeCopySlots are the copies of the outcome record in RepeatSlot that the transaction writes on other
-	// shards. It also reads CheckedCopySlots, which are some of them.
+	// shards, unless they exist. Its result depends only on CheckedCopySlots, which are some of them.
 	OutcomeCopySlots, CheckedCopySlots []int32
 	// Rejection is the reason why the transaction is not admitted, if any.
 	Rejection wire.Reason
