@@ -9,7 +9,10 @@ term needs three syncs in sequence, and each commit reset the timeout's growth.
 
 **Fix.** The timeout is at least 6 times the median of the voter's own last three syncs.
 
-**Cost.** With syncs slower than 50 ms, a silent leader is replaced later, by up to 12 s. The fixed 3 s timeout for a ready
-configuration change was left as it is.
+**Cost.** With syncs slower than 50 ms, a silent leader is replaced later, by up to 12 s.
+
+**Sibling.** The first fix left the fixed 3 s timeout for a ready configuration change, and a second independent test showed that a key
+rotation then stopped the collection. That timeout now includes the leader timeout and restarts with each term
+(`TestChangeCommitsAlthoughBlockTakesLongerThanChangeTimeout`).
 
 **Test.** `TestSlowDisksDoNotReplaceEveryLeader` fails without the fix, and the reproducer passes.

@@ -12,7 +12,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// changeTimeout is how long the leader has to commit a ready change. It covers a lost offer.
+// changeTimeout is how long the leader has to commit a ready change, beyond the leader timeout. It covers a lost offer.
 const changeTimeout = 3 * time.Second
 
 // offeredChange is a change that at least one orderer currently offers.
@@ -35,10 +35,21 @@ type changePool struct {
 func newChangePool(v *voter) *changePool {
 	p := &changePool{voter: v}
 	p.timer = v.log.env.NewTimer(func() {
-		p.timer.Reset(changeTimeout)
+		p.timer.Reset(p.getTimeout())
 		v.replica.Complain()
 	})
 	return p
+}
+
+func (p *changePool) getTimeout() time.Duration {
+	return changeTimeout + p.voter.replica.GetLeaderTimeout()
+}
+
+// handleNewLeader gives the leader a whole timeout.
+func (p *changePool) handleNewLeader() {
+	if p.timer.IsRunning() {
+		p.timer.Reset(p.getTimeout())
+	}
 }
 
 func (p *changePool) findChange(change *ledger.Change) (index int, found bool) {
@@ -102,7 +113,7 @@ func (p *changePool) update() {
 		offered.isReady = p.isOfferedEverywhere(offered)
 	}
 	if p.hasReadyChange() {
-		node.StartTimer(p.timer, changeTimeout)
+		node.StartTimer(p.timer, p.getTimeout())
 	} else {
 		p.timer.Stop()
 	}

@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -149,5 +150,18 @@ func TestSeatChangeWaitsUntilItsCommitteeCanVote(t *testing.T) {
 		if log := c.orderers[index].findLog(privateName); log.committee.Epoch != 1 || !log.isReady() {
 			t.Errorf("orderer %d has the status %+v, expected it to vote in epoch 1", index, log.getStatus())
 		}
+	}
+}
+
+func TestChangeCommitsAlthoughBlockTakesLongerThanChangeTimeout(t *testing.T) {
+	c := startClusterWith(t, omitLargest(buildDirectory()))
+	updated := omitLargest(buildDirectory(buildRotation(1)))
+	c.updateOrderer(0, updated)
+	c.updateOrderer(1, updated)
+	c.DefaultConditions = simnet.Conditions{MinDelay: changeTimeout / 2, MaxDelay: changeTimeout/2 + time.Millisecond}
+	c.updateOrderer(2, updated)
+	c.updateOrderer(3, updated)
+	if c.RunFor(10 * time.Minute); c.subject.history.delivered.KeyEpoch != 1 {
+		t.Errorf("the status is %+v, expected key epoch 1", c.subject.getStatus())
 	}
 }

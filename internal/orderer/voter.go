@@ -193,4 +193,5 @@ func (v *voter) HandleCommit(block *consensus.Block) {
 
 func (v *voter) HandleNewTerm() {
 	v.log.mempool.HandleNewLeader()
+	v.changes.handleNewLeader()
 }
