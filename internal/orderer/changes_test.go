@@ -159,6 +159,10 @@ func TestChangeCommitsAlthoughBlockTakesLongerThanChangeTimeout(t *testing.T) {
 	c.updateOrderer(0, updated)
 	c.updateOrderer(1, updated)
 	c.DefaultConditions = simnet.Conditions{MinDelay: changeTimeout / 2, MaxDelay: changeTimeout/2 + time.Millisecond}
+	// A later term also needs the reports, and so two more message delays.
+	c.OnDeliver = func(_, _ *simnet.Host, message *wire.Message) bool {
+		return message.GetProposal() == nil || len(message.GetProposal().Reports) > 0
+	}
 	c.updateOrderer(2, updated)
 	c.updateOrderer(3, updated)
 	if c.RunFor(10 * time.Minute); c.subject.history.delivered.KeyEpoch != 1 {
