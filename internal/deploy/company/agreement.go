@@ -61,11 +61,15 @@ func (d *Directory) ReplaceCollections(spec provision.Spec) error {
 
 // Propose writes this company's offers of the pending collections to exchangeDirectory, after
 // it has taken the peers' newer manifests from there. A repetition keeps the seat and the
-// secret of each collection whose members are unchanged.
+// secret of each collection whose members are unchanged. A signed collection keeps all of its
+// terms, also while the consortium file omits it.
 func (d *Directory) Propose(exchangeDirectory string) error {
 	pending := d.listPending(d.getName())
-	if len(pending) == 0 {
+	if len(pending) == 0 && len(d.state.Collections) == len(d.state.Spec.Collections) {
 		return errAccepted
+	}
+	if err := d.checkSignedTerms(); err != nil {
+		return err
 	}
 	if err := errors.Join(d.checkImportsUsed(), d.refreshPeers(exchangeDirectory)); err != nil {
 		return err
@@ -75,7 +79,7 @@ func (d *Directory) Propose(exchangeDirectory string) error {
 		return err
 	}
 	collections := maps.Clone(d.state.Collections)
-	maps.DeleteFunc(collections, func(_ string, c *collectionState) bool { return !c.IsAccepted })
+	maps.DeleteFunc(collections, func(_ string, c *collectionState) bool { return !c.isSigned() })
 	for _, collection := range pending {
 		if collections[collection.Name], err = d.buildOffer(collection, seats[collection.Name]); err != nil {
 			return err
@@ -85,7 +89,7 @@ func (d *Directory) Propose(exchangeDirectory string) error {
 	if err := d.saveState(); err != nil {
 		return err
 	}
-	return sendRound(d, exchangeDirectory, proposalRound, func(c *collectionState) offer { return c.Offer })
+	return d.sendOffers(exchangeDirectory)
 }
 
 func (d *Directory) buildOffer(collection provision.Collection, seat int) (_ *collectionState, err error) {
@@ -97,6 +101,9 @@ func (d *Directory) buildOffer(collection provision.Collection, seat int) (_ *co
 		}
 	}
 	c := d.state.Collections[collection.Name]
+	if c.isSigned() {
+		return c, nil
+	}
 	if c == nil || !slices.Equal(c.Offer.Members, members) {
 		c = &collectionState{Offer: offer{Members: members, Seat: ledger.BuildSeat(d.company.Manifest, seat)}}
 		if members[0] == d.getName() {
@@ -111,34 +118,35 @@ func (d *Directory) buildOffer(collection provision.Collection, seat int) (_ *co
 }
 
 // Sign reads the offers in exchangeDirectory and, if every member has this
-// company's view of every pending collection, writes its signatures there.
+// company's view of every pending collection, writes its signatures there. If all
+// are signed or accepted already, it writes the signatures again, to the peers' latest keys.
 func (d *Directory) Sign(exchangeDirectory string) error {
 	pending := d.listPending(d.getName())
-	if len(pending) == 0 {
-		return errAccepted
-	} else if slices.ContainsFunc(pending, func(c provision.Collection) bool { return d.state.Collections[c.Name] == nil }) {
+	if slices.ContainsFunc(pending, func(c provision.Collection) bool { return d.state.Collections[c.Name] == nil }) {
 		return errors.New("nothing is proposed; run \"cordon collection propose\" first")
 	}
-	offersByPeer, err := receiveRound[offer](d, exchangeDirectory, proposalRound)
-	if err != nil {
+	if err := errors.Join(d.refreshPeers(exchangeDirectory), d.checkSignedTerms()); err != nil {
 		return err
 	}
-	for _, collection := range pending {
-		if err := d.signCollection(collection.Name, offersByPeer); err != nil {
-			return fmt.Errorf("collection %q: %w", collection.Name, err)
+	isResend := !slices.ContainsFunc(pending, func(c provision.Collection) bool { return !d.state.Collections[c.Name].isSigned() })
+	// A resend needs no offers, which may be encrypted to a message key that was replaced.
+	if offersByPeer, err := receiveRound[offer](d, exchangeDirectory, proposalRound); err == nil {
+		for _, collection := range pending {
+			if err := d.signCollection(collection.Name, offersByPeer); err != nil {
+				return fmt.Errorf("collection %q: %w", collection.Name, err)
+			}
 		}
+	} else if !isResend {
+		return err
 	}
 	if err := d.saveState(); err != nil {
 		return err
 	}
-	return sendRound(d, exchangeDirectory, signatureRound, func(c *collectionState) []byte { return c.Agreement.Descriptor.Signatures[0] })
+	return d.sendSignatures(exchangeDirectory, isResend)
 }
 
 func (d *Directory) signCollection(name string, offersByPeer map[string]map[string]offer) error {
 	c := d.state.Collections[name]
-	if err := d.checkOfferedSeat(c.Offer.Seat); err != nil {
-		return err
-	}
 	if err := d.verifyRecords(name); err != nil {
 		return err
 	}
@@ -164,12 +172,15 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 		}
 		terms.Committee = append(terms.Committee, other.Seat)
 	}
+	if err := d.checkCommittee(terms.Committee); err != nil {
+		return err
+	}
 	proposal, err := d.company.BuildProposal(terms, secret)
 	if err != nil {
 		return err
 	}
 	if signed := c.Agreement.Descriptor; signed != nil && !bytes.Equal(signed.EncodedDescriptor, proposal.EncodedDescriptor) {
-		return errors.New("this company has signed other terms under that name; rename the collection, and propose again")
+		return errOtherTerms
 	}
 	signature, err := d.company.SignProposal(d.env, terms, proposal)
 	c.Agreement = provision.Agreement{Secret: secret, Descriptor: &wire.SignedDescriptor{EncodedDescriptor: proposal.EncodedDescriptor, Signatures: [][]byte{signature}}}
@@ -187,10 +198,19 @@ func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, er
 	if d.isPartlyBundled() {
 		return nil, errors.New("only some nodes have a bundle, and they would never get the new collections; finish \"cordon company bundle\" first")
 	}
+	if err := errors.Join(d.refreshPeers(exchangeDirectory), d.checkSignedTerms()); err != nil {
+		return nil, err
+	}
 	for _, collection := range pending {
-		if c := d.state.Collections[collection.Name]; c == nil || c.Agreement.Descriptor == nil {
+		c := d.state.Collections[collection.Name]
+		if !c.isSigned() {
 			return nil, fmt.Errorf("collection %q is not signed; run \"cordon collection sign\" first", collection.Name)
-		} else if err := d.checkOfferedSeat(c.Offer.Seat); err != nil {
+		}
+		descriptor, err := c.decodeDescriptor()
+		if err == nil {
+			err = d.checkCommittee(descriptor.Committee)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("collection %q: %w", collection.Name, err)
 		}
 	}

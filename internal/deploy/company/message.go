@@ -13,6 +13,7 @@ import (
 
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/durable"
 )
 
 // paddingUnitBytes hides how many collections two companies share, up to about a hundred at 4 shards.
@@ -53,21 +54,56 @@ func frameMessage(context []byte, m message) []byte {
 	return ledger.FrameMessage("provisioning-message", slices.Concat(context, m.Encapsulation, m.Ciphertext))
 }
 
-// sendRound writes a message to each peer, with getEntry of each pending collection that the peer belongs
-// to. At the founding even a peer without any gets one, so that the file names do not show the partners.
-func sendRound[Entry any](d *Directory, exchangeDirectory, round string, getEntry func(*collectionState) Entry) error {
+// isInAgreement reports whether peer gets the messages of the current agreement. At the founding
+// even a peer without a pending collection does, so that the file names do not show the partners.
+func (d *Directory) isInAgreement(peer string) bool {
+	return len(d.listPending(peer)) > 0 || !d.isFounded()
+}
+
+// sendOffers writes to each peer the offers of the pending collections that it belongs to.
+func (d *Directory) sendOffers(exchangeDirectory string) error {
 	if err := os.MkdirAll(exchangeDirectory, 0o755); err != nil {
 		return err
 	}
 	for _, peer := range d.listPeerNames() {
-		entries := map[string]Entry{}
-		for _, collection := range d.listPending(peer) {
-			entries[collection.Name] = getEntry(d.state.Collections[collection.Name])
-		}
-		if len(entries) == 0 && d.isFounded() {
+		if !d.isInAgreement(peer) {
 			continue
 		}
-		if err := d.writeMessage(exchangeDirectory, round, peer, entries); err != nil {
+		offers := map[string]offer{}
+		for _, collection := range d.listPending(peer) {
+			offers[collection.Name] = d.state.Collections[collection.Name].Offer
+		}
+		if err := d.writeMessage(exchangeDirectory, proposalRound, peer, offers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendSignatures writes to each peer this company's signatures on all collections that they share, since the peer may
+// not have accepted one that this company has. If isResend, a peer whose signatures are in exchangeDirectory gets them too.
+func (d *Directory) sendSignatures(exchangeDirectory string, isResend bool) error {
+	recipients := slices.DeleteFunc(d.listPeerNames(), func(peer string) bool {
+		path := filepath.Join(exchangeDirectory, formatMessageName(signatureRound, peer, d.getName()))
+		return !d.isInAgreement(peer) && (!isResend || durable.IsAbsent(path))
+	})
+	if len(recipients) == 0 && len(d.listPending(d.getName())) == 0 {
+		return fmt.Errorf("%w; to resend the signatures to a peer, put its signature file in %s", errAccepted, exchangeDirectory)
+	}
+	if err := os.MkdirAll(exchangeDirectory, 0o755); err != nil {
+		return err
+	}
+	for _, peer := range recipients {
+		signatures := map[string][]byte{}
+		for _, collection := range d.state.Spec.ListCollections(peer) {
+			descriptor := d.state.Collections[collection.Name].Agreement.Descriptor
+			signature, err := d.signAsAuthority(d.company.Parameters.FrameDescriptor(descriptor.EncodedDescriptor))
+			if err != nil {
+				return err
+			}
+			signatures[collection.Name] = signature
+		}
+		if err := d.writeMessage(exchangeDirectory, signatureRound, peer, signatures); err != nil {
 			return err
 		}
 	}
@@ -94,7 +130,7 @@ func (d *Directory) writeMessage(exchangeDirectory, round, peer string, entries 
 }
 
 // receiveRound returns the entries of every peer, by peer and collection name. A peer
-// must have sent exactly the pending collections that this company shares with it.
+// must have sent the pending collections that this company shares with it, and proposed no others.
 func receiveRound[Entry any](d *Directory, exchangeDirectory, round string) (map[string]map[string]Entry, error) {
 	entriesByPeer := map[string]map[string]Entry{}
 	for _, peer := range d.listPeerNames() {
@@ -111,11 +147,13 @@ func receiveRound[Entry any](d *Directory, exchangeDirectory, round string) (map
 			return nil, err
 		}
 		for _, collection := range shared {
-			if _, found := entries[collection.Name]; !found {
+			if _, found := entries[collection.Name]; !found && round == signatureRound {
+				return nil, fmt.Errorf("%s has no signature on collection %q; wait for a new file from %q", path, collection.Name, peer)
+			} else if !found {
 				return nil, fmt.Errorf("%q does not have collection %q; agree on its name and members, and propose again", peer, collection.Name)
 			}
 		}
-		if len(entries) > len(shared) {
+		if round == proposalRound && len(entries) > len(shared) {
 			return nil, fmt.Errorf("%q has %d collections with this company, expected %d; agree on them, and propose again", peer, len(entries), len(shared))
 		}
 		entriesByPeer[peer] = entries

@@ -43,16 +43,32 @@ func (d *Directory) approveCurrentKeys() error {
 	return d.ApproveChanges(member.ListSeatChanges()...)
 }
 
+// checkCommittee is checkOfferedSeat for every seat of committee.
+func (d *Directory) checkCommittee(committee []*wire.Seat) (err error) {
+	for _, seat := range committee {
+		err = errors.Join(err, d.checkOfferedSeat(seat))
+	}
+	return err
+}
+
 // checkOfferedSeat requires that a proposed seat still has enough current keys to commit the change that renews it.
 func (d *Directory) checkOfferedSeat(seat *wire.Seat) error {
+	manifest := d.company.Manifest
+	if seat.Company != manifest.Id {
+		manifest = d.state.Peers[d.state.Spec.Companies[seat.Company-1]].Company
+		if len(manifest.RetiredKeys) < int(seat.Generation) {
+			return nil // The seat is newer than the manifest.
+		}
+	}
 	retiredCount := 0
-	for index, key := range d.company.Manifest.Clusters[seat.Shard].OrdererKeys {
+	for index, key := range manifest.Clusters[seat.Shard].OrdererKeys {
 		if !slices.Equal(key, seat.OrdererKeys[index]) {
 			retiredCount++
 		}
 	}
 	if retiredCount > d.company.Parameters.OrdererFaults {
-		return fmt.Errorf("%d orderers of its seat were replaced after it was proposed, so it could never start; rename the collection, and propose again", retiredCount)
+		return fmt.Errorf("%d orderers of its seat were replaced by %q after it was proposed, so it could never start; "+
+			"rename the collection, and propose again", retiredCount, manifest.Name)
 	}
 	return nil
 }
