@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -24,6 +25,7 @@ type RevocationResult struct {
 
 // SubmitRevocations submits the file that "cordon client revoke" wrote to all of the company's collections at
 // once, and returns a result for each. Any credential for a collection will do. It is harmless to repeat.
+// The collections that the profile lacks share one failed result, named "(others)".
 func (c *Client) SubmitRevocations(ctx context.Context, path string) ([]RevocationResult, error) {
 	file, err := config.LoadRevocations(path)
 	if err != nil {
@@ -32,20 +34,29 @@ func (c *Client) SubmitRevocations(ctx context.Context, path string) ([]Revocati
 	if err := c.checkRevocations(file); err != nil {
 		return nil, fmt.Errorf("revocations %s: %w", path, err)
 	}
-	results := make([]RevocationResult, len(file.Collections))
+	var known []*ledger.Collection
+	for _, collection := range c.engine.collections {
+		known = append(known, collection.Collection)
+	}
+	names, isComplete := submission.ListRevocationCollections(file, known)
+	results := make([]RevocationResult, len(names))
 	var group sync.WaitGroup
-	for index, collection := range file.Collections {
+	for index, collection := range names {
 		group.Go(func() {
 			receipt, err := c.submitRevocations(ctx, collection, file.Revocations)
 			results[index] = RevocationResult{Collection: collection, Receipt: receipt, Err: err}
 		})
 	}
 	group.Wait()
+	if !isComplete {
+		cause := fmt.Errorf("%w: the profile lacks at least one of the company's collections", ErrUnknownCollection)
+		results = append(results, RevocationResult{Collection: "(others)", Err: &NotSentError{Cause: cause}})
+	}
 	return results, nil
 }
 
 func (c *Client) checkRevocations(file *wire.RevocationFile) error {
-	if len(file.Collections) == 0 || len(file.Revocations) == 0 {
+	if len(file.Collections)+len(file.CollectionDigests) == 0 || len(file.Revocations) == 0 {
 		return errors.New("the file has no collection or no revocation")
 	}
 	for _, signed := range file.Revocations {

@@ -132,11 +132,15 @@ func (x *SignedRevocation) GetSignature() []byte {
 type RevocationFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// The names of all of the company's collections.
-	Collections   []string            `protobuf:"bytes,2,rep,name=collections,proto3" json:"collections,omitempty"`
-	Revocations   []*SignedRevocation `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The names of all of the company's collections. Only v0.1.0 wrote them.
+	Collections []string            `protobuf:"bytes,2,rep,name=collections,proto3" json:"collections,omitempty"`
+	Revocations []*SignedRevocation `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// A salted digest of each of the company's collections, padded and sorted.
+	CollectionDigests [][]byte `protobuf:"bytes,4,rep,name=collection_digests,json=collectionDigests,proto3" json:"collection_digests,omitempty"`
+	// A salted digest of all of them, by which a client knows whether it lacks one.
+	CollectionSetDigest []byte `protobuf:"bytes,5,opt,name=collection_set_digest,json=collectionSetDigest,proto3" json:"collection_set_digest,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RevocationFile) Reset() {
@@ -190,6 +194,20 @@ func (x *RevocationFile) GetRevocations() []*SignedRevocation {
 	return nil
 }
 
+func (x *RevocationFile) GetCollectionDigests() [][]byte {
+	if x != nil {
+		return x.CollectionDigests
+	}
+	return nil
+}
+
+func (x *RevocationFile) GetCollectionSetDigest() []byte {
+	if x != nil {
+		return x.CollectionSetDigest
+	}
+	return nil
+}
+
 var File_cordon_v1_revocation_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_revocation_proto_rawDesc = "" +
@@ -204,11 +222,13 @@ const file_cordon_v1_revocation_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x01 \x01(\fR\n" +
 	"revocation\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x98\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xfb\x01\n" +
 	"\x0eRevocationFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12 \n" +
 	"\vcollections\x18\x02 \x03(\tR\vcollections\x12=\n" +
-	"\vrevocations\x18\x03 \x03(\v2\x1b.cordon.v1.SignedRevocationR\vrevocationsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\vrevocations\x18\x03 \x03(\v2\x1b.cordon.v1.SignedRevocationR\vrevocations\x12-\n" +
+	"\x12collection_digests\x18\x04 \x03(\fR\x11collectionDigests\x122\n" +
+	"\x15collection_set_digest\x18\x05 \x01(\fR\x13collectionSetDigestB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_revocation_proto_rawDescOnce sync.Once

@@ -114,11 +114,7 @@ func (d *Directory) RevokeClients(names, keys []string, outputPath string) ([]Is
 	if err != nil {
 		return nil, err
 	}
-	file := &wire.RevocationFile{Revocations: submission.IssueRevocations(authority, member.GetID(), publicKeys)}
-	for _, collection := range member.Directory.Collections {
-		file.Collections = append(file.Collections, collection.Name)
-	}
-	slices.Sort(file.Collections)
+	file := submission.BuildRevocationFile(submission.IssueRevocations(authority, member.GetID(), publicKeys), member.Directory.Collections)
 	if err := config.SaveRevocations(outputPath, file); err != nil {
 		return nil, err
 	}

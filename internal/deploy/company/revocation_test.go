@@ -1,6 +1,7 @@
 package company
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -64,9 +65,10 @@ func TestRevocationSelectsByNameOrKey(t *testing.T) {
 		require.Value(d.RevokeClients(test.names, test.keys, path))
 		file := require.Value(config.LoadRevocations(path))
 		revocation := require.Value(contract.ParseRevocation(file.Revocations[0]))
+		names, isComplete := submission.ListRevocationCollections(file, require.Value(d.join()).Directory.Collections)
 		for index, identity := range identities {
-			if identity.IsNamedIn(revocation) != test.expected[index] || !slices.Equal(file.Collections, []string{"a", "a+b", "all"}) {
-				t.Errorf("%v %v: client %d is wrongly selected, or the collections are %v", test.names, test.keys, index, file.Collections)
+			if identity.IsNamedIn(revocation) != test.expected[index] || !isComplete || !slices.Equal(names, []string{"a", "a+b", "all"}) {
+				t.Errorf("%v %v: client %d is wrongly selected, or the collections are %v", test.names, test.keys, index, names)
 			}
 		}
 		_, err := d.RevokeClients(test.names, test.keys, path)
@@ -80,5 +82,22 @@ func TestRevocationSelectsByNameOrKey(t *testing.T) {
 	}
 	if clients := require.Value(d.ListClients()); len(clients) != 4 || slices.ContainsFunc(clients, func(client IssuedClient) bool { return client.RevokedAt.IsZero() }) {
 		t.Errorf("the directory lists %+v, expected 4 revoked clients", clients)
+	}
+}
+
+func TestRevocationFileNamesNoCollection(t *testing.T) {
+	c, d := foundCompany(t)
+	c.issueIdentity(d, "orders")
+	path := filepath.Join(t.TempDir(), "revocation.json")
+	require.Value(d.RevokeClients([]string{"orders"}, nil, path))
+	if strings.Contains(string(require.Value(os.ReadFile(path))), `"a+b"`) {
+		t.Error("the revocation file names collection a+b")
+	}
+	file, collections := require.Value(config.LoadRevocations(path)), require.Value(d.join()).Directory.Collections
+	if names, isComplete := submission.ListRevocationCollections(file, collections[1:]); isComplete || len(names) != 2 {
+		t.Errorf("a profile with 2 of 3 collections finds %q, complete: %t", names, isComplete)
+	}
+	if names, isComplete := submission.ListRevocationCollections(file, append(collections, &ledger.Collection{Name: "later"})); !isComplete || len(names) != 3 {
+		t.Errorf("a profile with a later collection finds %q, complete: %t", names, isComplete)
 	}
 }
