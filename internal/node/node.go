@@ -90,6 +90,8 @@ type CollectionStatus struct {
 	ClockSkewSeconds int64 `json:"clock_skew_s,omitempty"`
 	// WaitingFor is empty unless the collection is blocked at this node.
 	WaitingFor string `json:"waiting_for,omitempty"`
+	// LacksPartners is set by an orderer whose company's voters reach too few of the other members' for a quorum.
+	LacksPartners bool `json:"lacks_partners,omitempty"`
 }
 
 // Env is a machine's access to the world. Call it only from the event loop.

@@ -39,6 +39,8 @@ type catchUp struct {
 	isRecoveringCheckpoint bool
 	// hasCheckpointQuorum means that this orderer needs no further answer from its cluster.
 	hasCheckpointQuorum bool
+	// lacksPartners has the last CatchUpAnswer.LacksPartners of each orderer of the voting cluster.
+	lacksPartners map[ledger.NodeID]bool
 
 	backoff timing.Backoff
 	timer   node.Timer
@@ -111,6 +113,7 @@ func (c *catchUp) finishCheckpointRequests() {
 func (c *catchUp) resetHeights() {
 	log := c.log
 	sources := log.directory.ListOrderers(log.committee.GetCluster(log.self.Cluster().Company))
+	c.lacksPartners = map[ledger.NodeID]bool{}
 	c.heights = catchup.NewTracker(sources, catchup.RequireCount(2*log.directory.OrdererFaults+1))
 }
 
@@ -187,6 +190,8 @@ func (c *catchUp) handleRequest(from ledger.NodeID, request *wire.CatchUpRequest
 		if c.isRecoveringCheckpoint {
 			answer.RecoveryNonce = c.checkpoints.GetStartNonce()
 		}
+	} else {
+		answer.LacksPartners = !answer.CaughtUp && log.voter != nil && log.lacksPartners()
 	}
 	log.send(&wire.Message{Body: &wire.Message_CatchUpAnswer{CatchUpAnswer: answer}}, from)
 	return nil
@@ -198,6 +203,7 @@ func (c *catchUp) handleAnswer(from ledger.NodeID, answer *wire.CatchUpAnswer) e
 		return nil // It answers a request from before this start or round.
 	}
 	if from.Cluster() != c.log.self.Cluster() {
+		c.lacksPartners[from] = answer.LacksPartners
 		c.heights.RecordAnswer(from, catchup.Answer{Height: answer.Height, IsRecovering: !answer.CaughtUp})
 		c.advance()
 		return nil

@@ -891,6 +891,8 @@ type CatchUpAnswer struct {
 	HeldCheckpointHeight uint64 `protobuf:"varint,15,opt,name=held_checkpoint_height,json=heldCheckpointHeight,proto3" json:"held_checkpoint_height,omitempty"`
 	// Identifies the sender's start while it recovers the checkpoint, under the same condition. Otherwise it is zero.
 	RecoveryNonce uint64 `protobuf:"fixed64,16,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
+	// The sender is a voter that cannot catch up until other members' orderers return. It affects only the receiver's status.
+	LacksPartners bool `protobuf:"varint,17,opt,name=lacks_partners,json=lacksPartners,proto3" json:"lacks_partners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +967,13 @@ func (x *CatchUpAnswer) GetRecoveryNonce() uint64 {
 		return x.RecoveryNonce
 	}
 	return 0
+}
+
+func (x *CatchUpAnswer) GetLacksPartners() bool {
+	if x != nil {
+		return x.LacksPartners
+	}
+	return false
 }
 
 // ChangeApprovals offers the approvals of the sender's company that the log lacks. It replaces the sender's earlier offer.
@@ -1448,7 +1457,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"index_mask\x18\x01 \x01(\rR\tindexMask\"&\n" +
 	"\x0eCatchUpRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xf4\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\x9b\x02\n" +
 	"\rCatchUpAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1b\n" +
@@ -1457,7 +1466,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"checkpoint\x18\x04 \x01(\v2\x1b.cordon.v1.StableCheckpointR\n" +
 	"checkpoint\x124\n" +
 	"\x16held_checkpoint_height\x18\x0f \x01(\x04R\x14heldCheckpointHeight\x12%\n" +
-	"\x0erecovery_nonce\x18\x10 \x01(\x06R\rrecoveryNonce\"J\n" +
+	"\x0erecovery_nonce\x18\x10 \x01(\x06R\rrecoveryNonce\x12%\n" +
+	"\x0elacks_partners\x18\x11 \x01(\bR\rlacksPartners\"J\n" +
 	"\x0fChangeApprovals\x127\n" +
 	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"0\n" +
 	"\x0fIntervalRequest\x12\x1d\n" +

@@ -37,6 +37,20 @@ func TestOperationsRotateCertificates(t *testing.T) {
 	c.finishAndCheck()
 }
 
+// With two shards, one cluster votes in the shared collection and the other follows it.
+func TestOperationsUpdateDuringPartnerOutage(t *testing.T) {
+	topology := twoCompanies
+	topology.ShardCount = 2
+	c := &consortium{Deployment: harness.Start(t, harness.NewWorkload(topology)), t: t}
+	profile := c.issueClient("maker", "orders")
+	c.expectOutput("applied", "put", "maker+supplier", "lot", "1", profile)
+	c.KillNodes(c.ListCompanyNodes("supplier")...)
+	c.updateNodes("maker")
+	c.expectOutput("applied", "put", "maker", "lot", "2", profile)
+	c.StartNodes(c.ListCompanyNodes("supplier")...)
+	c.expectOutput("applied", "put", "maker+supplier", "lot", "3", profile)
+}
+
 func TestOperationsRecoverFromExpiredCertificates(t *testing.T) {
 	c := startConsortium(t, twoCompanies)
 	nodes := c.ListCompanyNodes("maker")

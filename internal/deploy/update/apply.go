@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/durable"
 )
@@ -22,6 +23,7 @@ const (
 	OutcomeLoaded       Outcome = "the node has loaded it and is working again"
 	OutcomeStopped      Outcome = "the node is stopped, and will load it when it starts"
 	OutcomeNeedsRestart Outcome = "its addresses changed, so restart the node"
+	OutcomeNeedsPeers   Outcome = "the orderer has loaded it; its certificate had expired, so update the remaining orderers now"
 )
 
 // Apply applies and deletes the update in updateDirectory. If the node at configPath is running, Apply makes it
@@ -78,6 +80,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	if err := removeUpdate(updateDirectory); err != nil {
 		return "", fmt.Errorf("the update is applied, but must still be deleted: %w", err)
 	}
+	role := ledger.NodeID(merged.Node).Role()
 	switch {
 	case pid == 0:
 		return OutcomeStopped, nil
@@ -85,8 +88,10 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		return OutcomeNeedsRestart, nil
 	case merged == stored && before.Revision == stored.Revision:
 		return "", fmt.Errorf("update %s: %w", updateDirectory, newRevisionError(update.Config, stored))
+	case isExpiredOrderer(before, role):
+		return OutcomeNeedsPeers, awaitReload(ctx, paths.AdminSocket, merged.Revision, before, role)
 	default:
-		return OutcomeLoaded, awaitReload(ctx, paths.AdminSocket, merged.Revision, before)
+		return OutcomeLoaded, awaitReload(ctx, paths.AdminSocket, merged.Revision, before, role)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
 )
 
@@ -22,8 +23,8 @@ func startReload(ctx context.Context, pid int, socketPath string) (*host.Status,
 }
 
 // awaitReload waits until the node, whose status was before, has loaded revision and works again.
-func awaitReload(ctx context.Context, socketPath string, revision uint64, before *host.Status) error {
-	tracker, wait := newReloadTracker(before), "it to load the configuration; see its log"
+func awaitReload(ctx context.Context, socketPath string, revision uint64, before *host.Status, role ledger.Role) error {
+	tracker, wait := newReloadTracker(before, role), "it to load the configuration; see its log"
 	for ctx.Err() == nil {
 		status, err := host.FetchStatus(ctx, socketPath)
 		// A resharing changes the configuration, but not its revision.
@@ -43,17 +44,31 @@ type reloadTracker struct {
 	heights              map[string]uint64
 	hasObservedStatus    bool
 	needsInnerConnection bool
+	// lackedPartners has the collections that other companies' outages had stopped before the reload.
+	lackedPartners map[string]bool
 }
 
-func newReloadTracker(before *host.Status) *reloadTracker {
-	t := &reloadTracker{heights: map[string]uint64{}, needsInnerConnection: before.Network.InnerConnectionCount > 0}
+func newReloadTracker(before *host.Status, role ledger.Role) *reloadTracker {
+	t := &reloadTracker{
+		heights: map[string]uint64{}, lackedPartners: map[string]bool{}, needsInnerConnection: before.Network.InnerConnectionCount > 0,
+	}
+	if isExpiredOrderer(before, role) {
+		return t
+	}
 	for _, collection := range before.Collections {
+		t.lackedPartners[collection.Name] = collection.LacksPartners
 		// One that has never started may be waiting for other companies already.
 		if collection.Height > 0 || collection.WaitingFor == "" {
 			t.heights[collection.Name] = collection.Height
 		}
 	}
 	return t
+}
+
+// isExpiredOrderer reports whether status is of an orderer whose certificate has expired. Those of its peers expire
+// with it, so after its update it has no quorum until 2f of them are updated too.
+func isExpiredOrderer(status *host.Status, role ledger.Role) bool {
+	return role == ledger.RoleOrderer && status.CertificateExpiry.Before(status.Time)
 }
 
 // observeStatus takes a status from after the reload, and describes what the node still waits for, or returns "".
@@ -63,6 +78,10 @@ func (t *reloadTracker) observeStatus(status *host.Status) (wait string) {
 	}
 	for _, collection := range status.Collections {
 		height, isAwaited := t.heights[collection.Name]
+		// A follower names no leader. It has no links to the partners that its reload could have broken.
+		if collection.LacksPartners && (t.lackedPartners[collection.Name] || collection.Leader == "") {
+			isAwaited = false
+		}
 		if !t.hasObservedStatus {
 			// The node went on with its old configuration between the earlier status and the reload.
 			height = max(height, collection.Height)

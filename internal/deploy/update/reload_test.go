@@ -2,7 +2,9 @@ package update
 
 import (
 	"testing"
+	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
 )
@@ -19,7 +21,7 @@ func TestDisconnectedNodeHasNotResumed(t *testing.T) {
 		"blocks from before the reload": {buildStatus(10, "", 0), buildStatus(12, "a filter", 0), buildStatus(13, "a filter", 0)},
 		"no inner connection":           {buildStatus(10, "", 2), buildStatus(12, "", 0), buildStatus(12, "", 1)},
 	} {
-		tracker := newReloadTracker(test.before)
+		tracker := newReloadTracker(test.before, ledger.RoleFilter)
 		for range 2 {
 			if tracker.observeStatus(test.disconnected) == "" {
 				t.Errorf("%s: the node counts as working", name)
@@ -27,6 +29,28 @@ func TestDisconnectedNodeHasNotResumed(t *testing.T) {
 		}
 		if wait := tracker.observeStatus(test.resumed); wait != "" {
 			t.Errorf("%s: the resumed node waits for %s", name, wait)
+		}
+	}
+}
+
+func TestReloadWaitsForNoPartnerThatWasDownBefore(t *testing.T) {
+	for _, wasDown := range []bool{false, true} {
+		before, after := buildStatus(10, "", 1), buildStatus(10, "a quorum of votes", 1)
+		before.Collections[0].LacksPartners, after.Collections[0].LacksPartners = wasDown, true
+		after.Collections[0].Leader = "a-s0-orderer0"
+		if wait := newReloadTracker(before, ledger.RoleOrderer).observeStatus(after); (wait == "") != wasDown {
+			t.Errorf("the partner was down before the reload: %t, and the node waits for %q", wasDown, wait)
+		}
+	}
+}
+
+func TestOrdererWithExpiredCertificateWaitsForNoQuorum(t *testing.T) {
+	for _, validity := range []time.Duration{-time.Second, time.Second} {
+		before := buildStatus(10, "", 1)
+		before.Time = time.Unix(1000, 0)
+		before.CertificateExpiry = before.Time.Add(validity)
+		if wait := newReloadTracker(before, ledger.RoleOrderer).observeStatus(buildStatus(10, "a quorum of votes", 1)); (wait == "") != (validity < 0) {
+			t.Errorf("the earlier certificate was valid for another %s, and the node waits for %q", validity, wait)
 		}
 	}
 }
