@@ -28,6 +28,9 @@ func newDirectoryCommand(use, summary string, run func(*company.Directory) (stri
 		}
 		defer directory.Close()
 		text, err := run(directory)
+		for _, warning := range directory.ListWarnings() {
+			command.PrintErrln("Warning:", warning)
+		}
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), text)
 		}

@@ -139,6 +139,9 @@ func (d *Directory) Sign(exchangeDirectory string) error {
 	} else if !isResend {
 		return err
 	}
+	if err := d.checkPartnerAddresses(); err != nil && !isResend {
+		return err
+	}
 	if err := d.saveState(); err != nil {
 		return err
 	}
@@ -151,6 +154,13 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 		return err
 	}
 	terms := provision.Terms{Name: name, Dependencies: c.Offer.Dependencies, GenesisRoots: c.Offer.GenesisRoots}
+	if c.isSigned() {
+		signed, err := c.decodeDescriptor()
+		if err != nil {
+			return err
+		}
+		terms.Format = max(ledger.Format(signed.FormatVersion), ledger.Format1)
+	}
 	var secret []byte
 	for index, member := range c.Offer.Members {
 		other := c.Offer
@@ -230,13 +240,29 @@ func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, er
 		}
 		c.Agreement.Descriptor.Signatures, c.Offer.Secret, c.IsAccepted = signatures, nil, true
 	}
-	if _, err := d.join(); err != nil {
+	if err := d.replaceUnneededMessageKey(); err != nil {
 		return nil, err
 	}
-	if err := d.generateMessageKey(); err != nil {
+	if err := d.PublishManifest(exchangeDirectory); err != nil {
 		return nil, err
 	}
-	return pending, d.PublishManifest(exchangeDirectory)
+	if err := d.upgradeAccepted(exchangeDirectory, pending); err != nil {
+		return nil, fmt.Errorf("the collections are accepted, but were signed with v0.1.0 and still need their format change "+
+			"(\"cordon collection upgrade\" at the first member, and \"accept-keys\" at the others): %w", err)
+	}
+	return pending, nil
+}
+
+// replaceUnneededMessageKey verifies the accepted collections, and replaces the message key unless
+// a message of an agreement or of a format change may be on its way.
+func (d *Directory) replaceUnneededMessageKey() error {
+	member, err := d.join()
+	if err != nil || len(d.listPending(d.getName())) > 0 || slices.ContainsFunc(member.Directory.Collections, func(c *ledger.Collection) bool {
+		return !c.IsFormatApproved() && c.Committee[0].Company != member.GetID()
+	}) {
+		return err
+	}
+	return d.generateMessageKey()
 }
 
 // isPartlyBundled reports whether some, but not all, of the nodes' keys are handed out.

@@ -37,6 +37,7 @@ type Directory struct {
 	state    state
 	// recoveredOutput is the absolute path of the output that Open completed, if any.
 	recoveredOutput string
+	warnings        []string
 }
 
 // state is the content of company.json.
@@ -51,6 +52,8 @@ type state struct {
 	Clusters      []provision.ClusterSecrets `json:"clusters"`
 	// Accept replaces MessageSecret, after which nobody can decrypt the earlier messages to this company.
 	MessageSecret []byte `json:"message_secret"`
+	// PreviousOrderers has, by peer, the addresses from before the manifests that BuildPlan has not yet found usable.
+	PreviousOrderers map[string][]*wire.Endpoint `json:"previous_orderers,omitempty"`
 	// Collections has the proposed and the accepted collections.
 	Collections map[string]*collectionState `json:"collections"`
 	// Revision is the number of the last update.

@@ -1,8 +1,12 @@
 package company
 
 import (
+	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/storage/durable"
 )
 
@@ -23,6 +27,44 @@ func (d *Directory) UpgradeCollections(exchangeDirectory string) ([]KeyRotation,
 		return nil, nil
 	}
 	return d.RotateKeys(exchangeDirectory, names)
+}
+
+// upgradeAccepted does this company's part of the format change in those of the newly
+// accepted collections that have an earlier format, which admit no transaction without it.
+func (d *Directory) upgradeAccepted(exchangeDirectory string, accepted []provision.Collection) error {
+	member, err := d.join()
+	if err != nil {
+		return err
+	}
+	var names []string
+	namesBySender := map[string][]string{}
+	for _, collection := range accepted {
+		switch firstMember := d.state.Collections[collection.Name].Offer.Members[0]; {
+		case member.Directory.FindCollection(member.Parameters.ComputeCollectionID(collection.Name)).IsFormatApproved():
+		case firstMember == d.getName():
+			names = append(names, collection.Name)
+		default:
+			namesBySender[firstMember] = append(namesBySender[firstMember], collection.Name)
+		}
+	}
+	if len(names) > 0 {
+		if _, err := d.RotateKeys(exchangeDirectory, names); err != nil {
+			return err
+		}
+		d.warnings = append(d.warnings, fmt.Sprintf("%q were signed with v0.1.0; send the other members their *.keys.json files, for the format change", names))
+	}
+	for _, sender := range slices.Sorted(maps.Keys(namesBySender)) {
+		rotations, err := d.AcceptKeys(exchangeDirectory, sender)
+		if err != nil {
+			return err
+		}
+		for _, name := range namesBySender[sender] {
+			if !slices.ContainsFunc(rotations, func(rotation KeyRotation) bool { return rotation.Collection == name }) {
+				return fmt.Errorf("the message from %q had no key of collection %q", sender, name)
+			}
+		}
+	}
+	return nil
 }
 
 // HasKeyMessage reports whether exchangeDirectory has a message from sender for AcceptKeys.

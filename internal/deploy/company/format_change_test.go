@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // This program can issue a profile while the nodes still run v0.1.0, which stores outcomes under the profile's key.
@@ -41,4 +42,31 @@ func TestOnlyKeyMessagesDifferFromThoseOfFormat1(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestAcceptChangesFormatOfCollectionSignedInFormat1(t *testing.T) {
+	c := startBundledCeremony(t)
+	setFormat1 := func(d *Directory) error {
+		collection := d.state.Collections["a+c"]
+		descriptor := require.Value(collection.decodeDescriptor())
+		descriptor.FormatVersion = ledger.Format1.Encode()
+		encoded := wire.Encode(descriptor)
+		signature := require.Value(d.signAsAuthority(d.company.Parameters.FrameDescriptor(encoded)))
+		collection.Agreement.Descriptor = &wire.SignedDescriptor{EncodedDescriptor: encoded, Signatures: [][]byte{signature}}
+		c.requireNoError(d.saveState())
+		return d.sendSignatures(c.exchange, false)
+	}
+	c.runSteps("ac", c.proposePair, c.sign, setFormat1)
+	c.runSteps("a", c.accept)
+	if err := c.runStep("c", c.sign); err != nil {
+		t.Errorf("resend a signature of format 1: %v", err)
+	}
+	c.runSteps("c", c.accept)
+	c.runSteps("ac", func(d *Directory) error {
+		directory := require.Value(d.join()).Directory
+		if !directory.FindCollection(directory.ComputeCollectionID("a+c")).IsFormatApproved() {
+			t.Errorf("company %s has not approved the format change of a+c", d.getName())
+		}
+		return nil
+	})
 }

@@ -79,7 +79,7 @@ func (d *Directory) RotateKeys(exchangeDirectory string, names []string) ([]KeyR
 }
 
 // AcceptKeys approves the keys in sender's message in exchangeDirectory, and deletes that. Unless
-// an agreement is in progress, it also replaces the message key, as Accept does.
+// an agreement or a format change is in progress, it also replaces the message key, as Accept does.
 func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation, error) {
 	member, err := d.joinForRotation()
 	if err != nil {
@@ -100,8 +100,8 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 		}
 	}
 	rotations, err := d.approveKeys(member, secrets)
-	if err == nil && len(d.listPending(d.getName())) == 0 {
-		err = d.generateMessageKey()
+	if err == nil {
+		err = d.replaceUnneededMessageKey()
 	}
 	if err == nil {
 		err = d.PublishManifest(exchangeDirectory)

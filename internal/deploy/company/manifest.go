@@ -20,6 +20,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+var errUnpublishedInventory = errors.New("the inventory's orderer addresses are not those of the manifest; publish a new one with \"cordon company manifest\"")
+
 // Manifest is all that a company publishes. It names no collection.
 type Manifest struct {
 	FormatVersion int              `json:"format_version"`
@@ -108,7 +110,7 @@ func (d *Directory) refreshPeers(exchangeDirectory string) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		d.state.Peers[manifest.Company.Name] = manifest
+		d.storePeer(manifest)
 	}
 	return nil
 }
@@ -128,8 +130,20 @@ func (d *Directory) AddPeer(path, fingerprint string) (name string, err error) {
 	if err := d.checkPeer(manifest); err != nil {
 		return "", fmt.Errorf("%s: %w", path, err)
 	}
-	d.state.Peers[manifest.Company.Name] = manifest
+	d.storePeer(manifest)
 	return manifest.Company.Name, d.saveState()
+}
+
+// storePeer keeps the addresses that manifest replaces, until BuildPlan finds the new ones usable.
+func (d *Directory) storePeer(manifest Manifest) {
+	name := manifest.Company.Name
+	if known, isKnown := d.state.Peers[name]; isKnown && d.state.PreviousOrderers[name] == nil {
+		if d.state.PreviousOrderers == nil {
+			d.state.PreviousOrderers = map[string][]*wire.Endpoint{}
+		}
+		d.state.PreviousOrderers[name] = known.Orderers
+	}
+	d.state.Peers[name] = manifest
 }
 
 func (d *Directory) checkPeer(manifest Manifest) error {
@@ -160,25 +174,11 @@ func (d *Directory) checkPeer(manifest Manifest) error {
 
 func (d *Directory) listPeerNames() []string { return slices.Sorted(maps.Keys(d.state.Peers)) }
 
-// BuildPlan returns the wiring plan of the company's machines and its peers' orderers.
-func (d *Directory) BuildPlan(inventory *wiring.Inventory) (*wiring.Plan, error) {
-	plan, err := wiring.BuildPlan(d.company.Parameters, []wiring.Company{d.state.Manifest.getWiringCompany()}, inventory)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range d.listPeerNames() {
-		if err := plan.AddPartner(d.state.Peers[name].getWiringCompany(), d.state.Peers[name].Orderers); err != nil {
-			return nil, err
-		}
-	}
-	return plan, nil
-}
-
 // buildPublishedPlan is BuildPlan for an inventory that must agree with the company's manifest.
 func (d *Directory) buildPublishedPlan(inventory *wiring.Inventory) (*wiring.Plan, error) {
 	plan, err := d.BuildPlan(inventory)
 	if err == nil && !slices.EqualFunc(plan.ListPublishedOrderers(d.company.GetID()), d.state.Manifest.Orderers, func(a, b *wire.Endpoint) bool { return a.Address == b.Address }) {
-		err = errors.New("the inventory's orderer addresses are not those of the manifest; publish a new one with \"cordon company manifest\"")
+		err = errUnpublishedInventory
 	}
 	return plan, err
 }

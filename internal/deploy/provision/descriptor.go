@@ -22,6 +22,8 @@ type Terms struct {
 	Dependencies []string
 	// GenesisRoots has one root per shard.
 	GenesisRoots []ledger.Hash
+	// Format of zero means ledger.CurrentFormat.
+	Format ledger.Format
 }
 
 // Proposal is an unsigned descriptor and its collection secret. It goes to the members only.
@@ -112,7 +114,7 @@ func encodeDescriptor(parameters ledger.Parameters, terms Terms, secret []byte) 
 	if err != nil {
 		return nil, fmt.Errorf("collection %q: %w", terms.Name, err)
 	}
-	descriptor := &wire.Descriptor{Name: terms.Name, PublicKey: key.GetPublicKey(), FormatVersion: ledger.CurrentFormat.Encode()}
+	descriptor := &wire.Descriptor{Name: terms.Name, PublicKey: key.GetPublicKey(), FormatVersion: cmp.Or(terms.Format, ledger.CurrentFormat).Encode()}
 	descriptor.Committee = slices.Clone(terms.Committee)
 	slices.SortFunc(descriptor.Committee, func(a, b *wire.Seat) int { return cmp.Compare(a.Company, b.Company) })
 	for _, name := range terms.Dependencies {
