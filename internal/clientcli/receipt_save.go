@@ -28,8 +28,8 @@ func (o *Options) checkDependencyNames(collection string, names []string) error 
 	return clientjson.CheckDisclosedDependencies(directory, collection, names)
 }
 
-// prepareReceiptFile checks the file that options name, so that a wrong path or disclosure
-// fails before the transaction is sent. The result creates the file, unless receipt is nil.
+// prepareReceiptFile reserves the file that options name, so that a wrong path or disclosure
+// fails before the transaction is sent. The result creates the file, unless receipt is nil, and ends the reservation.
 func prepareReceiptFile(options Options, collection string) (save func(receipt *client.Receipt) error, err error) {
 	if options.ReceiptPath == "" {
 		if options.Disclosure != nil {
@@ -44,10 +44,12 @@ func prepareReceiptFile(options Options, collection string) (save func(receipt *
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.CheckCreatable(options.ReceiptPath); err != nil {
+	release, err := durable.ReservePath(options.ReceiptPath)
+	if err != nil {
 		return nil, fmt.Errorf("--receipt: %w", err)
 	}
 	return func(receipt *client.Receipt) error {
+		defer release()
 		if receipt == nil {
 			return nil
 		}
