@@ -105,6 +105,25 @@ func TestStepsConserveStock(t *testing.T) {
 		requireNoError(t, s.distributor.UnpackCase(ctx, shipment))
 	})
 
+	t.Run("a case shipped by the contract alone stays shipped", func(t *testing.T) {
+		for index, isAssigned := range []bool{false, true} {
+			shipment := s.commissionCase(t, 4+index, 2)
+			shipment.Receiver = "distributor-b"
+			requireNoError(t, s.maker.PackCase(ctx, shipment))
+			if isAssigned {
+				requireRefusal(t, s.maker.ShipCase(ctx, shipment, ""), "no heartbeat")
+			}
+			call := client.Call("shipping", "ship", map[string]any{
+				"case": "https://id.gs1.org/00/" + shipment.SSCC, "lot": shipment.Lot.GetID(), "override_reason": overrideReason,
+				"packs": []string{shipment.Lot.GetPackID(shipment.Serials[0]), shipment.Lot.GetPackID(shipment.Serials[1])},
+			})
+			_, err := s.maker.Submit(ctx, client.Transaction{Collection: "maker+distributor-a", Operations: []client.Operation{call}})
+			requireNoError(t, err)
+			requireRefusal(t, s.maker.ShipCase(ctx, shipment, overrideReason), "already shipped to distributor-a")
+			requireRefusal(t, s.maker.CancelCase(ctx, shipment), "already shipped to distributor-a")
+		}
+	})
+
 	t.Run("only an unshipped case returns to stock", func(t *testing.T) {
 		shipment := s.commissionCase(t, 3, 2)
 		requireNoError(t, s.maker.PackCase(ctx, shipment))

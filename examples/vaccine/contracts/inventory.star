@@ -84,7 +84,7 @@ def get_shipment(ctx, case, sender, receiver):
     return ctx.get_json("shipment/" + case, collection)
 
 def declare_case(args):
-    """args["receivers"] lists the receiver, or all of the sender's if the case has no record under dispatch/."""
+    """args["receivers"] must list all of the sender's receivers, since a contract cannot list collections."""
     keys = [read("case/" + args["case"]), write("dispatch/" + args["case"])]
     return keys + [read("shipment/" + args["case"], args["sender"] + "+" + receiver) for receiver in args["receivers"]]
 
@@ -100,7 +100,7 @@ def check_packed_case(ctx, args):
     return dispatch.get("receiver")
 
 def require_unshipped(ctx, args, receivers):
-    """Also detects a case that the first version of this example shipped, which has no record under dispatch/."""
+    """Also detects a case that was shipped without dispatch_case, as by the first version of this example."""
     for receiver in receivers:
         shipment = get_shipment(ctx, args["case"], args["sender"], receiver)
         if shipment != None and shipment["status"] != "cancelled":

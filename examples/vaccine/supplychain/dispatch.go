@@ -13,8 +13,6 @@ import (
 type dispatchRecord struct {
 	// Receiver is empty until ShipCase assigns the case.
 	Receiver string `json:"receiver"`
-	// exists is false for a case that is not packed, or that the first version of this example packed.
-	exists bool
 }
 
 func (c Company) readDispatch(ctx context.Context, shipment Case) (record dispatchRecord, err error) {
@@ -26,19 +24,17 @@ func (c Company) readDispatch(ctx context.Context, shipment Case) (record dispat
 	if err != nil || !snapshot.Values[0].Exists {
 		return record, err
 	}
-	record.exists = true
 	err = json.Unmarshal(snapshot.Values[0].Data, &record)
 	return record, err
 }
 
-// buildCaseCall returns a call of inventory that also reads the case's shipment in the receiver's collection.
-// A case without a dispatch record may have shipped to anyone, so its call reads the collections of all receivers.
-func (c Company) buildCaseCall(function string, shipment Case, dispatch dispatchRecord) client.Operation {
+// buildCaseCall returns a call of inventory that also reads the case's shipment in every receiver's collection.
+// The dispatch record cannot narrow them: a direct call of shipping.ship, as in the first version, does not update it.
+func (c Company) buildCaseCall(function string, shipment Case) client.Operation {
 	receivers := []string{}
 	for _, collection := range c.ListCollections() {
 		receiver, isSender := strings.CutPrefix(collection, c.GetCompany()+"+")
-		canShip := isSender && slices.Contains(c.listContractNames(collection), "shipping")
-		if canShip && (receiver == shipment.Receiver || !dispatch.exists) {
+		if isSender && slices.Contains(c.listContractNames(collection), "shipping") {
 			receivers = append(receivers, receiver)
 		}
 	}

@@ -119,11 +119,7 @@ func (c Company) PackCase(ctx context.Context, shipment Case) error {
 // A shared collection cannot read the sender's stock, so a private transaction first checks the case and assigns it
 // to the receiver. After an error, call ShipCase again, or [Company.CancelCase].
 func (c Company) ShipCase(ctx context.Context, shipment Case, overrideReason string) error {
-	dispatch, err := c.readDispatch(ctx, shipment)
-	if err != nil {
-		return err
-	}
-	call := c.buildCaseCall("dispatch_case", shipment, dispatch)
+	call := c.buildCaseCall("dispatch_case", shipment)
 	if err := c.submitStep(ctx, step{collection: privateCollection, call: call}); err != nil {
 		return err
 	}
@@ -154,7 +150,7 @@ func (c Company) CancelCase(ctx context.Context, shipment Case) error {
 	}
 	return c.submitStep(ctx, step{
 		collection: privateCollection,
-		call:       c.buildCaseCall("cancel_case", shipment, dispatch),
+		call:       c.buildCaseCall("cancel_case", shipment),
 		events:     []object{shipment.buildUnpackingEvent()},
 	})
 }
