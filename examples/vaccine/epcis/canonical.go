@@ -21,13 +21,13 @@ var fractionPattern = regexp.MustCompile(`^-?(0|[1-9]\d*)\.\d+$`)
 
 // canonicalizeFields gives the values below parent that fieldReader does not read their canonical spelling, for
 // computeID. A value that is invalid for its type stays as written.
-func canonicalizeFields(parent *node, isSensorData bool) {
+func (r *fieldReader) canonicalizeFields(parent *node, isSensorData bool) {
 	for _, field := range parent.children {
-		canonicalizeFields(field, isSensorData || field.isField("sensorElementList"))
+		r.canonicalizeFields(field, isSensorData || field.isField("sensorElementList"))
 		field.isUnordered = field.isField("sensorReport") || parent.isField("persistentDisposition")
 		switch {
 		case field.namespace == "" && (parent.isField("sensorReport") || parent.isField("sensorMetadata")):
-			field.text = canonicalizeSensorValue(field.name, field.text)
+			field.text = r.canonicalizeSensorValue(field)
 		case field.name == "itemExpirationDate":
 			field.text = datePattern.ReplaceAllString(field.text, "$1")
 		case field.namespace == "":
@@ -48,9 +48,9 @@ func canonicalizeFields(parent *node, isSensorData bool) {
 }
 
 // canonicalizeSensorValue follows the types that the standard JSON-LD context gives to the sensor fields.
-func canonicalizeSensorValue(name, original string) string {
-	text := strings.Trim(original, whitespace)
-	switch name {
+func (r *fieldReader) canonicalizeSensorValue(field *node) string {
+	text := strings.Trim(field.text, whitespace)
+	switch field.name {
 	case "time", "startTime", "endTime":
 		return canonicalizeTime(text)
 	case "value", "minValue", "maxValue", "meanValue", "sDev", "percRank", "percValue":
@@ -70,9 +70,9 @@ func canonicalizeSensorValue(name, original string) string {
 		return text
 	case "deviceID", "deviceMetadata", "rawData", "dataProcessingMethod", "bizRules", "uriValue":
 		identifier, _ := CanonicalizeIdentifier(text) // A malformed identifier is returned as written.
-		return appendLinkAttributes(identifier, parseLinkAttributes(text, identifier))
+		return appendLinkAttributes(identifier, r.recordLinkAttributes(field, text, identifier))
 	}
-	return original
+	return field.text
 }
 
 func canonicalizeDouble(text string) string {

@@ -72,6 +72,8 @@ type Event struct {
 	// extensions, have the same text. It is not the CBV's event hash ID.
 	// A Digital Link's lot, expiry and other attributes are content, unless they repeat Lot or Expiry.
 	ID string
+	// BaseID is the ID of the event without LinkAttributes and ErrorDeclaration. See [Event.IsCompatibleWith].
+	BaseID string
 	// EventID is the sender's optional eventID. It is not unique: an error
 	// declaration repeats the EventID of the event that it retracts.
 	EventID string
@@ -108,6 +110,9 @@ type Event struct {
 	Expiry string
 	// LotsByIdentifier holds the lot numbers other than Lot that the Digital Links of serialized objects state.
 	LotsByIdentifier map[string][]string
+	// LinkAttributes holds the sorted values that canonicalization removes from Digital Links, by canonical identifier
+	// and attribute name.
+	LinkAttributes map[[2]string][]string
 
 	// ErrorDeclaration is non-nil if this event retracts an earlier one. Such an
 	// event must not be applied as if it had occurred a second time.

@@ -28,6 +28,9 @@ type fieldReader struct {
 	// These become the Event fields of the same names.
 	lot, expiry      string
 	lotsByIdentifier map[string][]string
+	linkAttributes   map[[2]string][]string
+	// canonicalLinks holds the canonical identifier of each field with link attributes.
+	canonicalLinks map[*node]string
 }
 
 // appendEvent appends the event in root, whose name is the event type.
@@ -76,7 +79,7 @@ func (p *parser) appendEvent(root *node, original Original) error {
 		}
 	}
 	if !p.usesLegacyIDs {
-		canonicalizeFields(root, false)
+		r.canonicalizeFields(root, false)
 	}
 	if declaration := r.findField(root, "errorDeclaration"); declaration != nil {
 		event.ErrorDeclaration = &ErrorDeclaration{
@@ -90,6 +93,7 @@ func (p *parser) appendEvent(root *node, original Original) error {
 		return r.err
 	}
 	event.ID, event.LotsByIdentifier = computeID(root, "recordTime"), r.lotsByIdentifier
+	r.setBaseID(&event, root)
 	p.document.Events = append(p.document.Events, event)
 	return nil
 }
@@ -250,7 +254,7 @@ func (r *fieldReader) readIdentifier(field *node) string {
 		r.addWarning(field, err.Error())
 	}
 	if field.text = canonical; !r.usesLegacyIDs {
-		field.text = appendLinkAttributes(canonical, r.readLinkAttributes(uri, canonical))
+		field.text = appendLinkAttributes(canonical, r.readLinkAttributes(field, uri, canonical))
 	}
 	return canonical
 }

@@ -54,9 +54,48 @@ func appendLinkAttributes(canonical string, attributes url.Values) string {
 	return canonical + "?" + attributes.Encode()
 }
 
-// readLinkAttributes returns the attributes of uri that the event's master data do not repeat, and records its lot.
-func (r *fieldReader) readLinkAttributes(uri, canonical string) url.Values {
+// IsCompatibleWith reports whether e and other differ only in an error declaration and in link attributes that one
+// of them omits, as an EPC URN must. The relation is not transitive.
+func (e *Event) IsCompatibleWith(other *Event) bool {
+	for key, values := range e.LinkAttributes {
+		if otherValues, exists := other.LinkAttributes[key]; exists && !slices.Equal(values, otherValues) {
+			return false
+		}
+	}
+	return e.BaseID == other.BaseID
+}
+
+// recordLinkAttributes returns the attributes of uri, the text of field, and records them for setBaseID.
+func (r *fieldReader) recordLinkAttributes(field *node, uri, canonical string) url.Values {
 	attributes := parseLinkAttributes(uri, canonical)
+	for code, values := range attributes {
+		if r.canonicalLinks == nil {
+			r.canonicalLinks, r.linkAttributes = map[*node]string{}, map[[2]string][]string{}
+		}
+		key := [2]string{canonical, code}
+		r.canonicalLinks[field], r.linkAttributes[key] = canonical, append(r.linkAttributes[key], values...)
+	}
+	return attributes
+}
+
+// setBaseID sets the BaseID and LinkAttributes of event, whose ID must be set. It removes the attributes from root.
+func (r *fieldReader) setBaseID(event *Event, root *node) {
+	for field, canonical := range r.canonicalLinks {
+		field.text = canonical
+	}
+	for key, values := range r.linkAttributes {
+		slices.Sort(values)
+		r.linkAttributes[key] = slices.Compact(values)
+	}
+	event.BaseID, event.LinkAttributes = event.ID, r.linkAttributes
+	if len(r.canonicalLinks) > 0 || event.ErrorDeclaration != nil {
+		event.BaseID = computeID(root, "recordTime", "errorDeclaration")
+	}
+}
+
+// readLinkAttributes returns the attributes of uri that the event's master data do not repeat, and records its lot.
+func (r *fieldReader) readLinkAttributes(field *node, uri, canonical string) url.Values {
+	attributes := r.recordLinkAttributes(field, uri, canonical)
 	if slices.Equal(attributes[lotCode], []string{r.lot}) {
 		attributes.Del(lotCode)
 	}

@@ -89,14 +89,6 @@ func ComputeLegacyID(original Original) (string, error) {
 	return event.ID, err
 }
 
-// ComputeLegacyRetractedID returns the [ComputeLegacyID] of the event that original retracts, or "" if there is none.
-func ComputeLegacyRetractedID(original Original) string {
-	if event, err := parseEvent(original, true); err == nil && event.ErrorDeclaration != nil {
-		return event.ErrorDeclaration.RetractedID
-	}
-	return ""
-}
-
 func parseEvent(original Original, usesLegacyIDs bool) (Event, error) {
 	if len(original.Text) > MaxDocumentBytes || len(original.Context) > MaxContextBytes {
 		return Event{}, fmt.Errorf("stored event exceeds the limit of %d bytes of text or %d bytes of context", MaxDocumentBytes, MaxContextBytes)

@@ -95,6 +95,13 @@ func TestReadFields(t *testing.T) {
 		for _, actual := range []Event{xmlEvents[index], jsonEvents[index]} {
 			slices.Sort(actual.EPCs)
 			expected.ID, expected.Line, expected.Original, expected.TimeZoneOffset = actual.ID, actual.Line, actual.Original, "-05:00"
+			expected.BaseID = actual.ID
+			if expected.ErrorDeclaration != nil {
+				expected.BaseID = expected.ErrorDeclaration.RetractedID
+			}
+			if pack := vaccine + "/21/A2"; expected.Lot != "" && actual.Original.Format == FormatJSON {
+				expected.LinkAttributes = map[[2]string][]string{{pack, "10"}: {"L26"}, {pack, "17"}: {"270930"}}
+			}
 			if !reflect.DeepEqual(actual, expected) {
 				t.Errorf("event %d:\nactual   %+v\nexpected %+v", index, actual, expected)
 			}

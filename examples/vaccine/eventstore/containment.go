@@ -8,12 +8,15 @@ import (
 	"pinegate.example/cordon/examples/vaccine/epcis"
 )
 
-// containment is a period, from start through end, in which parent directly held an object.
+// containment is a period, from start through end, in which parent held an object. Periods overlap if the
+// nesting of their parents is unknown.
 type containment struct {
 	parent     string
 	start, end time.Time
 	// removals are the events that ended the period, unless the object just moved to another parent.
 	removals []Entry
+	// maxEnd is the latest end of this period and all earlier ones.
+	maxEnd time.Time
 }
 
 // findContainments returns the containments of child that overlap start through end, in order of time.
@@ -28,10 +31,46 @@ func (t *tracer) findContainments(child string, start, end time.Time) ([]contain
 		if periods, err = t.replayContainments(child, entries); err != nil {
 			return nil, err
 		}
+		for index := range periods {
+			period := &periods[index]
+			if err := t.extendContainment(child, period, entries); err != nil {
+				return nil, err
+			}
+			if period.maxEnd = period.end; index > 0 && periods[index-1].maxEnd.After(period.end) {
+				period.maxEnd = periods[index-1].maxEnd
+			}
+		}
 		t.containments[child] = periods
 	}
-	periods = periods[sort.Search(len(periods), func(index int) bool { return !periods[index].end.Before(start) }):]
-	return periods[:sort.Search(len(periods), func(index int) bool { return periods[index].start.After(end) })], nil
+	periods = periods[sort.Search(len(periods), func(index int) bool { return !periods[index].maxEnd.Before(start) }):]
+	periods = periods[:sort.Search(len(periods), func(index int) bool { return periods[index].start.After(end) })]
+	return slices.DeleteFunc(slices.Clone(periods), func(period containment) bool { return period.end.Before(start) }), nil
+}
+
+// extendContainment extends a period that ended only because another parent listed child, if the next event about
+// child and period.parent shows that child had stayed: a DELETE, or an OBSERVE if the period began with an ADD.
+func (t *tracer) extendContainment(child string, period *containment, childEntries []Entry) error {
+	if len(period.removals) > 0 {
+		return nil
+	}
+	beganWithAdd := slices.ContainsFunc(selectEntries(childEntries, period.start, period.start), func(entry Entry) bool {
+		return entry.Action == epcis.ActionAdd && entry.Parent == period.parent
+	})
+	parentEntries, err := t.findValidEntries(period.parent)
+	for _, entry := range selectEntries(parentEntries, period.end.Add(time.Nanosecond), endOfTime) {
+		if emptiesContainer(entry.Event, period.parent) {
+			break
+		}
+		if entry.Type != epcis.AggregationEvent || entry.Parent != period.parent || !slices.Contains(entry.Children, child) {
+			continue
+		}
+		removals := listRemovals(selectEntries(childEntries, entry.Time, entry.Time), period.parent, child)
+		if len(removals) > 0 || entry.Action == epcis.ActionObserve && beganWithAdd {
+			period.end, period.removals = entry.Time, removals
+		}
+		break
+	}
+	return err
 }
 
 // findContainmentEntries returns the events that put child into a container or may remove it, in order of time.
@@ -78,13 +117,17 @@ func (t *tracer) replayContainments(child string, entries []Entry) (periods []co
 		if nextParent == current.parent && current.parent != "" {
 			continue
 		}
+		endPeriod := func(parent string, start time.Time) {
+			removals := listRemovals(simultaneous, parent, child)
+			periods = append(periods, containment{parent: parent, start: start, end: instant, removals: removals})
+		}
 		if current.parent != "" {
-			periods = append(periods, containment{current.parent, current.start, instant, listRemovals(simultaneous, current.parent, child)})
+			endPeriod(current.parent, current.start)
 		}
 		// A parent that child enters and leaves at one event time has held it at that time.
 		for _, entry := range simultaneous {
 			if entry.Action != epcis.ActionDelete && entry.Parent != current.parent && entry.Parent != nextParent {
-				periods = append(periods, containment{entry.Parent, instant, instant, listRemovals(simultaneous, entry.Parent, child)})
+				endPeriod(entry.Parent, instant)
 			}
 		}
 		current = containment{parent: nextParent, start: instant, end: endOfTime}
@@ -99,9 +142,11 @@ func (t *tracer) replayContainments(child string, entries []Entry) (periods []co
 // and after an ADD unless child is already in that parent, in which case it was removed and added again.
 func (t *tracer) selectParent(child, currentParent string, simultaneous []Entry) (parent string, err error) {
 	isRemovedFrom := func(parent string) bool { return len(listRemovals(simultaneous, parent, child)) > 0 }
+	// An ADD takes precedence over every OBSERVE.
+	action := epcis.ActionObserve
 	for _, entry := range simultaneous {
 		if entry.Action == epcis.ActionAdd && !isRemovedFrom(entry.Parent) {
-			return entry.Parent, nil
+			action = epcis.ActionAdd
 		}
 		if entry.Action == epcis.ActionAdd && entry.Parent == currentParent {
 			parent = currentParent
@@ -111,10 +156,10 @@ func (t *tracer) selectParent(child, currentParent string, simultaneous []Entry)
 		parent = currentParent
 	}
 	for _, entry := range simultaneous {
-		if entry.Action != epcis.ActionObserve || isRemovedFrom(entry.Parent) {
+		if entry.Action != action || isRemovedFrom(entry.Parent) {
 			continue
 		}
-		// The scan of a pallet may list the packs in its cases, which does not move them.
+		// An event of a pallet may list the packs in its cases, which does not move them.
 		isOuterContainer, err := t.isContained(parent, entry.Parent, entry.Time)
 		if err != nil {
 			return "", err

@@ -29,6 +29,7 @@ func TestTraceReplaysContainment(t *testing.T) {
 		"added to another case":    {[]Entry{newAggregation(t, 3, "x", "ADD", "urn:tote", "PACK")}, "x tote"},
 		"observed in another case": {[]Entry{newAggregation(t, 3, "x", "OBSERVE", "urn:tote", "PACK")}, "x tote"},
 		"observed on the pallet":   {[]Entry{newAggregation(t, 3, "x", "OBSERVE", "urn:pallet", "PACK")}, "x case pallet"},
+		"added to the pallet":      {[]Entry{newAggregation(t, 3, "x", "ADD", "urn:pallet", "PACK")}, "x case pallet"},
 		"the pack is deleted":      {[]Entry{newObjectEntry(t, 3, "x", "DELETE", "PACK")}, "x"},
 		"the pallet is deleted":    {[]Entry{newObjectEntry(t, 3, "x", "DELETE", "urn:pallet")}, "x case"},
 		"a scan of the case lists quantities": {[]Entry{
@@ -48,6 +49,29 @@ func TestTraceReplaysContainment(t *testing.T) {
 	}
 }
 
+func TestLaterEventConfirmsContainment(t *testing.T) {
+	for _, palletAction := range []string{"ADD", "OBSERVE"} {
+		for caseAction, expected := range map[string]string{
+			"DELETE":  "packed loaded pallet unloaded case x",
+			"OBSERVE": "packed loaded pallet unloaded case x later_case",
+			"ADD":     "packed loaded pallet unloaded x later_case",
+		} {
+			t.Run(palletAction+" "+caseAction, func(t *testing.T) {
+				checkTrace(t, []Entry{
+					newAggregation(t, 1, "packed", "ADD", "urn:case", "PACK"),
+					newAggregation(t, 2, "loaded", palletAction, "urn:pallet", "PACK"),
+					newObjectEntry(t, 3, "pallet", "OBSERVE", "urn:pallet"),
+					newEntry(t, "a", 4, "unloaded", "Aggregation", `'action':'DELETE','parentID':'urn:pallet'`),
+					newObjectEntry(t, 5, "case", "OBSERVE", "urn:case"),
+					newObjectEntry(t, 6, "later_pallet", "OBSERVE", "urn:pallet"),
+					newAggregation(t, 7, "x", caseAction, "urn:case", "PACK"),
+					newObjectEntry(t, 8, "later_case", "OBSERVE", "urn:case"),
+				}, expected)
+			})
+		}
+	}
+}
+
 // If each scan opens an interval, this trace exceeds the limit of 10,000 containers.
 func TestRepeatedScansAreOneContainment(t *testing.T) {
 	const scanCount = 10_002
@@ -55,7 +79,7 @@ func TestRepeatedScansAreOneContainment(t *testing.T) {
 	for index := range entries {
 		scan := newAggregation(t, 0, "scan", "OBSERVE", "urn:case", "PACK")
 		scan.Time = scan.Time.Add(time.Duration(index) * time.Hour)
-		scan.ID = scan.Time.String()
+		scan.ID, scan.BaseID = scan.Time.String(), scan.Time.String()
 		entries[index] = scan
 	}
 	checkTrace(t, entries, strings.TrimSpace(strings.Repeat("scan ", scanCount)))

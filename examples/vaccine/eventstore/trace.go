@@ -240,7 +240,7 @@ func insertName(names []string, name string) []string {
 	return names
 }
 
-// findValidEntries omits error declarations and what they retract. A company can retract only its own entry.
+// findValidEntries omits error declarations and what they retract, and gives the copies of an event one ID.
 func (t *tracer) findValidEntries(identifier string) ([]Entry, error) {
 	if entries, exists := t.cache[identifier]; exists {
 		return entries, nil
@@ -249,24 +249,6 @@ func (t *tracer) findValidEntries(identifier string) ([]Entry, error) {
 		return nil, fmt.Errorf("trace has more than %d containers, lots and raw materials", maxTraceIdentifiers)
 	}
 	entries, err := t.find(identifier)
-	t.allEntries[identifier], t.cache[identifier] = entries, removeRetractedEntries(slices.Clone(entries))
+	t.allEntries[identifier], t.cache[identifier] = entries, mergeCopies(removeRetractedEntries(slices.Clone(entries)))
 	return t.cache[identifier], err
-}
-
-func removeRetractedEntries(entries []Entry) []Entry {
-	retracted, legacyRetracted := map[[2]string]bool{}, map[[2]string]bool{}
-	for _, entry := range entries {
-		if entry.ErrorDeclaration == nil {
-			continue
-		}
-		retracted[[2]string{entry.Company, entry.ErrorDeclaration.RetractedID}] = true
-		// The first version ignored the attributes of Digital Links, so what it stored still matches without them.
-		key := [2]string{entry.Company, epcis.ComputeLegacyRetractedID(entry.Original)}
-		legacyRetracted[key] = true
-		retracted[key] = retracted[key] || entry.legacyID != ""
-	}
-	return slices.DeleteFunc(entries, func(entry Entry) bool {
-		return entry.ErrorDeclaration != nil || retracted[[2]string{entry.Company, entry.ID}] ||
-			entry.legacyID != "" && legacyRetracted[[2]string{entry.Company, entry.legacyID}]
-	})
 }

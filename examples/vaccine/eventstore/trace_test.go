@@ -86,13 +86,13 @@ func TestTraceEndsOnACycle(t *testing.T) {
 
 func TestLegacyRetractionIgnoresLinkAttributes(t *testing.T) {
 	const declaration = `,'errorDeclaration':{'declarationTime':'2026-03-02T00:00:00Z'}`
-	const plain, withLot = `'action':'ADD','epcList':['PACK']`, `'action':'ADD','epcList':['PACK?10=L2']`
+	const otherLot, withLot = `'action':'ADD','epcList':['PACK?10=L3']`, `'action':'ADD','epcList':['PACK?10=L2']`
 	entries := []Entry{
-		newEntry(t, "a", 1, "first", "Object", plain), newEntry(t, "a", 1, "first", "Object", withLot+declaration),
-		newEntry(t, "a", 2, "second", "Object", withLot), newEntry(t, "a", 2, "second", "Object", plain+declaration),
+		newEntry(t, "a", 1, "first", "Object", otherLot), newEntry(t, "a", 1, "first", "Object", withLot+declaration),
+		newEntry(t, "a", 2, "second", "Object", withLot), newEntry(t, "a", 2, "second", "Object", otherLot+declaration),
 	}
 	checkTrace(t, entries, "first second")
-	for _, index := range []int{1, 2} {
+	for _, index := range []int{0, 1, 2} {
 		entries[index].legacyID, _ = epcis.ComputeLegacyID(entries[index].Original)
 	}
 	checkTrace(t, entries, "")
