@@ -87,13 +87,17 @@ func (c *credential) computeNameHash() ledger.Hash {
 // predates every collection that started in format 2.
 func (c *credential) hasWildcard() bool { return c.Collection == 0 || c.ReadsAllDependencies }
 
-func (c *credential) canReadDependency(id ledger.CollectionID) bool {
+// canReadDependency takes the ascending dependencies in the descriptor of c's collection as descriptorIDs.
+func (c *credential) canReadDependency(id ledger.CollectionID, descriptorIDs []ledger.CollectionID) bool {
+	if _, found := slices.BinarySearch(descriptorIDs, id); found && c.ReadsDescriptorDependencies {
+		return true
+	}
 	return c.hasWildcard() || slices.Contains(c.ReadableDependencies, uint64(id))
 }
 
 // permitsTransaction reports whether the credential allows what transaction declares. A key
 // of a collection outside dependencies is permitted: execution refuses it.
-func (c *credential) permitsTransaction(dependencies []ledger.CollectionID, transaction *contract.Transaction) bool {
+func (c *credential) permitsTransaction(dependencies, descriptorIDs []ledger.CollectionID, transaction *contract.Transaction) bool {
 	if transaction.Approval != nil {
 		return c.AdministersContracts && !c.ReadOnly
 	}
@@ -101,7 +105,7 @@ func (c *credential) permitsTransaction(dependencies []ledger.CollectionID, tran
 		if key.IsWritten && c.ReadOnly {
 			return false
 		}
-		if key.Collection == 0 || c.canReadDependency(key.Collection) {
+		if key.Collection == 0 || c.canReadDependency(key.Collection, descriptorIDs) {
 			continue
 		}
 		if slices.Contains(dependencies, key.Collection) {

@@ -56,7 +56,7 @@ func (i *Identity) HasCredential(collection *ledger.Collection) bool {
 func (i *Identity) FindCredential(collection *ledger.Collection, transaction *contract.Transaction, now time.Time) int {
 	for index, candidate := range i.credentials {
 		if i.scopes[index].coversCollection(collection) && candidate.isValidAt(now.Unix()) &&
-			candidate.permitsTransaction(collection.Supersets, transaction) {
+			candidate.permitsTransaction(collection.Supersets, collection.Dependencies, transaction) {
 			return index
 		}
 	}
@@ -74,7 +74,7 @@ func (i *Identity) selectCredential(collection *ledger.Collection, draft *Draft)
 		}
 		isPermitted := candidate.isValidAt(draft.Now.Unix())
 		for _, transaction := range draft.Transactions {
-			isPermitted = isPermitted && candidate.permitsTransaction(collection.Supersets, transaction)
+			isPermitted = isPermitted && candidate.permitsTransaction(collection.Supersets, collection.Dependencies, transaction)
 		}
 		if isPermitted {
 			return candidate

@@ -117,7 +117,15 @@ func (o *Opened) CanReadDependency(id ledger.CollectionID) bool {
 		dependency := o.opener.directory.FindCollection(id)
 		return dependency != nil && dependency.Format == ledger.Format1
 	}
-	return o.credential.canReadDependency(id)
+	return o.credential.canReadDependency(id, o.getDescriptorScope())
+}
+
+// getDescriptorScope returns the dependencies that Credential.ReadsDescriptorDependencies covers.
+func (o *Opened) getDescriptorScope() []ledger.CollectionID {
+	if o.format1 != nil {
+		return nil
+	}
+	return o.opener.collection.Dependencies
 }
 
 // IsInScope reports whether a member's authentic credential covers the well-formed transaction at index.
@@ -126,7 +134,8 @@ func (o *Opened) IsInScope(index int, header *ledger.Header) bool {
 	transaction, envelope, collection := o.Transactions[index], &o.Submission.Envelope, o.opener.collection
 	switch {
 	case !o.isAuthentic, o.credential.Company != envelope.Company, !collection.HasMember(ledger.CompanyID(envelope.Company)),
-		!o.credential.coversCollection(collection), !o.credential.permitsTransaction(header.Dependencies, transaction):
+		!o.credential.coversCollection(collection),
+		!o.credential.permitsTransaction(header.Dependencies, o.getDescriptorScope(), transaction):
 		return false
 	}
 	return !o.credential.hasWildcard() || !slices.ContainsFunc(transaction.Keys, func(key contract.Key) bool {

@@ -1733,8 +1733,10 @@ type Credential struct {
 	AdministersContracts bool `protobuf:"varint,10,opt,name=administers_contracts,json=administersContracts,proto3" json:"administers_contracts,omitempty"`
 	// The 16-byte IDs of up to 8 earlier keys of this client. Blocks of format 1 stored its outcomes under them.
 	Format1ClientIds []byte `protobuf:"bytes,11,opt,name=format1_client_ids,json=format1ClientIds,proto3" json:"format1_client_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Adds to readable_dependencies those in the collection's descriptor, which never changes. Format 1 ignores it.
+	ReadsDescriptorDependencies bool `protobuf:"varint,14,opt,name=reads_descriptor_dependencies,json=readsDescriptorDependencies,proto3" json:"reads_descriptor_dependencies,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *Credential) Reset() {
@@ -1849,6 +1851,13 @@ func (x *Credential) GetFormat1ClientIds() []byte {
 		return x.Format1ClientIds
 	}
 	return nil
+}
+
+func (x *Credential) GetReadsDescriptorDependencies() bool {
+	if x != nil {
+		return x.ReadsDescriptorDependencies
+	}
+	return false
 }
 
 // SignedCredential is a Credential signed by its company's authority key.
@@ -2173,7 +2182,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x11ForbiddenEndpoint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12/\n" +
-	"\x14is_non_adjacent_tier\x18\x03 \x01(\bR\x11isNonAdjacentTier\"\xc1\x03\n" +
+	"\x14is_non_adjacent_tier\x18\x03 \x01(\bR\x11isNonAdjacentTier\"\x85\x04\n" +
 	"\n" +
 	"Credential\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1f\n" +
@@ -2193,7 +2202,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x04role\x18\t \x01(\tR\x04role\x123\n" +
 	"\x15administers_contracts\x18\n" +
 	" \x01(\bR\x14administersContracts\x12,\n" +
-	"\x12format1_client_ids\x18\v \x01(\fR\x10format1ClientIds\"P\n" +
+	"\x12format1_client_ids\x18\v \x01(\fR\x10format1ClientIds\x12B\n" +
+	"\x1dreads_descriptor_dependencies\x18\x0e \x01(\bR\x1breadsDescriptorDependencies\"P\n" +
 	"\x10SignedCredential\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +

@@ -1572,6 +1572,16 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.ReadsDescriptorDependencies {
+		i--
+		if m.ReadsDescriptorDependencies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.Format1ClientIds) > 0 {
 		i -= len(m.Format1ClientIds)
 		copy(dAtA[i:], m.Format1ClientIds)
@@ -2492,6 +2502,9 @@ func (m *Credential) SizeVT() (n int) {
 	l = len(m.Format1ClientIds)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReadsDescriptorDependencies {
+		n += 2
 	}
 	if m.ReadsAllDependencies {
 		n += 2
@@ -6968,6 +6981,26 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 				m.Format1ClientIds = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsDescriptorDependencies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsDescriptorDependencies = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadsAllDependencies", wireType)
@@ -11820,6 +11853,26 @@ func (m *Credential) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Format1ClientIds = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsDescriptorDependencies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsDescriptorDependencies = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadsAllDependencies", wireType)

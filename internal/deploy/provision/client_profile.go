@@ -22,6 +22,9 @@ const credentialBackdating = 24 * time.Hour
 
 const maxRoleBytes = 64
 
+// maxListedDependencies keeps the credentials of a client without scopes below submission.MaxCredentialBytes.
+const maxListedDependencies = ledger.MaxAddedDependencies
+
 // ClientSpec describes what a client may do.
 type ClientSpec struct {
 	Name string
@@ -105,8 +108,11 @@ func (m *Member) resolveScopes(scopes []Scope) ([]*wire.Credential, []*ledger.Co
 	if len(scopes) == 0 {
 		for _, collection := range m.Directory.Collections {
 			credential := &wire.Credential{Collection: uint64(collection.ID)}
+			credential.ReadsDescriptorDependencies = len(collection.Supersets) > maxListedDependencies
 			for _, id := range collection.Supersets {
-				credential.ReadableDependencies = append(credential.ReadableDependencies, uint64(id))
+				if _, isInDescriptor := collection.FindDependency(id); !isInDescriptor || !credential.ReadsDescriptorDependencies {
+					credential.ReadableDependencies = append(credential.ReadableDependencies, uint64(id))
+				}
 			}
 			credentials = append(credentials, credential)
 		}

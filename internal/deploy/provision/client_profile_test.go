@@ -4,10 +4,12 @@ import (
 	"slices"
 	"testing"
 
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -22,6 +24,29 @@ func TestClientWithoutScopeListsOnlyCurrentCollections(t *testing.T) {
 		if !isSameID(credential.Collection, collection.ID) || credential.ReadsAllDependencies ||
 			!slices.EqualFunc(credential.ReadableDependencies, collection.Supersets, isSameID) {
 			t.Fatalf("the credential for %q is %v", collection.Name, &credential)
+		}
+	}
+}
+
+func TestProfileOpensWithMaximumDependencyCount(t *testing.T) {
+	env := newEnvironment()
+	member := provisiontest.NewConsortium(env.Suite, provisiontest.NewPairSpec(1, 1<<30)).Members[0]
+	collection := member.Directory.Collections[0]
+	collection.Supersets = nil
+	for id := range ledger.CollectionID(provision.MaxCollectionCount + ledger.MaxAddedDependencies) {
+		collection.Supersets = append(collection.Supersets, id+1)
+	}
+	collection.Dependencies = collection.Supersets[:provision.MaxCollectionCount]
+	profile := require.Value(member.BuildClientProfile(env, provision.ClientSpec{Name: "0"}, provisiontest.GetUnusedAddress))
+	identity, err := submission.NewIdentity(env.Suite, profile.SigningSeed, profile.Credentials)
+	require.NoError(t, err)
+
+	const laterID = 1 << 20
+	collection.Supersets = append(collection.Supersets, laterID)
+	for _, id := range collection.Supersets {
+		read := &contract.Transaction{Keys: []contract.Key{{Collection: id}}}
+		if isPermitted := identity.FindCredential(collection, read, env.Now) >= 0; isPermitted != (id != laterID) {
+			t.Fatalf("dependency %d: isPermitted is %v", id, isPermitted)
 		}
 	}
 }
