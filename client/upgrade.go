@@ -268,6 +268,7 @@ func (f *follower) loadPrograms(body *wire.Transaction, snapshot *contractSnapsh
 
 // findEarlierReceipt returns the receipt of an encoding under replaced versions, if one has executed. None of them can
 // execute now. current is the encoding under the installed versions, or nil if there is none.
+// If no encoding has executed, it returns an earlier one's refusal for a reused key, which current might not detect.
 //
 // It searches with outcome queries, which declare no keys, so only the encoding that executed needs the profile's scope.
 func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contractSnapshot, current *contract.Transaction) (*Receipt, error) {
@@ -275,15 +276,14 @@ func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 	if c.isFirstAttempt && !f.mayHaveExecuted {
 		return nil, nil
 	}
-	var checkedShards, previousPosition uint64
+	var checkedShards uint64
 	if current != nil && !current.IsReadOnly() && !f.mayHaveExecuted {
 		_, checkedShards = current.ComputeOutcomeShards(len(c.target.routes))
 	}
 	var unresolved error
+	var reuseRefusal *Receipt
 	outcomePositions := make(map[int]uint64)
 	for _, position := range snapshot.listEarlierPositions(body) {
-		firstPosition := previousPosition + 1
-		previousPosition = position
 		if err := f.loadPrograms(body, snapshot, position); err != nil {
 			return nil, err
 		}
@@ -292,15 +292,12 @@ func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 			continue
 		}
 		f.wasValid = f.wasValid || c.owner.identity.FindCredential(c.target.Collection, earlier, time.Now()) >= 0
-		shard, _ := earlier.Locate(len(c.target.routes))
-		if checkedShards>>shard&1 != 0 {
-			continue
-		}
-		recorded, err := f.findOutcomePosition(shard, outcomePositions)
+		_, earlierShards := earlier.ComputeOutcomeShards(len(c.target.routes))
+		mayHaveOutcome, err := f.mayHaveOutcome(earlierShards&^checkedShards, position, outcomePositions)
 		if err != nil {
 			return nil, err
 		}
-		if recorded != undisclosedPosition && (recorded < firstPosition || recorded > position) {
+		if !mayHaveOutcome {
 			continue
 		}
 		result := f.submitEncoding(earlier)
@@ -308,8 +305,37 @@ func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 			return result.Receipt, result.Err
 		}
 		unresolved = cmp.Or(unresolved, result.Err)
+		if receipt := result.Receipt; receipt != nil && !receipt.reply.Result.Provisional {
+			reuseRefusal = receipt
+		}
 	}
-	return nil, unresolved
+	if unresolved != nil || reuseRefusal == nil || current == nil {
+		return nil, unresolved
+	}
+	// If current finds an outcome, which may be its own, it cannot execute again.
+	_, currentShards := current.ComputeOutcomeShards(len(c.target.routes))
+	if mayHaveOutcome, err := f.mayHaveOutcome(currentShards, latestPosition, map[int]uint64{}); mayHaveOutcome || err != nil {
+		return nil, err
+	}
+	return reuseRefusal, nil
+}
+
+// mayHaveOutcome reports whether a shard in shardMask has an outcome record of the key that is undisclosed,
+// or at most at maxPosition.
+func (f *follower) mayHaveOutcome(shardMask, maxPosition uint64, known map[int]uint64) (bool, error) {
+	for shard := range f.call.target.routes {
+		if shardMask>>shard&1 == 0 {
+			continue
+		}
+		recorded, err := f.findOutcomePosition(shard, known)
+		if err != nil {
+			return false, err
+		}
+		if recorded == undisclosedPosition || recorded != 0 && recorded <= maxPosition {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // undisclosedPosition stands for the position of an outcome record that the profile may not query.

@@ -83,3 +83,25 @@ func (c consortium) testRefusalSurvivesRollback(t *testing.T) {
 	repeat := client.Transaction{Collection: "b", IdempotencyKey: "rollback3", Operations: []client.Operation{run}, IsFirstAttempt: true}
 	requireSameReceipt(t, require.Value(c.openClient(t, "b", 0).Submit(newContext(t), repeat)), applied)
 }
+
+// testReusedKeyStaysRefusedAfterUpgrade moves a refused call's key away from the shard with the key's outcome.
+func (c consortium) testReusedKeyStaysRefusedAfterUpgrade(t *testing.T) {
+	admin, cached := c.openClient(t, "b", 0), c.openClient(t, "b", 0)
+	run, put := client.Call("reused", "run", nil), client.Put(findShardKey("note", 0), []byte("paid"))
+	approveContract(t, admin, "b", "reused", buildKeyDeclaration(formatShardWrite(0)))
+	applied := submitOperations(t, cached, "b", "reused1", put, run)
+	requireEqual(t, applied.Status, client.StatusApplied)
+	requireEqual(t, submitOperations(t, cached, "b", "reused1", run, put).Reason, client.ReasonIdempotencyKeyReused)
+	approveContract(t, admin, "b", "reused", buildKeyDeclaration(formatShardWrite(1)))
+	for _, submitter := range []*client.Client{cached, c.openClient(t, "b", 0)} {
+		requireEqual(t, submitOperations(t, submitter, "b", "reused1", run, put).Reason, client.ReasonIdempotencyKeyReused)
+		requireSameReceipt(t, submitOperations(t, submitter, "b", "reused1", put, run), applied)
+	}
+
+	// This outcome is older than the refusing version, and is not on its replying shard.
+	requireEqual(t, submitOperations(t, admin, "b", "reused2", put).Status, client.StatusApplied)
+	for _, keys := range []string{formatShardWrite(1) + ", " + formatShardWrite(0), formatShardWrite(1)} {
+		approveContract(t, admin, "b", "reused", buildKeyDeclaration(keys))
+		requireEqual(t, submitOperations(t, c.openClient(t, "b", 0), "b", "reused2", run).Reason, client.ReasonIdempotencyKeyReused)
+	}
+}
