@@ -19,9 +19,9 @@ type rowFilter struct {
 	*table
 	// totalLine is the line of the previous record if its key is the label of a total, and otherwise 0.
 	totalLine int
-	// incompleteLine is the line of the last record that does not fill the columns. It could be a title of the next
+	// possibleTitleLine is the line of the last record that has one cell or a title's label. It could be a title of the next
 	// export if that export's header is among the next titleRowCount rows.
-	incompleteLine, titleRowCount int
+	possibleTitleLine, titleRowCount int
 	// titleLine is the line of a repeated title that no header has followed yet, and otherwise 0.
 	titleLine int
 }
@@ -64,7 +64,7 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 		return false, fmt.Errorf("line %d, above this repeated header, %s", f.totalLine, totalRemedy)
 	case isHeader && f.titleRowCount > 0:
 		return false, fmt.Errorf("line %d, above this repeated header, looks like a title; "+
-			"delete it or, if it is a record, delete this header", f.incompleteLine)
+			"delete it or, if it is a record, delete this header", f.possibleTitleLine)
 	case isHeader:
 		f.titleLine = 0
 	case f.titles[string(trimLine(row))]:
@@ -78,12 +78,22 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 		if index := f.keyIndexes[0]; index < len(cells) && findColumn(totalLabels, bytes.Trim(cells[index], " :")) >= 0 {
 			f.totalLine = line
 		}
-		if cellCount < max(2, countNonemptyCells(f.columns)) {
-			f.incompleteLine, f.titleRowCount = line, len(f.titles)
+		if cellCount == 1 || f.isTitleLabel(cells[0]) {
+			f.possibleTitleLine, f.titleRowCount = line, len(f.titles)
 		}
 		return true, nil
 	}
 	return false, nil
+}
+
+// isTitleLabel reports whether cell is the first of several cells of a title, such as "Date:".
+func (t *table) isTitleLabel(cell []byte) bool {
+	for title := range t.titles {
+		if len(title) > len(cell) && title[len(cell)] == t.parser.separator && title[:len(cell)] == string(cell) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *table) checkCells(cells [][]byte) error {

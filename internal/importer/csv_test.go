@@ -62,6 +62,7 @@ func TestExportsThatDifferAreRefused(t *testing.T) {
 	for _, test := range []struct{ valueColumn, content, expected string }{
 		{"status", "lot,state\nA,ok\nlot,status,site\nB,ok,Basel\n", "line 3: both this line and line 1"},
 		{"", "In Basel,,\nDate:,1,\n\nlot,a,b\nA,1,2\nIn Lyon,,\nDate:,2,\n\nlot,a,b\nB,1,2\n", "looks like a title"},
+		{"", "Date:,1\n\nlot,qty\nA,1\nDate:,2\n\nlot,qty\nB,1\n", "line 5, above this repeated header"},
 		{"", "In Basel,,\nDate:,1,\nlot,a,b\nA,1,2\nIn Lyon,,\nDate:,1,\nlot,a,b\nB,1,2\n", "line 5, above this repeated header"},
 	} {
 		options := Options{KeyColumns: []string{"lot"}, ValueColumn: test.valueColumn}
@@ -77,5 +78,13 @@ func TestSeparatorInQuotedColumnNameTrimsNoValue(t *testing.T) {
 	records, err := readRecords(writeFiles(t, options, "a.csv", "lot,code,\"Site (city, country)\"\nA,  42,Basel\n"))
 	if records != "A=  42\n" || err != nil {
 		t.Errorf("the records are %q and the error is %v, expected a value with its leading spaces", records, err)
+	}
+}
+
+func TestRecordWithEmptyCellMayEndAPage(t *testing.T) {
+	options := Options{KeyColumns: []string{"lot"}, ValueColumn: "qty"}
+	records, err := readRecords(writeFiles(t, options, "a.csv", "Stock,,\nlot,qty,note\nA,1,\nlot,qty,note\nB,2,x\n"))
+	if records != "A=1\nB=2\n" || err != nil {
+		t.Errorf("the records are %q and the error is %v, expected A and B", records, err)
 	}
 }
