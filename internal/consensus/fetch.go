@@ -17,6 +17,8 @@ const (
 	fetchDelay = 20 * time.Millisecond
 	// relayTimePerByte extends it for the bodies of a shared proposal, which pass through a relay.
 	relayTimePerByte = 80 * time.Nanosecond
+	// In a larger block than maxDuplicatedBytes, a voter does not ask the leader for bodies that it is already fetching.
+	maxDuplicatedBytes = 128 << 10
 	// A response to a BlockRequest ends at either limit.
 	maxFetchedBlocks = 64
 	maxFetchedBytes  = ledger.MaxBlockBytes
@@ -109,9 +111,13 @@ func (r *Replica) handleFetchTimeout() {
 	} else if e := r.findIncompleteProposal(); e != nil && f.failureCount < maxVoteTimeouts {
 		request := &wire.BatchRequest{BlockHash: e.Header.Hash[:]}
 		for index, batch := range e.Batches {
-			if batch == nil {
+			if batch == nil && (e.Header.CountBytes() <= maxDuplicatedBytes || !r.application.IsFetchingBatch(e.proposal.digests[index])) {
 				request.BatchDigests = append(request.BatchDigests, e.proposal.digests[index][:]...)
 			}
+		}
+		if len(request.BatchDigests) == 0 {
+			f.timer.Reset(r.timeouts.getRelayTimeout())
+			return
 		}
 		f.source = r.GetLeader()
 		r.send(&wire.Message{Body: &wire.Message_BatchRequest{BatchRequest: request}}, f.source)

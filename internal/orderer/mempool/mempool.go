@@ -79,6 +79,7 @@ type Mempool struct {
 	outbox    *outbox
 	shardPool *shardPool
 	fetcher   *fetcher
+	offered   *offeredBodies
 	throttle  *peers.Throttle
 	// pool and checker are set while this orderer is a voter.
 	pool    *pool
@@ -92,6 +93,7 @@ func New(env node.Env, config Config, log Log, snapshot Snapshot) *Mempool {
 		m.ordered.addBlock(block)
 	}
 	m.shardPool, m.fetcher = newShardPool(m.member, snapshot.Unordered), newFetcher(m.member)
+	m.offered = newOfferedBodies(m.member)
 	m.outbox = newOutbox(m.member, m.offerBatches)
 	return m
 }
@@ -216,6 +218,7 @@ func (m *Mempool) HandleLeaderDown() {
 // HandleLinkUp repeats the offers and votes that peer may have lost with its previous connection.
 func (m *Mempool) HandleLinkUp(peer ledger.NodeID) {
 	m.fetcher.handleLinkUp(peer)
+	m.offered.handleLinkUp(peer)
 	switch {
 	case peer == m.log.GetLeader():
 		m.shardPool.repeatVotes(func(*heldBatch) bool { return true })

@@ -50,7 +50,15 @@ func (m *Mempool) handleBatches(from ledger.NodeID, message *wire.Batches) (err 
 		return err
 	}
 	received.batches = m.fetcher.takeMissing(from, received.batches)
-	if missingDigests := m.addOffer(received); len(missingDigests) > 0 {
+	isFromOtherMember := from.Cluster().Company != m.Self.Cluster().Company
+	if m.offered.removeArrived(received.batches) && isFromOtherMember {
+		received.fanout = wire.Fanout_FANOUT_TO_RELAY
+	}
+	missingDigests := m.addOffer(received)
+	if isFromOtherMember && m.pool != nil {
+		missingDigests = m.offered.selectDigests(from, missingDigests, m.pool.inlineLimit.hasCommitInTerm)
+	}
+	if len(missingDigests) > 0 {
 		request := &wire.BatchFetch{OfferedDigests: missingDigests, Overdue: message.Overdue}
 		m.send(&wire.Message{Body: &wire.Message_BatchFetch{BatchFetch: request}}, from)
 	}

@@ -158,7 +158,8 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 		}
 	}
 	if received.fanout == wire.Fanout_FANOUT_TO_RELAY && received.sender != p.Self && p.isShared() {
-		p.sendBatches(&wire.Batches{Batches: ledger.EncodeBatches(added), Fanout: wire.Fanout_FANOUT_FROM_RELAY}, p.clusterPeers...)
+		relayed := &wire.Batches{Batches: ledger.EncodeBatches(added), Overdue: received.isOverdue, Fanout: wire.Fanout_FANOUT_FROM_RELAY}
+		p.sendBatches(relayed, p.clusterPeers...)
 	}
 	p.verification.addBatches(owner, unverified)
 	p.advance()
