@@ -34,7 +34,10 @@ func (s *periodSelector) addNotarizationTime(sample time.Duration) {
 // selectPeriod keeps the last period while that is near the ideal one, since a change takes the origins a few blocks.
 func (s *periodSelector) selectPeriod(costInterval time.Duration) time.Duration {
 	ideal := max(costInterval, s.notarizationTime.GetSmoothed()*3/2)
-	if s.period < ideal*5/6 || s.period > ideal*3/2 {
+	// One slow voter makes the quorum wait a little longer, for the slowest of the others. The next period is up to
+	// half as long again, so a period stays while a notarization still fits in it.
+	minPeriod := max(costInterval*5/6, s.notarizationTime.GetSmoothed()*9/8)
+	if s.period < minPeriod || s.period > ideal*3/2 {
 		s.period = roundUpToPeriod(ideal * 5 / 6)
 	}
 	return s.period
