@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision"
@@ -49,10 +51,15 @@ func newFixture(t testing.TB) *fixture {
 		return f.Directory.FindCollection(f.Directory.ComputeCollectionID(name))
 	}
 	f.private, f.pair, f.all = findCollection("maker"), findCollection("pair"), findCollection("all")
-	// One credential can then cover all of them, so the scope hides no other check.
-	f.private.Format, f.pair.Format, f.all.Format = ledger.Format1, ledger.Format1, ledger.Format1
 	f.identity = f.newIdentity(maker, &wire.Credential{})
 	f.session = f.newSession(f.private)
+	return f
+}
+
+// newFormat1Fixture returns a fixture whose collections started in format 1, so that wildcard credentials cover them.
+func newFormat1Fixture(t testing.TB) *fixture {
+	f := newFixture(t)
+	f.private.Format, f.pair.Format, f.all.Format = ledger.Format1, ledger.Format1, ledger.Format1
 	return f
 }
 
@@ -61,6 +68,7 @@ func (f *fixture) newSession(collection *ledger.Collection) *submission.Session 
 }
 
 // newIdentity has issuer sign credential, whose empty fields get valid values.
+// If credential.Collection is 0, the identity covers every collection, so that its scope hides no other check.
 func (f *fixture) newIdentity(issuer ledger.CompanyID, credential *wire.Credential) *submission.Identity {
 	seed, publicKey, err := crypto.GenerateSigningKey(f.random)
 	if credential.PublicKey == nil {
@@ -73,7 +81,24 @@ func (f *fixture) newIdentity(issuer ledger.CompanyID, credential *wire.Credenti
 		credential.NotAfter = 1 << 40
 	}
 	authority := require.Value(f.Directory.Suite.NewSigner(f.consortium.GetMember(issuer).AuthoritySeed))
-	return require.Value(submission.NewIdentity(f.Directory.Suite, seed, []*wire.SignedCredential{submission.IssueCredential(authority, credential)}))
+	var signed []*wire.SignedCredential
+	for _, scoped := range f.expandWildcard(credential) {
+		signed = append(signed, submission.IssueCredential(authority, scoped))
+	}
+	return require.Value(submission.NewIdentity(f.Directory.Suite, seed, signed))
+}
+
+// expandWildcard replaces a credential for all collections with one per collection, if they started in format 2.
+func (f *fixture) expandWildcard(credential *wire.Credential) (expanded []*wire.Credential) {
+	if credential.Collection != 0 || f.private.Format == ledger.Format1 {
+		return []*wire.Credential{credential}
+	}
+	for _, collection := range []*ledger.Collection{f.private, f.pair, f.all} {
+		scoped := proto.CloneOf(credential)
+		scoped.Collection, scoped.ReadsDescriptorDependencies = uint64(collection.ID), true
+		expanded = append(expanded, scoped)
+	}
+	return expanded
 }
 
 func buildTransaction(idempotencyKey string, operation *wire.Operation) *contract.Transaction {

@@ -10,7 +10,7 @@ import (
 
 // v0.1.0 issued such credentials. The fixture's collections have format 1, whose descriptors have no creation time.
 func TestKnownBugWildcardCredentialCoversLaterCollectionOfFormat1(t *testing.T) {
-	f := newFixture(t)
+	f := newFormat1Fixture(t)
 	earlierClient := f.newIdentity(maker, &wire.Credential{NotBefore: 1})
 	sealed := require.Value(earlierClient.Seal(f.session, f.newDraft(buildRead(f.pair.ID))))
 	var violation error

@@ -10,7 +10,7 @@ import (
 
 // v0.1.0 issued these credentials, before any collection of format 2 existed.
 func TestWildcardCredentialCoversNoLaterCollection(t *testing.T) {
-	f := newFixture(t)
+	f := newFormat1Fixture(t)
 	sealRead := func(credential *wire.Credential, collection ledger.CollectionID) []byte {
 		draft := f.newDraft(buildRead(collection))
 		return require.Value(f.newIdentity(maker, credential).Seal(f.session, draft)).Encoded
