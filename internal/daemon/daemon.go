@@ -17,6 +17,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/separation"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
 )
 
 // Options are the inputs of Run.
@@ -41,6 +42,8 @@ type daemon struct {
 	budget     budget
 	// repairedAt is when this process last discarded a part of its store.
 	repairedAt time.Time
+	// repairedGenesisTables are those that this process has discarded.
+	repairedGenesisTables []records.DamagedFile
 }
 
 // Run runs a node until ctx is done, and then returns nil, or until the node

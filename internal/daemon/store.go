@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -106,19 +107,25 @@ func findOwnExecutable() (string, error) {
 }
 
 // repairStore discards only the damaged part of the store if it can, and otherwise all of it.
-// Damage that soon follows a repair is too widespread to be repaired file by file.
+// Damage that soon follows a repair is too widespread to be repaired file by file. The first damage to each
+// genesis table is exempt, because a quarantine drops a damaged genesis, whose intact chunks may be the last copies.
 func (d *daemon) repairStore(cause error) error {
 	var discard func(kv.Store) error
+	followsRepair, isExempt := time.Since(d.repairedAt) < minRepairInterval, false
 	if file, found := records.FindDamagedFile(cause); found {
 		discard = file.Discard
+		if isExempt = file.IsGenesisTable() && !slices.Contains(d.repairedGenesisTables, file); isExempt {
+			d.repairedGenesisTables = append(d.repairedGenesisTables, file)
+		}
 	} else if segment, found := batchlog.FindDamagedSegment(cause); found {
 		discard = func(store kv.Store) error { return orderer.RepairSegment(store, d.directory, segment) }
 	}
-	if discard == nil || time.Since(d.repairedAt) < minRepairInterval {
+	if discard == nil || followsRepair && !isExempt {
 		return d.quarantineStore(cause)
 	}
+	// An exempt table stays as salvage, and a copy for each one would soon reach maxQuarantineCount.
+	destination, err := d.discardFile(discard, !followsRepair)
 	d.repairedAt = time.Now()
-	destination, err := d.discardFile(discard)
 	if err != nil {
 		return d.quarantineStore(errors.Join(cause, err))
 	}
@@ -126,16 +133,19 @@ func (d *daemon) repairStore(cause error) error {
 	return nil
 }
 
-// discardFile first keeps a copy of the store, which consists mostly of hard links.
-func (d *daemon) discardFile(discard func(kv.Store) error) (destination string, err error) {
-	if _, destination, err = chooseQuarantinePath(d.config.DataDirectory); err != nil {
-		return "", err
-	}
+// discardFile first keeps a copy of the store, which consists mostly of hard links, if keepsCopy is set.
+func (d *daemon) discardFile(discard func(kv.Store) error, keepsCopy bool) (destination string, err error) {
 	store, err := d.openStore()
 	if err != nil {
 		return "", err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
+	if !keepsCopy {
+		return "", discard(store)
+	}
+	if _, destination, err = chooseQuarantinePath(d.config.DataDirectory); err != nil {
+		return "", err
+	}
 	if err := errors.Join(store.WriteBackup(destination), durable.SyncTree(destination)); err != nil {
 		return "", errors.Join(err, os.RemoveAll(destination))
 	}

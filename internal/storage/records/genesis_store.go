@@ -89,6 +89,9 @@ func (s *Store) readChunkFrom(tables table.Run, boundsKey []byte, list ChunkList
 			break
 		}
 		chunk = appendRecord(chunk, record.Namespace, record.Key, record.Value)
+		if bytes.Equal(entry.Key, bounds.Last) {
+			break // Damage to the next entry must not fail this chunk.
+		}
 	}
 	if err := iterator.GetError(); err != nil {
 		return nil, err

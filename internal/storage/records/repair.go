@@ -27,6 +27,9 @@ func FindDamagedFile(cause error) (file DamagedFile, found bool) {
 	return file, found && slices.Contains([]string{kindGenesis, kindIndex, kindValues, kindSnapshot}, file.kind)
 }
 
+// IsGenesisTable reports whether the file holds imported records, which no log can restore.
+func (f DamagedFile) IsGenesisTable() bool { return f.kind == kindGenesis }
+
 func parseFileName(name string) (file DamagedFile, isValid bool) {
 	parts := strings.Split(name, "-")
 	if len(parts) != 3 {
