@@ -282,6 +282,7 @@ func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 	}
 	var unresolved error
 	var reuseRefusal *Receipt
+	var refusingShards uint64 // A final refusal shows that these shards have no outcome of any encoding.
 	outcomePositions := make(map[int]uint64)
 	for _, position := range snapshot.listEarlierPositions(body) {
 		if err := f.loadPrograms(body, snapshot, position); err != nil {
@@ -306,15 +307,19 @@ func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 		}
 		unresolved = cmp.Or(unresolved, result.Err)
 		if receipt := result.Receipt; receipt != nil && !receipt.reply.Result.Provisional {
-			reuseRefusal = receipt
+			reuseRefusal, refusingShards = receipt, refusingShards|earlierShards
 		}
 	}
-	if unresolved != nil || reuseRefusal == nil || current == nil {
+	if unresolved != nil || reuseRefusal == nil {
 		return nil, unresolved
 	}
 	// If current finds an outcome, which may be its own, it cannot execute again.
-	_, currentShards := current.ComputeOutcomeShards(len(c.target.routes))
-	if mayHaveOutcome, err := f.mayHaveOutcome(currentShards, latestPosition, map[int]uint64{}); mayHaveOutcome || err != nil {
+	currentShards := uint64(math.MaxUint64) // The encoding of a rejected call checks all shards.
+	if current != nil {
+		_, currentShards = current.ComputeOutcomeShards(len(c.target.routes))
+	}
+	mayHaveOutcome, err := f.mayHaveOutcome(currentShards&^refusingShards, latestPosition, map[int]uint64{})
+	if mayHaveOutcome || err != nil {
 		return nil, err
 	}
 	return reuseRefusal, nil

@@ -18,7 +18,8 @@ Also, the repeat of an applied call under a later version, with `IsFirstAttempt`
 Returning the first result to every version would have been simpler, but its proof would name a version and keys that never ran.
 
 **Cost.** A final `contract_upgraded` takes one more transaction, which needs all shards. Parsing hashes a call twice, and its
-outcome record has 34 more bytes. A call that reuses a key from before both the format change and an upgrade of its contract ends `unknown`.
+outcome record has 34 more bytes. A call that reuses a key from before both the format change and an upgrade of its contract ends `unknown`
+once that upgrade is [36 hours old](bug-old-reused-key-stays-unknown.md).
 
 **Tests.** `TestCallHasOneFinalOutcomeAcrossUpgrades`, `TestProvisionalRefusalHasNoValidProof` and `TestContracts/refusal_and_rollback`.
 The original script passes. The promise check now requires that `contract_upgraded` is final. `TestContracts/upgrade_during_that_search`

@@ -24,13 +24,24 @@ func computeUnboundDigest(idempotencyKey []byte, operations []*wire.Operation) l
 	return ComputeDigest(wire.Encode(&unbound))
 }
 
-// HasVersionsOf reports whether every call names a version that registry has had installed since before position.
+// HasVersionsOf reports whether every call names the version that was installed before position, or a contract that had
+// none yet. No other encoding of t can then have applied at position.
 func (t *Transaction) HasVersionsOf(registry *Registry, position uint64) bool {
 	return !slices.ContainsFunc(t.operations, func(operation *wire.Operation) bool {
 		call := operation.GetCall()
 		return call != nil && !slices.ContainsFunc(registry.manifest.Contracts, func(entry *wire.ContractEntry) bool {
-			installed := GetInstalledVersion(entry)
-			return entry.Name == call.Contract && installed.GetNumber() == call.Version && installed.GetPosition() < position
+			return entry.Name == call.Contract && excludesOtherVersions(entry, call.Version, position)
 		})
 	})
+}
+
+// excludesOtherVersions reports whether entry shows that no version except number could execute at position.
+func excludesOtherVersions(entry *wire.ContractEntry, number, position uint64) bool {
+	for _, version := range slices.Backward(entry.Versions) {
+		if version.Position < position {
+			return version.Number == number
+		}
+	}
+	// Unless the list starts with version 1, an expired version may have been installed at position.
+	return len(entry.Versions) > 0 && entry.Versions[0].Number == 1
 }

@@ -1,0 +1,58 @@
+package compatibility
+
+import (
+	"testing"
+
+	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/require"
+)
+
+// incrementKey is the idempotency key that the maker's call of increment has in testdata/v0.1.0.zip.
+const incrementKey = "06HELCHAB1QRBQ7EN9DL6VL0AGHGQRA5"
+
+// An outcome of format 1 has only the digest of one encoding, which covers the versions of its calls.
+func TestCallThatReusesKeyOfFormat1IsRefused(t *testing.T) {
+	f := openFixture(t, "testdata/v0.1.0.zip")
+	f.StartNodes(f.Nodes...)
+	f.upgradeFormat(t)
+	installSource := func(t *testing.T, collection, source string, members ...string) {
+		for _, member := range members {
+			ctx, approver := openClient(t, f.GetClientProfilePath(member, 0))
+			require.Value(approver.ApproveContract(ctx, collection, client.Contract{Name: "counter", Source: []byte(source)}))
+		}
+	}
+	requireReason := func(t *testing.T, collection, key string, call client.Operation, expected client.Reason) {
+		t.Helper()
+		ctx, maker := openClient(t, f.GetClientProfilePath("maker", 0))
+		transaction := newTransaction(collection, call)
+		transaction.IdempotencyKey = key
+		if receipt, err := maker.Submit(ctx, transaction); err != nil || receipt.Reason != expected {
+			t.Errorf("Submit = %+v, %v; expected the reason %q", receipt, err, expected)
+		}
+	}
+	for _, upgrade := range []struct{ name, source string }{
+		{"upgraded function", counterSource + "# version 2\n"}, {"removed function", "# version 3\n"},
+	} {
+		t.Run(upgrade.name, func(t *testing.T) {
+			installSource(t, "all", upgrade.source, "maker", "supplier")
+			original := client.Call("counter", "increment", map[string]string{"name": "orders"})
+			other := client.Call("counter", "increment", map[string]string{"name": "orders", "note": "other"})
+			requireReason(t, "all", incrementKey, other, client.ReasonIdempotencyKeyReused)
+			requireReason(t, "all", incrementKey, original, "")
+			f.requireCounter(t, "1")
+		})
+	}
+	t.Run("contract installed after the outcome", func(t *testing.T) {
+		installSource(t, "maker", "def run_keys(args): return [write('stock/basel')]\ndef run(ctx, args): pass\n", "maker")
+		requireReason(t, "maker", "shipment-1", client.Call("counter", "run", nil), client.ReasonIdempotencyKeyReused)
+	})
+}
+
+func (f fixture) requireCounter(t *testing.T, expected string) {
+	t.Helper()
+	ctx, maker := openClient(t, f.GetClientProfilePath("maker", 0))
+	receipt := require.Value(maker.Submit(ctx, newTransaction("all", client.Get("counter/orders"))))
+	if actual := string(receipt.Values[0].Data); actual != expected {
+		t.Errorf("counter/orders is %q, expected %q", actual, expected)
+	}
+}
