@@ -10,7 +10,7 @@
 of `/outcome`, share 256 MiB. Past that a query gets 429, and a transaction 504, since it has executed. They do not
 wait, because waiting results would have no bound.
 
-**Cost.** Values above 8 KiB are encoded twice, first for `Content-Length`. Slow readers that hold the whole budget make
-other large results fail until they finish.
+**Cost.** Values above 8 KiB are encoded twice, first for `Content-Length`. Slow readers that held the whole budget made
+other large results fail, which needed [a further fix](bug-slow-readers-fail-other-transactions.md).
 
 **Test.** `TestLargeResultsAreBounded`, `TestStreamedValuesEqualTheirEncoding`. The original script passes.

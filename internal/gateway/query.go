@@ -77,7 +77,7 @@ func (e *exchange) getValues() error {
 		return err
 	}
 	converted := clientjson.ConvertSnapshot(e.collection, snapshot)
-	return e.sendValues(http.StatusOK, "application/json", &converted, &converted.Values)
+	return e.sendValues(e.getQuerySlots().valueBytes, http.StatusOK, "application/json", &converted, &converted.Values)
 }
 
 func (e *exchange) scanRecords() error {
@@ -159,7 +159,7 @@ func (e *exchange) getOutcome() error {
 	for index, execution := range outcome.Executions {
 		executions[index] = clientjson.ConvertResult(clientjson.BuildExecutionResult(execution), idempotencyKey)
 	}
-	return e.sendValues(http.StatusOK, "application/json", struct {
+	return e.sendValues(e.getQuerySlots().outcomeBytes, http.StatusOK, "application/json", struct {
 		Executions []clientjson.Outcome `json:"executions"`
 		Position   uint64               `json:"searched_position"`
 		Since      time.Time            `json:"searched_since"`

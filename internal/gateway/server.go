@@ -32,6 +32,8 @@ const (
 	maxPendingBodyBytes = 256 << 20
 	// maxPendingResponseBytes bounds the results in progress that have at least writeChunkBytes.
 	maxPendingResponseBytes = 256 << 20
+	// reservedResponseBytes is the size of each of the two further budgets of a collection in querySlots.
+	reservedResponseBytes = 16 << 20
 	// maxPageCount bounds the pages of one collection that are being read or sent, and those of all collections that
 	// are being sent. maxStreamCount bounds the open streams of one collection.
 	maxPageCount, maxStreamCount = 64, 256

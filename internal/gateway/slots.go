@@ -7,10 +7,17 @@ import (
 )
 
 // querySlots bounds the queries that one collection orders, so that its outage delays those of no other.
-type querySlots struct{ pages, streams *semaphore.Weighted }
+type querySlots struct {
+	pages, streams *semaphore.Weighted
+	// Once gateway.responseBytes is exhausted, /values uses valueBytes, and transactions and /outcome use outcomeBytes.
+	valueBytes, outcomeBytes *semaphore.Weighted
+}
 
 func newQuerySlots() querySlots {
-	return querySlots{semaphore.NewWeighted(maxPageCount), semaphore.NewWeighted(maxStreamCount)}
+	return querySlots{
+		pages: semaphore.NewWeighted(maxPageCount), streams: semaphore.NewWeighted(maxStreamCount),
+		valueBytes: semaphore.NewWeighted(reservedResponseBytes), outcomeBytes: semaphore.NewWeighted(reservedResponseBytes),
+	}
 }
 
 func (e *exchange) getQuerySlots() querySlots {
@@ -19,6 +26,18 @@ func (e *exchange) getQuerySlots() querySlots {
 	}
 	// The SDK rejects an unknown collection without waiting.
 	return newQuerySlots()
+}
+
+// acquireResponseBytes charges byteCount to the common budget, or else to reserve. A response that exceeds the size
+// of reserve takes all of it.
+func (e *exchange) acquireResponseBytes(reserve *semaphore.Weighted, byteCount int64) (release func(), err error) {
+	if e.responseBytes.TryAcquire(byteCount) {
+		return func() { e.responseBytes.Release(byteCount) }, nil
+	}
+	if reservedCount := min(byteCount, reservedResponseBytes); reserve.TryAcquire(reservedCount) {
+		return func() { reserve.Release(reservedCount) }, nil
+	}
+	return nil, newProblem(codeOverloaded, "the responses in progress have reached the limit of %d bytes", maxPendingResponseBytes)
 }
 
 // acquirePageSlot waits for one of slots.

@@ -75,9 +75,10 @@ func (e *exchange) sendOutcome(result client.Result, outcome *transactionOutcome
 	const remedy = "repeat the request with the same Idempotency-Key and body"
 	switch outcome.Status {
 	case client.StatusApplied:
-		err = e.sendValues(http.StatusOK, "application/json", outcome, &outcome.Values)
+		err = e.sendValues(e.getQuerySlots().outcomeBytes, http.StatusOK, "application/json", outcome, &outcome.Values)
 	case client.StatusRefused:
-		err = e.sendValues(codeRefused.status, "application/problem+json", explainOutcome(result, outcome, remedy), nil)
+		err = e.sendValues(e.getQuerySlots().outcomeBytes, codeRefused.status, "application/problem+json",
+			explainOutcome(result, outcome, remedy), nil)
 	default:
 		return explainOutcome(result, outcome, remedy)
 	}

@@ -6,6 +6,8 @@ import (
 	"io"
 	"unicode/utf8"
 
+	"golang.org/x/sync/semaphore"
+
 	"pinegate.example/cordon/internal/clientjson"
 )
 
@@ -18,19 +20,22 @@ const (
 )
 
 // sendValues sends document, which values points into unless it is nil. It charges a large response to
-// e.responseBytes, and encodes its values as the caller reads them. It does not wait for that budget, since the
+// e.responseBytes or reserve, and encodes its values as the caller reads them. It does not wait for a budget, since the
 // waiting results would have no bound. It returns an error only if it has not responded.
-func (e *exchange) sendValues(status int, contentType string, document any, values *[]clientjson.Value) error {
+func (e *exchange) sendValues(
+	reserve *semaphore.Weighted, status int, contentType string, document any, values *[]clientjson.Value,
+) error {
 	var streamed []clientjson.Value
 	if values != nil && countValueBytes(*values) > textChunkBytes {
 		streamed, *values = *values, []clientjson.Value{{}}
 	}
 	envelope := encodeLine(document)
 	if heldBytes := int64(len(envelope) + countValueBytes(streamed)); heldBytes >= writeChunkBytes {
-		if !e.responseBytes.TryAcquire(heldBytes) {
-			return newProblem(codeOverloaded, "the responses in progress have reached the limit of %d bytes", maxPendingResponseBytes)
+		release, err := e.acquireResponseBytes(reserve, heldBytes)
+		if err != nil {
+			return err
 		}
-		defer e.responseBytes.Release(heldBytes)
+		defer release()
 	}
 	if streamed == nil {
 		sendBytes(e.writer, status, contentType, envelope)

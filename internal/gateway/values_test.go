@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -23,7 +25,7 @@ func TestStreamedValuesEqualTheirEncoding(t *testing.T) {
 	require.NoError(t, clientjson.WriteLine(&expected, snapshot))
 	recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
 	e := &exchange{gateway: openTestGateway(t, time.Minute), writer: recorder}
-	require.NoError(t, e.sendValues(http.StatusOK, "application/json", &snapshot, &snapshot.Values))
+	require.NoError(t, e.sendValues(newQuerySlots().valueBytes, http.StatusOK, "application/json", &snapshot, &snapshot.Values))
 	if recorder.Body.String() != expected.String() || recorder.Result().ContentLength != int64(expected.Len()) {
 		t.Errorf("the body of %d bytes or its length differs from the encoding of %d bytes", recorder.Body.Len(), expected.Len())
 	}
@@ -65,6 +67,7 @@ func TestLargeResultsAreBounded(t *testing.T) {
 		return recorder
 	}
 	require.NoError(t, g.responseBytes.Acquire(t.Context(), maxPendingResponseBytes))
+	require.NoError(t, g.slotsByCollection["maker"].outcomeBytes.Acquire(t.Context(), reservedResponseBytes))
 	if status := readRecords().Code; status != http.StatusGatewayTimeout {
 		t.Errorf("a result past the limit has status %d, expected 504", status)
 	}
@@ -76,5 +79,22 @@ func TestLargeResultsAreBounded(t *testing.T) {
 	}
 	if !g.responseBytes.TryAcquire(maxPendingResponseBytes) {
 		t.Error("the response has not released its bytes")
+	}
+}
+
+func TestSlowReadersBlockNoOtherCollectionOrRoute(t *testing.T) {
+	g := openTestGateway(t, time.Minute)
+	value := strings.Repeat("x", ledger.MaxValueBytes)
+	require.NoError(t, g.responseBytes.Acquire(t.Context(), maxPendingResponseBytes))
+	own, other := g.slotsByCollection["maker"], g.slotsByCollection["all"]
+	for _, reserve := range []*semaphore.Weighted{own.valueBytes, other.valueBytes, other.outcomeBytes} {
+		require.NoError(t, reserve.Acquire(t.Context(), reservedResponseBytes))
+	}
+	response := postBody(g, strings.NewReader(`[{"op":"put","key":"k","value":"`+value+`"},{"op":"get","key":"k"}]`))
+	if response.Code != http.StatusOK {
+		t.Errorf("the transaction has status %d, expected 200", response.Code)
+	}
+	if !own.outcomeBytes.TryAcquire(reservedResponseBytes) {
+		t.Error("a response has not released its reserved bytes")
 	}
 }
