@@ -140,15 +140,21 @@ func TestLargeRequestsThatAwaitAPositionDoNotFillTheWindow(t *testing.T) {
 func TestLargeSubmissionIsNotResentWhileItMayCrossLinksBetweenMembers(t *testing.T) {
 	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
 		cluster.runLocked(func() { cluster.getDelay = func(int) time.Duration { return 3 * time.Second } })
+		// With such late answers, the client also sends small probes for the collection's key.
+		var copyCount atomic.Int64
+		cluster.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
+			if len(received.Encoded) > maxSmallSubmissionBytes {
+				copyCount.Add(1)
+			}
+			return submissiontest.AnswerCorrectly(orderer, received)
+		})
 		large := Transaction{Collection: "maker"}
 		for index := range 7 {
 			large.Operations = append(large.Operations, Put(fmt.Sprint("{counter}", index), make([]byte, ledger.MaxValueBytes)))
 		}
 		requireStatus(t, submitAsync(t.Context(), cluster.client, large), StatusApplied)
-		cluster.runLocked(func() {
-			if counts := cluster.submissionCounts; counts[0]+counts[1]+counts[2]+counts[3] != 1 {
-				t.Errorf("the orderers got %v submissions, expected one in all", counts)
-			}
-		})
+		if count := copyCount.Load(); count != 1 {
+			t.Errorf("the orderers got %d copies of the submission, expected one", count)
+		}
 	})
 }

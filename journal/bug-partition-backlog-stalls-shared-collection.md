@@ -11,9 +11,11 @@ proposed it.
 **Fix.** For 90 s after f+1 links to another member have come up, one voter of a cluster at a time fetches an offered body, from one
 offerer, and passes it on. The others do not ask the leader for it meanwhile.
 
-**Failed attempt.** Applying that rule at all times would let one faulty offerer delay every large block. It was never published.
+**Failed attempts.** Applying that rule at all times would let one faulty offerer delay every large block. Keeping the leader from
+sending large bodies itself during those 90 s did not shorten the recovery in two runs.
 
 **Cost.** A faulty offerer can still do so during those 90 s, and thereby cause leader changes. One faulty node cannot start that period.
 
 **Tests.** `TestBacklogOfPartitionCommitsOverSlowLinks` and `TestOneFaultyOffererCannotDelayFetchesByReconnecting`. The script passes.
-Latency was normal again after about 50 s at 20 Mbit/s, with 33 leader changes, and within 10 s at 100 Mbit/s, with none. Each was one run.
+At 100 Mbit/s, latency was normal again within 10 s, without a leader change, in one run. **At 20 Mbit/s the recovery is still slow:**
+receipts resumed within 10 s, but latency was normal only after 50 s in one run and not yet after 90 s in another, with over 30 leader changes.
