@@ -15,4 +15,6 @@ with an old `config.json` and a new disk looks the same as one that has never vo
 together with g+1 executors' configurations of the current generation yields the keys that were issued in that generation,
 also later ones. Keys in an update that v0.1.0 wrote and that is lost stay lost.
 
+Encrypting to the release share caused [another bug](bug-rotation-undone-by-two-directory-backups.md), whose fix changed the key.
+
 **Tests.** `TestLaterUpdateHasKeysOfLostOne`, `TestUpdateWithNewCollectionIsSkippedOnlyAfterLoss`.

@@ -15,4 +15,6 @@ Returning to the old generation was rejected on paper, since it would make the r
 its new shares. Configurations of earlier revisions do not. An executor whose current `config.json` may be stolen must be
 among the replaced ones.
 
+That cost was [a bug of its own](bug-old-share-and-transcript-yield-current-share.md); the transcript no longer suffices.
+
 **Tests.** `TestRestoredSurvivorRecoversItsNewShares`.

@@ -1114,6 +1114,8 @@ type NodeConfig struct {
 	ReleaseShare      []byte              `protobuf:"bytes,10,opt,name=release_share,json=releaseShare,proto3" json:"release_share,omitempty"`
 	CollectionSecrets []*CollectionSecret `protobuf:"bytes,11,rep,name=collection_secrets,json=collectionSecrets,proto3" json:"collection_secrets,omitempty"`
 	Reshare           *ReshareState       `protobuf:"bytes,30,opt,name=reshare,proto3" json:"reshare,omitempty"`
+	// Decrypts NodeUpdate.issued_keys. It comes from the bundle or the last resharing, and may be empty.
+	UpdateSecret []byte `protobuf:"bytes,31,opt,name=update_secret,json=updateSecret,proto3" json:"update_secret,omitempty"`
 	// The number of nodes on this machine, which divide its cores and memory.
 	NodesOnMachine uint32 `protobuf:"varint,12,opt,name=nodes_on_machine,json=nodesOnMachine,proto3" json:"nodes_on_machine,omitempty"`
 	// The machine's part of the wiring plan. Required unless development_mode is set.
@@ -1243,6 +1245,13 @@ func (x *NodeConfig) GetReshare() *ReshareState {
 	return nil
 }
 
+func (x *NodeConfig) GetUpdateSecret() []byte {
+	if x != nil {
+		return x.UpdateSecret
+	}
+	return nil
+}
+
 func (x *NodeConfig) GetNodesOnMachine() uint32 {
 	if x != nil {
 		return x.NodesOnMachine
@@ -1292,6 +1301,8 @@ type ReshareState struct {
 	NextCollectionSecrets []*CollectionSecret `protobuf:"bytes,5,rep,name=next_collection_secrets,json=nextCollectionSecrets,proto3" json:"next_collection_secrets,omitempty"`
 	// The ReshareRequest.serial of request_digest.
 	RequestSerial uint32 `protobuf:"varint,6,opt,name=request_serial,json=requestSerial,proto3" json:"request_serial,omitempty"`
+	// The value of ReshareEntry.encrypted_salt.
+	EncryptedSalt []byte `protobuf:"bytes,7,opt,name=encrypted_salt,json=encryptedSalt,proto3" json:"encrypted_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1379,13 @@ func (x *ReshareState) GetRequestSerial() uint32 {
 	return 0
 }
 
+func (x *ReshareState) GetEncryptedSalt() []byte {
+	if x != nil {
+		return x.EncryptedSalt
+	}
+	return nil
+}
+
 // NodeUpdate changes the configuration of a provisioned node.
 type NodeUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1380,8 +1398,11 @@ type NodeUpdate struct {
 	NewCollections []uint64 `protobuf:"fixed64,3,rep,packed,name=new_collections,json=newCollections,proto3" json:"new_collections,omitempty"`
 	// For an executor, the encoded ReshareTranscript of its cluster's last finished resharing.
 	ReshareTranscript []byte `protobuf:"bytes,4,opt,name=reshare_transcript,json=reshareTranscript,proto3" json:"reshare_transcript,omitempty"`
-	// For an executor, the IssuedKeys of each earlier update since that resharing, encrypted to its release share.
-	IssuedKeys    [][]byte `protobuf:"bytes,5,rep,name=issued_keys,json=issuedKeys,proto3" json:"issued_keys,omitempty"`
+	// For an executor, the IssuedKeys of each earlier update since that resharing, encrypted to its update secret
+	// or, if the company directory knows none, to its release share.
+	IssuedKeys [][]byte `protobuf:"bytes,5,rep,name=issued_keys,json=issuedKeys,proto3" json:"issued_keys,omitempty"`
+	// For a survivor of that resharing, the plaintext of its ReshareEntry.encrypted_salt.
+	RecoverySalt  []byte `protobuf:"bytes,6,opt,name=recovery_salt,json=recoverySalt,proto3" json:"recovery_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1447,6 +1468,13 @@ func (x *NodeUpdate) GetReshareTranscript() []byte {
 func (x *NodeUpdate) GetIssuedKeys() [][]byte {
 	if x != nil {
 		return x.IssuedKeys
+	}
+	return nil
+}
+
+func (x *NodeUpdate) GetRecoverySalt() []byte {
+	if x != nil {
+		return x.RecoverySalt
 	}
 	return nil
 }
@@ -2126,7 +2154,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
 	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
-	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xda\x05\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xff\x05\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -2141,12 +2169,13 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\rrelease_share\x18\n" +
 	" \x01(\fR\freleaseShare\x12J\n" +
 	"\x12collection_secrets\x18\v \x03(\v2\x1b.cordon.v1.CollectionSecretR\x11collectionSecrets\x121\n" +
-	"\areshare\x18\x1e \x01(\v2\x17.cordon.v1.ReshareStateR\areshare\x12(\n" +
+	"\areshare\x18\x1e \x01(\v2\x17.cordon.v1.ReshareStateR\areshare\x12#\n" +
+	"\rupdate_secret\x18\x1f \x01(\fR\fupdateSecret\x12(\n" +
 	"\x10nodes_on_machine\x18\f \x01(\rR\x0enodesOnMachine\x120\n" +
 	"\x06wiring\x18\r \x01(\v2\x18.cordon.v1.MachineWiringR\x06wiring\x12)\n" +
 	"\x10development_mode\x18\x0e \x01(\bR\x0fdevelopmentMode\x12)\n" +
 	"\x10operator_address\x18\x0f \x01(\tR\x0foperatorAddress\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\x04R\brevision\"\xa8\x02\n" +
+	"\brevision\x18\x10 \x01(\x04R\brevision\"\xcf\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +
 	"\x10replacement_seed\x18\x02 \x01(\fR\x0freplacementSeed\x12+\n" +
@@ -2154,7 +2183,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"next_share\x18\x04 \x01(\fR\tnextShare\x12S\n" +
 	"\x17next_collection_secrets\x18\x05 \x03(\v2\x1b.cordon.v1.CollectionSecretR\x15nextCollectionSecrets\x12%\n" +
-	"\x0erequest_serial\x18\x06 \x01(\rR\rrequestSerial\"\xdb\x01\n" +
+	"\x0erequest_serial\x18\x06 \x01(\rR\rrequestSerial\x12%\n" +
+	"\x0eencrypted_salt\x18\a \x01(\fR\rencryptedSalt\"\x80\x02\n" +
 	"\n" +
 	"NodeUpdate\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
@@ -2162,7 +2192,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0fnew_collections\x18\x03 \x03(\x06R\x0enewCollections\x12-\n" +
 	"\x12reshare_transcript\x18\x04 \x01(\fR\x11reshareTranscript\x12\x1f\n" +
 	"\vissued_keys\x18\x05 \x03(\fR\n" +
-	"issuedKeys\"C\n" +
+	"issuedKeys\x12#\n" +
+	"\rrecovery_salt\x18\x06 \x01(\fR\frecoverySalt\"C\n" +
 	"\n" +
 	"IssuedKeys\x125\n" +
 	"\asecrets\x18\x01 \x03(\v2\x1b.cordon.v1.CollectionSecretR\asecrets\"\x9d\x02\n" +

@@ -105,7 +105,9 @@ type ReshareRequest struct {
 	// By executor index, the Ed25519 key of a replacement. Empty for a survivor.
 	ReplacementKeys [][]byte `protobuf:"bytes,5,rep,name=replacement_keys,json=replacementKeys,proto3" json:"replacement_keys,omitempty"`
 	// Counts the company's requests. Each one abandons those before it.
-	Serial        uint32 `protobuf:"varint,6,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial uint32 `protobuf:"varint,6,opt,name=serial,proto3" json:"serial,omitempty"`
+	// An HPKE key of the company directory that serves only this resharing.
+	RecoveryKey   []byte `protobuf:"bytes,7,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,18 +184,30 @@ func (x *ReshareRequest) GetSerial() uint32 {
 	return 0
 }
 
+func (x *ReshareRequest) GetRecoveryKey() []byte {
+	if x != nil {
+		return x.RecoveryKey
+	}
+	return nil
+}
+
 // ReshareEntry is what one executor has contributed. A survivor signs its key
 // and its dealing with its old share, and a replacement with its Ed25519 key.
 type ReshareEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An HPKE key that serves only this resharing.
-	EncryptionKey          []byte `protobuf:"bytes,1,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
+	EncryptionKey []byte `protobuf:"bytes,1,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
+	// If the request has a recovery_key, it also covers update_key and encrypted_salt.
 	EncryptionKeySignature []byte `protobuf:"bytes,2,opt,name=encryption_key_signature,json=encryptionKeySignature,proto3" json:"encryption_key_signature,omitempty"`
 	// An encoded ReshareDealing.
 	Dealing          []byte `protobuf:"bytes,3,opt,name=dealing,proto3" json:"dealing,omitempty"`
 	DealingSignature []byte `protobuf:"bytes,4,opt,name=dealing_signature,json=dealingSignature,proto3" json:"dealing_signature,omitempty"`
 	// A signature with the new share, which proves that the executor has stored it.
-	Confirmation  []byte `protobuf:"bytes,5,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	Confirmation []byte `protobuf:"bytes,5,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// The public key of the executor's NodeConfig.update_secret in the new generation.
+	UpdateKey []byte `protobuf:"bytes,6,opt,name=update_key,json=updateKey,proto3" json:"update_key,omitempty"`
+	// From a survivor, the random input of encryption_key, encrypted to ReshareRequest.recovery_key.
+	EncryptedSalt []byte `protobuf:"bytes,7,opt,name=encrypted_salt,json=encryptedSalt,proto3" json:"encrypted_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +273,20 @@ func (x *ReshareEntry) GetDealingSignature() []byte {
 func (x *ReshareEntry) GetConfirmation() []byte {
 	if x != nil {
 		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *ReshareEntry) GetUpdateKey() []byte {
+	if x != nil {
+		return x.UpdateKey
+	}
+	return nil
+}
+
+func (x *ReshareEntry) GetEncryptedSalt() []byte {
+	if x != nil {
+		return x.EncryptedSalt
 	}
 	return nil
 }
@@ -452,20 +480,24 @@ const file_cordon_v1_reshare_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x121\n" +
-	"\aentries\x18\x04 \x03(\v2\x17.cordon.v1.ReshareEntryR\aentries\"\xcb\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x17.cordon.v1.ReshareEntryR\aentries\"\xee\x01\n" +
 	"\x0eReshareRequest\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12*\n" +
 	"\x04keys\x18\x04 \x01(\v2\x16.cordon.v1.ClusterKeysR\x04keys\x12)\n" +
 	"\x10replacement_keys\x18\x05 \x03(\fR\x0freplacementKeys\x12\x16\n" +
-	"\x06serial\x18\x06 \x01(\rR\x06serial\"\xda\x01\n" +
+	"\x06serial\x18\x06 \x01(\rR\x06serial\x12!\n" +
+	"\frecovery_key\x18\a \x01(\fR\vrecoveryKey\"\xa0\x02\n" +
 	"\fReshareEntry\x12%\n" +
 	"\x0eencryption_key\x18\x01 \x01(\fR\rencryptionKey\x128\n" +
 	"\x18encryption_key_signature\x18\x02 \x01(\fR\x16encryptionKeySignature\x12\x18\n" +
 	"\adealing\x18\x03 \x01(\fR\adealing\x12+\n" +
 	"\x11dealing_signature\x18\x04 \x01(\fR\x10dealingSignature\x12\"\n" +
-	"\fconfirmation\x18\x05 \x01(\fR\fconfirmation\"\xb6\x01\n" +
+	"\fconfirmation\x18\x05 \x01(\fR\fconfirmation\x12\x1d\n" +
+	"\n" +
+	"update_key\x18\x06 \x01(\fR\tupdateKey\x12%\n" +
+	"\x0eencrypted_salt\x18\a \x01(\fR\rencryptedSalt\"\xb6\x01\n" +
 	"\x0eReshareDealing\x12 \n" +
 	"\vcommitments\x18\x01 \x03(\fR\vcommitments\x12&\n" +
 	"\x0eencapsulations\x18\x02 \x03(\fR\x0eencapsulations\x12 \n" +

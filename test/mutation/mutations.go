@@ -166,7 +166,7 @@ var mutations = []mutation{
 	disable("Reshare: degree of a dealing", "internal/crypto/threshold_reshare.go", "len(d.Commitments) != threshold"),
 	disable("Reshare: sub-share matches the commitments", "internal/crypto/threshold_reshare.go", "!bytes.Equal(publicKey, evaluateCommitments(commitments, getEvaluationPoint(recipientIndex)))"),
 	disable("Reshare: the authority's request", "internal/deploy/reshare/transcript.go", "!issuer.Authority.Verify(ledger.FrameMessage(requestDomain, encoded.Request), encoded.Signature)"),
-	disable("Reshare: signed encryption keys", "internal/deploy/reshare/transcript.go", "!t.isSignedBy(index, t.frameMessage(encryptionKeyDomain, index, entry.EncryptionKey), entry.EncryptionKeySignature)"),
+	disable("Reshare: signed encryption keys", "internal/deploy/reshare/transcript.go", "!t.isSignedBy(index, t.frameKeys(index), entry.EncryptionKeySignature)"),
 	disable("Reshare: signed dealings", "internal/deploy/reshare/transcript.go", "!t.isSignedBy(index, t.frameMessage(dealingDomain, index, entry.Dealing), entry.DealingSignature)"),
 	{"Reshare: the replaced share signs nothing", "internal/deploy/reshare/transcript.go", "err == nil && verifier.Verify(message, signature)", "err == nil && (verifier.Verify(message, signature) || len(signature) == 48)"},
 	disable("Reshare: every executor confirms", "internal/deploy/reshare/transcript.go", "!nextKey.VerifyShare(t.frameConfirmation(index), crypto.Share{Index: index, Signature: t.entries[index].Confirmation})"),

@@ -100,6 +100,9 @@ func (d *Directory) buildConfigs(member *provision.Member, plan *wiring.Plan, na
 				"to move it to another machine, pass its config.json as --reuse-keys, and for new keys run \"cordon company replace-node\"", machine.NodeName)
 		}
 		nodeConfig, err := member.BuildNodeConfig(d.env, machine.Node, plan.GetAddress)
+		if err == nil {
+			err = d.generateUpdateSecret(nodeConfig)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +132,7 @@ func (d *Directory) rebuildConfig(member *provision.Member, plan *wiring.Plan, p
 	if len(earlier.Reshare.GetReplacementSeed()) > 0 {
 		return nil, fmt.Errorf("%s is of an executor whose replacement is not finished", path)
 	}
-	nodeConfig.Revision, nodeConfig.Reshare = earlier.Revision, earlier.Reshare
+	nodeConfig.Revision, nodeConfig.Reshare, nodeConfig.UpdateSecret = earlier.Revision, earlier.Reshare, earlier.UpdateSecret
 	return []*wire.NodeConfig{nodeConfig}, reshare.SwitchShare(nodeConfig)
 }
 

@@ -60,6 +60,10 @@ type state struct {
 	Revision uint64 `json:"revision"`
 	// ReshareRequest is the encoded wire.ReshareRequest of the resharing in progress, if any.
 	ReshareRequest []byte `json:"reshare_request,omitempty"`
+	// ReshareSecret is the secret of that request's recovery key.
+	ReshareSecret []byte `json:"reshare_secret,omitempty"`
+	// ExecutorKeys is by node ID. It lacks executors from v0.1.0 or SaveConsortium until their cluster's next resharing.
+	ExecutorKeys map[uint32]executorKeys `json:"executor_keys,omitempty"`
 	// ReshareSerial is that of the last request, and the certificate generation of that request's replacements.
 	ReshareSerial uint32 `json:"reshare_serial,omitempty"`
 	// Inventory is the last one that nodes were configured from, and ReshareInventory that of ReshareRequest. Either may be nil.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -22,7 +23,7 @@ const issuedKeysExtension = ".bin"
 var issuedKeysPattern = regexp.MustCompile(`^keys-\d+-\d+-\d+$`)
 
 // getIssuedKeysPath returns the directory with the keys that updates have given executor in one share generation. They
-// are encrypted to its release share. A resharing passes them on to the next generation.
+// are encrypted by encryptIssuedKeys. A resharing passes them on to the next generation.
 func (d *Directory) getIssuedKeysPath(executor ledger.NodeID, generation uint32) string {
 	return filepath.Join(d.path, fmt.Sprintf("keys-%d-%d-%d", executor.Cluster().Shard, generation, executor.Index()))
 }
@@ -37,13 +38,23 @@ func (d *Directory) saveIssuedKeys(changes *wire.NodeConfig) error {
 	}
 	executor := ledger.NodeID(changes.Node)
 	keys := d.company.Manifest.Clusters[executor.Cluster().Shard]
-	ciphertext, err := crypto.EncryptToShare(d.env.Random, keys.ShareKeys[executor.Index()], wire.Encode(&wire.IssuedKeys{Secrets: secrets}))
+	ciphertext, err := d.encryptIssuedKeys(executor, wire.Encode(&wire.IssuedKeys{Secrets: secrets}))
 	parent := d.getIssuedKeysPath(executor, keys.ShareGeneration)
 	if err := errors.Join(err, os.MkdirAll(parent, 0o700)); err != nil {
 		return err
 	}
 	path := filepath.Join(parent, fmt.Sprint(changes.Revision, issuedKeysExtension))
 	return errors.Join(durable.ReplaceFile(path, ciphertext, 0o600), durable.SyncTree(parent))
+}
+
+// encryptIssuedKeys uses the release share only if the state has no update key of executor, because a copy of the
+// directory from before the bundling has the release shares of generation 0.
+func (d *Directory) encryptIssuedKeys(executor ledger.NodeID, plaintext []byte) ([]byte, error) {
+	if updateKey := d.getExecutorKeys(executor).UpdateKey; len(updateKey) > 0 {
+		return seal.EncryptMessage(d.env.Random, updateKey, []byte(keyring.IssuedKeysContext), plaintext)
+	}
+	shareKeys := d.company.Manifest.Clusters[executor.Cluster().Shard].ShareKeys
+	return crypto.EncryptToShare(d.env.Random, shareKeys[executor.Index()], plaintext)
 }
 
 // loadIssuedKeys returns the value of NodeUpdate.IssuedKeys for executor.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/config"
-	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/keyring"
@@ -80,7 +80,9 @@ func TestLaterUpdateHasKeysOfLostOne(t *testing.T) {
 		ciphertexts := require.Value(config.LoadNodeUpdate(filepath.Join(c.root, "later", firstExecutor))).IssuedKeys
 		c.requireNoError(c.applyUpdate("later", firstExecutor))
 		c.requireKeysOf("lost")
-		if _, err := crypto.DecryptWithShare(c.readConfig("a-s0-executor1").ReleaseShare, ciphertexts[0]); err == nil {
+		c.requireNoError(c.applyUpdate("later", "a-s0-executor1"))
+		otherSecret := c.readConfig("a-s0-executor1").UpdateSecret
+		if _, err := seal.DecryptMessage(otherSecret, []byte(keyring.IssuedKeysContext), ciphertexts[0]); err == nil {
 			t.Error("another executor decrypts the issued keys")
 		}
 	}

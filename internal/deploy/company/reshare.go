@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/deploy/wiring"
@@ -47,7 +48,11 @@ func (d *Directory) ReplaceExecutors(options BundleOptions) error {
 	if err := d.issueReshareCertificates(configs); err != nil {
 		return err
 	}
-	transcript, err := reshare.Start(d.env.Random, member.Directory, authority, d.state.Revision, d.state.ReshareSerial, configs)
+	var recoveryKey []byte
+	if d.state.ReshareSecret, recoveryKey, err = seal.GenerateMessageKey(d.env.Random); err != nil {
+		return err
+	}
+	transcript, err := reshare.Start(d.env.Random, member.Directory, authority, d.state.Revision, d.state.ReshareSerial, recoveryKey, configs)
 	if err != nil {
 		return err
 	}
@@ -125,6 +130,9 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 	if err != nil {
 		return err
 	}
+	if err := d.adoptExecutorKeys(transcript); err != nil {
+		return err
+	}
 	var replaced []ledger.NodeID
 	for index, key := range transcript.Request.ReplacementKeys {
 		if node := transcript.Cluster.Executor(index); len(key) > 0 {
@@ -139,7 +147,7 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 	})
 	d.state.Revision++
 	d.state.Inventory = cmp.Or(d.state.ReshareInventory, d.state.Inventory)
-	d.state.ReshareRequest, d.state.ReshareInventory = nil, nil
+	d.state.ReshareRequest, d.state.ReshareInventory, d.state.ReshareSecret = nil, nil, nil
 	return d.commitOutput(outputDirectory, func(stagingDirectory string) error {
 		// The executors' updates lack the new share keys, so that no survivor switches before the filters have those.
 		if err := d.writeReshareUpdates(stagingDirectory, member, plan, transcript, executors); err != nil {
@@ -166,6 +174,7 @@ func (d *Directory) writeReshareUpdates(
 		update.Config.Tls = nil
 		if node.Role() == ledger.RoleExecutor && node.Cluster() == transcript.Cluster {
 			update.ReshareTranscript = wire.Encode(transcript.Encoded)
+			update.RecoverySalt = d.state.ExecutorKeys[uint32(node)].RecoverySalt
 		}
 		if err := config.SaveNodeUpdate(filepath.Join(parentDirectory, node.FormatName(d.getName())), update); err != nil {
 			return err

@@ -131,6 +131,7 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 	}
 	update := &wire.NodeUpdate{Config: nodeConfig}
 	if err == nil && node.Role() == ledger.RoleExecutor {
+		update.RecoverySalt = d.getExecutorKeys(node).RecoverySalt
 		if update.ReshareTranscript, err = d.encodeLastTranscript(node.Cluster().Shard); err == nil {
 			update.IssuedKeys, err = d.loadIssuedKeys(node)
 		}

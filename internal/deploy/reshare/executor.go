@@ -89,21 +89,47 @@ func isShareOf(share []byte, keys *wire.ClusterKeys, index int) bool {
 	return err == nil && index < len(keys.GetShareKeys()) && bytes.Equal(shareKey, keys.ShareKeys[index])
 }
 
-// publishEncryptionKey generates one key per request, and discards the state of an abandoned request. A survivor derives
-// its key from its share and its TLS key, which every update replaces, so that RecoverShare needs only its last backup.
+// generateState replaces the state of an abandoned request, if any. A survivor encrypts its salt to the company.
+func (p *participant) generateState() error {
+	salt, err := seal.GenerateCollectionSecret(p.random)
+	if err == nil {
+		err = p.deriveState(salt)
+	}
+	if err != nil || p.isReplaced(p.index) || len(p.Request.RecoveryKey) == 0 {
+		return err
+	}
+	context := p.frameMessage(saltDomain, p.index, nil)
+	p.config.Reshare.EncryptedSalt, err = seal.EncryptMessage(p.random, p.Request.RecoveryKey, context, salt)
+	return err
+}
+
+// deriveState derives the decryption secret from salt, the old share and the TLS key, which every update replaces.
+// Neither the company directory nor a survivor's last backup yields it, but RecoverShare has both.
+func (p *participant) deriveState(salt []byte) error {
+	input := slices.Concat(salt, p.config.ReleaseShare, p.config.Tls.GetPrivateKey())
+	secret, err := seal.GenerateCollectionSecret(p.deriveRandom(encryptionKeyDomain, input))
+	p.config.Reshare = &wire.ReshareState{
+		RequestDigest: p.requestDigest[:], RequestSerial: p.Request.Serial,
+		ReplacementSeed: p.config.Reshare.GetReplacementSeed(), DecryptionSecret: secret,
+	}
+	return err
+}
+
+// DeriveUpdateSecret returns the executor's NodeConfig.UpdateSecret after the resharing of state, or nil without one.
+func DeriveUpdateSecret(state *wire.ReshareState) []byte {
+	key, err := seal.NewCollectionKey(state.GetDecryptionSecret())
+	if err != nil {
+		return nil
+	}
+	secret := key.ComputeMAC(updateSecretDomain, nil)
+	return secret[:]
+}
+
+// publishEncryptionKey generates one key per request, and signs it together with the next update key.
 func (p *participant) publishEncryptionKey() (*seal.CollectionKey, error) {
-	if state := p.config.Reshare; !p.isRequestOf(state) {
-		random := p.random
-		if !p.isReplaced(p.index) {
-			random = p.deriveRandom(encryptionKeyDomain, slices.Concat(p.config.ReleaseShare, p.config.Tls.GetPrivateKey()))
-		}
-		secret, err := seal.GenerateCollectionSecret(random)
-		if err != nil {
+	if !p.isRequestOf(p.config.Reshare) {
+		if err := p.generateState(); err != nil {
 			return nil, err
-		}
-		p.config.Reshare = &wire.ReshareState{
-			RequestDigest: p.requestDigest[:], RequestSerial: p.Request.Serial,
-			ReplacementSeed: state.GetReplacementSeed(), DecryptionSecret: secret,
 		}
 	}
 	key, err := seal.NewCollectionKey(p.config.Reshare.DecryptionSecret)
@@ -114,8 +140,13 @@ func (p *participant) publishEncryptionKey() (*seal.CollectionKey, error) {
 	if len(entry.EncryptionKey) > 0 && !bytes.Equal(entry.EncryptionKey, key.GetPublicKey()) {
 		return nil, errors.New("the transcript has an encryption key that this executor signed but does not hold; start a new replacement")
 	}
-	entry.EncryptionKey = key.GetPublicKey()
-	entry.EncryptionKeySignature = p.signer.Sign(p.frameMessage(encryptionKeyDomain, p.index, entry.EncryptionKey))
+	updateKey, err := seal.NewCollectionKey(DeriveUpdateSecret(p.config.Reshare))
+	if err != nil {
+		return nil, err
+	}
+	entry.EncryptionKey, entry.UpdateKey = key.GetPublicKey(), updateKey.GetPublicKey()
+	entry.EncryptedSalt = p.config.Reshare.EncryptedSalt
+	entry.EncryptionKeySignature = p.signer.Sign(p.frameKeys(p.index))
 	return key, nil
 }
 
@@ -213,16 +244,18 @@ func (p *participant) openPayload(key *seal.CollectionKey, dealing crypto.Dealin
 
 // RecoverShare gives a survivor the new shares of t, a transcript that the company has finished, if nodeConfig was
 // restored from a backup that predates its confirmation. Any other configuration stays unchanged.
-func (t *Transcript) RecoverShare(nodeConfig *wire.NodeConfig) error {
+// salt is the result of DecryptRecoverySalt.
+func (t *Transcript) RecoverShare(nodeConfig *wire.NodeConfig, salt []byte) error {
 	p := &participant{Transcript: t, config: nodeConfig, index: ledger.NodeID(nodeConfig.Node).Index()}
 	if t.NextKeys == nil || !isShareOf(nodeConfig.ReleaseShare, t.Request.Keys, p.index) || t.isReplaced(p.index) ||
 		isShareOf(nodeConfig.Reshare.GetNextShare(), t.NextKeys, p.index) {
 		return nil
 	}
 	nodeConfig.Reshare = nil
-	if err := p.loadSigner(); err != nil {
+	if err := errors.Join(p.loadSigner(), p.deriveState(salt)); err != nil {
 		return err
 	}
+	nodeConfig.Reshare.EncryptedSalt = t.entries[p.index].EncryptedSalt
 	key, err := p.publishEncryptionKey()
 	if err != nil {
 		return fmt.Errorf("this executor has no share of generation %d; restore its configuration of revision %d, or replace it",
@@ -240,6 +273,7 @@ func SwitchShare(nodeConfig *wire.NodeConfig) error {
 	case node.Role() != ledger.RoleExecutor:
 	case isShareOf(nextShare, keys, node.Index()):
 		switchCollectionKeys(nodeConfig)
+		nodeConfig.UpdateSecret = DeriveUpdateSecret(nodeConfig.Reshare)
 		nodeConfig.ReleaseShare, nodeConfig.Reshare = nextShare, nil
 	case !isShareOf(nodeConfig.ReleaseShare, keys, node.Index()):
 		return fmt.Errorf("this executor has no share of generation %d: it was replaced, or its configuration is an old copy", keys.GetShareGeneration())

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
@@ -43,7 +44,9 @@ func startCeremony(t *testing.T, executorFaults int, replacedIndexes ...int) *ce
 			}
 		}
 	}
-	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, 1, replacements))
+	_, recoveryKey, err := seal.GenerateMessageKey(rand.Reader)
+	require.NoError(t, err)
+	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, 1, recoveryKey, replacements))
 	return c
 }
 
@@ -126,7 +129,7 @@ func TestAbandonedTranscriptErasesNoConfirmedShare(t *testing.T) {
 	c := startCeremony(t, 1, 2)
 	c.advance(2)
 	abandoned := c.encoded
-	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, 2, c.configs[2:]))
+	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, 2, c.verify().Request.RecoveryKey, c.configs[2:]))
 	c.advance(2, 0, 1, 0, 1, 2)
 	nextKeys := c.verify().NextKeys
 	c.encoded = abandoned
@@ -230,7 +233,7 @@ func TestAlteredTranscriptIsRefused(t *testing.T) {
 func TestStartRequiresEnoughSurvivorsOfOneCluster(t *testing.T) {
 	c := startCeremony(t, 1, 2)
 	for _, replacements := range [][]*wire.NodeConfig{nil, c.configs[:2], {{Node: uint32(testCluster.Orderer(0))}}} {
-		if _, err := Start(rand.Reader, c.directory, nil, 0, 1, replacements); err == nil {
+		if _, err := Start(rand.Reader, c.directory, nil, 0, 1, nil, replacements); err == nil {
 			t.Errorf("%d invalid replacements are accepted", len(replacements))
 		}
 	}

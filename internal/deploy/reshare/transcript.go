@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -20,13 +21,16 @@ const (
 	dealingDomain       = "reshare-dealing"
 	confirmationDomain  = "reshare-confirmation"
 	payloadDomain       = "reshare-payload"
+	saltDomain          = "reshare-recovery-salt"
+	updateSecretDomain  = "reshare-update-secret"
 )
 
 // Start returns a transcript that replaces the executors of the configurations in replacements, which
 // must be at most g of one cluster. It removes their secrets, and gives each revision and its replacement key.
-// serial must exceed that of the company's earlier requests.
+// serial must exceed that of the company's earlier requests. DecryptRecoverySalt needs the secret of recoveryKey.
 func Start(
-	random io.Reader, directory *ledger.Directory, authority crypto.Signer, revision uint64, serial uint32, replacements []*wire.NodeConfig,
+	random io.Reader, directory *ledger.Directory, authority crypto.Signer, revision uint64, serial uint32,
+	recoveryKey []byte, replacements []*wire.NodeConfig,
 ) (*wire.ReshareTranscript, error) {
 	if len(replacements) < 1 || len(replacements) > directory.ExecutorFaults {
 		return nil, fmt.Errorf("%d executors to replace, but a resharing needs %d survivors of %d", len(replacements), directory.ExecutorFaults+1, directory.ExecutorCount())
@@ -34,7 +38,7 @@ func Start(
 	first := replacements[0]
 	cluster := ledger.NodeID(first.Node).Cluster()
 	request := &wire.ReshareRequest{
-		Company: uint32(cluster.Company), Shard: uint32(cluster.Shard), Revision: revision, Serial: serial,
+		Company: uint32(cluster.Company), Shard: uint32(cluster.Shard), Revision: revision, Serial: serial, RecoveryKey: recoveryKey,
 		Keys: ledger.FindEncodedClusterKeys(first.Directory, cluster), ReplacementKeys: make([][]byte, directory.ExecutorCount()),
 	}
 	for _, replacement := range replacements {
@@ -90,7 +94,7 @@ func Verify(directory *ledger.Directory, company ledger.CompanyID, encoded *wire
 		return nil, err
 	}
 	for index, entry := range t.entries {
-		if len(entry.EncryptionKey) > 0 && !t.isSignedBy(index, t.frameMessage(encryptionKeyDomain, index, entry.EncryptionKey), entry.EncryptionKeySignature) {
+		if len(entry.EncryptionKey) > 0 && !t.isSignedBy(index, t.frameKeys(index), entry.EncryptionKeySignature) {
 			return nil, fmt.Errorf("the encryption key of %s has an invalid signature", t.formatName(index))
 		}
 	}
@@ -108,6 +112,28 @@ func (t *Transcript) formatName(index int) string {
 // frameMessage binds content to this request and to one executor.
 func (t *Transcript) frameMessage(domain string, index int, content []byte) []byte {
 	return ledger.FrameMessage(domain, slices.Concat(t.requestDigest[:], binary.BigEndian.AppendUint32(nil, uint32(index)), content))
+}
+
+// frameKeys returns the message of an entry's EncryptionKeySignature. A request of v0.1.0 has no recovery key.
+func (t *Transcript) frameKeys(index int) []byte {
+	entry := t.entries[index]
+	if len(t.Request.RecoveryKey) == 0 {
+		return t.frameMessage(encryptionKeyDomain, index, entry.EncryptionKey)
+	}
+	keys := &wire.ReshareEntry{EncryptionKey: entry.EncryptionKey, UpdateKey: entry.UpdateKey, EncryptedSalt: entry.EncryptedSalt}
+	return t.frameMessage(encryptionKeyDomain, index, wire.Encode(keys))
+}
+
+// DecryptRecoverySalt returns the salt that RecoverShare needs for the executor with index, or nil for a replacement.
+func (t *Transcript) DecryptRecoverySalt(recoverySecret []byte, index int) ([]byte, error) {
+	if t.isReplaced(index) {
+		return nil, nil
+	}
+	salt, err := seal.DecryptMessage(recoverySecret, t.frameMessage(saltDomain, index, nil), t.entries[index].EncryptedSalt)
+	if err != nil {
+		return nil, fmt.Errorf("decrypt the recovery salt of %s: %w", t.formatName(index), err)
+	}
+	return salt, nil
 }
 
 // isSignedBy never accepts the old share of an executor that is replaced.

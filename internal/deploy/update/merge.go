@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
@@ -35,10 +36,10 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate) (*wire.NodeC
 		return nil, newRevisionError(changes, current)
 	}
 	merged := proto.CloneOf(current)
-	if err := recoverShare(merged, directory, update.ReshareTranscript); err != nil {
+	if err := recoverShare(merged, directory, update); err != nil {
 		return nil, err
 	}
-	changes = addIssuedKeys(changes, update.IssuedKeys, merged.ReleaseShare, merged.Reshare.GetNextShare())
+	changes = addIssuedKeys(changes, update.IssuedKeys, merged)
 	if err := checkConsistency(current, changes, directory); err != nil {
 		return nil, err
 	}
@@ -62,26 +63,39 @@ func isMerged(current, changes *wire.NodeConfig) bool {
 		proto.Equal(changes.GetDirectory(), current.Directory) && (changes.GetTls() == nil || proto.Equal(changes.Tls, current.Tls))
 }
 
-// addIssuedKeys returns changes with the keys of earlier updates that one of shares decrypts. A ciphertext
-// that none decrypts matters only if the node lacks its keys, which mergeSecrets and checkSecrets report.
-func addIssuedKeys(changes *wire.NodeConfig, ciphertexts [][]byte, shares ...[]byte) *wire.NodeConfig {
+// addIssuedKeys returns changes with the keys of earlier updates that nodeConfig decrypts. Any other
+// ciphertext matters only if the node lacks its keys, which mergeSecrets and checkSecrets report.
+func addIssuedKeys(changes *wire.NodeConfig, ciphertexts [][]byte, nodeConfig *wire.NodeConfig) *wire.NodeConfig {
 	changes = proto.CloneOf(changes)
 	for _, ciphertext := range ciphertexts {
-		for _, share := range shares {
-			var issued wire.IssuedKeys
-			if plaintext, err := crypto.DecryptWithShare(share, ciphertext); err != nil || issued.UnmarshalVT(plaintext) != nil {
-				continue
-			}
-			for _, secret := range issued.Secrets {
-				if named := keyring.FindSecret(changes.CollectionSecrets, secret.Collection, secret.KeyEpoch); named == nil {
-					changes.CollectionSecrets = append(changes.CollectionSecrets, secret)
-				} else if !keyring.HasKey(named) {
-					named.Secret, named.Share = secret.Secret, secret.Share
-				}
+		var issued wire.IssuedKeys
+		if issued.UnmarshalVT(decryptIssuedKeys(nodeConfig, ciphertext)) != nil {
+			continue
+		}
+		for _, secret := range issued.Secrets {
+			if named := keyring.FindSecret(changes.CollectionSecrets, secret.Collection, secret.KeyEpoch); named == nil {
+				changes.CollectionSecrets = append(changes.CollectionSecrets, secret)
+			} else if !keyring.HasKey(named) {
+				named.Secret, named.Share = secret.Secret, secret.Share
 			}
 		}
 	}
 	return changes
+}
+
+// decryptIssuedKeys tries the secrets of the current and the next share generation. It returns nil if none fits.
+func decryptIssuedKeys(nodeConfig *wire.NodeConfig, ciphertext []byte) []byte {
+	for _, secret := range [][]byte{nodeConfig.UpdateSecret, reshare.DeriveUpdateSecret(nodeConfig.Reshare)} {
+		if plaintext, err := seal.DecryptMessage(secret, []byte(keyring.IssuedKeysContext), ciphertext); err == nil {
+			return plaintext
+		}
+	}
+	for _, share := range [][]byte{nodeConfig.ReleaseShare, nodeConfig.Reshare.GetNextShare()} {
+		if plaintext, err := crypto.DecryptWithShare(share, ciphertext); err == nil {
+			return plaintext
+		}
+	}
+	return nil
 }
 
 func findAuthorityKey(nodeConfig *wire.NodeConfig) []byte {

@@ -52,7 +52,8 @@ func AdvanceReshare(ctx context.Context, configPath, transcriptPath string) (awa
 }
 
 // recoverShare applies NodeUpdate.ReshareTranscript, which may be empty, to nodeConfig.
-func recoverShare(nodeConfig *wire.NodeConfig, directory *ledger.Directory, content []byte) error {
+func recoverShare(nodeConfig *wire.NodeConfig, directory *ledger.Directory, update *wire.NodeUpdate) error {
+	content := update.ReshareTranscript
 	if len(content) == 0 {
 		return nil
 	}
@@ -64,7 +65,7 @@ func recoverShare(nodeConfig *wire.NodeConfig, directory *ledger.Directory, cont
 	if err != nil {
 		return fmt.Errorf("verify its resharing transcript: %w", err)
 	}
-	return transcript.RecoverShare(nodeConfig)
+	return transcript.RecoverShare(nodeConfig, update.RecoverySalt)
 }
 
 func reloadIfRunning(ctx context.Context, configPath string) error {

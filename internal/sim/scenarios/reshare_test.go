@@ -39,7 +39,7 @@ func (s *scenario) reshareKey(replacedIndex int) *resharing {
 	}
 	authority, err := member.Directory.Suite.NewSigner(member.AuthoritySeed)
 	s.requireNoError(err)
-	encoded, err := reshare.Start(random, member.Directory, authority, 0, 1, r.confirmedConfigs[replacedIndex:replacedIndex+1])
+	encoded, err := reshare.Start(random, member.Directory, authority, 0, 1, nil, r.confirmedConfigs[replacedIndex:replacedIndex+1])
 	s.requireNoError(err)
 	transcript, err := reshare.Verify(member.Directory, firstCluster.Company, encoded)
 	s.requireNoError(err)

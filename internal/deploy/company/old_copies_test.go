@@ -1,0 +1,87 @@
+package company
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/update"
+	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/require"
+)
+
+func TestRetiredConfigAndTranscriptYieldNoShare(t *testing.T) {
+	c := startBundledCeremony(t)
+	retired := c.readConfig(firstExecutor)
+	c.replaceMachine("a-s0-executor1", &wiring.Inventory{})
+	c.requireNoError(config.RewriteNodeConfig(c.getConfigPath(firstExecutor), retired))
+	transcriptPath := filepath.Join(c.root, "replacement-bundle", TranscriptName)
+	_, err := update.AdvanceReshare(c.Context(), c.getConfigPath(firstExecutor), transcriptPath)
+	c.requireError(err, "signed but does not hold")
+}
+
+// startCopiedCeremony bundles company a, and writes to "copies" the bundles of an earlier copy of its directory.
+func startCopiedCeremony(t *testing.T) ceremony {
+	require.SkipIfShort(t)
+	c := startCeremony(t)
+	c.runSteps("abc", c.propose, c.sign, c.accept)
+	c.replaceTree(filepath.Join(c.root, "e"), filepath.Join(c.root, "a"))
+	c.runSteps("a", c.writeAllBundles)
+	c.runSteps("e", func(d *Directory) error {
+		_, err := d.WriteBundles(BundleOptions{Inventory: &wiring.Inventory{}, OutputDirectory: filepath.Join(c.root, "copies")})
+		return err
+	})
+	return c
+}
+
+// applyRotationToCopy rotates a key, and applies the update after the rotation's to a bundle in "copies".
+func (c ceremony) applyRotationToCopy() error {
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.requireNoError(errors.Join(c.writeUpdates("rotation"), c.writeUpdates("routine")))
+	c.replaceTree(filepath.Join(c.root, "copied"), filepath.Join(c.root, "routine"))
+	c.requireNoError(c.applyUpdate("routine", firstExecutor))
+	c.requireKeysOf("rotation")
+	configPath := filepath.Join(c.root, "copies", firstExecutor, "config.json")
+	_, err := update.Apply(c.Context(), configPath, filepath.Join(c.root, "copied", firstExecutor))
+	return err
+}
+
+func TestDirectoryCopyDecryptsNoRotatedKey(t *testing.T) {
+	c := startCopiedCeremony(t)
+	c.requireError(c.applyRotationToCopy(), `key epoch 1 of collection "a" is in an earlier update`)
+}
+
+func TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys(t *testing.T) {
+	c := startCopiedCeremony(t)
+	c.runSteps("a", removeExecutorKeys)
+	var violation error
+	if c.applyRotationToCopy() == nil {
+		violation = errors.New("a copy of the directory from before the bundling decrypts a share of key epoch 1")
+	}
+	require.ExpectFailure(t, violation)
+}
+
+// removeExecutorKeys leaves the state as if v0.1.0 had written the bundles.
+func removeExecutorKeys(d *Directory) error {
+	d.state.ExecutorKeys = nil
+	return d.saveState()
+}
+
+func TestReshareGivesEveryExecutorAnUpdateKey(t *testing.T) {
+	c := startBundledCeremony(t)
+	c.runSteps("a", removeExecutorKeys)
+	c.replaceMachine("a-s0-executor1", &wiring.Inventory{})
+	for _, output := range []string{"before-switch", "after-switch"} {
+		c.requireNoError(c.rotateKeys("a", "a"))
+		c.requireNoError(errors.Join(c.writeUpdates("lost-"+output), c.writeUpdates(output)))
+		for _, node := range []string{firstExecutor, "a-s0-executor1"} {
+			ciphertexts := require.Value(config.LoadNodeUpdate(filepath.Join(c.root, output, node))).IssuedKeys
+			c.requireNoError(c.applyUpdate(output, node))
+			if _, err := crypto.DecryptWithShare(c.readConfig(node).ReleaseShare, ciphertexts[0]); err == nil {
+				t.Errorf("the release share of %s decrypts its issued keys", node)
+			}
+		}
+	}
+}

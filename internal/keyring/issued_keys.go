@@ -1,0 +1,4 @@
+package keyring
+
+// IssuedKeysContext is the HPKE context of the elements of NodeUpdate.IssuedKeys.
+const IssuedKeysContext = "issued-keys"
