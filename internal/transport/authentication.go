@@ -87,7 +87,7 @@ func (a *authenticator) verifyCertificate(certificate *x509.Certificate) (ledger
 	}
 	generation, minimum := getCertificateGeneration(certificate), ledger.FindCertificateGeneration(company.CertificateGenerations, id)
 	if a.partners != nil && company.ID != a.self.Cluster().Company && a.directory.IsNode(id) && a.directory.IsPathAllowed(a.self, id) {
-		minimum = max(minimum, a.partners.observeGeneration(id, generation))
+		minimum = max(minimum, a.partners.observeGeneration(company.TLSAuthority, id, generation))
 	}
 	if generation < minimum {
 		return 0, fmt.Errorf("certificate of %s is retired, because the node was replaced", id.FormatName(company.Name))

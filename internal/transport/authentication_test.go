@@ -143,6 +143,21 @@ func TestPartnerRefusesRetiredCertificateAfterRestart(t *testing.T) {
 	connectRaw(consortium, target, successor)
 }
 
+func TestPartnerIgnoresGenerationsOfEarlierConsortium(t *testing.T) {
+	dataDirectory := filepath.Join(t.TempDir(), "data")
+	peer, partner := maker.Orderer(1), supplier.Orderer(0)
+	for _, generation := range []uint32{1, 0} {
+		consortium := transporttest.NewConsortium(t)
+		identity, err := consortium.GetMember(maker.Company).TLSAuthority.IssueNode(rand.Reader, peer, generation, time.Now())
+		requireNoError(t, err)
+		partnerConfig := consortium.BuildNodeConfig(t, partner)
+		partnerConfig.DataDirectory = dataDirectory
+		target := startConfiguredNode(t, partnerConfig, consortium.GetDirectory(partner))
+		connectRaw(consortium, target, identity)
+		target.stop()
+	}
+}
+
 func TestInvalidFrameEndsTheConnection(t *testing.T) {
 	consortium := transporttest.NewConsortium(t)
 	target, identity := startNode(t, consortium, maker.Orderer(0)), consortium.BuildClientProfile(t, maker.Company).Tls

@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -20,8 +21,9 @@ type partnerGenerations struct {
 	path   string
 	logger *slog.Logger
 
-	mutex  sync.Mutex
-	byNode map[ledger.NodeID]uint32
+	mutex sync.Mutex
+	// byNode has the hash of the CA in its keys, because the file may be that of an earlier consortium on this machine.
+	byNode map[string]uint32
 }
 
 // loadPartnerGenerations reads the file beside dataDirectory, which outlasts a replacement of the store.
@@ -30,8 +32,8 @@ func loadPartnerGenerations(dataDirectory string, logger *slog.Logger) *partnerG
 	if dataDirectory == "" {
 		return nil
 	}
-	g := &partnerGenerations{path: filepath.Clean(dataDirectory) + ".certificates", logger: logger, byNode: map[ledger.NodeID]uint32{}}
-	var stored map[ledger.NodeID]uint32
+	g := &partnerGenerations{path: filepath.Clean(dataDirectory) + ".certificates", logger: logger, byNode: map[string]uint32{}}
+	var stored map[string]uint32
 	content, err := os.ReadFile(g.path)
 	if err == nil {
 		err = decodeGenerations(content, &stored)
@@ -49,7 +51,7 @@ func computeGenerationsChecksum(content []byte) ledger.Hash {
 }
 
 // decodeGenerations checks the checksum that precedes the JSON object, since a number that is too high would shut out a peer.
-func decodeGenerations(content []byte, generations *map[ledger.NodeID]uint32) error {
+func decodeGenerations(content []byte, generations *map[string]uint32) error {
 	const checksumSize = len(ledger.Hash{})
 	if len(content) < checksumSize || ledger.Hash(content) != computeGenerationsChecksum(content[checksumSize:]) {
 		return errors.New("checksum mismatch")
@@ -57,12 +59,14 @@ func decodeGenerations(content []byte, generations *map[ledger.NodeID]uint32) er
 	return json.Unmarshal(content[checksumSize:], generations)
 }
 
-// observeGeneration records that the CA of node has issued a certificate of generation, and returns the highest one.
-func (g *partnerGenerations) observeGeneration(node ledger.NodeID, generation uint32) uint32 {
+// observeGeneration records that authority, the CA of node, has issued a certificate of generation, and returns the highest one.
+func (g *partnerGenerations) observeGeneration(authority []byte, node ledger.NodeID, generation uint32) uint32 {
+	authorityHash := ledger.ComputeHash("tls-authority", authority)
+	key := fmt.Sprintf("%x/%d", authorityHash[:], uint32(node))
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if generation > g.byNode[node] {
-		g.byNode[node] = generation
+	if generation > g.byNode[key] {
+		g.byNode[key] = generation
 		content, _ := json.Marshal(g.byNode) // A map of integers is encodable.
 		checksum := computeGenerationsChecksum(content)
 		err := durable.ReplaceFile(g.path, append(checksum[:], content...), 0o600)
@@ -70,5 +74,5 @@ func (g *partnerGenerations) observeGeneration(node ledger.NodeID, generation ui
 			g.logger.Error("storing the certificate generations of partners failed", "cause", err)
 		}
 	}
-	return g.byNode[node]
+	return g.byNode[key]
 }
