@@ -46,7 +46,7 @@ func (d *Directory) ImportRecords(ctx context.Context, collection string, source
 			return errors.New("the files have no records; a collection that starts empty needs no import")
 		}
 		if isSigned {
-			if !slices.Equal(roots, state.Offer.GenesisRoots) {
+			if !state.acceptsGenesisRoots(roots) {
 				return fmt.Errorf("collection %q is already signed with the digest %s, but these records have %s; import them into a new collection",
 					collection, formatDigest(state.Offer.GenesisRoots), formatDigest(roots))
 			}
@@ -60,6 +60,12 @@ func (d *Directory) ImportRecords(ctx context.Context, collection string, source
 		return 0, "", err
 	}
 	return recordCount, formatDigest(roots), d.removeUnusedImports(roots)
+}
+
+// acceptsGenesisRoots reports whether roots may be the collection's. RecoverState cannot restore those of a collection
+// that was signed after the backup. Only the executors then verify its records, since that takes the collection's key.
+func (c *collectionState) acceptsGenesisRoots(roots []ledger.Hash) bool {
+	return c.IsAccepted && len(c.Offer.GenesisRoots) == 0 || slices.Equal(roots, c.Offer.GenesisRoots)
 }
 
 // listUnusedImports returns the directories of imported records whose collection the consortium file no longer has.
@@ -143,7 +149,7 @@ func (d *Directory) verifyRecords(collection string) error {
 // checkGenesisRoots reads only the manifests. It also detects an import that is missing altogether.
 func (d *Directory) checkGenesisRoots(collection string) error {
 	roots, err := d.listGenesisRoots(collection)
-	if err == nil && !slices.Equal(roots, d.state.Collections[collection].Offer.GenesisRoots) {
+	if err == nil && !d.state.Collections[collection].acceptsGenesisRoots(roots) {
 		err = records.ErrInvalidArtifact
 	}
 	return d.explainRecordsError(collection, err)
@@ -152,7 +158,8 @@ func (d *Directory) checkGenesisRoots(collection string) error {
 // verifyArtifact checks that path holds exactly the offered records of one shard.
 func (d *Directory) verifyArtifact(collection string, shard int, path string) error {
 	artifact, err := records.OpenGenesisArtifact(path)
-	if err == nil && (artifact.Root != d.state.Collections[collection].Offer.GenesisRoots[shard] ||
+	roots := d.state.Collections[collection].Offer.GenesisRoots
+	if err == nil && (len(roots) > 0 && artifact.Root != roots[shard] ||
 		artifact.Collection != uint64(d.company.Parameters.ComputeCollectionID(collection))) {
 		err = records.ErrInvalidArtifact
 	}

@@ -47,6 +47,10 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	if err := errors.Join(d.generateMessageKey(), d.signManifest(), d.removeAllIssuedKeys()); err != nil {
 		return 0, err
 	}
+	// The backup's imported records were issued, or were replaced before the collection was signed.
+	if err := d.removeIssuedRecords(); err != nil {
+		return 0, err
+	}
 	return source.Revision, d.saveState()
 }
 
@@ -97,6 +101,7 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 			return fmt.Errorf("this directory has accepted collection %q, which the orderers lack; restore it again", name)
 		}
 	}
+	earlier := d.state.Collections
 	d.state.Spec.Collections, d.state.Collections = nil, map[string]*collectionState{}
 	for _, signed := range encoded.Collections {
 		var descriptor wire.Descriptor
@@ -116,7 +121,11 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 			return err
 		}
 		d.state.Spec.Collections = append(d.state.Spec.Collections, collection)
-		d.state.Collections[descriptor.Name] = &collectionState{Agreement: agreement, IsAccepted: true}
+		adopted := &collectionState{Agreement: agreement, IsAccepted: true}
+		if c := earlier[descriptor.Name]; c.isSigned() && bytes.Equal(c.Agreement.Descriptor.EncodedDescriptor, signed.EncodedDescriptor) {
+			adopted.Offer.GenesisRoots = c.Offer.GenesisRoots
+		}
+		d.state.Collections[descriptor.Name] = adopted
 	}
 	return nil
 }

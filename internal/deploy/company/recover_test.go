@@ -41,3 +41,37 @@ func TestOldCompanyDirectoryRecoversFromOrderers(t *testing.T) {
 	c.requireNoError(c.rotateKeys("a", "a", "a+c"))
 	updateNodes("recovered")
 }
+
+func TestRecoveredDirectorySuppliesImportedRecordsAgain(t *testing.T) {
+	for _, isInBackup := range []bool{true, false} {
+		c := startBundledCeremony(t)
+		companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+		c.replaceTree(backupPath, companyPath)
+		c.acceptImportedPair()
+		if isInBackup {
+			c.replaceTree(backupPath, companyPath)
+		}
+		c.requireNoError(c.writeUpdates("current"))
+		for _, node := range []string{firstExecutor, firstOrderer, "a-s0-orderer1"} {
+			c.requireNoError(c.applyUpdate("current", node))
+		}
+		c.replaceTree(companyPath, backupPath)
+		c.runSteps("a", func(d *Directory) error {
+			_, err := d.RecoverState([]string{c.getConfigPath(firstOrderer), c.getConfigPath("a-s0-orderer1")})
+			return err
+		})
+		c.requireNoError(c.writeUpdates("recovered"))
+
+		if err := c.importRecord("a", "a+c", "999"); isInBackup {
+			c.requireError(err, "already signed with the digest")
+		} else {
+			c.requireNoError(err)
+			c.requireNoError(c.writeUpdates("wrong"))
+			c.requireError(c.applyUpdate("wrong", firstExecutor), `not applied: collection "a+c"`)
+		}
+		c.requireNoError(c.importRecord("a", "a+c", "100"))
+		c.requireNoError(c.writeUpdates("original"))
+		c.findTable("original/" + firstExecutor + "/genesis-*")
+		c.requireNoError(c.applyUpdate("original", firstExecutor))
+	}
+}
