@@ -15,6 +15,6 @@ on the clock of the company's machine.
 
 **Cost.** Replacing a filter takes an update of the company's nodes, and replacing an executor one more of the executors.
 A manifest shows which nodes were replaced. A certificate that v0.1.0 replaced has the same generation as its successor,
-so that node must be replaced once more.
+so such an orderer or filter must be replaced once more. The upgrade retires those of executors.
 
 **Tests.** `TestReplacementRetiresCertificateInPeerConfiguration`, `TestPartnerRefusesRetiredCertificateAfterRestart`.

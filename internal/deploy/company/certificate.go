@@ -21,6 +21,27 @@ func (d *Directory) retireCertificates(node ledger.NodeID, generation uint32) er
 	return d.signManifest()
 }
 
+// retireFormat1Certificates moves the executors of a company that v0.1.0 provisioned out of generation 0, which the
+// certificates of the machines that v0.1.0 replaced have too. A repetition changes nothing.
+func (d *Directory) retireFormat1Certificates(directory *ledger.Directory) error {
+	manifest := d.company.Manifest
+	executors := slices.DeleteFunc(d.company.Parameters.ListCompanyNodes(d.company.GetID()), func(node ledger.NodeID) bool {
+		return node.Role() != ledger.RoleExecutor || ledger.FindCertificateGeneration(manifest.CertificateGenerations, node) > 0
+	})
+	hasFormat1 := slices.ContainsFunc(directory.Collections, func(c *ledger.Collection) bool { return c.Format == ledger.Format1 })
+	if !hasFormat1 || len(executors) == 0 {
+		return nil
+	}
+	d.state.ReshareSerial++
+	for _, executor := range executors {
+		setCertificateGeneration(manifest, executor, d.state.ReshareSerial)
+	}
+	if err := d.signManifest(); err != nil {
+		return err
+	}
+	return d.saveState()
+}
+
 func setCertificateGeneration(manifest *wire.Company, node ledger.NodeID, generation uint32) {
 	entries := slices.DeleteFunc(slices.Clone(manifest.CertificateGenerations), func(entry *wire.CertificateGeneration) bool {
 		return ledger.NodeID(entry.Node) == node

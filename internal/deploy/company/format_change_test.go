@@ -5,9 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -44,19 +48,58 @@ func TestOnlyKeyMessagesDifferFromThoseOfFormat1(t *testing.T) {
 	}))
 }
 
+func (c ceremony) signPairInFormat1(d *Directory) error {
+	collection := d.state.Collections["a+c"]
+	descriptor := require.Value(collection.decodeDescriptor())
+	descriptor.FormatVersion = ledger.Format1.Encode()
+	encoded := wire.Encode(descriptor)
+	signature := require.Value(d.signAsAuthority(d.company.Parameters.FrameDescriptor(encoded)))
+	collection.Agreement.Descriptor = &wire.SignedDescriptor{EncodedDescriptor: encoded, Signatures: [][]byte{signature}}
+	c.requireNoError(d.saveState())
+	return d.sendSignatures(c.exchange, false)
+}
+
+func TestUpgradeRetiresEarlierExecutorCertificates(t *testing.T) {
+	const node = "a-s0-executor1"
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
+	checkIdentity := func(nodeConfig *wire.NodeConfig) error {
+		directory := require.Value(ledger.NewDirectory(c.readConfig(firstExecutor).Directory, crypto.NewSuite()))
+		return transport.CheckIdentity(directory, ledger.NodeID(nodeConfig.Node), nodeConfig.Tls)
+	}
+	upgradeExecutors := func(output string) {
+		c.runSteps("a", func(d *Directory) error {
+			_, err := d.UpgradeCollections(c.exchange)
+			return err
+		})
+		c.requireNoError(c.writeUpdates(output))
+		for _, executor := range []string{firstExecutor, node, "a-s0-executor2"} {
+			c.requireNoError(c.applyUpdate(output, executor))
+		}
+	}
+	c.runSteps("a", c.accept)
+	original := c.readConfig(node)
+	upgradeExecutors("upgrade")
+	c.requireError(checkIdentity(original), "is retired")
+	c.runSteps("a", func(d *Directory) error {
+		profile, err := require.Value(d.join()).BuildClientProfile(d.env, provision.ClientSpec{Name: "app"}, d.findOrdererAddress)
+		if err == nil && len(profile.Directory.Companies[0].CertificateGenerations) > 0 {
+			t.Error("the client profile has certificate generations, which v0.1.0 cannot decode")
+		}
+		return err
+	})
+
+	upgraded := c.readConfig(node)
+	upgradeExecutors("repetition")
+	c.requireNoError(checkIdentity(upgraded))
+	c.replaceMachine(node, &wiring.Inventory{})
+	c.requireNoError(c.applyUpdate("replacement", firstExecutor))
+	c.requireError(checkIdentity(upgraded), "is retired")
+}
+
 func TestAcceptChangesFormatOfCollectionSignedInFormat1(t *testing.T) {
 	c := startBundledCeremony(t)
-	setFormat1 := func(d *Directory) error {
-		collection := d.state.Collections["a+c"]
-		descriptor := require.Value(collection.decodeDescriptor())
-		descriptor.FormatVersion = ledger.Format1.Encode()
-		encoded := wire.Encode(descriptor)
-		signature := require.Value(d.signAsAuthority(d.company.Parameters.FrameDescriptor(encoded)))
-		collection.Agreement.Descriptor = &wire.SignedDescriptor{EncodedDescriptor: encoded, Signatures: [][]byte{signature}}
-		c.requireNoError(d.saveState())
-		return d.sendSignatures(c.exchange, false)
-	}
-	c.runSteps("ac", c.proposePair, c.sign, setFormat1)
+	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
 	c.runSteps("a", c.accept)
 	if err := c.runStep("c", c.sign); err != nil {
 		t.Errorf("resend a signature of format 1: %v", err)

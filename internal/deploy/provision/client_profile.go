@@ -7,6 +7,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
@@ -76,7 +78,7 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 	profile := &wire.ClientProfile{
 		FormatVersion: config.FormatVersion,
 		Company:       uint32(m.GetID()),
-		Directory:     m.encodeDirectory(collections, false),
+		Directory:     m.encodeClientDirectory(collections),
 		Tls:           identity,
 		SigningSeed:   seed,
 		IssuedAt:      env.Now.Unix(),
@@ -100,6 +102,18 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 		}
 	}
 	return profile, nil
+}
+
+// encodeClientDirectory omits the certificate generations of executors. No client connects to one, and a
+// client of v0.1.0, which rejects that field, must read a profile that is issued while an upgrade is prepared.
+func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.Directory {
+	directory := proto.CloneOf(m.encodeDirectory(collections, false))
+	for _, company := range directory.Companies {
+		company.CertificateGenerations = slices.DeleteFunc(company.CertificateGenerations, func(entry *wire.CertificateGeneration) bool {
+			return ledger.NodeID(entry.Node).Role() == ledger.RoleExecutor
+		})
+	}
+	return directory
 }
 
 // resolveScopes returns credentials in which only the scope is set, and the collections that their holder must know.
