@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/monitor"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 	"pinegate.example/cordon/test/harness"
@@ -35,6 +37,30 @@ func TestOperationsRotateCertificates(t *testing.T) {
 	expectFailure(t, "already at revision 2", "node", "apply", "--config", orderer.GetConfigPath(), c.getPath("copy"))
 	expectFailure(t, "but this node is supplier-s0-orderer0", "node", "apply", "--config", c.FindNode("supplier-s0-orderer0").GetConfigPath(), c.getPath("copy"))
 	c.finishAndCheck()
+}
+
+func TestOperationsRepeatedApplyResumesWaiting(t *testing.T) {
+	c := &consortium{Deployment: harness.Start(t, harness.NewWorkload(twoCompanies)), t: t}
+	c.expectOutput("applied", "put", "maker", "lot", "1", c.issueClient("maker", "orders"))
+	orderer := c.FindNode("maker-s0-orderer0")
+	peers := []local.Node{c.FindNode("maker-s0-orderer1"), c.FindNode("maker-s0-orderer2"), c.FindNode("maker-s0-orderer3")}
+	updateDirectory := filepath.Join(c.writeUpdates("maker"), orderer.Name)
+	c.KillNodes(peers...)
+	command := harness.StartCommand(t, nil, "node", "apply", "--config", orderer.GetConfigPath(), updateDirectory)
+	harness.WaitUntil(t, func() error {
+		if path := filepath.Join(updateDirectory, config.UpdateName); !durable.IsAbsent(path) {
+			return fmt.Errorf("%s is not deleted", path)
+		}
+		return nil
+	})
+	command.SignalGroup(syscall.SIGKILL)
+	if command.WaitForExit() == nil {
+		t.Fatal("apply succeeded at an orderer without peers")
+	}
+	expectFailure(t, "update no other node", "node", "apply", "--config", orderer.GetConfigPath(), updateDirectory, "--timeout", "1s")
+	expectFailure(t, "another node or revision", "node", "apply", "--config", peers[0].GetConfigPath(), updateDirectory)
+	c.StartNodes(peers...)
+	harness.RunCommand(t, "node", "apply", "--config", orderer.GetConfigPath(), updateDirectory)
 }
 
 // With two shards, one cluster votes in the shared collection and the other follows it.

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/ledger"
 )
@@ -25,7 +23,7 @@ func (d *Deployment) ApplyUpdates(ctx context.Context, updateDirectory string) (
 	}
 	nodesByRole := map[ledger.Role][]Node{}
 	for _, node := range d.Nodes {
-		if _, err := os.Stat(filepath.Join(updateDirectory, node.Name, config.UpdateName)); err == nil {
+		if update.IsUnfinished(filepath.Join(updateDirectory, node.Name)) {
 			nodesByRole[node.ID.Role()] = append(nodesByRole[node.ID.Role()], node)
 			updateCount++
 		}

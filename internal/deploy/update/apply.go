@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,6 +41,9 @@ func ApplyAfterLoss(ctx context.Context, configPath, updateDirectory string) (Ou
 
 func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfterLoss bool) (Outcome, error) {
 	update, err := config.LoadNodeUpdate(updateDirectory)
+	if errors.Is(err, fs.ErrNotExist) && !durable.IsAbsent(getPendingReloadPath(updateDirectory)) {
+		return resumeReload(ctx, configPath, updateDirectory)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -77,21 +81,23 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	if err != nil {
 		return "", fmt.Errorf("%w; repeat this command", err)
 	}
+	pending := pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision, Before: before}
+	isLoaded := before != nil && merged == stored && before.Revision == stored.Revision
+	if before != nil && !isLoaded {
+		pending.saveFile(updateDirectory)
+	}
 	if err := removeUpdate(updateDirectory); err != nil {
 		return "", fmt.Errorf("the update is applied, but must still be deleted: %w", err)
 	}
-	role := ledger.NodeID(merged.Node).Role()
 	switch {
 	case pid == 0:
 		return OutcomeStopped, nil
 	case before == nil:
 		return OutcomeNeedsRestart, nil
-	case merged == stored && before.Revision == stored.Revision:
+	case isLoaded:
 		return "", fmt.Errorf("update %s: %w", updateDirectory, newRevisionError(update.Config, stored))
-	case isExpiredOrderer(before, role):
-		return OutcomeNeedsPeers, awaitReload(ctx, paths.AdminSocket, merged.Revision, before, role)
 	default:
-		return OutcomeLoaded, awaitReload(ctx, paths.AdminSocket, merged.Revision, before, role)
+		return pending.awaitOutcome(ctx, paths.AdminSocket, updateDirectory)
 	}
 }
 

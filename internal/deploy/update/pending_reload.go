@@ -1,0 +1,81 @@
+package update
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node/host"
+	"pinegate.example/cordon/internal/storage/durable"
+)
+
+// pendingReload replaces an applied update in its directory until the node works again. It has no secret.
+type pendingReload struct {
+	Node     ledger.NodeID `json:"node"`
+	Revision uint64        `json:"revision"`
+	// Before is the node's status from before the reload.
+	Before *host.Status `json:"before"`
+}
+
+func getPendingReloadPath(updateDirectory string) string {
+	return filepath.Join(updateDirectory, "pending-reload.json")
+}
+
+// IsUnfinished reports whether updateDirectory has an update, or what an unfinished call of Apply has left of one.
+func IsUnfinished(updateDirectory string) bool {
+	_, updateErr := os.Stat(filepath.Join(updateDirectory, config.UpdateName))
+	_, reloadErr := os.Stat(getPendingReloadPath(updateDirectory))
+	return updateErr == nil || reloadErr == nil
+}
+
+// saveFile ignores errors, since a full disk must not prevent the deletion of the update's secrets.
+func (p pendingReload) saveFile(updateDirectory string) {
+	if content, err := json.Marshal(p); err == nil {
+		_ = durable.ReplaceFile(getPendingReloadPath(updateDirectory), content, 0o600)
+	}
+}
+
+// awaitOutcome waits until the node works again, and then deletes the file of saveFile.
+func (p pendingReload) awaitOutcome(ctx context.Context, socketPath, updateDirectory string) (Outcome, error) {
+	outcome := OutcomeLoaded
+	if isExpiredOrderer(p.Before, p.Node.Role()) {
+		outcome = OutcomeNeedsPeers
+	}
+	if err := awaitReload(ctx, socketPath, p.Revision, p.Before, p.Node.Role()); err != nil {
+		return outcome, err
+	}
+	return outcome, os.RemoveAll(getPendingReloadPath(updateDirectory))
+}
+
+// resumeReload finishes a call of Apply that was interrupted, or timed out, after it had deleted the update.
+func resumeReload(ctx context.Context, configPath, updateDirectory string) (Outcome, error) {
+	var pending pendingReload
+	path := getPendingReloadPath(updateDirectory)
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, &pending)
+	}
+	if err != nil {
+		return "", fmt.Errorf("load %s: %w", path, err)
+	}
+	nodeConfig, err := config.LoadNodeConfig(configPath)
+	if err != nil {
+		return "", err
+	}
+	if pending.Before == nil || pending.Node != ledger.NodeID(nodeConfig.Node) || pending.Revision != nodeConfig.Revision {
+		return "", fmt.Errorf("update %s was applied and deleted, but %s is of another node or revision", updateDirectory, configPath)
+	}
+	pid, err := daemon.FindLockHolder(nodeConfig.DataDirectory)
+	if err != nil {
+		return "", err
+	}
+	if pid == 0 {
+		return OutcomeStopped, os.Remove(path)
+	}
+	return pending.awaitOutcome(ctx, nodeConfig.AdminSocket, updateDirectory)
+}
