@@ -9,7 +9,7 @@ no command led on.
 
 **Fix.** `company recover` takes them from the configurations of f+1 orderers, which must agree.
 
-**Cost.** One more command. It does not recover the list of clients, nor a resharing whose last update has not reached the
+**Cost.** One more command. It does not recover the list of clients, nor a key rotation that has not reached the
 orderers.
 
 **Tests.** `TestOldCompanyDirectoryRecoversFromOrderers`. `TestUpdateFromOldCompanyDirectoryIsRefused` covers the refusal.

@@ -7,9 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -17,8 +14,9 @@ import (
 
 // RecoverState brings a directory that was restored from an old backup to the revision of the orderers with the
 // configurations at configPaths, and returns that. It takes their collections, approvals and public keys.
+// If configPaths also has those of filters with a later revision, it takes that revision and its public keys instead.
 func (d *Directory) RecoverState(configPaths []string) (revision uint64, err error) {
-	source, err := d.readAgreeingConfigs(configPaths)
+	source, err := d.readRecoverySource(configPaths)
 	if err != nil {
 		return 0, err
 	}
@@ -26,9 +24,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	if err != nil {
 		return 0, err
 	}
-	index := slices.IndexFunc(source.Directory.Companies, func(company *wire.Company) bool {
-		return company.Id == d.company.Manifest.Id && bytes.Equal(company.AuthorityKey, d.company.Manifest.AuthorityKey)
-	})
+	index := slices.IndexFunc(source.Directory.Companies, d.isOwnManifest)
 	if index < 0 {
 		return 0, fmt.Errorf("%s is not a configuration from this company directory", configPaths[0])
 	}
@@ -52,33 +48,6 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 		return 0, err
 	}
 	return source.Revision, d.saveState()
-}
-
-// readAgreeingConfigs returns one of the configurations of over f orderers of one cluster, which include an honest one.
-func (d *Directory) readAgreeingConfigs(paths []string) (first *wire.NodeConfig, _ error) {
-	orderers := map[ledger.NodeID]bool{}
-	for _, path := range paths {
-		nodeConfig, err := config.ReadNodeConfig(path)
-		if err != nil {
-			return nil, err
-		}
-		if first == nil {
-			first = nodeConfig
-		}
-		node := ledger.NodeID(nodeConfig.Node)
-		cluster := ledger.ClusterID{Company: d.company.GetID(), Shard: ledger.NodeID(first.Node).Cluster().Shard}
-		if node.Role() != ledger.RoleOrderer || node.Cluster() != cluster {
-			return nil, fmt.Errorf("%s is not the configuration of an orderer of shard %d of this company", path, cluster.Shard)
-		}
-		if nodeConfig.Revision != first.Revision || !proto.Equal(nodeConfig.Directory, first.Directory) {
-			return nil, fmt.Errorf("%s and %s differ in their revision, collections or keys", paths[0], path)
-		}
-		orderers[node] = true
-	}
-	if faultBound := d.company.Parameters.OrdererFaults; len(orderers) <= faultBound {
-		return nil, fmt.Errorf("got the configurations of %d orderers, expected at least %d", len(orderers), faultBound+1)
-	}
-	return first, nil
 }
 
 // adoptManifest takes the company's public keys from manifest, and erases the nodes' keys.

@@ -75,3 +75,36 @@ func TestRecoveredDirectorySuppliesImportedRecordsAgain(t *testing.T) {
 		c.requireNoError(c.applyUpdate("original", firstExecutor))
 	}
 }
+
+func TestOldCompanyDirectoryRecoversResharingFromFilters(t *testing.T) {
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	filters := []string{"a-s0-row1-filter0", "a-s0-row1-filter1"}
+	recoverFrom := func(filters ...string) error {
+		paths := []string{c.getConfigPath(firstOrderer), c.getConfigPath("a-s0-orderer1")}
+		for _, filter := range filters {
+			paths = append(paths, c.getConfigPath(filter))
+		}
+		return c.runStep("a", func(d *Directory) error {
+			_, err := d.RecoverState(paths)
+			return err
+		})
+	}
+	c.replaceTree(backupPath, companyPath)
+	c.replaceMachine("a-s0-executor1", &wiring.Inventory{})
+	updated := append([]string{firstExecutor, "a-s0-executor2"}, filters...)
+	for _, node := range updated {
+		c.requireNoError(c.applyUpdate("replacement", node))
+	}
+	c.replaceTree(companyPath, backupPath)
+	c.requireError(recoverFrom(filters[0], filters[0]), "1 filters, expected at least 2")
+	c.requireError(recoverFrom(filters[0], "a-s0-row0-filter0"), "differ in their revision")
+	c.requireNoError(recoverFrom(filters...))
+	c.requireNoError(c.writeUpdates("recovered"))
+	for _, node := range append(updated, "a-s0-executor1", firstOrderer) {
+		c.requireNoError(c.applyUpdate("recovered", node))
+		if keys := c.readConfig(node).Directory.Companies[0].Clusters[0]; keys.ShareGeneration != 1 || len(keys.PreviousShareKeys) > 0 {
+			t.Errorf("%s has not finished the resharing", node)
+		}
+	}
+}
