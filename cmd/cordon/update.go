@@ -39,7 +39,8 @@ func newRecoverCommand() *cobra.Command {
 		revision, err := directory.RecoverState(configPaths)
 		return fmt.Sprintf("Recovered revision %d. Next, send the partners a new manifest: cordon company manifest", revision), err
 	})
-	command.Flags().StringArrayVar(&configPaths, "from", nil, "an orderer's current configuration `file`; repeat it for f+1 orderers of one cluster")
+	command.Flags().StringArrayVar(&configPaths, "from", nil,
+		"a current configuration `file`; repeat it for f+1 orderers of one cluster and, during a resharing, for its last row of filters")
 	command.MarkFlagsOneRequired("from")
 	return command
 }
