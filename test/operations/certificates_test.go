@@ -14,6 +14,7 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/monitor"
+	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/transport"
@@ -45,6 +46,20 @@ func TestOperationsRepeatedApplyResumesWaiting(t *testing.T) {
 	orderer := c.FindNode("maker-s0-orderer0")
 	peers := []local.Node{c.FindNode("maker-s0-orderer1"), c.FindNode("maker-s0-orderer2"), c.FindNode("maker-s0-orderer3")}
 	updateDirectory := filepath.Join(c.writeUpdates("maker"), orderer.Name)
+	socketPath := require.Value(config.LoadNodeConfig(orderer.GetConfigPath())).AdminSocket
+	// apply does not wait for a stalled collection without blocks.
+	harness.WaitUntil(t, func() error {
+		status, err := host.FetchStatus(t.Context(), socketPath)
+		if err != nil {
+			return err
+		}
+		for _, collection := range status.Collections {
+			if collection.Name == "maker" && collection.Height > 0 {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s has no block of collection maker", orderer.Name)
+	})
 	c.KillNodes(peers...)
 	command := harness.StartCommand(t, nil, "node", "apply", "--config", orderer.GetConfigPath(), updateDirectory)
 	harness.WaitUntil(t, func() error {
