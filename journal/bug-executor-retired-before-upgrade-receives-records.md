@@ -11,6 +11,9 @@ record that was written after the format change.
 stopped nodes, retires all earlier certificates. Client profiles omit the executors' generations, so that v0.1.0 still
 reads one that is issued in between.
 
+**Failed attempt.** With that alone, an upgrade of running nodes stalled in `TestFixturesOpen`: `apply` waited for the first
+executor, which refused its peers. For this update it now waits only until the executor has loaded it.
+
 **Cost.** An executor without that update has no link to those with it. Orderers and filters, which carry only
 ciphertext, keep generation 0, so one that v0.1.0 replaced must be replaced again.
 

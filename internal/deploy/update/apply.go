@@ -14,6 +14,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // Outcome says when a node uses an update that was applied.
@@ -25,6 +26,8 @@ const (
 	OutcomeStopped      Outcome = "the node is stopped, and will load it when it starts"
 	OutcomeNeedsRestart Outcome = "its addresses changed, so restart the node"
 	OutcomeNeedsPeers   Outcome = "the orderer has loaded it; its certificate had expired, so update the remaining orderers now"
+
+	OutcomeNeedsExecutors Outcome = "the executor has loaded it; it refuses the earlier certificates, so update the remaining executors now"
 )
 
 // Apply applies and deletes the update in updateDirectory. If the node at configPath is running, Apply makes it
@@ -82,6 +85,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		return "", fmt.Errorf("%w; repeat this command", err)
 	}
 	pending := pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision, Before: before}
+	pending.NeedsExecutors = pending.Node.Role() == ledger.RoleExecutor && findOwnGeneration(merged) > findOwnGeneration(stored)
 	isLoaded := before != nil && merged == stored && before.Revision == stored.Revision
 	if before != nil && !isLoaded {
 		pending.saveFile(updateDirectory)
@@ -99,6 +103,17 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	default:
 		return pending.awaitOutcome(ctx, paths.AdminSocket, updateDirectory)
 	}
+}
+
+// findOwnGeneration returns the node's certificate generation. Only the update of the upgrade from v0.1.0 increases it.
+func findOwnGeneration(nodeConfig *wire.NodeConfig) uint32 {
+	node := ledger.NodeID(nodeConfig.Node)
+	for _, company := range nodeConfig.Directory.GetCompanies() {
+		if ledger.CompanyID(company.GetId()) == node.Cluster().Company {
+			return ledger.FindCertificateGeneration(company.CertificateGenerations, node)
+		}
+	}
+	return 0
 }
 
 // removeUpdate deletes the update's file last, since a repetition needs it.

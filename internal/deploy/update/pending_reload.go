@@ -20,6 +20,8 @@ type pendingReload struct {
 	Revision uint64        `json:"revision"`
 	// Before is the node's status from before the reload.
 	Before *host.Status `json:"before"`
+	// NeedsExecutors is set if the node cannot work until the other executors have their updates too.
+	NeedsExecutors bool `json:"needs_executors"`
 }
 
 func getPendingReloadPath(updateDirectory string) string {
@@ -42,11 +44,13 @@ func (p pendingReload) saveFile(updateDirectory string) {
 
 // awaitOutcome waits until the node works again, and then deletes the file of saveFile.
 func (p pendingReload) awaitOutcome(ctx context.Context, socketPath, updateDirectory string) (Outcome, error) {
-	outcome := OutcomeLoaded
+	outcome, before := OutcomeLoaded, *p.Before
 	if isExpiredOrderer(p.Before, p.Node.Role()) {
 		outcome = OutcomeNeedsPeers
+	} else if p.NeedsExecutors {
+		outcome, before.Collections = OutcomeNeedsExecutors, nil
 	}
-	if err := awaitReload(ctx, socketPath, p.Revision, p.Before, p.Node.Role()); err != nil {
+	if err := awaitReload(ctx, socketPath, p.Revision, &before, p.Node.Role()); err != nil {
 		return outcome, err
 	}
 	return outcome, os.RemoveAll(getPendingReloadPath(updateDirectory))
