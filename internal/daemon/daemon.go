@@ -44,6 +44,8 @@ type daemon struct {
 	repairedAt time.Time
 	// repairedGenesisTables are those that this process has discarded.
 	repairedGenesisTables []records.DamagedFile
+	// repairedSegments are the segments of bodies that this process has rewritten.
+	repairedSegments []uint32
 }
 
 // Run runs a node until ctx is done, and then returns nil, or until the node

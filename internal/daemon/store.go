@@ -109,6 +109,7 @@ func findOwnExecutable() (string, error) {
 // repairStore discards only the damaged part of the store if it can, and otherwise all of it.
 // Damage that soon follows a repair is too widespread to be repaired file by file. The first damage to each
 // genesis table is exempt, because a quarantine drops a damaged genesis, whose intact chunks may be the last copies.
+// So is the first to each segment of bodies, because a peer's recovery reads them all, and needs this orderer's votes.
 func (d *daemon) repairStore(cause error) error {
 	var discard func(kv.Store) error
 	followsRepair, isExempt := time.Since(d.repairedAt) < minRepairInterval, false
@@ -119,11 +120,14 @@ func (d *daemon) repairStore(cause error) error {
 		}
 	} else if segment, found := batchlog.FindDamagedSegment(cause); found {
 		discard = func(store kv.Store) error { return orderer.RepairSegment(store, d.directory, segment) }
+		if isExempt = !slices.Contains(d.repairedSegments, segment); isExempt {
+			d.repairedSegments = append(d.repairedSegments, segment)
+		}
 	}
 	if discard == nil || followsRepair && !isExempt {
 		return d.quarantineStore(cause)
 	}
-	// An exempt table stays as salvage, and a copy for each one would soon reach maxQuarantineCount.
+	// An exempt file keeps its intact parts, and a copy for each one would soon reach maxQuarantineCount.
 	destination, err := d.discardFile(discard, !followsRepair)
 	d.repairedAt = time.Now()
 	if err != nil {
