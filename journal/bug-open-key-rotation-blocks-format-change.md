@@ -13,3 +13,5 @@ collection showed a pending change for good, and answered nothing.
 
 **Test.** `TestOnlyKeyMessagesDifferFromThoseOfFormat1` fails without the fix.
 The reproducer now stops at step 2, while every node still runs, with the message that the other member must start the next rotation.
+That rotation needed a [second fix](bug-refused-key-message-strands-other-collections.md). A copy of the reproducer that follows the
+message, and deletes no file, passes.

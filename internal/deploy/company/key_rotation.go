@@ -61,7 +61,9 @@ func (d *Directory) RotateKeys(exchangeDirectory string, names []string) ([]KeyR
 		if exchangeDirectory == "" {
 			return nil, fmt.Errorf("%q needs the new keys; pass --exchange", peer)
 		}
-		if !durable.IsAbsent(filepath.Join(exchangeDirectory, formatMessageName(keyRound, d.getName(), peer))) {
+		// A message of v0.1.0 is overwritten: this program refuses it, and the format change supersedes its keys.
+		path := filepath.Join(exchangeDirectory, formatMessageName(keyRound, d.getName(), peer))
+		if !durable.IsAbsent(path) && !d.isFormat1Message(path, d.state.Manifest) {
 			return nil, fmt.Errorf("%s has the message of an earlier rotation to %q; delete it once that company has accepted it", exchangeDirectory, peer)
 		}
 	}
@@ -80,6 +82,7 @@ func (d *Directory) RotateKeys(exchangeDirectory string, names []string) ([]KeyR
 
 // AcceptKeys approves the keys in sender's message in exchangeDirectory, and deletes that. Unless
 // an agreement or a format change is in progress, it also replaces the message key, as Accept does.
+// A key with an unacceptable epoch does not block the others. The error then names each such collection.
 func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation, error) {
 	member, err := d.joinForRotation()
 	if err != nil {
@@ -91,13 +94,24 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 	var secrets map[string]*wire.CollectionSecret
 	path := filepath.Join(exchangeDirectory, formatMessageName(keyRound, sender, d.getName()))
 	if err := d.readMessage(path, sender, &secrets); err != nil {
+		if d.isFormat1Message(path, d.state.Peers[sender]) {
+			return nil, fmt.Errorf("%s was written by v0.1.0; delete it and continue the upgrade, whose format change supersedes its keys", path)
+		}
 		return nil, err
 	}
+	var epochErr error
 	for _, name := range slices.Sorted(maps.Keys(secrets)) {
 		collection := member.Directory.FindCollection(member.Parameters.ComputeCollectionID(name))
 		if collection == nil || !collection.HasMember(d.state.Spec.GetCompanyID(sender)) || ledger.CollectionID(secrets[name].GetCollection()) != collection.ID {
 			return nil, fmt.Errorf("%s has a key for %.80q, which this company does not share with %q", path, name, sender)
 		}
+		if err := member.CheckKeyEpoch(collection, secrets[name]); err != nil {
+			epochErr = errors.Join(epochErr, err)
+			delete(secrets, name)
+		}
+	}
+	if epochErr != nil && len(secrets) == 0 {
+		return nil, errors.Join(epochErr, os.Remove(path))
 	}
 	rotations, err := d.approveKeys(member, secrets)
 	if err == nil {
@@ -109,7 +123,7 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 	if err != nil {
 		return nil, err
 	}
-	return rotations, os.Remove(path)
+	return rotations, errors.Join(epochErr, os.Remove(path))
 }
 
 // joinForRotation requires that all executors get the new secrets in the same way, from the next update.
@@ -133,4 +147,19 @@ func (d *Directory) approveKeys(member *provision.Member, secrets map[string]*wi
 		d.state.Collections[name].Agreement = member.GetAgreement(ledger.CollectionID(secret.Collection))
 	}
 	return rotations, nil
+}
+
+// CheckFormatApproved returns an error that names each collection whose format change the company has not approved.
+func (d *Directory) CheckFormatApproved() error {
+	member, err := d.join()
+	if err != nil {
+		return err
+	}
+	for _, collection := range member.Directory.Collections {
+		if !collection.IsFormatApproved() {
+			err = errors.Join(err, fmt.Errorf("collection %q: %q has approved no key of format %d; it must start the next rotation itself",
+				collection.Name, d.getName(), ledger.CurrentFormat))
+		}
+	}
+	return err
 }

@@ -41,12 +41,23 @@ func formatMessageName(round, sender, recipient string) string {
 
 // buildContext binds a message's key and signature to its consortium, round, sender and recipient.
 func (d *Directory) buildContext(messageName string) []byte {
-	version := 1
+	format := ledger.Format1
 	if strings.HasSuffix(messageName, "."+keyRound+".json") {
 		// A program approves a key for its own format, so the approvals of two formats would never match.
-		version = int(ledger.CurrentFormat)
+		format = ledger.CurrentFormat
 	}
-	return fmt.Appendf(nil, "cordon v%d provisioning %x %s\x00", version, d.company.Parameters.ConsortiumID, messageName)
+	return d.buildContextForFormat(messageName, format)
+}
+
+func (d *Directory) buildContextForFormat(messageName string, format ledger.Format) []byte {
+	return fmt.Appendf(nil, "cordon v%d provisioning %x %s\x00", format, d.company.Parameters.ConsortiumID, messageName)
+}
+
+// isFormat1Message reports whether path holds a message that sender signed as v0.1.0 does.
+func (d *Directory) isFormat1Message(path string, sender Manifest) bool {
+	var m message
+	return readJSON(path, &m, &m.FormatVersion) == nil &&
+		d.isSignedBy(sender.Company, frameMessage(d.buildContextForFormat(filepath.Base(path), ledger.Format1), m), m.Signature)
 }
 
 // frameMessage returns the signed bytes. The encapsulation has a fixed size, which OpenSession enforces.

@@ -41,6 +41,12 @@ func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err er
 			return false, fmt.Errorf("approve the format change: %w", err)
 		}
 	}
+	// An earlier call may have consumed a message with a key that its recipient refused.
+	for _, name := range d.Spec.Companies {
+		if err := d.useCompany(name, (*company.Directory).CheckFormatApproved); err != nil {
+			return false, fmt.Errorf("approve the format change: %w", err)
+		}
+	}
 	for _, name := range d.Spec.Companies {
 		if err := d.updateCompany(ctx, name, filepath.Join(workDirectory, "updates-"+name)); err != nil {
 			return false, fmt.Errorf("update the nodes for the format change: %w", err)

@@ -28,6 +28,15 @@ func GenerateKeySecret(env Environment, collection *ledger.Collection) (*wire.Co
 	return &wire.CollectionSecret{Collection: uint64(collection.ID), KeyEpoch: findLastRotation(collection).GetKeyEpoch() + 1, Secret: secret}, err
 }
 
+// CheckKeyEpoch returns an error unless the epoch of secret may follow the last one that the member has approved in collection.
+func (m *Member) CheckKeyEpoch(collection *ledger.Collection, secret *wire.CollectionSecret) error {
+	if lastEpoch := findLastRotation(collection).GetKeyEpoch(); secret.KeyEpoch <= lastEpoch || secret.KeyEpoch-lastEpoch > maxKeyEpochStep {
+		return fmt.Errorf("collection %q: the key has epoch %d, but %q has approved epoch %d; it must start the next rotation itself",
+			collection.Name, secret.KeyEpoch, m.Manifest.Name, lastEpoch)
+	}
+	return nil
+}
+
 // ApproveKeys returns the member with secrets, each of another collection, for its executors, and with its
 // approvals of their public keys. It approves one key per epoch, so the log never has a key that its executors lack.
 func (m *Member) ApproveKeys(env Environment, secrets ...*wire.CollectionSecret) (*Member, error) {
@@ -37,9 +46,8 @@ func (m *Member) ApproveKeys(env Environment, secrets ...*wire.CollectionSecret)
 		if collection == nil {
 			return nil, fmt.Errorf("company %q has no collection with ID %d", m.Manifest.Name, secret.Collection)
 		}
-		if lastEpoch := findLastRotation(collection).GetKeyEpoch(); secret.KeyEpoch <= lastEpoch || secret.KeyEpoch-lastEpoch > maxKeyEpochStep {
-			return nil, fmt.Errorf("collection %q: the key has epoch %d, but %q has approved epoch %d; it must start the next rotation itself",
-				collection.Name, secret.KeyEpoch, m.Manifest.Name, lastEpoch)
+		if err := m.CheckKeyEpoch(collection, secret); err != nil {
+			return nil, err
 		}
 		key, err := seal.NewCollectionKey(secret.Secret)
 		if err != nil {
