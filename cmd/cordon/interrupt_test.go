@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -43,6 +44,10 @@ func TestInterruptEndsACommandWithBlockedStreams(t *testing.T) {
 		case err := <-result:
 			if err == nil || !strings.Contains(err.Error(), "interrupted") {
 				t.Errorf("%s returned %v, expected an interruption", arguments, err)
+			}
+			coder, hasCode := errors.AsType[exitCoder](err)
+			if strings.HasPrefix(arguments, "put") && (!hasCode || coder.GetExitCode() != clientcli.ExitNotSent) {
+				t.Errorf("%s returned %v, expected the exit code %d", arguments, err, clientcli.ExitNotSent)
 			}
 		case <-time.After(30 * time.Second):
 			t.Fatalf("%s ignores the end of its context", arguments)

@@ -46,6 +46,9 @@ func configureTransactionCommand(command *cobra.Command, parse parseFunc) *clien
 		if err == nil {
 			operations, err = parse(arguments[1:])
 		}
+		if err != nil && command.Context().Err() != nil {
+			return interruptedInputError{err}
+		}
 		if err != nil {
 			return fmt.Errorf("%w\nusage: %s", err, command.UseLine())
 		}
@@ -53,6 +56,11 @@ func configureTransactionCommand(command *cobra.Command, parse parseFunc) *clien
 	}
 	return options
 }
+
+// interruptedInputError is the error of a command that was interrupted before it had its operations.
+type interruptedInputError struct{ error }
+
+func (interruptedInputError) GetExitCode() int { return clientcli.ExitNotSent }
 
 func addIdentityFlags(command *cobra.Command, options *clientcli.Options) {
 	flags := command.Flags()

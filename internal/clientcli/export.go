@@ -69,5 +69,11 @@ func resolveExportPath(path string) (string, error) {
 	if !info.Mode().IsRegular() {
 		return "", fmt.Errorf(`%s is not a regular file; to stream records, use "cordon scan --json"`, path)
 	}
+	// /dev/stdout resolves to the file to which output is redirected, such as a log that is opened for appending.
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+		if streamInfo, err := stream.Stat(); err == nil && os.SameFile(info, streamInfo) {
+			return "", fmt.Errorf(`%s is standard output or standard error; to stream records, use "cordon scan --json"`, path)
+		}
+	}
 	return filepath.EvalSymlinks(path)
 }

@@ -40,3 +40,17 @@ func TestExportPathFollowsLinksAndRejectsSpecialFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestExportPathRejectsRedirectedOutput(t *testing.T) {
+	t.Chdir(t.TempDir())
+	log := require.Value(os.Create("log"))
+	defer log.Close()
+	require.NoError(t, os.Symlink("log", "stdout"))
+	original := os.Stdout
+	os.Stdout = log
+	resolved, err := resolveExportPath("stdout")
+	os.Stdout = original
+	if err == nil {
+		t.Errorf("a link to standard output resolves to %q, expected an error", resolved)
+	}
+}
