@@ -138,7 +138,7 @@ func (r *deliveryRelay) acceptBlock(header *ledger.Header, block *stream.Block) 
 func (r *deliveryRelay) describeBlock(header *ledger.Header) deadline.Block {
 	own, cross := header.Sections[r.cluster.Shard], header.Sections[r.directory.ShardCount]
 	return deadline.Block{
-		Collection: r.descriptor.ID, AcceptedAt: r.env.Now().Round(0),
+		Collection: r.descriptor.ID, AcceptedAt: r.env.Now().Round(0), LogBytes: header.LogBytes,
 		TransactionCount: int(own.TransactionCount + cross.TransactionCount),
 		ByteCount:        int(own.ByteCount + cross.ByteCount), ReservedBytes: int(own.ReservedBytes + cross.ReservedBytes),
 		HasCrossSection: cross.TransactionCount > 0, IsCheckpoint: r.directory.IsCheckpoint(header),

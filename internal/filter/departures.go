@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"sort"
 	"time"
 
 	"pinegate.example/cordon/internal/filter/deadline"
@@ -22,12 +23,25 @@ func (r *releaseRelay) planDeparture() (*pendingRelease, deadline.Departure) {
 	if now.Before(blockDeadline.AcceptedAt) || now.Before(entry.certifiedAt) || now.Before(r.lastDeparture.SendAt) {
 		return entry, deadline.Departure{}
 	}
+	blockDeadline.QueueingEndsAt = r.findQueueingEnd(height, blockDeadline.LogBytes)
 	departure := r.policy.PlanDeparture(blockDeadline, r.lastDeparture, entry.certifiedAt)
 	if departure.MissCount == 0 && height >= r.firstBodyHeight && entry.certified.lacksBody() {
 		// The body has to be fetched, which the outer side notices, so the release counts as late.
 		departure = r.policy.PlanDeparture(blockDeadline, r.lastDeparture, departure.DueAt.Add(1))
 	}
 	return entry, departure
+}
+
+// findQueueingEnd returns when the filter accepted the first block that ends half a window after the one at height,
+// or the zero time. Queueing a release any longer would hold back the checkpoint that lets further blocks enter.
+// See journal/bug-virtual-queue-holds-window.md.
+func (r *releaseRelay) findQueueingEnd(height, logBytes uint64) time.Time {
+	offset := sort.Search(int(r.deliveredEnd-height), func(offset int) bool {
+		later, _ := r.findDeadline(height + uint64(offset))
+		return later.LogBytes >= logBytes+r.windowLogBytes/2
+	})
+	found, _ := r.findDeadline(height + uint64(offset))
+	return found.AcceptedAt
 }
 
 // requestTick requests the tick at which the next release leaves, if that release is certified.

@@ -10,6 +10,8 @@ import (
 type Block struct {
 	Collection ledger.CollectionID
 	AcceptedAt time.Time
+	// LogBytes is the size of the log through the block.
+	LogBytes uint64
 	// ReservedBytes is the size that the block's submissions have reserved for their results.
 	TransactionCount, ByteCount, ReservedBytes int
 	HasCrossSection, IsCheckpoint              bool
@@ -20,6 +22,8 @@ type Deadline struct {
 	Block
 	// Delay counts from AcceptedAt.
 	Delay time.Duration
+	// QueueingEndsAt, unless it is zero, is when later blocks made the window half full.
+	QueueingEndsAt time.Time
 
 	features features
 	// queuedWork is the work of the collection's blocks through this one.

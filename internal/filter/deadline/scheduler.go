@@ -60,6 +60,10 @@ func (s *Scheduler) PlanDeparture(deadline Deadline, previous Departure, certifi
 	if !previous.SendAt.IsZero() {
 		departure.queueingTime = s.queue.findQueueingTime(deadline, previous)
 	}
+	if !deadline.QueueingEndsAt.IsZero() {
+		remaining := deadline.QueueingEndsAt.Sub(deadline.AcceptedAt) - deadline.Delay
+		departure.queueingTime = min(departure.queueingTime, max(remaining, 0))
+	}
 	earliest := deadline.AcceptedAt.Add(deadline.Delay + departure.queueingTime)
 	departure.DueAt = previous.SendAt
 	if earliest.After(previous.SendAt) {
