@@ -1,0 +1,59 @@
+package contracts
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"pinegate.example/cordon/internal/contract/testrunner"
+	"pinegate.example/cordon/internal/require"
+)
+
+// runScenario runs the Starlark function body against the contract name, with the functions of that contract's
+// test file, and returns the printed lines.
+func runScenario(t *testing.T, name, body string) []string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), name)
+	tests := append(require.Value(os.ReadFile(name+"_test.star")), "\ndef test_scenario(t):"+body...)
+	require.NoError(t, os.WriteFile(path+".star", require.Value(ReadSource(name)), 0o600))
+	require.NoError(t, os.WriteFile(path+"_test.star", tests, 0o600))
+	results := require.Value(testrunner.RunTests(t.Context(), path+".star", regexp.MustCompile("scenario$")))
+	if len(results) != 1 || results[0].Failure != "" {
+		t.Fatalf("the results are %+v, expected one without a failure", results)
+	}
+	return results[0].Output
+}
+
+func TestKnownBugDirectCallsDoubleStock(t *testing.T) {
+	// ship cannot read the sender's private collection, so it writes this record whatever the state of the case.
+	shipment := runScenario(t, "shipping", `
+    ship_case(t)
+    print(t.get("shipment/C1"))
+`)[0]
+	putShipment := `
+    t.put("shipment/C1", '` + shipment + `', collection = "maker+distributor-a")`
+	for name, steps := range map[string]string{
+		"ship after cancel_case": `
+    t.call("cancel_case", OUTGOING, company = "maker")
+    t.assert_contains(t.expect_refusal("dispatch_case", OUTGOING, company = "maker"), "cancelled")` + putShipment,
+		"cancel_case with incomplete receivers": putShipment + `
+    t.assert_contains(t.expect_refusal("cancel_case", OUTGOING, company = "maker"), "already shipped")
+    t.call("cancel_case", dict(OUTGOING, receivers = ["distributor-b"]), company = "maker")`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			statuses := runScenario(t, "inventory", `
+    pack_case(t)`+steps+`
+    print(t.get_json("pack/P1")["status"])
+    print(t.get_json("shipment/C1", collection = "maker+distributor-a")["status"])
+`)
+			var violation error
+			if slices.Equal(statuses, []string{"in_stock", "in_transit"}) {
+				violation = errors.New("pack P1 is both in the sender's stock and in transit")
+			}
+			require.ExpectFailure(t, violation)
+		})
+	}
+}

@@ -1,0 +1,53 @@
+package mempool_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// checkHonestOffererIsAsked returns an error unless a follower requests a body from an honest offerer.
+// All orderers of a partner offer its digest each second. The first one is faulty, and never sends the body.
+func checkHonestOffererIsAsked(t *testing.T, hasReconnected bool) error {
+	const durationSeconds = 80
+	v := newTestVoter("all")
+	v.leader = v.Self.Cluster().Orderer(v.Directory.OrdererCount() - 1)
+	v.HandleNewLeader()
+	offerers, batch := v.Directory.ListOrderers(v.Collection.Committee[1]), v.buildBatch(v.remote, 0)
+	if hasReconnected {
+		for _, peer := range offerers {
+			v.HandleLinkUp(peer)
+		}
+	}
+	faultyRequestCount, honestRequestCount := 0, 0
+	v.network.OnSend = func(_ *simnet.Host, to ledger.NodeID, _ *wire.Message) {
+		if to == offerers[0] {
+			faultyRequestCount++
+		} else if slices.Contains(offerers, to) {
+			honestRequestCount++
+		}
+	}
+	for range durationSeconds {
+		for _, peer := range offerers {
+			offer := &wire.Message_Batches{Batches: &wire.Batches{Digests: batch.Digest[:]}}
+			require.NoError(t, v.HandleMessage(peer, &wire.Message{Body: offer}))
+		}
+		// While IsFetching holds, the voter does not request the body of a large block from the leader either.
+		if honestRequestCount > 0 || !v.IsFetching(batch.Digest) {
+			return nil
+		}
+		v.network.RunFor(time.Second)
+	}
+	return fmt.Errorf("in %d s, the faulty offerer got %d requests and the honest ones none", durationSeconds, faultyRequestCount)
+}
+
+func TestKnownBugSilentOffererDelaysBodyAfterReconnection(t *testing.T) {
+	require.NoError(t, checkHonestOffererIsAsked(t, false))
+	require.ExpectFailure(t, checkHonestOffererIsAsked(t, true))
+}
