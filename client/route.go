@@ -294,6 +294,11 @@ func (t *route) scanWindow(now time.Time) {
 		switch {
 		case r.windowShare == 0:
 		case t.stopCalls(r, now) == len(r.calls):
+			// The callers' deadlines can precede a large request's timeout. Their next requests must avoid this orderer.
+			isLarge := len(r.sealed.Encoded) > maxSmallSubmissionBytes
+			if isLarge && r.link != nil && now.Sub(r.sentAt) > t.retries.getTimeout() {
+				t.selector.recordTimeout(r.link, r.sentAt, now)
+			}
 			t.removeRequest(r)
 		case r.link == nil:
 			t.resendRequest(r, now)

@@ -158,3 +158,23 @@ func TestLargeSubmissionIsNotResentWhileItMayCrossLinksBetweenMembers(t *testing
 		}
 	})
 }
+
+func TestOrdererIsAvoidedAfterLargeSubmissionEndsWithoutAnswer(t *testing.T) {
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		var silent atomic.Pointer[submissiontest.Orderer]
+		cluster.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
+			if len(received.Encoded) > maxSmallSubmissionBytes && (silent.CompareAndSwap(nil, orderer) || silent.Load() == orderer) {
+				return nil
+			}
+			return submissiontest.AnswerCorrectly(orderer, received)
+		})
+		large := Transaction{Collection: "maker"}
+		for index := range 7 {
+			large.Operations = append(large.Operations, Put(fmt.Sprint("{counter}", index), make([]byte, ledger.MaxValueBytes)))
+		}
+		if result := <-submitAsync(newTimeoutContext(t, 3*time.Second), cluster.client, large); result.Err == nil {
+			t.Fatal("the first submission was resent before its caller's deadline")
+		}
+		requireStatus(t, submitAsync(newTimeoutContext(t, 3*time.Second), cluster.client, large), StatusApplied)
+	})
+}

@@ -8,4 +8,4 @@
   ones, and charged their sizes to the prefetch budget. It now skips them.
 - **Cost:** One more scope check per transaction; not measured.
 - **Tests:** `TestKeyOutsideTheScopeIsNeitherLoadedNorPrefetched`, which checks that no key is loaded at all. The
-  original script passes, but assumes format 1's budget, so that alone shows little.
+  original script assumes format 1's budget, now ends without a verdict, and has not been ported.

@@ -35,6 +35,8 @@ func (c consortium) testOutageOfOtherShard(t *testing.T) {
 		require.NoError(t, err)
 		for range 3 {
 			requireApplied(t, c.openClient(t), client.Call("writer", "run", key))
+			_, err := c.openClient(t).GetPosition(newContext(t), "a")
+			require.NoError(t, err)
 		}
 		// The refusal of this call needs every shard, and must not make the running one wait.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
