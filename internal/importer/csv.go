@@ -19,7 +19,7 @@ type rowFilter struct {
 	*table
 	// totalLine is the line of the previous record if its key is the label of a total, and otherwise 0.
 	totalLine int
-	// possibleTitleLine is the line of the last record that has one cell or a title's label. It could be a title of the next
+	// possibleTitleLine is the line of the last record that has one cell or resembles a title. It could be a title of the next
 	// export if that export's header is among the next titleRowCount rows.
 	possibleTitleLine, titleRowCount int
 	// titleLine is the line of a repeated title that no header has followed yet, and otherwise 0.
@@ -78,7 +78,7 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 		if index := f.keyIndexes[0]; index < len(cells) && findColumn(totalLabels, bytes.Trim(cells[index], " :")) >= 0 {
 			f.totalLine = line
 		}
-		if cellCount == 1 || f.isTitleLabel(cells[0]) {
+		if cellCount == 1 || f.resemblesTitle(cells) {
 			f.possibleTitleLine, f.titleRowCount = line, len(f.titles)
 		}
 		return true, nil
@@ -86,14 +86,16 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	return false, nil
 }
 
-// isTitleLabel reports whether cell is the first of several cells of a title, such as "Date:".
-func (t *table) isTitleLabel(cell []byte) bool {
-	for title := range t.titles {
-		if len(title) > len(cell) && title[len(cell)] == t.parser.separator && title[:len(cell)] == string(cell) {
-			return true
+// resemblesTitle reports whether a row starts with a title's label, such as "Date:", or is incomplete in the same way as one.
+func (t *table) resemblesTitle(cells [][]byte) bool {
+	cellCount := countNonemptyCells(cells)
+	return slices.ContainsFunc(t.titleCells, func(title [][]byte) bool {
+		hasSameShape := cellCount < countNonemptyCells(t.columns) && cellCount == countNonemptyCells(title)
+		for index := range min(len(cells), len(title)) {
+			hasSameShape = hasSameShape && (len(cells[index]) == 0) == (len(title[index]) == 0)
 		}
-	}
-	return false
+		return hasSameShape || len(cells[0]) > 0 && bytes.Equal(cells[0], title[0])
+	})
 }
 
 func (t *table) checkCells(cells [][]byte) error {

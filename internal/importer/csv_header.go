@@ -21,6 +21,8 @@ type table struct {
 	headerLine, firstRowLine, startOffset, endOffset int
 	// titles holds the nonempty lines above the header.
 	titles map[string]bool
+	// titleCells holds the cells of those that are valid CSV.
+	titleCells [][][]byte
 	// columns has an empty element for a column without a name.
 	columns    [][]byte
 	keyIndexes []int
@@ -54,6 +56,9 @@ func (o Options) readHeader(text *textReader) (*table, error) {
 	t.titles = map[string]bool{}
 	for _, line := range bytes.FieldsFunc(head[:t.startOffset], func(r rune) bool { return r == '\r' || r == '\n' }) {
 		t.titles[string(trimLine(line))] = true
+		if _, _, err := t.parser.splitRow(bytes.Clone(line), true); err == nil {
+			t.titleCells = append(t.titleCells, slices.Clone(t.parser.cells))
+		}
 	}
 	_, err = text.Discard(t.endOffset)
 	return t, err
