@@ -1,4 +1,4 @@
-package contracts
+package knownbugs
 
 import (
 	"errors"
@@ -8,8 +8,10 @@ import (
 	"slices"
 	"testing"
 
+	"pinegate.example/cordon/examples/vaccine/contracts"
 	"pinegate.example/cordon/internal/contract/testrunner"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/test/harness"
 )
 
 // runScenario runs the Starlark function body against the contract name, with the functions of that contract's
@@ -17,8 +19,9 @@ import (
 func runScenario(t *testing.T, name, body string) []string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
-	tests := append(require.Value(os.ReadFile(name+"_test.star")), "\ndef test_scenario(t):"+body...)
-	require.NoError(t, os.WriteFile(path+".star", require.Value(ReadSource(name)), 0o600))
+	testsPath := harness.GetRepositoryPath(t, "examples/vaccine/contracts/"+name+"_test.star")
+	tests := append(require.Value(os.ReadFile(testsPath)), "\ndef test_scenario(t):"+body...)
+	require.NoError(t, os.WriteFile(path+".star", require.Value(contracts.ReadSource(name)), 0o600))
 	require.NoError(t, os.WriteFile(path+"_test.star", tests, 0o600))
 	results := require.Value(testrunner.RunTests(t.Context(), path+".star", regexp.MustCompile("scenario$")))
 	if len(results) != 1 || results[0].Failure != "" {
