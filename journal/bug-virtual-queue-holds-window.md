@@ -17,3 +17,7 @@ three seeds, and the change below alone removed it.
 budget. The guarantees already exclude releases that late. The timing channel was not measured again.
 
 **Test.** `TestCompanyCatchesUpThroughFullWindows`. Without the fix, two seeds lag by 46 to 145 blocks, and with it by at most 3.
+
+**Afterwards** `TestConsortiumToleratesEveryVariant` and `TestTwoFaultsPerTier` each passed 30 of 30 runs, five deployments at a time
+beside other tests. An earlier series of eight at a time was stopped: the disk was saturated, and rounds took up to 90 s. Two of its six
+runs of `TestTwoFaultsPerTier` timed out at about one block per second, while emptied executors were still catching up.
