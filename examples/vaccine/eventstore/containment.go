@@ -15,6 +15,8 @@ type containment struct {
 	start, end time.Time
 	// removals are the events that ended the period, unless the object just moved to another parent.
 	removals []Entry
+	// wasAdded is false if only an OBSERVE put the object into parent.
+	wasAdded bool
 	// maxEnd is the latest end of this period and all earlier ones.
 	maxEnd time.Time
 }
@@ -33,7 +35,7 @@ func (t *tracer) findContainments(child string, start, end time.Time) ([]contain
 		}
 		for index := range periods {
 			period := &periods[index]
-			if err := t.extendContainment(child, period, entries); err != nil {
+			if err := t.extendContainment(child, period, periods, entries); err != nil {
 				return nil, err
 			}
 			if period.maxEnd = period.end; index > 0 && periods[index-1].maxEnd.After(period.end) {
@@ -49,13 +51,10 @@ func (t *tracer) findContainments(child string, start, end time.Time) ([]contain
 
 // extendContainment extends a period that ended only because another parent listed child, if the next event about
 // child and period.parent shows that child had stayed: a DELETE, or an OBSERVE if the period began with an ADD.
-func (t *tracer) extendContainment(child string, period *containment, childEntries []Entry) error {
+func (t *tracer) extendContainment(child string, period *containment, periods []containment, childEntries []Entry) error {
 	if len(period.removals) > 0 {
 		return nil
 	}
-	beganWithAdd := slices.ContainsFunc(selectEntries(childEntries, period.start, period.start), func(entry Entry) bool {
-		return entry.Action == epcis.ActionAdd && entry.Parent == period.parent
-	})
 	parentEntries, err := t.findValidEntries(period.parent)
 	for _, entry := range selectEntries(parentEntries, period.end.Add(time.Nanosecond), endOfTime) {
 		if emptiesContainer(entry.Event, period.parent) {
@@ -64,8 +63,13 @@ func (t *tracer) extendContainment(child string, period *containment, childEntri
 		if entry.Type != epcis.AggregationEvent || entry.Parent != period.parent || !slices.Contains(entry.Children, child) {
 			continue
 		}
+		// The event shows nothing about the meantime if child's last parent has brought it back into period.parent.
+		last := periods[sort.Search(len(periods), func(index int) bool { return !periods[index].start.Before(entry.Time) })-1]
+		if isNested, err := t.isContained(last.parent, period.parent, entry.Time); err != nil || isNested && last.parent != period.parent {
+			return err
+		}
 		removals := listRemovals(selectEntries(childEntries, entry.Time, entry.Time), period.parent, child)
-		if len(removals) > 0 || entry.Action == epcis.ActionObserve && beganWithAdd {
+		if len(removals) > 0 || entry.Action == epcis.ActionObserve && period.wasAdded {
 			period.end, period.removals = entry.Time, removals
 		}
 		break
@@ -106,31 +110,45 @@ func (t *tracer) findContainmentEntries(child string) (entries []Entry, err erro
 // replayContainments applies the entries of each event time together. Between these times child has at most one parent.
 func (t *tracer) replayContainments(child string, entries []Entry) (periods []containment, err error) {
 	var current containment
+	var outer outerContainers
 	for len(entries) > 0 {
 		instant := entries[0].Time
 		simultaneous := selectEntries(entries, instant, instant)
 		entries = entries[len(simultaneous):]
-		nextParent, err := t.selectParent(child, current.parent, simultaneous)
+		fallback, err := t.advanceOuterContainers(&outer, child, current.parent, simultaneous)
 		if err != nil {
 			return nil, err
 		}
+		remainingParent := current.parent
+		if isRemoved(simultaneous, current.parent, child) {
+			remainingParent = fallback
+		}
+		nextParent, err := t.selectParent(child, remainingParent, simultaneous)
+		if err != nil {
+			return nil, err
+		}
+		if nextParent != remainingParent {
+			outer.names = nil
+		}
+		outer.recordAdditions(child, nextParent, simultaneous)
 		if nextParent == current.parent && current.parent != "" {
 			continue
 		}
-		endPeriod := func(parent string, start time.Time) {
-			removals := listRemovals(simultaneous, parent, child)
-			periods = append(periods, containment{parent: parent, start: start, end: instant, removals: removals})
+		endPeriod := func(period containment) {
+			period.end, period.removals = instant, listRemovals(simultaneous, period.parent, child)
+			periods = append(periods, period)
 		}
 		if current.parent != "" {
-			endPeriod(current.parent, current.start)
+			endPeriod(current)
 		}
 		// A parent that child enters and leaves at one event time has held it at that time.
 		for _, entry := range simultaneous {
 			if entry.Action != epcis.ActionDelete && entry.Parent != current.parent && entry.Parent != nextParent {
-				endPeriod(entry.Parent, instant)
+				endPeriod(containment{parent: entry.Parent, start: instant, wasAdded: hasAddition(simultaneous, entry.Parent)})
 			}
 		}
-		current = containment{parent: nextParent, start: instant, end: endOfTime}
+		wasAdded := nextParent == fallback || hasAddition(simultaneous, nextParent)
+		current = containment{parent: nextParent, start: instant, end: endOfTime, wasAdded: wasAdded}
 	}
 	if current.parent != "" {
 		periods = append(periods, current)
@@ -138,9 +156,9 @@ func (t *tracer) replayContainments(child string, entries []Entry) (periods []co
 	return periods, nil
 }
 
-// selectParent returns the parent of child after entries of one event time, or "". A removal applies after an OBSERVE,
-// and after an ADD unless child is already in that parent, in which case it was removed and added again.
-func (t *tracer) selectParent(child, currentParent string, simultaneous []Entry) (parent string, err error) {
+// selectParent returns the parent of child after entries of one event time, or "". It is parent unless they move child.
+// A removal from another container applies after an OBSERVE or an ADD.
+func (t *tracer) selectParent(child, parent string, simultaneous []Entry) (string, error) {
 	isRemovedFrom := func(parent string) bool { return len(listRemovals(simultaneous, parent, child)) > 0 }
 	// An ADD takes precedence over every OBSERVE.
 	action := epcis.ActionObserve
@@ -148,12 +166,6 @@ func (t *tracer) selectParent(child, currentParent string, simultaneous []Entry)
 		if entry.Action == epcis.ActionAdd && !isRemovedFrom(entry.Parent) {
 			action = epcis.ActionAdd
 		}
-		if entry.Action == epcis.ActionAdd && entry.Parent == currentParent {
-			parent = currentParent
-		}
-	}
-	if !isRemovedFrom(currentParent) {
-		parent = currentParent
 	}
 	for _, entry := range simultaneous {
 		if entry.Action != action || isRemovedFrom(entry.Parent) {
@@ -182,6 +194,15 @@ func (t *tracer) isContained(object, container string, instant time.Time) (bool,
 		object = periods[len(periods)-1].parent
 	}
 	return object == container, nil
+}
+
+// isRemoved reports whether the entries of one event time remove child from parent, and do not add it again.
+func isRemoved(simultaneous []Entry, parent, child string) bool {
+	return len(listRemovals(simultaneous, parent, child)) > 0 && !hasAddition(simultaneous, parent)
+}
+
+func hasAddition(entries []Entry, parent string) bool {
+	return slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Action == epcis.ActionAdd && entry.Parent == parent })
 }
 
 func listRemovals(entries []Entry, parent, child string) (removals []Entry) {

@@ -32,6 +32,15 @@ func TestTraceReplaysContainment(t *testing.T) {
 		"added to the pallet":      {[]Entry{newAggregation(t, 3, "x", "ADD", "urn:pallet", "PACK")}, "x case pallet"},
 		"the pack is deleted":      {[]Entry{newObjectEntry(t, 3, "x", "DELETE", "PACK")}, "x"},
 		"the pallet is deleted":    {[]Entry{newObjectEntry(t, 3, "x", "DELETE", "urn:pallet")}, "x case"},
+		"added to the pallet, and then unpacked": {[]Entry{
+			newAggregation(t, 2, "packed", "ADD", "urn:pallet", "PACK"), newAggregation(t, 3, "x", "DELETE", "urn:case", "PACK"),
+		}, "packed x pallet"},
+		"added to the pallet and unpacked at one time": {[]Entry{
+			newAggregation(t, 3, "x", "ADD", "urn:pallet", "PACK"), newAggregation(t, 3, "x", "DELETE", "urn:case", "PACK"),
+		}, "x x pallet"},
+		"added to the pallet, and the case is deleted": {[]Entry{
+			newAggregation(t, 2, "packed", "ADD", "urn:pallet", "PACK"), newObjectEntry(t, 3, "x", "DELETE", "urn:case"),
+		}, "packed x pallet"},
 		"a scan of the case lists quantities": {[]Entry{
 			newEntry(t, "a", 3, "x", "Aggregation", `'action':'OBSERVE','parentID':'urn:case','childQuantityList':[{'epcClass':'LOT'}]`),
 		}, "x case pallet"},
