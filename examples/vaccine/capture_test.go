@@ -98,6 +98,26 @@ func TestCaptureAndQuery(t *testing.T) {
 		}
 	})
 
+	t.Run("a copy that adds or omits a link attribute is not new", func(t *testing.T) {
+		formatEvent := func(pack, query string) string {
+			return `{"type":"ObjectEvent","action":"OBSERVE","eventTime":"2026-03-02T08:00:00Z","eventTimeZoneOffset":"+00:00",` +
+				`"epcList":["` + pack + query + `"]}`
+		}
+		for serial, queries := range [][2]string{{"", "?10=A"}, {"?10=A", ""}, {"?10=A", "?17=280131"}} {
+			pack := fmt.Sprint("https://example.com/01/09521234000174/21/C", serial)
+			first, second := formatEvent(pack, queries[0]), formatEvent(pack, queries[1])
+			checkCapture(t, "maker", writeFile(t, first), "1 events, 1 new")
+			checkCapture(t, "maker", writeFile(t, second), "1 events, 0 new")
+			if texts := queryTexts(t, "maker", pack); !slices.Equal(texts, []string{first}) {
+				t.Errorf("the events are %q, expected %q", texts, first)
+			}
+			checkCapture(t, "maker", writeFile(t, formatEvent(pack, "?10=B")), "1 events, 1 new")
+
+			document := `{"type":"EPCISDocument","epcisBody":{"eventList":[` + first + "," + second + `]}}`
+			checkCapture(t, "maker", writeFile(t, strings.ReplaceAll(document, "/21/C", "/21/D")), "2 events, 1 new")
+		}
+	})
+
 	t.Run("an event exceeds a record and a transaction", func(t *testing.T) {
 		var packs []string
 		for serial := range 450 {

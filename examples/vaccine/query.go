@@ -87,12 +87,9 @@ func openView(command *cobra.Command, ledger *client.Client, identifier string) 
 // writeDocument writes each event of format once. Events are never converted, so a document has one format.
 func writeDocument(output io.Writer, entries []eventstore.Entry, format epcis.Format) error {
 	var originals []epcis.Original
-	formats, previousID := map[epcis.Format]bool{}, ""
-	for _, entry := range entries {
-		if (format == "" || format == entry.Original.Format) && entry.ID != previousID {
-			originals, previousID = append(originals, entry.Original), entry.ID
-			formats[entry.Original.Format] = true
-		}
+	formats := map[epcis.Format]bool{}
+	for _, entry := range eventstore.RemoveCopies(entries, format) {
+		originals, formats[entry.Original.Format] = append(originals, entry.Original), true
 	}
 	if len(formats) > 1 {
 		return fmt.Errorf("the events have the formats %s; select one with --format", slices.Sorted(maps.Keys(formats)))

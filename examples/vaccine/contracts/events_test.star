@@ -19,3 +19,10 @@ def test_largest_calls_fit_the_limits(t):
 def test_part_is_named_by_its_content(t):
     t.call("put_part", "abc")
     t.assert_equal(t.get("epcis/part/ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"), "abc")
+
+def test_event_with_a_known_base_returns_its_name(t):
+    for base, first, second in [("a", "a", "a1"), ("b", "b1", "b"), ("c", "c1", "c2")]:
+        for name, expected in [(first, True), (second, "maker/" + second), (second, False)]:
+            args = dict(EVENT, name = "maker/" + name, base = "maker/" + base)
+            t.assert_equal(t.call("capture", args, company = "maker").value, expected)
+    t.assert_contains(t.expect_refusal("capture", dict(EVENT, base = "other/a"), company = "maker"), "caller's company")

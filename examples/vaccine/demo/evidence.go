@@ -19,7 +19,7 @@ import (
 // Two spellings of pack 2, and of one event about it. %s is the event's time.
 const (
 	packURN  = "urn:epc:id:sgtin:9521234.000017.2"
-	packLink = "https://maker.example/01/" + vaccineGTIN + "/21/2"
+	packLink = "https://maker.example/01/" + vaccineGTIN + "/10/L26/21/2"
 
 	xmlEvent = `<ObjectEvent><eventTime>%s</eventTime><eventTimeZoneOffset>+01:00</eventTimeZoneOffset>
   <epcList><epc>` + packURN + `</epc></epcList>

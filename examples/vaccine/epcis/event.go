@@ -140,7 +140,9 @@ type Reference struct {
 type ErrorDeclaration struct {
 	// RetractedID is the [Event.ID] of the erroneous event, which the standard
 	// requires to be identical except for the declaration and recordTime.
-	RetractedID        string
+	RetractedID string
+	// BaseID is the ID of the declaring event without its LinkAttributes.
+	BaseID             string
 	Time               time.Time // in UTC
 	Reason             string    // such as "did_not_occur"
 	CorrectiveEventIDs []string  // values of [Event.EventID]

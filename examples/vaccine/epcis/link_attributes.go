@@ -91,6 +91,9 @@ func (r *fieldReader) setBaseID(event *Event, root *node) {
 	if len(r.canonicalLinks) > 0 || event.ErrorDeclaration != nil {
 		event.BaseID = computeID(root, "recordTime", "errorDeclaration")
 	}
+	if event.ErrorDeclaration != nil {
+		event.ErrorDeclaration.BaseID = computeID(root, "recordTime")
+	}
 }
 
 // readLinkAttributes returns the attributes of uri that the event's master data do not repeat, and records its lot.

@@ -72,7 +72,7 @@ func TestReadFields(t *testing.T) {
 		ChildQuantities: []Quantity{{vaccine + "/10/L25", 10, true, ""}},
 	}
 	retraction := packing
-	retraction.ErrorDeclaration = &ErrorDeclaration{xmlEvents[2].ID, makeTime(3, 15, 0), "incorrect_data", []string{"urn:example:event:9"}}
+	retraction.ErrorDeclaration = &ErrorDeclaration{xmlEvents[2].ID, "", makeTime(3, 15, 0), "incorrect_data", []string{"urn:example:event:9"}}
 	expectedEvents := []Event{{
 		Type: TransformationEvent, Time: makeTime(1, 13, 0), TransformationID: "urn:example:batch:7",
 		Inputs: []string{link + "01/09529999000019/21/D1"}, Outputs: []string{link + "01/09521234000167/21/B1"},
@@ -97,7 +97,7 @@ func TestReadFields(t *testing.T) {
 			expected.ID, expected.Line, expected.Original, expected.TimeZoneOffset = actual.ID, actual.Line, actual.Original, "-05:00"
 			expected.BaseID = actual.ID
 			if expected.ErrorDeclaration != nil {
-				expected.BaseID = expected.ErrorDeclaration.RetractedID
+				expected.BaseID, expected.ErrorDeclaration.BaseID = expected.ErrorDeclaration.RetractedID, actual.ID
 			}
 			if pack := vaccine + "/21/A2"; expected.Lot != "" && actual.Original.Format == FormatJSON {
 				expected.LinkAttributes = map[[2]string][]string{{pack, "10"}: {"L26"}, {pack, "17"}: {"270930"}}

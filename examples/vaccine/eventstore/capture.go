@@ -2,6 +2,7 @@ package eventstore
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -28,10 +29,12 @@ type arguments struct {
 	Name    string   `json:"name"`
 	Digests []string `json:"digests"`
 	Record  string   `json:"record,omitempty"`
+	// Base is Name with the event's BaseID.
+	Base string `json:"base,omitempty"`
 }
 
 func buildArguments(company string, event *epcis.Event) arguments {
-	result := arguments{Name: company + "/" + event.ID, Digests: []string{}}
+	result := arguments{Name: company + "/" + event.ID, Base: company + "/" + event.BaseID, Digests: []string{}}
 	result.Record, _ = encodeRecord(event.Original)
 	for _, identifier := range event.ListIdentifiers() {
 		result.Digests = append(result.Digests, computeDigest(identifier))
@@ -40,31 +43,61 @@ func buildArguments(company string, event *epcis.Event) arguments {
 }
 
 // BuildCall returns the operation that captures event as company, for a transaction
-// that does more. It takes one key per identifier, and at most 40 KiB of text.
+// that does more. It takes at most 40 KiB of text, and one key per identifier, with two more if event has
+// link attributes or an error declaration.
 func BuildCall(company string, event *epcis.Event) (client.Operation, error) {
 	if hasParts(event.Original) {
 		return client.Operation{}, fmt.Errorf("event exceeds %d bytes; use Capture", maxInlineBytes)
 	}
-	return client.Call(contractName, "capture", buildArguments(company, event)), nil
+	callArguments := buildArguments(company, event)
+	if event.ID == event.BaseID {
+		callArguments.Base = "" // It would only affect the result.
+	}
+	return client.Call(contractName, "capture", callArguments), nil
 }
 
 // Capture stores events of any size in collection, and returns how many were new.
+// It also stores the copies that [RemoveCopies] omits, but does not count them.
 // It is not atomic: after an error, call it again.
 func Capture(ctx context.Context, ledger *client.Client, collection string, events []epcis.Event) (newCount int, err error) {
 	// Parts go first, so that a stored record never refers to a missing one.
-	if _, err := submitCalls(ctx, ledger, collection, listPartCalls(events)); err != nil {
+	if _, _, err := submitCalls(ctx, ledger, collection, listPartCalls(events)); err != nil {
 		return 0, err
 	}
-	newCount, err = submitCalls(ctx, ledger, collection, listEventCalls(ledger.GetCompany(), events))
-	if err != nil || newCount == len(events) {
-		return newCount, err
+	var possibleCopies []epcis.Event
+	// Concurrent calls apply in any order, so the first text of an event is stored before the others.
+	for _, group := range splitByFirstOccurrence(events) {
+		count, names, err := submitCalls(ctx, ledger, collection, listEventCalls(ledger.GetCompany(), group))
+		if newCount += count; err != nil {
+			return newCount, err
+		}
+		for _, event := range group {
+			if name := ledger.GetCompany() + "/" + event.ID; names[name] {
+				possibleCopies = append(possibleCopies, event)
+				delete(names, name)
+			}
+		}
 	}
-	collisions, err := findLegacyCollisions(ctx, ledger, collection, events)
-	if err != nil {
-		return newCount, err
+	if newCount+len(possibleCopies) < len(events) {
+		collisions, err := storeLegacyCollisions(ctx, ledger, collection, events)
+		if err != nil {
+			return newCount, err
+		}
+		possibleCopies = append(possibleCopies, collisions...)
 	}
-	collisionCount, err := submitCalls(ctx, ledger, collection, listEventCalls(ledger.GetCompany(), collisions))
-	return newCount + collisionCount, err
+	distinctCount, err := countDistinctEvents(ctx, ledger, collection, possibleCopies)
+	return newCount + distinctCount, err
+}
+
+// splitByFirstOccurrence returns the first event with each result of getCopyKey, and the remaining events.
+func splitByFirstOccurrence(events []epcis.Event) (groups [2][]epcis.Event) {
+	groupIndexes := map[string]int{}
+	for _, event := range events {
+		key := getCopyKey(&event)
+		groups[groupIndexes[key]] = append(groups[groupIndexes[key]], event)
+		groupIndexes[key] = 1
+	}
+	return groups
 }
 
 // callSequence yields calls with their estimated size in bytes.
@@ -108,12 +141,15 @@ type submitter interface {
 }
 
 // submitCalls submits each call as a transaction, thousands at a time, and counts those that
-// return true. The SDK batches whatever is pending, so this takes few round trips and signatures.
-func submitCalls(ctx context.Context, ledger submitter, collection string, calls callSequence) (int, error) {
+// return true. It also returns the set of results that are names.
+// The SDK batches whatever is pending, so this takes few round trips and signatures.
+func submitCalls(ctx context.Context, ledger submitter, collection string, calls callSequence) (int, map[string]bool, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	var trueCount, receiptCount atomic.Int64
 	var pending sync.WaitGroup
+	var namesMutex sync.Mutex
+	names := map[string]bool{}
 	pendingBytes := semaphore.NewWeighted(maxPendingBytes)
 	for call, size := range calls {
 		if pendingBytes.Acquire(ctx, int64(size)) != nil {
@@ -122,6 +158,7 @@ func submitCalls(ctx context.Context, ledger submitter, collection string, calls
 		pending.Add(1)
 		transaction := client.Transaction{Collection: collection, Operations: []client.Operation{call}}
 		submitWithRetries(ctx, ledger, transaction, &receiptCount, func(result client.Result) {
+			var name string
 			switch receipt := result.Receipt; {
 			case result.Err != nil:
 				abort(result.Err)
@@ -129,13 +166,17 @@ func submitCalls(ctx context.Context, ledger submitter, collection string, calls
 				abort(&client.RefusedError{Receipt: receipt})
 			case string(receipt.Values[0].Data) == "true":
 				trueCount.Add(1)
+			case json.Unmarshal(receipt.Values[0].Data, &name) == nil && name != "":
+				namesMutex.Lock()
+				names[name] = true
+				namesMutex.Unlock()
 			}
 			pendingBytes.Release(int64(size))
 			pending.Done()
 		})
 	}
 	pending.Wait()
-	return int(trueCount.Load()), context.Cause(ctx)
+	return int(trueCount.Load()), names, context.Cause(ctx)
 }
 
 // submitWithRetries submits transaction again after a timeout if receiptCount has increased during the attempt.

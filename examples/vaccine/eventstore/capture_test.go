@@ -45,7 +45,7 @@ func TestCaptureTimesOutOnlyWithoutProgress(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ledger := &slowLedger{ticks: time.Tick(7 * time.Second)}
 			ledger.capacity.Store(int64(capacity))
-			if newCount, err := submitCalls(t.Context(), ledger, "maker", calls); newCount != capacity || !errors.Is(err, expected) {
+			if newCount, _, err := submitCalls(t.Context(), ledger, "maker", calls); newCount != capacity || !errors.Is(err, expected) {
 				t.Errorf("%d calls applied with the error %v, expected %d with %v", newCount, err, capacity, expected)
 			}
 		})

@@ -45,11 +45,10 @@ func listRetractedIDs(declaration Entry, candidates []Entry) []string {
 }
 
 // findRetractedEntry returns the closest match of declaration, and of equally close ones the first captured.
-// It reorders candidates.
+// There is none if the same transaction captured an equally close match with conflicting attributes, since either may
+// be the correction. It reorders candidates.
 func findRetractedEntry(declaration Entry, candidates []Entry) (target Entry, exists bool) {
-	slices.SortFunc(candidates, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(a.Collection, b.Collection), cmp.Compare(a.position, b.position))
-	})
+	slices.SortFunc(candidates, compareCaptureOrder)
 	isCompatible := func(entry Entry) bool { return entry.IsCompatibleWith(declaration.Event) }
 	for _, isMatch := range []func(Entry) bool{
 		func(entry Entry) bool { return entry.ID == declaration.ErrorDeclaration.RetractedID },
@@ -59,10 +58,18 @@ func findRetractedEntry(declaration Entry, candidates []Entry) (target Entry, ex
 		func(entry Entry) bool { return entry.legacyID != "" },
 	} {
 		if index := slices.IndexFunc(candidates, isMatch); index >= 0 {
-			return candidates[index], true
+			target = candidates[index]
+			return target, !slices.ContainsFunc(candidates, func(entry Entry) bool {
+				isTied := entry.Collection == target.Collection && entry.position == target.position
+				return isTied && isMatch(entry) && !entry.IsCompatibleWith(target.Event)
+			})
 		}
 	}
 	return Entry{}, false
+}
+
+func compareCaptureOrder(a, b Entry) int {
+	return cmp.Or(cmp.Compare(a.Collection, b.Collection), cmp.Compare(a.position, b.position), cmp.Compare(a.ID, b.ID))
 }
 
 // mergeCopies gives mutually compatible entries one ID, and sorts entries. Each keeps its attributes, so that a trace

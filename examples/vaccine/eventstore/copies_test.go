@@ -1,6 +1,7 @@
 package eventstore
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -65,5 +66,37 @@ func TestDeclarationRetractsCopiesButNoCorrection(t *testing.T) {
 				t.Errorf("the remaining events are [%s], expected [%s]", actual, expected)
 			}
 		})
+	}
+}
+
+func TestDeclarationRetractsNoConflictingEventsOfOneTransaction(t *testing.T) {
+	entries := newSpellings(t, "", "?10=A", "?10=B", "!incorrect_data")
+	entries[1].position = entries[0].position
+	checkTrace(t, entries, "x x")
+}
+
+func TestRemoveCopiesKeepsFirstTextsAndCorrections(t *testing.T) {
+	for _, test := range []struct {
+		specifications    []string
+		expectedPositions []uint64
+	}{
+		{[]string{"", "?10=A", "?17=280131", ""}, []uint64{0}},
+		{[]string{"?10=A", ""}, []uint64{0}},
+		{[]string{"?10=A", "", "?10=B"}, []uint64{0, 2}},
+		{[]string{"", "?10=A", "?10=B"}, []uint64{0, 1, 2}},
+		{[]string{"", "!incorrect_data", "?10=B"}, []uint64{0, 1, 2}},
+		{[]string{"", "?10=B", "!incorrect_data"}, []uint64{0, 1, 2}},
+		{[]string{"", "?10=A", "!did_not_occur", "?10=A!did_not_occur"}, []uint64{0, 2}},
+		{[]string{"!did_not_occur", "?10=A!incorrect_data"}, []uint64{0, 1}},
+	} {
+		entries := newSpellings(t, "", test.specifications...)
+		slices.Reverse(entries)
+		var positions []uint64
+		for _, entry := range RemoveCopies(entries, "") {
+			positions = append(positions, entry.position)
+		}
+		if slices.Sort(positions); !slices.Equal(positions, test.expectedPositions) {
+			t.Errorf("of %q the positions %v remain, expected %v", test.specifications, positions, test.expectedPositions)
+		}
 	}
 }

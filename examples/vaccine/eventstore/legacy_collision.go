@@ -13,6 +13,16 @@ import (
 // The first version stored an event with Digital Link attributes under the ID of the same event without them.
 const collisionSuffix = "-2"
 
+// storeLegacyCollisions stores the result of findLegacyCollisions, and returns the events that were not stored before.
+func storeLegacyCollisions(ctx context.Context, ledger *client.Client, collection string, events []epcis.Event) ([]epcis.Event, error) {
+	collisions, err := findLegacyCollisions(ctx, ledger, collection, events)
+	if err != nil {
+		return nil, err
+	}
+	_, names, err := submitCalls(ctx, ledger, collection, listEventCalls(ledger.GetCompany(), collisions))
+	return slices.DeleteFunc(collisions, func(event epcis.Event) bool { return !names[ledger.GetCompany()+"/"+event.ID] }), err
+}
+
 // findLegacyCollisions returns the events whose record holds a different event, with collisionSuffix added to their IDs.
 func findLegacyCollisions(ctx context.Context, ledger *client.Client, collection string, events []epcis.Event) ([]epcis.Event, error) {
 	var collisions []epcis.Event
@@ -35,7 +45,8 @@ func findLegacyCollisions(ctx context.Context, ledger *client.Client, collection
 				return nil, err
 			}
 			if err != nil || stored.ID != event.ID {
-				event.ID += collisionSuffix
+				// With the occupied name as its base, the call returns the event's name if it stores the event.
+				event.BaseID, event.ID = event.ID, event.ID+collisionSuffix
 				collisions = append(collisions, event)
 			}
 		}

@@ -26,6 +26,8 @@ const positionTimeout = 5 * time.Second
 type Entry struct {
 	*epcis.Event
 	Collection, Company string
+	// name is the key of the record, without eventPrefix.
+	name string
 	// position is that of the capturing transaction.
 	position uint64
 	// legacyID is the ID under which the first version stored the event, if that differs from Event.ID.
@@ -134,7 +136,7 @@ func (v *View) findInCollection(ctx context.Context, query client.Query, identif
 			return nil, err
 		}
 		if err == nil && hasID(&event, id) && (identifier == "" || slices.Contains(event.ListIdentifiers(), identifier)) {
-			entry := Entry{Event: &event, Collection: query.Collection, Company: company, position: stored.Position}
+			entry := Entry{Event: &event, Collection: query.Collection, Company: company, name: company + "/" + id, position: stored.Position}
 			if !strings.HasPrefix(id, event.ID) {
 				entry.legacyID = id
 			}
