@@ -1,6 +1,8 @@
 package main
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -70,6 +72,26 @@ func (s *testSupplyChain) commissionCase(t *testing.T, lotNumber, packCount int)
 	return supplychain.Case{SSCC: lot.Number, Lot: lot, Serials: serials, Sender: "maker", Receiver: "distributor-a", PackedAt: time.Now()}
 }
 
+// shipDirectly ships a case of two packs to distributor-a without dispatch_case. With forgesDigest, that succeeds as it
+// did in the first version.
+func (s *testSupplyChain) shipDirectly(t *testing.T, shipment supplychain.Case, forgesDigest bool) error {
+	const collection = "maker+distributor-a"
+	caseID, lot := "https://id.gs1.org/00/"+shipment.SSCC, shipment.Lot
+	packs := []string{lot.GetPackID(shipment.Serials[0]), lot.GetPackID(shipment.Serials[1])}
+	arguments := map[string]any{"case": caseID, "lot": lot.GetID(), "packs": packs, "override_reason": overrideReason}
+	if forgesDigest {
+		content, err := json.Marshal([]any{collection, caseID, lot.GetID(), packs})
+		requireNoError(t, err)
+		arguments["dispatch"] = fmt.Sprintf("%x", sha256.Sum256(content))
+	}
+	operations := []client.Operation{client.Call("shipping", "ship", arguments)}
+	receipt, err := s.maker.Submit(t.Context(), client.Transaction{Collection: collection, Operations: operations})
+	if err == nil && receipt.Status != client.StatusApplied {
+		return &client.RefusedError{Receipt: receipt}
+	}
+	return err
+}
+
 func requireRefusal(t *testing.T, err error, expected string) {
 	t.Helper()
 	if refusal, isRefusal := errors.AsType[*client.RefusedError](err); !isRefusal || !strings.Contains(refusal.Receipt.Message, expected) {
@@ -113,12 +135,7 @@ func TestStepsConserveStock(t *testing.T) {
 			if isAssigned {
 				requireRefusal(t, s.maker.ShipCase(ctx, shipment, ""), "no heartbeat")
 			}
-			call := client.Call("shipping", "ship", map[string]any{
-				"case": "https://id.gs1.org/00/" + shipment.SSCC, "lot": shipment.Lot.GetID(), "override_reason": overrideReason,
-				"packs": []string{shipment.Lot.GetPackID(shipment.Serials[0]), shipment.Lot.GetPackID(shipment.Serials[1])},
-			})
-			_, err := s.maker.Submit(ctx, client.Transaction{Collection: "maker+distributor-a", Operations: []client.Operation{call}})
-			requireNoError(t, err)
+			requireNoError(t, s.shipDirectly(t, shipment, true))
 			requireRefusal(t, s.maker.ShipCase(ctx, shipment, overrideReason), "already shipped to distributor-a")
 			requireRefusal(t, s.maker.CancelCase(ctx, shipment), "already shipped to distributor-a")
 		}
@@ -129,6 +146,7 @@ func TestStepsConserveStock(t *testing.T) {
 		requireNoError(t, s.maker.PackCase(ctx, shipment))
 		requireNoError(t, s.maker.CancelCase(ctx, shipment))
 		requireRefusal(t, s.maker.ShipCase(ctx, shipment, overrideReason), "cancelled")
+		requireRefusal(t, s.shipDirectly(t, shipment, false), "dispatch_case")
 		shipment.SSCC = "31"
 		requireNoError(t, s.maker.PackCase(ctx, shipment))
 		requireRefusal(t, s.maker.ShipCase(ctx, shipment, ""), "no heartbeat")

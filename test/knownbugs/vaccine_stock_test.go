@@ -30,33 +30,23 @@ func runScenario(t *testing.T, name, body string) []string {
 	return results[0].Output
 }
 
-func TestKnownBugDirectCallsDoubleStock(t *testing.T) {
-	// ship cannot read the sender's private collection, so it writes this record whatever the state of the case.
+func TestKnownBugForgedDispatchDigestDoublesStock(t *testing.T) {
+	// ship_case computes the digest itself. ship cannot read the sender's private collection, and so writes this record.
 	shipment := runScenario(t, "shipping", `
     ship_case(t)
     print(t.get("shipment/C1"))
 `)[0]
-	putShipment := `
-    t.put("shipment/C1", '` + shipment + `', collection = "maker+distributor-a")`
-	for name, steps := range map[string]string{
-		"ship after cancel_case": `
+	statuses := runScenario(t, "inventory", `
+    pack_case(t)
     t.call("cancel_case", OUTGOING, company = "maker")
-    t.assert_contains(t.expect_refusal("dispatch_case", OUTGOING, company = "maker"), "cancelled")` + putShipment,
-		"cancel_case with incomplete receivers": putShipment + `
-    t.assert_contains(t.expect_refusal("cancel_case", OUTGOING, company = "maker"), "already shipped")
-    t.call("cancel_case", dict(OUTGOING, receivers = ["distributor-b"]), company = "maker")`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			statuses := runScenario(t, "inventory", `
-    pack_case(t)`+steps+`
+    t.assert_contains(t.expect_refusal("dispatch_case", OUTGOING, company = "maker"), "cancelled")
+    t.put("shipment/C1", '`+shipment+`', collection = "maker+distributor-a")
     print(t.get_json("pack/P1")["status"])
     print(t.get_json("shipment/C1", collection = "maker+distributor-a")["status"])
 `)
-			var violation error
-			if slices.Equal(statuses, []string{"in_stock", "in_transit"}) {
-				violation = errors.New("pack P1 is both in the sender's stock and in transit")
-			}
-			require.ExpectFailure(t, violation)
-		})
+	var violation error
+	if slices.Equal(statuses, []string{"in_stock", "in_transit"}) {
+		violation = errors.New("pack P1 is both in the sender's stock and in transit")
 	}
+	require.ExpectFailure(t, violation)
 }

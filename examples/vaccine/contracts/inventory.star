@@ -4,7 +4,7 @@ A pack enters by commission or unpack, and leaves once, by pack or dispense. Onl
 that can no longer ship. The rules read shared collections, whose other members do not see these calls.
 """
 
-PROTECTED_PREFIXES = ["pack/", "case/", "dispatch/", "made/", "used/", "override/pack/"]
+PROTECTED_PREFIXES = ["pack/", "case/", "dispatch/", "made/", "used/", "override/pack/", "sender/"]
 MAX_HEARTBEAT_AGE_SECONDS = 60
 
 # A shipment of n packs, with its events, takes 3n+8 of a transaction's 256 keys.
@@ -83,10 +83,31 @@ def get_shipment(ctx, case, sender, receiver):
         refuse("a supplier receives no cases")
     return ctx.get_json("shipment/" + case, collection)
 
+def declare_shipments(args, case):
+    return [read("shipment/" + case, args["sender"] + "+" + receiver) for receiver in args["receivers"]]
+
+def add_receivers_keys(args):
+    # The reads exclude a receiver without a collection, which no later call could list.
+    return [write("sender/receivers")] + declare_shipments(args, "")
+
+def add_receivers(ctx, args):
+    """Records the companies to which this one can ship, since a contract cannot list collections."""
+    if args["sender"] != ctx.company:
+        refuse("sender must be the caller's company")
+    known = ctx.get_json("sender/receivers") or []
+    ctx.put_json("sender/receivers", known + [receiver for receiver in args["receivers"] if receiver not in known])
+
+def require_all_receivers(ctx, args):
+    known = ctx.get_json("sender/receivers")
+    if known == None:
+        refuse("the company's receivers are unknown; call add_receivers first")
+    for receiver in known:
+        if receiver not in args["receivers"]:
+            refuse("receivers must include " + receiver)
+
 def declare_case(args):
-    """args["receivers"] must list all of the sender's receivers, since a contract cannot list collections."""
-    keys = [read("case/" + args["case"]), write("dispatch/" + args["case"])]
-    return keys + [read("shipment/" + args["case"], args["sender"] + "+" + receiver) for receiver in args["receivers"]]
+    keys = [read("case/" + args["case"]), write("dispatch/" + args["case"]), read("sender/receivers")]
+    return keys + declare_shipments(args, args["case"])
 
 def check_packed_case(ctx, args):
     """Requires that args describes a case that this company packed, and returns its assigned receiver or None."""
@@ -110,14 +131,20 @@ def dispatch_case_keys(args):
     return declare_case(args) + [read("pack/" + pack) for pack in args["packs"]]
 
 def dispatch_case(ctx, args):
-    """Assigns a packed case to its only receiver. It is idempotent, so that a failed shipment can be retried."""
+    """Assigns a packed case to its only receiver, and returns the argument "dispatch" of shipping.ship.
+
+    It is idempotent, so that a failed shipment can be retried.
+    """
     assigned_receiver = check_packed_case(ctx, args)
+    if ctx.get("dispatch/" + args["case"]) == None:
+        require_all_receivers(ctx, args)  # The first version packed the case, and may have shipped it.
     if args["receiver"] not in args["receivers"]:
         refuse("this company cannot ship to " + args["receiver"])
     if assigned_receiver not in [None, args["receiver"]]:
         refuse("the case is already assigned to " + assigned_receiver)
     require_unshipped(ctx, args, [receiver for receiver in args["receivers"] if receiver != args["receiver"]])
     ctx.put_json("dispatch/" + args["case"], {"receiver": args["receiver"]})
+    return sha256(json.encode([ctx.company + "+" + args["receiver"], args["case"], args["lot"], sorted(args["packs"])]))
 
 def cancel_case_keys(args):
     return declare_case(args) + declare_packs(args)
@@ -125,6 +152,7 @@ def cancel_case_keys(args):
 def cancel_case(ctx, args):
     """Returns the packs of an unshipped case to stock."""
     assigned_receiver = check_packed_case(ctx, args)
+    require_all_receivers(ctx, args)
     require_unshipped(ctx, args, args["receivers"])
 
     # An absent record does not exclude a pending shipment, or one after the dependency position.

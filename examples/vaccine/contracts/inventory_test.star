@@ -97,6 +97,7 @@ def test_supplier_cannot_use_delivered_material(t):
 OUTGOING = dict(CASE, sender = "maker", receiver = "distributor-a", receivers = ["distributor-a", "distributor-b"])
 
 def pack_case(t):
+    t.call("add_receivers", OUTGOING, company = "maker")
     deliver_material(t)
     t.call("make_lot", LOT, company = "maker")
     t.call("commission", OUTGOING)
@@ -104,9 +105,10 @@ def pack_case(t):
 
 def test_case_with_a_pending_shipment_stays_packed(t):
     pack_case(t)
-    t.call("dispatch_case", OUTGOING, company = "maker")
+    digest = t.call("dispatch_case", OUTGOING, company = "maker").value
+    t.assert_equal(digest, "8fca4d406ff3cfba3729a618738d77af5ff34e01956b43990d39ff7d1bb08092")
     t.assert_contains(t.expect_refusal("cancel_case", OUTGOING, company = "maker"), "not cancelled")
-    t.expect_failure("cancel_case", dict(OUTGOING, receivers = []), company = "maker")
+    t.assert_contains(t.expect_refusal("cancel_case", dict(OUTGOING, receivers = []), company = "maker"), "must include")
     t.put_json("shipment/C1", {"status": "cancelled"}, collection = "maker+distributor-a")
     t.call("cancel_case", OUTGOING, company = "maker")
     t.call("pack", dict(OUTGOING, case = "C2"))
@@ -118,3 +120,21 @@ def test_case_shipped_before_the_upgrade_stays_shipped(t):
     t.put_json("shipment/C1", {"status": "received"}, collection = "maker+distributor-b")
     for function in ["cancel_case", "dispatch_case"]:
         t.assert_contains(t.expect_refusal(function, OUTGOING, company = "maker"), "already shipped to distributor-b")
+
+def test_case_of_the_first_version_needs_all_receivers(t):
+    t.put_json("case/C1", CASE["packs"])
+    for pack in CASE["packs"]:
+        t.put_json("pack/" + pack, {"lot": "L1", "status": "packed"})
+    incomplete = dict(OUTGOING, receivers = ["distributor-a"])
+    for expected in ["call add_receivers", "must include distributor-b"]:
+        for function in ["cancel_case", "dispatch_case"]:
+            t.assert_contains(t.expect_refusal(function, incomplete, company = "maker"), expected)
+        for args in [OUTGOING, incomplete]:
+            t.call("add_receivers", args, company = "maker")
+    t.call("cancel_case", OUTGOING, company = "maker")
+
+def test_cancellation_needs_all_receivers(t):
+    pack_case(t)
+    t.put_json("shipment/C1", {"status": "in_transit"}, collection = "maker+distributor-a")
+    incomplete = dict(OUTGOING, receivers = ["distributor-b"])
+    t.assert_equal(t.expect_refusal("cancel_case", incomplete, company = "maker"), "receivers must include distributor-a")

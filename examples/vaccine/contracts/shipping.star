@@ -38,6 +38,10 @@ def ship(ctx, args):
     if ctx.get(key) != None:
         refuse("the case is cancelled" if ctx.get_json(key) == CANCELLED else "the case is already shipped")
     check_lot(ctx, args, "override/case/" + args["case"])
+
+    # This collection cannot read the sender's inventory. The digest stops a mistaken call, but a client can compute it.
+    if args.get("dispatch") != sha256(json.encode([ctx.collection, args["case"], args["lot"], sorted(args["packs"])])):
+        refuse("dispatch must be the result of inventory.dispatch_case for this case and receiver")
     ctx.put_json(key, {"lot": args["lot"], "packs": args["packs"], "status": "in_transit"})
 
 def cancel_shipment_keys(args):

@@ -1,4 +1,5 @@
-CASE = {"case": "C1", "lot": "L1", "packs": ["P1", "P2"]}
+DISPATCH = "8fca4d406ff3cfba3729a618738d77af5ff34e01956b43990d39ff7d1bb08092"  # as in inventory_test.star
+CASE = {"case": "C1", "lot": "L1", "packs": ["P1", "P2"], "dispatch": DISPATCH}
 SENDER = {"company": "maker", "collection": "maker+distributor-a"}
 RECEIVER = dict(SENDER, company = "distributor-a")
 NOW = 1893456000  # the default time of t.call
@@ -59,3 +60,9 @@ def test_cancellation_excludes_a_later_shipment(t):
     t.call("cancel_shipment", CASE, **SENDER)
     t.assert_equal(t.expect_refusal("ship", CASE, **SENDER), "the case is cancelled")
     t.assert_contains(t.expect_refusal("receive", CASE, **RECEIVER), "not in transit")
+
+def test_only_a_dispatched_case_ships(t):
+    release_lot(t)
+    for args in [dict(CASE, dispatch = None), dict(CASE, case = "C2"), dict(CASE, packs = ["P1", "P3"])]:
+        t.assert_contains(t.expect_refusal("ship", args, **SENDER), "dispatch_case")
+    t.assert_contains(t.expect_refusal("ship", CASE, company = "maker", collection = "maker+distributor-b"), "dispatch_case")

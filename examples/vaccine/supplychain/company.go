@@ -16,22 +16,25 @@ import (
 // Company acts with the company and role of its client's credential.
 type Company struct{ *client.Client }
 
-// ApproveContracts approves the contracts of each of the company's collections.
+// ApproveContracts approves the contracts of each of the company's collections, and records its receivers in inventory.
 // A contract takes effect once every member has approved it.
 func (c Company) ApproveContracts(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	for _, collection := range c.ListCollections() {
 		for _, name := range c.listContractNames(collection) {
 			group.Go(func() error {
 				source, err := contracts.ReadSource(name)
 				if err == nil {
-					_, err = c.ApproveContract(ctx, collection, client.Contract{Name: name, Source: source})
+					_, err = c.ApproveContract(groupCtx, collection, client.Contract{Name: name, Source: source})
 				}
 				return err
 			})
 		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.recordReceivers(ctx)
 }
 
 func (c Company) listContractNames(collection string) []string {
@@ -53,33 +56,42 @@ type step struct {
 	events     []object
 }
 
-func (c Company) submitStep(ctx context.Context, s step) (err error) {
+func (c Company) submitStep(ctx context.Context, s step) error {
+	_, err := c.executeStep(ctx, s)
+	return err
+}
+
+// executeStep returns the result of the step's call.
+func (c Company) executeStep(ctx context.Context, s step) (result json.RawMessage, err error) {
 	if s.collection == privateCollection {
 		if s.collection, err = c.GetPrivateCollection(); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	operations := []client.Operation{s.call}
 	for _, fields := range s.events {
 		text, err := json.Marshal(fields)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		event, err := epcis.ParseEvent(epcis.Original{Format: epcis.FormatJSON, Text: string(text)})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		capture, err := eventstore.BuildCall(c.GetCompany(), &event)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		operations = append(operations, capture)
 	}
 	receipt, err := c.Submit(ctx, client.Transaction{Collection: s.collection, Operations: operations})
-	if err == nil && receipt.Status != client.StatusApplied {
-		return &client.RefusedError{Receipt: receipt}
+	if err != nil {
+		return nil, err
 	}
-	return err
+	if receipt.Status != client.StatusApplied {
+		return nil, &client.RefusedError{Receipt: receipt}
+	}
+	return receipt.Values[0].Data, nil
 }
 
 // newEvent completes fields to an EPCIS 2.0 event.

@@ -31,6 +31,26 @@ func (c Company) readDispatch(ctx context.Context, shipment Case) (record dispat
 // buildCaseCall returns a call of inventory that also reads the case's shipment in every receiver's collection.
 // The dispatch record cannot narrow them: a direct call of shipping.ship, as in the first version, does not update it.
 func (c Company) buildCaseCall(function string, shipment Case) client.Operation {
+	arguments := shipment.buildArguments()
+	arguments["receivers"] = c.listReceivers()
+	return client.Call("inventory", function, arguments)
+}
+
+// dispatchCase assigns the case to its receiver, and returns the digest that shipping.ship requires.
+func (c Company) dispatchCase(ctx context.Context, shipment Case) (json.RawMessage, error) {
+	return c.executeStep(ctx, step{collection: privateCollection, call: c.buildCaseCall("dispatch_case", shipment)})
+}
+
+// recordReceivers does nothing if the profile lacks the private collection.
+func (c Company) recordReceivers(ctx context.Context) error {
+	if collection, _ := c.GetPrivateCollection(); collection == "" {
+		return nil
+	}
+	call := client.Call("inventory", "add_receivers", object{"sender": c.GetCompany(), "receivers": c.listReceivers()})
+	return c.submitStep(ctx, step{collection: privateCollection, call: call})
+}
+
+func (c Company) listReceivers() []string {
 	receivers := []string{}
 	for _, collection := range c.ListCollections() {
 		receiver, isSender := strings.CutPrefix(collection, c.GetCompany()+"+")
@@ -38,7 +58,5 @@ func (c Company) buildCaseCall(function string, shipment Case) client.Operation 
 			receivers = append(receivers, receiver)
 		}
 	}
-	arguments := shipment.buildArguments()
-	arguments["receivers"] = receivers
-	return client.Call("inventory", function, arguments)
+	return receivers
 }

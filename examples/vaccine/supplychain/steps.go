@@ -119,12 +119,12 @@ func (c Company) PackCase(ctx context.Context, shipment Case) error {
 // A shared collection cannot read the sender's stock, so a private transaction first checks the case and assigns it
 // to the receiver. After an error, call ShipCase again, or [Company.CancelCase].
 func (c Company) ShipCase(ctx context.Context, shipment Case, overrideReason string) error {
-	call := c.buildCaseCall("dispatch_case", shipment)
-	if err := c.submitStep(ctx, step{collection: privateCollection, call: call}); err != nil {
+	digest, err := c.dispatchCase(ctx, shipment)
+	if err != nil {
 		return err
 	}
 	arguments := shipment.buildArguments()
-	arguments["override_reason"] = overrideReason
+	arguments["dispatch"], arguments["override_reason"] = digest, overrideReason
 	return c.submitStep(ctx, step{
 		collection: shipment.getCollection(),
 		call:       client.Call("shipping", "ship", arguments),
