@@ -64,6 +64,8 @@ func (c *Client) queryOutcome(ctx context.Context, collection string, idempotenc
 	}
 	outcome, timestampNs := &Outcome{Position: math.MaxUint64}, int64(math.MaxInt64)
 	latestNs := time.Now().UnixNano()
+	var fencedRefusal []Execution
+	fenceCounts := make(map[string]int) // By unbound digest.
 	for _, answer := range answers {
 		page := answer.Page
 		latestNs = max(latestNs, page.TimestampNs)
@@ -74,14 +76,27 @@ func (c *Client) queryOutcome(ctx context.Context, collection string, idempotenc
 		var stored wire.Outcome
 		decodeErr := stored.UnmarshalVT(page.Outcome)
 		vector, err := run.source.NewVector(stored.AddedDependencies, stored.DependencyPositions)
-		if decodeErr != nil || err != nil || stored.Result == nil {
+		if decodeErr != nil || err != nil || stored.Result == nil && !stored.IsFence {
 			return nil, &QueryError{Reason: ReasonMalformed, Cause: errors.New("the page has an invalid outcome")}
 		}
-		result := stored.Result
-		outcome.Executions = append(outcome.Executions, Execution{
+		result, executions := stored.Result, &outcome.Executions
+		if stored.IsFence {
+			fenceCounts[string(stored.UnboundDigest)]++
+			executions = &fencedRefusal
+		}
+		if result == nil {
+			continue
+		}
+		*executions = append(*executions, Execution{
 			Status: convertVerdict(result.Verdict), Reason: convertReason(result.Reason), OperationIndex: int(result.OperationIndex), Message: result.Message,
 			ID: run.buildID(stored.Position, vector), Values: convertValues(result.Values), Events: convertEvents(result.Events),
 		})
+	}
+	// The refusal in a fence is an outcome only if every shard has a fence of the same calls.
+	for _, count := range fenceCounts {
+		if count == c.engine.directory.ShardCount {
+			outcome.Executions = fencedRefusal
+		}
 	}
 	slices.SortFunc(outcome.Executions, func(a, b Execution) int { return cmp.Compare(a.ID.Position, b.ID.Position) })
 	outcome.Executions = slices.CompactFunc(outcome.Executions, func(a, b Execution) bool { return a.ID.Position == b.ID.Position })

@@ -62,8 +62,8 @@ func (c *collectionState) bindCalls(body *wire.Transaction, snapshot *contractSn
 	return encodeBody(body)
 }
 
-// encodeRejectedCall returns the encoding that makes the executors record a final refusal of body, which the
-// installed versions reject. The calls of the rejecting contract are unbound, and no call declares keys.
+// encodeRejectedCall returns the encoding that makes the executors record a final refusal of body, which the installed
+// versions reject or a fence has stopped. The calls of the rejecting contract are unbound, and no call declares keys.
 func (c *collectionState) encodeRejectedCall(body *wire.Transaction, snapshot *contractSnapshot) (*contract.Transaction, error) {
 	unbindCalls(body)
 	_, _ = c.bindCalls(body, snapshot, latestPosition) // It binds the calls before the rejected one.
@@ -75,7 +75,7 @@ func (c *collectionState) encodeRejectedCall(body *wire.Transaction, snapshot *c
 	}
 	for call := range listCalls(body) {
 		call.Keys, call.Written, call.Collections = nil, nil, nil
-		// If none is rejected, the calls exceed a limit together.
+		// If none is rejected, the calls are fenced, or exceed a limit together.
 		if call.Contract == rejectedContract || rejectedContract == "" {
 			call.Version = 0
 		}
@@ -231,8 +231,8 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 		if receipt, err := f.findEarlierReceipt(body, snapshot, current); receipt != nil || err != nil {
 			return receipt, err
 		}
-		if invalid != nil && f.wasValid {
-			// The refusal makes every shard wait for all others. These queries wait instead while a shard is down.
+		if invalid != nil && f.wasValid || invalid == nil && f.isFenced(current) {
+			// The refusal makes the replying shard wait for all others. These queries wait instead while a shard is down.
 			_, err := c.owner.GetOutcome(c.ctx, c.target.Name, string(body.IdempotencyKey))
 			if err != nil && getQueryReason(err) != ReasonUnauthorized {
 				return nil, f.convertError(err)
@@ -253,6 +253,12 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 		}
 		notBefore = f.answeredAt
 	}
+}
+
+// isFenced reports whether a fence has stopped current, whose versions were still installed after its result.
+func (f *follower) isFenced(current *contract.Transaction) bool {
+	receipt := f.results[current.Digest].Receipt
+	return receipt != nil && receipt.reply.Result.Provisional && receipt.Reason == ReasonContractUpgraded
 }
 
 func (f *follower) loadPrograms(body *wire.Transaction, snapshot *contractSnapshot, position uint64) error {

@@ -12,7 +12,7 @@ Also, the repeat of an applied call under a later version, with `IsFirstAttempt`
 - Both refusals are *provisional*, and have no valid proof. The outcome record also has a digest without versions and keys.
   After a provisional `idempotency_key_reused`, the SDK fetches the receipt under the version that ran.
 - If the installed version rejects the call, the SDK sends it without a version. That encoding checks every shard for an
-  outcome, and otherwise records the refusal on all of them.
+  outcome, and otherwise refuses the call for good, with a [fence](bug-rejected-call-stalls-partner-shard.md) on each.
 - Proofs of these two refusals in format 1 no longer verify.
 
 Returning the first result to every version would have been simpler, but its proof would name a version and keys that never ran.

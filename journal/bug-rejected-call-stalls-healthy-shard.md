@@ -7,8 +7,8 @@
 **Cause.** The [final refusal of a call](bug-call-both-refused-and-applied.md) is a transaction on all shards.
 
 **Fix.** The SDK sends it only after every shard of the caller's company has answered an outcome query. A shard that fails
-between the two still makes the others wait, as with any cross-shard transaction, and so does
-[a partner's](bug-rejected-call-stalls-partner-shard.md).
+between the two still makes the replying one wait, as with any cross-shard transaction.
+[A partner's outage](bug-rejected-call-stalls-partner-shard.md) needed another fix.
 
 **Cost.** One more round trip for that refusal.
 

@@ -85,6 +85,9 @@ func (t *Transaction) ConcernsAllShards() bool { return t.Approval != nil || t.R
 // HasCall reports whether an operation calls a contract.
 func (t *Transaction) HasCall() bool { return t.hasCall }
 
+// HasUnboundCall reports whether a call names no version.
+func (t *Transaction) HasUnboundCall() bool { return t.hasUnboundCall }
+
 // IsMetered reports whether the transaction consumes steps.
 func (t *Transaction) IsMetered() bool { return t.hasCall || t.Approval != nil || t.Inspection != nil }
 

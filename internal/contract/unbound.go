@@ -9,7 +9,7 @@ import (
 
 // A client binds a call by adding a version of the contract and the keys that this version declares. One transaction
 // therefore has an encoding for each set of versions. An encoding with an unbound call, whose version is 0, is for a
-// call that the installed version rejects. It gets a final refusal unless another encoding has executed.
+// call that the installed version rejects. It keeps all encodings from executing, and gets a final refusal unless one has.
 
 // computeUnboundDigest returns a digest that all encodings of a transaction share.
 func computeUnboundDigest(idempotencyKey []byte, operations []*wire.Operation) ledger.Hash {

@@ -29,8 +29,8 @@ func checkReorderedRetry(t *testing.T, documentCount int) error {
 	return nil
 }
 
-func TestKnownBugReorderedRetryExecutesAgainPastLoadBudget(t *testing.T) {
+func TestReorderedRetryIsRefusedPastLoadBudget(t *testing.T) {
 	require.SkipIfShort(t)
 	require.NoError(t, checkReorderedRetry(t, 1))
-	require.ExpectFailure(t, checkReorderedRetry(t, apply.LoadBudgetBytes/ledger.MaxValueBytes+2))
+	require.NoError(t, checkReorderedRetry(t, apply.LoadBudgetBytes/ledger.MaxValueBytes+2))
 }

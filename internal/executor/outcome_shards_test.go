@@ -87,7 +87,8 @@ func TestCallHasOneFinalOutcomeAcrossUpgrades(t *testing.T) {
 	requireOutcome("followed", 2, applied, true)
 	requireOutcome("rejected", 0, upgraded, true)
 	installVersion(3)
-	requireOutcome("rejected", 3, upgraded, true)
+	requireOutcome("rejected", 3, upgraded, false)
+	requireOutcome("rejected", 0, upgraded, true)
 }
 
 func TestReissuedProfileFindsOutcomeOfRevokedProfile(t *testing.T) {

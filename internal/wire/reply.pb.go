@@ -412,6 +412,9 @@ type Outcome struct {
 	WrittenValues [][]byte `protobuf:"bytes,7,rep,name=written_values,json=writtenValues,proto3" json:"written_values,omitempty"`
 	// Only in an outcome record of format 2, of a transaction with calls: its digest without their versions and keys.
 	UnboundDigest []byte `protobuf:"bytes,8,opt,name=unbound_digest,json=unboundDigest,proto3" json:"unbound_digest,omitempty"`
+	// The record is a fence: nothing executed, and nothing executes under its idempotency key on this shard. It has a
+	// result only on the replying shard of an unbound call. That result holds if all shards have that call's fence.
+	IsFence       bool `protobuf:"varint,9,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +503,13 @@ func (x *Outcome) GetUnboundDigest() []byte {
 		return x.UnboundDigest
 	}
 	return nil
+}
+
+func (x *Outcome) GetIsFence() bool {
+	if x != nil {
+		return x.IsFence
+	}
+	return false
 }
 
 // ReplyBody is the plaintext of a reply: an Outcome without the transaction
@@ -868,7 +878,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12%\n" +
 	"\x0erequired_bytes\x18\a \x01(\rR\rrequiredBytes\x12\x1b\n" +
 	"\tclock_era\x18\x0e \x01(\rR\bclockEra\x12 \n" +
-	"\vprovisional\x18\x0f \x01(\bR\vprovisional\"\xda\x02\n" +
+	"\vprovisional\x18\x0f \x01(\bR\vprovisional\"\xf5\x02\n" +
 	"\aOutcome\x12-\n" +
 	"\x12transaction_digest\x18\x01 \x01(\fR\x11transactionDigest\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.cordon.v1.ResultR\x06result\x12\x1a\n" +
@@ -877,7 +887,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\x12)\n" +
 	"\x10read_collections\x18\x06 \x03(\x06R\x0freadCollections\x12%\n" +
 	"\x0ewritten_values\x18\a \x03(\fR\rwrittenValues\x12%\n" +
-	"\x0eunbound_digest\x18\b \x01(\fR\runboundDigest\"\xca\x01\n" +
+	"\x0eunbound_digest\x18\b \x01(\fR\runboundDigest\x12\x19\n" +
+	"\bis_fence\x18\t \x01(\bR\aisFence\"\xca\x01\n" +
 	"\tReplyBody\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x121\n" +

@@ -85,7 +85,7 @@ func (b *Budget) assignShares(firstPosition uint64) {
 	for _, transactions := range [...][]plan.Transaction{b.block.Local.Transactions, b.block.Cross.Transactions} {
 		for index := range transactions {
 			t := &transactions[index]
-			if t.Position < firstPosition || !t.IsAdmitted() || t.IsOutsideSlice {
+			if t.Position < firstPosition || !t.IsAdmitted() || t.IsOutsideCommonSlice {
 				continue
 			}
 			own := b.shares[t.Opened.ClientHash]

@@ -44,6 +44,11 @@ func (r *Run) encodeOutcome(t *plan.Transaction, result *wire.Result) []byte {
 			outcome.WrittenValues = append(outcome.WrittenValues, value.Data)
 		}
 	}
+	return r.encodeExpiringOutcome(t, outcome)
+}
+
+// encodeExpiringOutcome returns the data of a record of format 2. It is valid until the next one is encoded.
+func (r *Run) encodeExpiringOutcome(t *plan.Transaction, outcome *wire.Outcome) []byte {
 	expirySeconds := r.convertExpiry(t) + uint64(ledger.OutcomeRetention/time.Second)
 	r.repeatData = wire.AppendEncoded(records.AppendExpiry(r.repeatData[:0], expirySeconds), outcome)
 	return r.repeatData
@@ -84,6 +89,28 @@ func (r *Run) setRepeatRecord(s *sectionRun, t *plan.Transaction, slot int32, da
 	return r.writeValue(key, &wire.Value{Exists: true, Data: data, Position: t.Position})
 }
 
+// writeOutcomeCopies stores the outcome record of t on its other shards, unless another transaction's is there.
+func (r *Run) writeOutcomeCopies(s *sectionRun, t *plan.Transaction, data []byte) error {
+	for _, slot := range t.OutcomeCopySlots {
+		switch stored, key := s.values[slot], &s.Keys[slot]; {
+		case stored != nil && !stored.Exists:
+			r.setRepeatRecord(s, t, slot, data)
+		case stored == nil && int(key.Shard) == r.Block.Shard:
+			// The load budget excluded the record. Its slot stays nil, as on the other shards. This read is outside
+			// the budget, but an idempotency key causes at most one for each other shard.
+			header, loaded := r.Block.Header, make([]*wire.Value, 1)
+			state := Snapshot{Position: header.FirstPosition - 1, logSeconds: header.GetLogSeconds()}
+			if err := r.loader.includeWrites(r).loadBatch(s.Keys[slot:slot+1], loaded, state); err != nil {
+				return fmt.Errorf("load outcome record: %w", err)
+			}
+			if !loaded[0].Exists {
+				r.writeValue(key, &wire.Value{Exists: true, Data: data, Position: t.Position})
+			}
+		}
+	}
+	return nil
+}
+
 // repeatRecord is an existing outcome record or read marker, with the format of the block that wrote it.
 type repeatRecord struct {
 	*wire.Value
@@ -122,7 +149,7 @@ func decodeOutcome(data []byte, position uint64, isFormat1 bool) (*wire.Outcome,
 	if outcome.UnmarshalVTUnsafe(data) != nil || len(outcome.TransactionDigest) == 0 {
 		return nil, fmt.Errorf("%w: outcome record of position %d", kv.ErrCorrupt, position)
 	}
-	if outcome.Result == nil {
+	if outcome.Result == nil && !outcome.IsFence {
 		outcome.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}
 		for _, data := range outcome.WrittenValues {
 			outcome.Result.Values = append(outcome.Result.Values, &wire.Value{Exists: true, Data: data, Position: position})
@@ -138,21 +165,29 @@ func (r *Run) answerRepetition(t *plan.Transaction, stored []repeatRecord) (Answ
 		return buildNotExecuted(t, wire.Reason_REASON_REPLAYED), nil
 	}
 	refusal := buildRefusal(wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED)
+	var fences []*wire.Outcome
 	for _, record := range stored {
 		outcome, err := decodeOutcome(record.Data, record.Position, record.isFormat1)
 		if err != nil {
 			return Answer{}, err
 		}
+		if outcome.IsFence {
+			fences = append(fences, outcome)
+			continue
+		}
 		hasOtherDigest := !bytes.Equal(outcome.TransactionDigest, t.Body.Digest[:])
-		hasSameCalls := t.Body.UnboundDigest != nil && bytes.Equal(outcome.UnboundDigest, t.Body.UnboundDigest)
-		// Only the refusal of an unbound call holds for every encoding. Any other proof must name the versions that ran.
-		if !hasOtherDigest || hasSameCalls && outcome.Result.Reason == wire.Reason_REASON_CONTRACT_UPGRADED {
+		if !hasOtherDigest {
 			return Answer{t, outcome.Result, outcome.Position}, nil
 		}
+		// Another encoding does not get the result, since a proof must name the versions that ran.
+		hasSameCalls := t.Body.UnboundDigest != nil && bytes.Equal(outcome.UnboundDigest, t.Body.UnboundDigest)
 		// A record of format 1 has no unbound digest.
 		mayHaveSameCalls := record.isFormat1 && t.Body.UnboundDigest != nil &&
 			!t.Body.HasVersionsOf(r.environment.Registry, record.Position)
 		refusal.Provisional = refusal.Provisional || hasSameCalls || mayHaveSameCalls
+	}
+	if len(fences) == len(stored) && t.Body.HasCall() {
+		return answerFencedCall(t, fences), nil
 	}
 	return Answer{t, refusal, t.Position}, nil
 }

@@ -37,6 +37,14 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	if r.state.revocations.isRevoked(t.Opened) {
 		return buildNotExecuted(t, wire.Reason_REASON_UNAUTHORIZED), nil
 	}
+	if t.Body.HasUnboundCall() {
+		// The installed versions alone refuse it, so all shards have the same result.
+		effect, err := r.executeBody(s, t, 0)
+		if err != nil || !contract.IsRecorded(effect.Result, false) {
+			return Answer{t, effect.Result, t.Position}, err
+		}
+		r.writeFences(s, t, effect.Result)
+	}
 	if stored, isComplete := r.listRepeatRecords(s, t); !isComplete {
 		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
 	} else if len(stored) > 0 {
@@ -61,8 +69,14 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	case t.RepeatSlot == plan.NoSlot || !contract.IsRecorded(effect.Result, r.environment.IsFormat1):
 	case t.Body.IsReadOnly():
 		r.setReadMarker(s, t)
-	case !r.applyWrites(s, t, &effect):
-		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
+	default:
+		encodedOutcome := r.encodeOutcome(t, effect.Result)
+		if !r.applyWrites(s, t, &effect, encodedOutcome) {
+			return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
+		}
+		if err := r.writeOutcomeCopies(s, t, encodedOutcome); err != nil {
+			return Answer{}, err
+		}
 	}
 	return Answer{t, effect.Result, t.Position}, nil
 }
@@ -120,8 +134,7 @@ func (s *sectionRun) getBlockSteps(t *plan.Transaction) int {
 }
 
 // applyWrites applies effect and the outcome record, unless they exceed the write budget.
-func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.Effect) bool {
-	encodedOutcome := r.encodeOutcome(t, effect.Result)
+func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.Effect, encodedOutcome []byte) bool {
 	byteCount := valueChargeBytes + len(s.Keys[t.RepeatSlot].Name) + len(encodedOutcome)
 	for _, write := range effect.Writes {
 		byteCount += valueChargeBytes + len(t.Body.Keys[write.KeyIndex].Name) + len(write.Value.Data)
@@ -141,12 +154,6 @@ func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.E
 	}
 	if effect.Registry != nil {
 		r.applyApproval(t, effect)
-	}
-	for _, slot := range t.OutcomeCopySlots {
-		// A copy must not replace another transaction's record. Every shard that stores or reads the slot has its value.
-		if stored := s.values[slot]; stored != nil && !stored.Exists {
-			r.setRepeatRecord(s, t, slot, encodedOutcome)
-		}
 	}
 	isHomeShard := r.setRepeatRecord(s, t, t.RepeatSlot, encodedOutcome)
 	// The change feed has the transaction on each shard that it writes, and with events also on its home shard.

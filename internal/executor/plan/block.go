@@ -10,6 +10,7 @@ import (
 
 // Scope is the executor's view of a collection.
 type Scope struct {
+	Company           ledger.CompanyID
 	Shard, ShardCount int
 	// HasFormat1Outcomes is true if the collection started in format 1.
 	HasFormat1Outcomes bool

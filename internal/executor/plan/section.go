@@ -87,7 +87,9 @@ func (s *Section) declareKeys(b *Block, meteredCount int) {
 	for index := range s.Transactions {
 		if t := &s.Transactions[index]; s.isPlanned(t) {
 			s.declareSystemKeys(b, t, meteredCount)
-			slots = s.declareRecordKeys(b, t, slots)
+			if !t.Body.HasUnboundCall() {
+				slots = s.declareRecordKeys(b, t, slots)
+			}
 		}
 	}
 }

@@ -85,7 +85,8 @@ func rankRetries(retries []*Transaction, height uint64) []*Transaction {
 
 // declaresDebt reports whether a transaction of a cross section reads and may write its client's step debt.
 func declaresDebt(t *Transaction, meteredCount int) bool {
-	return t.Body.IsMetered() && (t.Opened.IsExpensive || t.Body.Approval != nil || meteredCount <= MaxSmallSectionCount)
+	return t.Body.IsMetered() && !t.Body.HasUnboundCall() &&
+		(t.Opened.IsExpensive || t.Body.Approval != nil || meteredCount <= MaxSmallSectionCount)
 }
 
 // assignWriteAllowances takes the cross section of the block at height, which has positionCount positions.

@@ -1,20 +1,19 @@
 package plan
 
-// selectSlice finds the slice of each shard: the approvals, the revocations, the transactions that write to it or
-// reply from it and, transitively, the earlier ones that may write a key that they load.
+import "pinegate.example/cordon/internal/ledger"
+
+// selectSlice finds the slice of each shard: the approvals, the revocations, the unbound calls, the transactions that
+// write to it or reply from it and, transitively, the earlier ones that may write a key that they load.
 func (b *Block) selectSlice() {
 	s := &b.Cross
-	b.Readers, b.Sources, b.Targets = make([]ShardSet, len(s.Keys)), 0, 0
-	for index := len(s.Transactions) - 1; index >= 0; index-- {
-		t := &s.Transactions[index]
-		shards := b.findExecutingShards(t)
-		t.IsOutsideSlice = !shards.HasShard(b.Shard)
-		b.visitSlots(t, func(slot int32, _ Need) {
-			if s.Keys[slot].Need != NeedNothing {
-				b.Readers[slot] |= shards
-			}
-		})
+	b.findReaders(false)
+	for index := range s.Transactions {
+		if s.Transactions[index].isUnbound() {
+			b.findReaders(true)
+			break
+		}
 	}
+	b.Sources, b.Targets = 0, 0
 	for slot, readers := range b.Readers {
 		if shard := int(s.Keys[slot].Shard); shard == b.Shard {
 			b.Targets |= readers &^ (1 << shard)
@@ -24,9 +23,38 @@ func (b *Block) selectSlice() {
 	}
 }
 
+// findReaders sets b.Readers and IsOutsideSlice. For an unbound call a shard needs only its own outcome record. Only
+// the reply needs all of them, so no other cluster waits. includesReplies adds the replies of this company.
+func (b *Block) findReaders(includesReplies bool) {
+	s := &b.Cross
+	b.Readers = make([]ShardSet, len(s.Keys))
+	for index := len(s.Transactions) - 1; index >= 0; index-- {
+		t := &s.Transactions[index]
+		shards := b.findExecutingShards(t)
+		t.IsOutsideSlice = !shards.HasShard(b.Shard)
+		if !includesReplies {
+			t.IsOutsideCommonSlice = t.IsOutsideSlice
+		}
+		if t.isUnbound() {
+			if !includesReplies || ledger.CompanyID(t.Opened.Submission.Envelope.Company) != b.Company {
+				continue
+			}
+			shards = 1 << t.getHomeShard()
+		}
+		b.visitSlots(t, func(slot int32, _ Need) {
+			if s.Keys[slot].Need != NeedNothing {
+				b.Readers[slot] |= shards
+			}
+		})
+	}
+}
+
+// isUnbound reports whether t is an admitted transaction with an unbound call.
+func (t *Transaction) isUnbound() bool { return t.IsAdmitted() && t.Body.HasUnboundCall() }
+
 // findExecutingShards requires that b.Readers covers the transactions after t.
 func (b *Block) findExecutingShards(t *Transaction) ShardSet {
-	if t.Body != nil && t.Body.ConcernsAllShards() {
+	if t.Body != nil && t.Body.ConcernsAllShards() || t.isUnbound() {
 		return ShardSet(1)<<b.ShardCount - 1
 	}
 	keys, readers, shards := b.Cross.Keys, b.Readers, ShardSet(1)<<t.getHomeShard()

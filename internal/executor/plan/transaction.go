@@ -27,7 +27,7 @@ type Transaction struct {
 	// Body is nil if the transaction is malformed.
 	Body     *contract.Transaction
 	Position uint64
-	// Slots is aligned with Body.Keys. It is empty if the transaction is not admitted or HasInvalidRead.
+	// Slots is aligned with Body.Keys. It is empty if the transaction is not admitted, HasInvalidRead or has an unbound call.
 	Slots []int32
 	// Format1OutcomeSlots are the outcome records that the transaction only reads.
 	Format1OutcomeSlots []int32
@@ -50,6 +50,9 @@ type Transaction struct {
 	HasInvalidRead bool
 	// IsOutsideSlice is true if this shard does not execute the transaction.
 	IsOutsideSlice bool
+	// IsOutsideCommonSlice is also true if only this company's reply to an unbound call needs the transaction.
+	// Unlike IsOutsideSlice, it is the same at every company.
+	IsOutsideCommonSlice bool
 
 	repeatKey *repeatKey
 	// storedShards and checkedShards are the result of contract.Transaction.ComputeOutcomeShards.

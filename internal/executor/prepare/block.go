@@ -150,7 +150,8 @@ func (b *Block) Plan() *plan.Block {
 	s := b.stage
 	s.openParts(b.inlineParts)
 	scope := plan.Scope{
-		Shard: s.Cluster.Shard, ShardCount: s.Directory.ShardCount, HasFormat1Outcomes: s.Collection.Format == ledger.Format1,
+		Company: s.Cluster.Company, Shard: s.Cluster.Shard, ShardCount: s.Directory.ShardCount,
+		HasFormat1Outcomes: s.Collection.Format == ledger.Format1,
 	}
 	local, cross := slices.Concat(b.batches[:b.shardBatchCount]...), slices.Concat(b.batches[b.shardBatchCount:]...)
 	return plan.NewBlock(scope, b.header, local, cross, removeDuplicates(b.encapsulations))

@@ -140,10 +140,14 @@ func (s *queryStorage) LoadOutcome(idempotencyKey []byte, position uint64) ([]by
 		return nil, err
 	}
 	positions, err := s.builder.loadDependencyPositions(outcome.Position, s.header)
-	return wire.Encode(&wire.Outcome{
+	disclosed := &wire.Outcome{
 		Result:              outcome.Result,
 		Position:            outcome.Position,
 		DependencyPositions: positions,
 		AddedDependencies:   s.header.ListAddedDependencies(len(positions)),
-	}), err
+	}
+	if outcome.IsFence {
+		disclosed.IsFence, disclosed.UnboundDigest = true, outcome.UnboundDigest
+	}
+	return wire.Encode(disclosed), err
 }

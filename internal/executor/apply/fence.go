@@ -1,0 +1,44 @@
+package apply
+
+import (
+	"bytes"
+
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A fence takes the place of an outcome record, so that nothing executes under its idempotency key on its shard. Each
+// shard writes its own without waiting for another. One fence therefore proves no refusal: another shard may have an outcome.
+
+// writeFences puts a fence into each outcome slot of t that is known to be empty. That of the home shard holds result.
+func (r *Run) writeFences(s *sectionRun, t *plan.Transaction, result *wire.Result) {
+	fence := &wire.Outcome{TransactionDigest: t.Body.Digest[:], UnboundDigest: t.Body.UnboundDigest, IsFence: true, Result: result}
+	for _, slot := range append([]int32{t.RepeatSlot}, t.OutcomeCopySlots...) {
+		if stored := s.values[slot]; stored != nil && !stored.Exists {
+			data := bytes.Clone(r.encodeExpiringOutcome(t, fence))
+			r.setValue(s, slot, &wire.Value{Exists: true, Data: data, Position: t.Position})
+		}
+		fence.Result = nil
+	}
+}
+
+// answerFencedCall answers a transaction with calls that has found only fences. An unbound one has those of all shards.
+func answerFencedCall(t *plan.Transaction, fences []*wire.Outcome) Answer {
+	if !t.Body.HasUnboundCall() {
+		// The client then sends the unbound encoding.
+		refusal := buildRefusal(wire.Reason_REASON_CONTRACT_UPGRADED)
+		refusal.Provisional = true
+		return Answer{t, refusal, t.Position}
+	}
+	reuse := Answer{t, buildRefusal(wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED), t.Position}
+	answer := reuse
+	for _, fence := range fences {
+		if !bytes.Equal(fence.UnboundDigest, t.Body.UnboundDigest) {
+			return reuse
+		}
+		if fence.Result != nil {
+			answer = Answer{t, fence.Result, fence.Position}
+		}
+	}
+	return answer
+}

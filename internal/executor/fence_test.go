@@ -1,0 +1,88 @@
+package executor
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// newKeyedCall returns the encoding under version of one call, with its keys on shard. Version 0 is the unbound call.
+func (w *world) newKeyedCall(idempotencyKey string, version uint64, shard int, others ...*wire.Operation) *request {
+	operation := newSumCall(version, 0, formatKeyOnShard(w, shard, 0), formatKeyOnShard(w, shard, 1))
+	call := operation.GetCall()
+	call.Arguments = []byte(`{"keys":[],"loops":0}`)
+	if version == 0 {
+		call.Keys, call.Written = nil, nil
+	}
+	return w.all.newKeyedRequest(idempotencyKey, append(others, operation)...)
+}
+
+func newWorldWithContract(t *testing.T) *world {
+	w := newWorld(t, getFixture(), 1, maker, supplier)
+	w.executeBlock(w.all, w.all.newApproval(maker, 1), w.all.newApproval(supplier, 1))
+	return w
+}
+
+func TestRejectedCallStallsNoShardOfAPartner(t *testing.T) {
+	for stoppedShard := range 2 {
+		w := newWorldWithContract(t)
+		for _, id := range w.Parameters.ListExecutors(ledger.ClusterID{Company: supplier, Shard: stoppedShard}) {
+			w.network.FindHost(id).Crash()
+		}
+		w.commitBlock(w.all, w.newKeyedCall("alone", 0, 0),
+			w.newKeyedCall("mixed", 0, 0, newAdd(formatKeyOnShard(w, 0, 2), 1), newAdd(formatKeyOnShard(w, 1, 2), 1)))
+		w.network.RunFor(5 * time.Second)
+		running := w.Parameters.ListExecutors(ledger.ClusterID{Company: supplier, Shard: 1 - stoppedShard})[0]
+		if height := w.getStatus(running, "all").Height; height != w.all.header.Height {
+			t.Errorf("%v is at height %d, expected %d", running, height, w.all.header.Height)
+		}
+	}
+}
+
+// Each sequence of three encodings is ordered in three blocks, and in one cross section.
+func TestRejectedCallIsFinalOnlyIfNoEncodingExecutes(t *testing.T) {
+	const unbound, encodingCount = 2, 3
+	w := newWorldWithContract(t)
+	for sequence := range 2 * encodingCount * encodingCount * encodingCount {
+		isOneBlock, key := sequence%2 == 0, fmt.Sprint(sequence)
+		var requests []*request
+		var reads []*wire.Operation
+		if isOneBlock {
+			reads = []*wire.Operation{newGet(0, formatKeyOnShard(w, 0, 2)), newGet(0, formatKeyOnShard(w, 1, 2))}
+		}
+		encodings := []int{sequence / 2 % encodingCount, sequence / 6 % encodingCount, sequence / 18, unbound}
+		for _, encoding := range encodings {
+			if encoding == unbound {
+				requests = append(requests, w.newKeyedCall(key, 0, 0, reads...))
+			} else {
+				requests = append(requests, w.newKeyedCall(key, 1, encoding, reads...))
+			}
+			if !isOneBlock {
+				w.commitBlock(w.all, requests[len(requests)-1])
+			}
+		}
+		if isOneBlock {
+			w.commitBlock(w.all, requests...)
+		}
+		w.waitUntilIdle()
+		receipts := w.collectReceipts(w.all)
+		isRefused, first := encodings[0] == unbound, receipts[requests[0]][0]
+		for index, r := range requests {
+			receipt := &receipts[r][0]
+			isUpgraded := receipt.Result.Reason == wire.Reason_REASON_CONTRACT_UPGRADED
+			isFinalRefusal := isUpgraded && !receipt.Result.Provisional
+			isValid := !isFinalRefusal && (index > 0 || !isUpgraded)
+			if isRefused && encodings[index] == unbound {
+				isValid = isFinalRefusal && receipt.Position == first.Position
+			} else if isRefused || encodings[index] == unbound {
+				isValid = receipt.Result.Provisional
+			}
+			if !isValid {
+				t.Errorf("of the encodings %v with isOneBlock=%t, number %d has %v", encodings, isOneBlock, index, receipt.Result)
+			}
+		}
+	}
+}
