@@ -69,7 +69,7 @@ func TestRejectedCallIsFinalOnlyIfNoEncodingExecutes(t *testing.T) {
 		}
 		w.waitUntilIdle()
 		receipts := w.collectReceipts(w.all)
-		isRefused, first := encodings[0] == unbound, receipts[requests[0]][0]
+		isRefused, first := encodings[0] == unbound, &receipts[requests[0]][0]
 		for index, r := range requests {
 			receipt := &receipts[r][0]
 			isUpgraded := receipt.Result.Reason == wire.Reason_REASON_CONTRACT_UPGRADED
@@ -81,7 +81,7 @@ func TestRejectedCallIsFinalOnlyIfNoEncodingExecutes(t *testing.T) {
 				isValid = receipt.Result.Provisional
 			}
 			if !isValid {
-				t.Errorf("of the encodings %v with isOneBlock=%t, number %d has %v", encodings, isOneBlock, index, receipt.Result)
+				t.Errorf("of the encodings %v with isOneBlock=%t, number %d has %v", encodings, isOneBlock, index, &receipt.Result)
 			}
 		}
 	}
