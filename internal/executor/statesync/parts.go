@@ -109,6 +109,7 @@ func (t *partTransfer) closePart(peer ledger.NodeID) {
 func (t *partTransfer) handlePart(from ledger.NodeID, part *wire.StatePart) {
 	index := slices.Index(t.requested, partRequest{part.Part, from})
 	if index < 0 || part.Height != t.height {
+		t.source.extension.noteLateAnswer()
 		return
 	}
 	if part.Unavailable && t.height != genesisHeight {
@@ -144,6 +145,7 @@ func (t *partTransfer) handlePart(from ledger.NodeID, part *wire.StatePart) {
 			}
 		}
 		t.attemptCount = 0
+		t.source.extension.noteProgress()
 		t.advance()
 	})
 }

@@ -100,6 +100,7 @@ func (t *recordTransfer) handlePage(from ledger.NodeID, page *wire.RecordPage) {
 	source, actual, expected := t.source, page.GetRequest(), t.buildRequest()
 	if !t.isRequested || from != source.current || actual.GetHeight() != expected.Height ||
 		actual.GetOffset() != expected.Offset || actual.GetLowestHeight() != expected.LowestHeight {
+		source.extension.noteLateAnswer()
 		return
 	}
 	isShort, err := t.checkPage(page)
@@ -168,6 +169,7 @@ func (t *recordTransfer) storeFirstPage() {
 			t.source.finishTransfer()
 			t.done()
 		default:
+			t.source.extension.noteProgress()
 			if len(t.pages) > 0 {
 				t.storeFirstPage()
 			}

@@ -14,6 +14,8 @@ import (
 const (
 	minTransferTimeout = time.Second
 	maxTransferTimeout = 8 * time.Second
+	// maxExtendedTimeout replaces maxTransferTimeout in steps, while the peers answer only after their timeouts.
+	maxExtendedTimeout = 64 * maxTransferTimeout
 )
 
 // source chooses the peer from which a transfer copies. It changes the peer
@@ -25,6 +27,7 @@ type source struct {
 	rotation peers.Rotation
 	// failureCount is the number of peer changes in this transfer.
 	failureCount int
+	extension    timeoutExtension
 	// repeatRequests asks the new peer for what is outstanding. It is nil between transfers.
 	repeatRequests func()
 
@@ -35,6 +38,30 @@ type source struct {
 	// waitedAtAnswer is the part of waited through the last timeout in which current answered another transfer.
 	waitedAtAnswer time.Duration
 	latencies      pageLatencies
+}
+
+// timeoutExtension raises the limit of a transfer's timeout. A late answer is dropped, so peers that are all slower
+// than a fixed limit would be asked in turn without end. Peers that are only down do not raise it.
+type timeoutExtension struct {
+	doublingCount int
+	// Both fields cover the time since the last doubling or verified data.
+	timeoutCount  int
+	hasLateAnswer bool
+}
+
+func (e *timeoutExtension) getLimit() time.Duration {
+	return timing.ComputeBackoff(maxTransferTimeout, maxExtendedTimeout, e.doublingCount)
+}
+
+func (e *timeoutExtension) noteLateAnswer() { e.hasLateAnswer = true }
+
+func (e *timeoutExtension) noteProgress() { e.timeoutCount, e.hasLateAnswer = 0, false }
+
+// noteTimeout takes a timeout at the limit, which doubles once peerCount of them have passed without progress.
+func (e *timeoutExtension) noteTimeout(peerCount int) {
+	if e.timeoutCount++; e.timeoutCount >= peerCount && e.hasLateAnswer {
+		*e = timeoutExtension{doublingCount: e.doublingCount + 1}
+	}
 }
 
 func newSource(scope scope) *source {
@@ -48,7 +75,7 @@ func (s *source) startTransfer(repeatRequests func()) {
 	if s.repeatRequests == nil {
 		s.transferCount++
 	}
-	s.repeatRequests, s.failureCount = repeatRequests, 0
+	s.repeatRequests, s.failureCount, s.extension = repeatRequests, 0, timeoutExtension{}
 	if s.current != 0 && s.env.IsLinkDown(s.current) {
 		s.current = s.rotation.SelectNext(s.peers, s.env.IsLinkDown)
 	}
@@ -76,7 +103,7 @@ func (s *source) sendRequest(peer ledger.NodeID, message *wire.ExecutorMessage) 
 
 // getTimeout doubles the timeout whenever every peer has failed.
 func (s *source) getTimeout() time.Duration {
-	return timing.ComputeBackoff(minTransferTimeout, maxTransferTimeout, s.failureCount/len(s.peers))
+	return timing.ComputeBackoff(minTransferTimeout, s.extension.getLimit(), s.failureCount/len(s.peers))
 }
 
 func (s *source) startTimer(waited time.Duration) {
@@ -105,9 +132,12 @@ func (s *source) handleTimeout() {
 	maxSilence := min(time.Duration(s.transferCount)*minTransferTimeout/2, maxTransferTimeout)
 	if waited-s.waitedAtAnswer < maxSilence && waited < time.Duration(len(s.directory.Collections))*maxTransferTimeout {
 		s.startTimer(waited)
-	} else {
-		s.changePeer()
+		return
 	}
+	if s.getTimeout() == s.extension.getLimit() {
+		s.extension.noteTimeout(len(s.peers))
+	}
+	s.changePeer()
 }
 
 // rejectPeer reports invalid data from peer, and repeats the requests at another one.
