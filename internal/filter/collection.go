@@ -109,5 +109,8 @@ func (c *collection) getStatus() node.CollectionStatus {
 	case c.releases.isWindowFull():
 		status.WaitingFor = "a stable checkpoint"
 	}
+	if height, found := c.deliveries.findBlockWithReplies(c.releases.releasedHeight); found {
+		status.PendingWork = fmt.Sprintf("the replies to block %d from the next tier inward", height)
+	}
 	return status
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
@@ -35,6 +36,8 @@ type deliveryRelay struct {
 	generation uint32
 	// hasRefusedBlock is true if a block has exceeded the window or the quota since the last checkpoint.
 	hasRefusedBlock bool
+	// searchedHeight is the last block that findBlockWithReplies has passed, whose argument never decreases.
+	searchedHeight uint64
 }
 
 type cachedBlock struct {
@@ -148,6 +151,23 @@ func (r *deliveryRelay) describeBlock(header *ledger.Header) deadline.Block {
 func (r *deliveryRelay) findDeadline(height uint64) (found deadline.Deadline, isDelivered bool) {
 	cached := r.cache.Find(height)
 	return cached.deadline, cached.Block != nil
+}
+
+// findBlockWithReplies returns the first cached block after afterHeight that holds a submission to this cluster.
+func (r *deliveryRelay) findBlockWithReplies(afterHeight uint64) (height uint64, found bool) {
+	hasReplies := func(batch *stream.Batch) bool {
+		var fields wire.Batch
+		return fields.UnmarshalVTUnsafe(batch.Encoded) == nil && len(fields.Submissions) > 0 &&
+			ledger.NodeID(fields.Origin).Cluster() == r.cluster
+	}
+	for height = max(afterHeight+1, r.searchedHeight+1, r.cache.GetFirst()); height < r.cache.GetEnd(); height++ {
+		block := r.cache.Find(height)
+		if slices.ContainsFunc(block.ShardBatches, hasReplies) || slices.ContainsFunc(block.CrossBatches, hasReplies) {
+			return height, true
+		}
+		r.searchedHeight = height
+	}
+	return 0, false
 }
 
 func (r *deliveryRelay) setCheckpoint(checkpoint ledger.Checkpoint) {

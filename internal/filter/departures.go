@@ -61,6 +61,7 @@ func (r *releaseRelay) sendDueReleases(now time.Time) (hasReleased bool) {
 		}
 		hasReleased, r.lastDeparture = true, departure
 		released := *entry.certified
+		r.releasedHeight = released.statement.Height
 		r.announcedHeight = max(r.announcedHeight, released.statement.Height)
 		if released.statement.Height < r.firstBodyHeight {
 			released.body = nil

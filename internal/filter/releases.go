@@ -40,6 +40,8 @@ type releaseRelay struct {
 	firstBodyHeight uint64
 	// announcedHeight is that of the last release, or a later firstBodyHeight that the inner neighbors were told at once.
 	announcedHeight uint64
+	// releasedHeight is that of the last release.
+	releasedHeight uint64
 	// deliveredEnd follows the last block that the filter has accepted.
 	deliveredEnd  uint64
 	lastDeparture deadline.Departure

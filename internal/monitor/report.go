@@ -161,8 +161,8 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 		if first.PendingChangeCount > 0 && last.PendingChangeCount > 0 {
 			b.addProblem(KindPendingChange, last.Name, "it waits for updated orderers, of this company or of another approver", name)
 		}
-		if last.Height == first.Height && first.WaitingFor != "" && last.WaitingFor != "" {
-			b.addProblem(KindStalled, last.Name, fmt.Sprintf("at block %d, waiting for %s", last.Height, last.WaitingFor), name)
+		if wait := last.DescribeStall(first); wait != "" {
+			b.addProblem(KindStalled, last.Name, fmt.Sprintf("at block %d, waiting for %s", last.Height, wait), name)
 		}
 	}
 }

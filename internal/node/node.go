@@ -90,8 +90,24 @@ type CollectionStatus struct {
 	ClockSkewSeconds int64 `json:"clock_skew_s,omitempty"`
 	// WaitingFor is empty unless the collection is blocked at this node.
 	WaitingFor string `json:"waiting_for,omitempty"`
+	// PendingWork names what the oldest unanswered transactions at an orderer or a filter need from another cluster
+	// or tier, and changes when that arrives. Unlike WaitingFor, it says nothing about the health of this node.
+	PendingWork string `json:"pending_work,omitempty"`
 	// LacksPartners is set by an orderer whose company's voters reach too few of the other members' for a quorum.
 	LacksPartners bool `json:"lacks_partners,omitempty"`
+}
+
+// DescribeStall says what the collection has waited for since the earlier status of the same node, or returns "".
+// Empty blocks are no progress, since each leader change adds one.
+func (s CollectionStatus) DescribeStall(earlier CollectionStatus) string {
+	switch {
+	case s.Position == earlier.Position && earlier.WaitingFor != "" && s.WaitingFor != "":
+		return s.WaitingFor
+	case s.PendingWork == earlier.PendingWork:
+		return s.PendingWork
+	default:
+		return ""
+	}
 }
 
 // Env is a machine's access to the world. Call it only from the event loop.

@@ -25,6 +25,7 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		Epoch:              l.committee.Epoch,
 		ClockSkewSeconds:   int64(l.getClockSkew() / time.Second),
 		PendingChangeCount: len(l.offer.listPending()),
+		PendingWork:        l.describePendingWork(),
 		LacksPartners:      l.lacksPartners(),
 	}
 	switch {
@@ -46,6 +47,16 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		status.WaitingFor = "a checkpoint from this cluster's executors"
 	}
 	return status
+}
+
+func (l *collectionLog) describePendingWork() string {
+	if height, found := l.intake.FindUnansweredBlock(); found {
+		return fmt.Sprintf("the replies to block %d from this cluster's filters and executors", height)
+	}
+	if l.voter == nil && l.mempool.HasUnorderedBatch() {
+		return fmt.Sprintf("block %d from the cluster that holds this company's seat", l.history.delivered.Height+1)
+	}
+	return ""
 }
 
 // getClockSkew returns how far the last committed block, or else the last proposal, is

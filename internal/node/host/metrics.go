@@ -76,7 +76,8 @@ func (s metricSink) addCollection(collection node.CollectionStatus, nodeName str
 	s.addGauge("collection_height", "The last block that the node committed, forwarded or executed.", collection.Height, labels)
 	s.addGauge("collection_position", "The position of that block's last transaction.", collection.Position, labels)
 	s.addGauge("collection_checkpoint_height", "The height of the stable checkpoint.", collection.CheckpointHeight, labels)
-	s.addGauge("collection_waiting", "1 if the collection waits for another node or collection.", convertCondition(collection.WaitingFor != ""), labels)
+	isWaiting := collection.WaitingFor != "" || collection.PendingWork != ""
+	s.addGauge("collection_waiting", "1 if the collection waits for another node or collection.", convertCondition(isWaiting), labels)
 	s.addGauge("collection_clock_skew_seconds", "The distance between block time and the clock, or 0 within the limit.",
 		uint64(max(collection.ClockSkewSeconds, -collection.ClockSkewSeconds)), labels)
 	if collection.Leader != "" {

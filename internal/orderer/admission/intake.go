@@ -272,6 +272,14 @@ func (in *Intake) NoteCheckpoint(height uint64) {
 // GetAnsweredHeight returns the highest argument of NoteBundle and NoteCheckpoint.
 func (in *Intake) GetAnsweredHeight() uint64 { return in.backlog.answeredHeight }
 
+// FindUnansweredBlock returns the lowest delivered block with this cluster's transactions that no release has passed.
+func (in *Intake) FindUnansweredBlock() (height uint64, found bool) {
+	if len(in.backlog.blocks) == 0 {
+		return 0, false
+	}
+	return in.backlog.blocks[0].height, true
+}
+
 // GetFirstAwaitedHeight returns the lowest block that can hold a submission whose replies a client awaits.
 func (in *Intake) GetFirstAwaitedHeight() uint64 {
 	if delivered := in.waiters.delivered; len(delivered) > 0 {

@@ -128,6 +128,9 @@ func (m *Mempool) SubmitBatch(submissions []*ledger.Submission, onDelivered func
 	m.outbox.submitNew(submissions, onDelivered)
 }
 
+// HasUnorderedBatch reports whether one of this orderer's batches is in no delivered block yet.
+func (m *Mempool) HasUnorderedBatch() bool { return len(m.outbox.queue) > 0 }
+
 // IsOverloaded reports whether this orderer's unordered batches have reached their quota.
 func (m *Mempool) IsOverloaded() bool { return m.outbox.usage.hasReached(outboxQuota) }
 
