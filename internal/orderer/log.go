@@ -93,6 +93,9 @@ func (l *collectionLog) connectParts() error {
 		Self: l.self, Directory: l.directory, Collection: l.collection,
 		Pacer: &l.pacer, Verifier: l.submissionVerifier, MaxClockError: ledger.MaxClockError,
 	}
+	if len(l.collection.Committee) > 1 {
+		admissionConfig.Pacer = l.pacer.NewSharedPacer()
+	}
 	l.intake = admission.NewIntake(l.env, admissionConfig, adapter, l.history.delivered.Height)
 	l.schedule = admission.NewSchedule(l.env, admissionConfig)
 	l.releases = receipts.NewReceiver(l.env, l.collection.ID, l.releaseVerifier, l.intake, l.checkpoints)

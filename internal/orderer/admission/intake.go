@@ -36,7 +36,7 @@ type Config struct {
 	Self       ledger.NodeID
 	Directory  *ledger.Directory
 	Collection *ledger.Collection
-	// Pacer and Verifier are shared by the orderer's collections.
+	// Verifier is common to the orderer's collections, and Pacer to its private ones.
 	Pacer    *Pacer
 	Verifier *ledger.SubmissionVerifier
 	// MaxClockError is how long after its expiry a submission may still execute.
@@ -243,7 +243,7 @@ func (in *Intake) NoteDelivered(header *ledger.Header, batches []*ledger.Batch) 
 		summary := header.Sections[section]
 		block.usage = block.usage.add(usage{int(summary.TransactionCount), int(summary.ByteCount)})
 	}
-	in.Pacer.runQueue.startSample(in.env)
+	in.Pacer.getRunQueue().startSample(in.env)
 	in.Pacer.countBlock(batchCount, block.usage.transactionCount, block.deliveredAt)
 	if slices.ContainsFunc(batches, func(batch *ledger.Batch) bool {
 		return batch.Origin.Cluster() == in.Self.Cluster() && batch.TransactionCount > 0

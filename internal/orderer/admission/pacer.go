@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,12 +24,16 @@ const (
 	maxSharedInterval = 2 * maxBlockInterval
 	// sharedIntervalFactor accounts for the many shared collections, whose blocks every member pays for.
 	sharedIntervalFactor = 2.5
+	// A shared collection is paced as if assumedCollectionCount collections had as many blocks and batches.
+	assumedCollectionCount = 8
 	// From minAlignedInterval, shared blocks are proposed at multiples of their interval on the clock. The blocks of
 	// different leaders then share wake-ups, socket writes, syncs and pairings. See journal/one-machine.md.
 	minAlignedInterval = 120 * time.Millisecond
 
 	// latencySampleCount is the number of recent blocks whose median is medianFirewallLatency.
 	latencySampleCount = 64
+	// sharedLatencySampleCount is lower, since one collection takes longer to supply its samples.
+	sharedLatencySampleCount = 32
 	// doublingCount transactions take an idle executor as long as an empty block takes the whole firewall.
 	doublingCount = 200
 	// replyBytesPerTransaction of query pages count as one transaction, so that a scan is not taken for queueing.
@@ -70,12 +75,26 @@ type Pacer struct {
 	sampleCount           int
 	medianFirewallLatency time.Duration
 
+	// runQueue is used only in the cluster's pacer.
 	runQueue runQueueProbe
+	// cluster is the pacer of all collections, if this one belongs to a single shared collection.
+	cluster *Pacer
 }
+
+// NewSharedPacer returns the pacer of one shared collection, whose work also counts in p. The other members see its
+// intervals, so it counts no other collection's blocks or latencies. It shares only the wait for a core with p.
+func (p *Pacer) NewSharedPacer() *Pacer { return &Pacer{cluster: p} }
+
+func (p *Pacer) getRunQueue() *runQueueProbe { return &cmp.Or(p.cluster, p).runQueue }
 
 // countBlock records a delivered block, of which this cluster executes the given batches and transactions.
 func (p *Pacer) countBlock(batchCount, transactionCount int, now time.Time) {
-	p.countedCost += blockCost + time.Duration(batchCount)*batchCost + time.Duration(transactionCount)*transactionCost
+	fixedCost := blockCost + time.Duration(batchCount)*batchCost
+	if p.cluster != nil {
+		p.cluster.countBlock(batchCount, transactionCount, now)
+		fixedCost *= assumedCollectionCount
+	}
+	p.countedCost += fixedCost + time.Duration(transactionCount)*transactionCost
 	if timing.GetRemaining(costPeriod, p.countedSince, now) > 0 {
 		return
 	}
@@ -88,13 +107,18 @@ func (p *Pacer) countBlock(batchCount, transactionCount int, now time.Time) {
 
 // addSample records the time from the delivery of a block with transactionCount transactions to its bundle.
 func (p *Pacer) addSample(latency time.Duration, transactionCount int) {
+	windowSize := latencySampleCount
+	if p.cluster != nil {
+		p.cluster.addSample(latency, transactionCount)
+		windowSize = sharedLatencySampleCount
+	}
 	scaled := min(latency, time.Minute) * doublingCount / time.Duration(doublingCount+transactionCount)
-	p.samples[p.sampleCount%latencySampleCount] = scaled
+	p.samples[p.sampleCount%windowSize] = scaled
 	p.sampleCount++
 	// A median ignores a stall, which fewer blocks would not shorten.
 	sorted := p.samples
-	slices.Sort(sorted[:])
-	p.medianFirewallLatency = sorted[latencySampleCount/2]
+	slices.Sort(sorted[:windowSize])
+	p.medianFirewallLatency = sorted[windowSize/2]
 }
 
 // GetBlockInterval returns the interval that this cluster needs in a private or a shared collection.
@@ -102,7 +126,7 @@ func (p *Pacer) GetBlockInterval(isShared bool) time.Duration {
 	idleFraction := 1 - p.utilization
 	costInterval := time.Duration(float64(minBlockInterval) / (idleFraction * idleFraction))
 	interval := min(max(costInterval, queueingWeight*(p.medianFirewallLatency-maxUnloadedLatency)), saturatedInterval)
-	interval = max(interval, latenessWeight*(p.runQueue.averageLateness-maxUnloadedLateness))
+	interval = max(interval, latenessWeight*(p.getRunQueue().averageLateness-maxUnloadedLateness))
 	if isShared {
 		return min(time.Duration(sharedIntervalFactor*float64(interval)), maxSharedInterval)
 	}

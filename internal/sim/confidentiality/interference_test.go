@@ -87,7 +87,6 @@ func requireEqualLines(t *testing.T, expected, actual []string) {
 	}
 }
 
-// While b's blocks follow each other at the supplier's pace, b sees the volume of a's orders, but nothing of their contents.
 func TestRivalsOrderContentsChangeNoMessage(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
@@ -110,7 +109,15 @@ func TestRivalsOrderVolumeChangesNoUnpacedMessage(t *testing.T) {
 	}
 }
 
-// The supplier's orderers pace all collections by one latency, so here the times of b's messages do change.
+// Here b's blocks follow each other at the supplier's pace. The simulated nodes never wait for a core.
+func TestRivalsOrderVolumeChangesNoPacedMessage(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	idle := observeMakerB(t, orders{}, time.Millisecond, "a+s")
+	busy := observeMakerB(t, orders{100, 100, 'y'}, time.Millisecond, "a+s")
+	requireEqualLines(t, idle.messages, busy.messages)
+}
+
 func TestRivalsOrderVolumeChangesNoPacedResult(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
