@@ -28,7 +28,7 @@ func newUpdateCommand() *cobra.Command {
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file`, if an address or a partner is new")
 	command.Flags().DurationVar(&options.CertificateLifetime, "certificate-lifetime", transport.DefaultCertificateLifetime,
 		"how long the new certificates, and those of replacements until the next update, are valid")
-	command.Flags().StringVar(&options.ExchangeDirectory, "exchange", "", "`directory` with newer manifests of partners, if one has a new address")
+	command.Flags().StringVar(&options.ExchangeDirectory, "exchange", "", "`directory` with newer manifests of partners (default: the last one used)")
 	return command
 }
 
@@ -40,7 +40,8 @@ func newRecoverCommand() *cobra.Command {
 		return fmt.Sprintf("Recovered revision %d. Next, send the partners a new manifest: cordon company manifest", revision), err
 	})
 	command.Flags().StringArrayVar(&configPaths, "from", nil,
-		"a current configuration `file`; repeat it for f+1 orderers of one cluster and, during a resharing, for its last row of filters")
+		"a current configuration `file`; repeat it for f+1 orderers of one cluster and, during a resharing, for its last row of filters; "+
+			"to withdraw the keys of a lost update, for all orderers")
 	command.MarkFlagsOneRequired("from")
 	return command
 }

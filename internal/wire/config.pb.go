@@ -949,9 +949,11 @@ type CollectionSecret struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	// The secret from which all keys derive. An executor has it only for a key epoch of format 1.
-	Secret        []byte    `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	KeyEpoch      uint32    `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
-	Share         *KeyShare `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
+	Secret   []byte    `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	KeyEpoch uint32    `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	Share    *KeyShare `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
+	// The company directory no longer names this key epoch, so other executors may lack it.
+	IsAbandoned   bool `protobuf:"varint,5,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1014,13 @@ func (x *CollectionSecret) GetShare() *KeyShare {
 		return x.Share
 	}
 	return nil
+}
+
+func (x *CollectionSecret) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
 }
 
 // KeyShare is one executor's part of a collection key. See docs/keys.md.
@@ -1114,7 +1123,7 @@ type NodeConfig struct {
 	ReleaseShare      []byte              `protobuf:"bytes,10,opt,name=release_share,json=releaseShare,proto3" json:"release_share,omitempty"`
 	CollectionSecrets []*CollectionSecret `protobuf:"bytes,11,rep,name=collection_secrets,json=collectionSecrets,proto3" json:"collection_secrets,omitempty"`
 	Reshare           *ReshareState       `protobuf:"bytes,30,opt,name=reshare,proto3" json:"reshare,omitempty"`
-	// Decrypts NodeUpdate.issued_keys. It comes from the bundle or the last resharing, and may be empty.
+	// Decrypts NodeUpdate.issued_keys. It comes from the bundle, a resharing or an update, and may be empty.
 	UpdateSecret []byte `protobuf:"bytes,31,opt,name=update_secret,json=updateSecret,proto3" json:"update_secret,omitempty"`
 	// The number of nodes on this machine, which divide its cores and memory.
 	NodesOnMachine uint32 `protobuf:"varint,12,opt,name=nodes_on_machine,json=nodesOnMachine,proto3" json:"nodes_on_machine,omitempty"`
@@ -1126,9 +1135,11 @@ type NodeConfig struct {
 	// node's status and metrics. It must not face a tier further out.
 	OperatorAddress string `protobuf:"bytes,15,opt,name=operator_address,json=operatorAddress,proto3" json:"operator_address,omitempty"`
 	// The number of the last NodeUpdate that was applied, or zero.
-	Revision      uint64 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Executors only. The time of the company directory's last recovery before that update, or zero.
+	RecoveryTimeNs int64 `protobuf:"varint,32,opt,name=recovery_time_ns,json=recoveryTimeNs,proto3" json:"recovery_time_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeConfig) Reset() {
@@ -1287,6 +1298,13 @@ func (x *NodeConfig) GetRevision() uint64 {
 	return 0
 }
 
+func (x *NodeConfig) GetRecoveryTimeNs() int64 {
+	if x != nil {
+		return x.RecoveryTimeNs
+	}
+	return 0
+}
+
 // ReshareState is what an executor keeps from its first step in a resharing to the update that ends it.
 type ReshareState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1398,8 +1416,8 @@ type NodeUpdate struct {
 	NewCollections []uint64 `protobuf:"fixed64,3,rep,packed,name=new_collections,json=newCollections,proto3" json:"new_collections,omitempty"`
 	// For an executor, the encoded ReshareTranscript of its cluster's last finished resharing.
 	ReshareTranscript []byte `protobuf:"bytes,4,opt,name=reshare_transcript,json=reshareTranscript,proto3" json:"reshare_transcript,omitempty"`
-	// For an executor, the IssuedKeys of each earlier update since that resharing, encrypted to its update secret
-	// or, if the company directory knows none, to its release share.
+	// For an executor, the IssuedKeys of each earlier update since that resharing, oldest first. Each is encrypted
+	// to its update secret or, if it has only keys of format 1, possibly to its release share.
 	IssuedKeys [][]byte `protobuf:"bytes,5,rep,name=issued_keys,json=issuedKeys,proto3" json:"issued_keys,omitempty"`
 	// For a survivor of that resharing, the plaintext of its ReshareEntry.encrypted_salt.
 	RecoverySalt  []byte `protobuf:"bytes,6,opt,name=recovery_salt,json=recoverySalt,proto3" json:"recovery_salt,omitempty"`
@@ -1481,8 +1499,10 @@ func (x *NodeUpdate) GetRecoverySalt() []byte {
 
 // IssuedKeys are the keys in one update of one executor.
 type IssuedKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Secrets       []*CollectionSecret    `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Secrets []*CollectionSecret    `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	// The NodeConfig.update_secret of that update, if any.
+	UpdateSecret  []byte `protobuf:"bytes,2,opt,name=update_secret,json=updateSecret,proto3" json:"update_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1520,6 +1540,13 @@ func (*IssuedKeys) Descriptor() ([]byte, []int) {
 func (x *IssuedKeys) GetSecrets() []*CollectionSecret {
 	if x != nil {
 		return x.Secrets
+	}
+	return nil
+}
+
+func (x *IssuedKeys) GetUpdateSecret() []byte {
+	if x != nil {
+		return x.UpdateSecret
 	}
 	return nil
 }
@@ -2140,21 +2167,22 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\vTlsIdentity\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1f\n" +
 	"\vprivate_key\x18\x02 \x01(\fR\n" +
-	"privateKey\"\x92\x01\n" +
+	"privateKey\"\xb5\x01\n" +
 	"\x10CollectionSecret\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
 	"collection\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1b\n" +
 	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\x12)\n" +
-	"\x05share\x18\x04 \x01(\v2\x13.cordon.v1.KeyShareR\x05share\"\xab\x01\n" +
+	"\x05share\x18\x04 \x01(\v2\x13.cordon.v1.KeyShareR\x05share\x12!\n" +
+	"\fis_abandoned\x18\x05 \x01(\bR\visAbandoned\"\xab\x01\n" +
 	"\bKeyShare\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x17\n" +
 	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
 	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
-	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xff\x05\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xa9\x06\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -2175,7 +2203,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x06wiring\x18\r \x01(\v2\x18.cordon.v1.MachineWiringR\x06wiring\x12)\n" +
 	"\x10development_mode\x18\x0e \x01(\bR\x0fdevelopmentMode\x12)\n" +
 	"\x10operator_address\x18\x0f \x01(\tR\x0foperatorAddress\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\x04R\brevision\"\xcf\x02\n" +
+	"\brevision\x18\x10 \x01(\x04R\brevision\x12(\n" +
+	"\x10recovery_time_ns\x18  \x01(\x03R\x0erecoveryTimeNs\"\xcf\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +
 	"\x10replacement_seed\x18\x02 \x01(\fR\x0freplacementSeed\x12+\n" +
@@ -2193,10 +2222,11 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x12reshare_transcript\x18\x04 \x01(\fR\x11reshareTranscript\x12\x1f\n" +
 	"\vissued_keys\x18\x05 \x03(\fR\n" +
 	"issuedKeys\x12#\n" +
-	"\rrecovery_salt\x18\x06 \x01(\fR\frecoverySalt\"C\n" +
+	"\rrecovery_salt\x18\x06 \x01(\fR\frecoverySalt\"h\n" +
 	"\n" +
 	"IssuedKeys\x125\n" +
-	"\asecrets\x18\x01 \x03(\v2\x1b.cordon.v1.CollectionSecretR\asecrets\"\x9d\x02\n" +
+	"\asecrets\x18\x01 \x03(\v2\x1b.cordon.v1.CollectionSecretR\asecrets\x12#\n" +
+	"\rupdate_secret\x18\x02 \x01(\fR\fupdateSecret\"\x9d\x02\n" +
 	"\rMachineWiring\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12,\n" +
 	"\x12is_virtual_network\x18\x02 \x01(\bR\x10isVirtualNetwork\x12;\n" +

@@ -170,7 +170,7 @@ var mutations = []mutation{
 	disable("Reshare: signed dealings", "internal/deploy/reshare/transcript.go", "!t.isSignedBy(index, t.frameMessage(dealingDomain, index, entry.Dealing), entry.DealingSignature)"),
 	{"Reshare: the replaced share signs nothing", "internal/deploy/reshare/transcript.go", "err == nil && verifier.Verify(message, signature)", "err == nil && (verifier.Verify(message, signature) || len(signature) == 48)"},
 	disable("Reshare: every executor confirms", "internal/deploy/reshare/transcript.go", "!nextKey.VerifyShare(t.frameConfirmation(index), crypto.Share{Index: index, Signature: t.entries[index].Confirmation})"),
-	disable("Reshare: dealers agree on the collection secrets", "internal/deploy/reshare/collection_keys.go", "!areSecretsEqual(secrets, payload.CollectionSecrets)"),
+	disable("Reshare: dealers agree on the collection secrets", "internal/deploy/reshare/collection_keys.go", "!areSecretsEqual(secrets, listResharedSecrets(payload, payloads))"),
 	{"Reshare: erases the decryption key", "internal/deploy/reshare/executor.go", "nodeConfig.ReleaseShare, nodeConfig.Reshare = nextShare, nil", "nodeConfig.ReleaseShare = nextShare"},
 	{"Generations are not combined", "internal/filter/pending.go", "c.isPreviousGeneration == other.isPreviousGeneration && ", ""},
 	{"Other generations are dropped", "internal/filter/generations.go", "isPrevious || generation == c.shareGeneration", "true"},

@@ -7,7 +7,8 @@ func init() {
 		disable("Imported records match the descriptor", "internal/keyring/genesis.go", "!key.IsGenesisRoot(collection, shard, artifact.Root)"),
 		disable("Update keeps approvals", consistency, "!isKept"),
 		disable("Update keeps orderer keys", consistency, "!extendsOrdererKeys(held, updated)"),
-		disable("Update keeps collection keys", consistency, "!proto.Equal(updated, held)"),
+		disable("Update keeps collection keys", consistency, "!proto.Equal(updated.Share, held.GetShare())"),
+		disable("Update omits key epochs only after a recovery", consistency, "!mayBeOmitted"),
 		disable("Update introduces only new collections", "internal/deploy/update/merge.go", "held != nil"),
 	}...)
 }

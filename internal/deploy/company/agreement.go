@@ -220,6 +220,9 @@ func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, er
 		if err == nil {
 			err = d.checkCommittee(descriptor.Committee)
 		}
+		if err == nil && ledger.Format(descriptor.FormatVersion) >= ledger.Format2 {
+			err = d.checkUpdateKeys()
+		}
 		if err != nil {
 			return nil, fmt.Errorf("collection %q: %w", collection.Name, err)
 		}

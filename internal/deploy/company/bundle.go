@@ -101,7 +101,7 @@ func (d *Directory) buildConfigs(member *provision.Member, plan *wiring.Plan, na
 		}
 		nodeConfig, err := member.BuildNodeConfig(d.env, machine.Node, plan.GetAddress)
 		if err == nil {
-			err = d.generateUpdateSecret(nodeConfig)
+			err = errors.Join(GenerateUpdateSecret(d.env.Random, nodeConfig), d.storeUpdateKey(nodeConfig, false))
 		}
 		if err != nil {
 			return nil, err

@@ -20,6 +20,11 @@ func SaveConsortium(parentDirectory string, spec provision.Spec, consortium *pro
 			return err
 		}
 	}
+	for _, nodeConfig := range consortium.Nodes {
+		if err := directories[ledger.NodeID(nodeConfig.Node).Cluster().Company-1].storeUpdateKey(nodeConfig, false); err != nil {
+			return err
+		}
+	}
 	for _, d := range directories {
 		for _, peer := range directories {
 			if peer != d {

@@ -62,7 +62,7 @@ type state struct {
 	ReshareRequest []byte `json:"reshare_request,omitempty"`
 	// ReshareSecret is the secret of that request's recovery key.
 	ReshareSecret []byte `json:"reshare_secret,omitempty"`
-	// ExecutorKeys is by node ID. It lacks executors from v0.1.0 or SaveConsortium until their cluster's next resharing.
+	// ExecutorKeys is by node ID. It lacks the executors of v0.1.0 until their first update.
 	ExecutorKeys map[uint32]executorKeys `json:"executor_keys,omitempty"`
 	// ReshareSerial is that of the last request, and the certificate generation of that request's replacements.
 	ReshareSerial uint32 `json:"reshare_serial,omitempty"`
@@ -71,6 +71,10 @@ type state struct {
 	ReshareInventory *savedInventory `json:"reshare_inventory,omitempty"`
 	// CertificateLifetime is the last one that an update was given, or zero.
 	CertificateLifetime time.Duration `json:"certificate_lifetime_ns,omitempty"`
+	// RecoveryTimeNs is that of the last RecoverState. A later one lets an update omit key epochs that an executor has.
+	RecoveryTimeNs int64 `json:"recovery_time_ns,omitempty"`
+	// ExchangeDirectory is the absolute path from which the peers' manifests were last read.
+	ExchangeDirectory string `json:"exchange_directory,omitempty"`
 	// OutputCount is the number of calls of commitOutput that have saved the state.
 	OutputCount uint64 `json:"output_count,omitempty"`
 }
@@ -82,6 +86,8 @@ type collectionState struct {
 	// Its secret is erased once every executor has been given it.
 	Agreement  provision.Agreement `json:"agreement"`
 	IsAccepted bool                `json:"is_accepted"`
+	// ReservedKeyEpoch is the highest key epoch in which executors may have a key that RecoverState has abandoned.
+	ReservedKeyEpoch uint32 `json:"reserved_key_epoch,omitempty"`
 }
 
 func newEnvironment() provision.Environment {

@@ -1,7 +1,9 @@
 package company
 
 import (
+	"errors"
 	"fmt"
+	"io"
 
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/reshare"
@@ -14,6 +16,8 @@ type executorKeys struct {
 	ShareGeneration uint32 `json:"share_generation"`
 	// UpdateKey is the public key of the executor's NodeConfig.UpdateSecret.
 	UpdateKey []byte `json:"update_key"`
+	// IsFromUpdate means that the secret is in the last update, which the executor may not have applied.
+	IsFromUpdate bool `json:"is_from_update,omitempty"`
 	// RecoverySalt is the value of NodeUpdate.RecoverySalt.
 	RecoverySalt []byte `json:"recovery_salt,omitempty"`
 }
@@ -35,14 +39,38 @@ func (d *Directory) setExecutorKeys(executor ledger.NodeID, keys executorKeys) {
 	d.state.ExecutorKeys[uint32(executor)] = keys
 }
 
-// generateUpdateSecret gives an executor's first configuration a secret that no copy of the directory has.
-func (d *Directory) generateUpdateSecret(nodeConfig *wire.NodeConfig) (err error) {
-	if node := ledger.NodeID(nodeConfig.Node); node.Role() == ledger.RoleExecutor {
-		var keys executorKeys
-		nodeConfig.UpdateSecret, keys.UpdateKey, err = seal.GenerateMessageKey(d.env.Random)
-		d.setExecutorKeys(node, keys)
+// GenerateUpdateSecret gives an executor's configuration a secret that no copy of the directory has.
+func GenerateUpdateSecret(random io.Reader, nodeConfig *wire.NodeConfig) (err error) {
+	if ledger.NodeID(nodeConfig.Node).Role() == ledger.RoleExecutor {
+		nodeConfig.UpdateSecret, err = seal.GenerateCollectionSecret(random)
 	}
 	return err
+}
+
+// storeUpdateKey stores the public key of nodeConfig.UpdateSecret, unless that is empty.
+func (d *Directory) storeUpdateKey(nodeConfig *wire.NodeConfig, isFromUpdate bool) error {
+	if len(nodeConfig.UpdateSecret) == 0 {
+		return nil
+	}
+	key, err := seal.NewCollectionKey(nodeConfig.UpdateSecret)
+	if err != nil {
+		return err
+	}
+	executor := ledger.NodeID(nodeConfig.Node)
+	generation := d.company.Manifest.Clusters[executor.Cluster().Shard].ShareGeneration
+	d.setExecutorKeys(executor, executorKeys{ShareGeneration: generation, UpdateKey: key.GetPublicKey(), IsFromUpdate: isFromUpdate})
+	return nil
+}
+
+// checkUpdateKeys requires that the directory can keep the next update's keys for every bundled executor.
+func (d *Directory) checkUpdateKeys() error {
+	for _, node := range d.company.Parameters.ListCompanyNodes(d.company.GetID()) {
+		if node.Role() == ledger.RoleExecutor && !d.hasKey(node) && len(d.getExecutorKeys(node).UpdateKey) == 0 {
+			return errors.New("the executors have no update keys yet, so a lost update would lose its key; " +
+				"run \"cordon company update\", apply that, and repeat this command")
+		}
+	}
+	return nil
 }
 
 // adoptExecutorKeys stores the update keys and recovery salts of a complete transcript. One of v0.1.0 has none.
@@ -59,7 +87,9 @@ func (d *Directory) adoptExecutorKeys(transcript *reshare.Transcript) error {
 		if _, err := seal.NewSession(d.env.Random, entry.UpdateKey, nil); err != nil {
 			return fmt.Errorf("invalid update key of %s: %w", transcript.Cluster.Executor(index).FormatName(d.getName()), err)
 		}
-		d.setExecutorKeys(transcript.Cluster.Executor(index), executorKeys{transcript.NextKeys.ShareGeneration, entry.UpdateKey, salt})
+		d.setExecutorKeys(transcript.Cluster.Executor(index), executorKeys{
+			ShareGeneration: transcript.NextKeys.ShareGeneration, UpdateKey: entry.UpdateKey, RecoverySalt: salt,
+		})
 	}
 	return nil
 }

@@ -28,17 +28,33 @@ func (d *Directory) getIssuedKeysPath(executor ledger.NodeID, generation uint32)
 	return filepath.Join(d.path, fmt.Sprintf("keys-%d-%d-%d", executor.Cluster().Shard, generation, executor.Index()))
 }
 
-// saveIssuedKeys durably stores the keys in changes, the configuration of an update, if it has any.
+// issueKeys takes changes, the configuration of an update. Unless an executor's update secret is from its bundle or a
+// resharing, issueKeys adds a new one, which the previous one decrypts. The secret of any update thus yields all later ones.
+func (d *Directory) issueKeys(changes *wire.NodeConfig) error {
+	if keys := d.getExecutorKeys(ledger.NodeID(changes.Node)); len(keys.UpdateKey) == 0 || keys.IsFromUpdate {
+		if err := GenerateUpdateSecret(d.env.Random, changes); err != nil {
+			return err
+		}
+	}
+	return errors.Join(d.saveIssuedKeys(changes), d.storeUpdateKey(changes, true))
+}
+
+// saveIssuedKeys durably stores the keys in changes, if it has any. Without an update key it stores only those of
+// format 1, which encrypt no further transaction: a copy of the directory from before the bundling has the release shares.
 func (d *Directory) saveIssuedKeys(changes *wire.NodeConfig) error {
-	secrets := slices.DeleteFunc(slices.Clone(changes.CollectionSecrets), func(secret *wire.CollectionSecret) bool {
-		return !keyring.HasKey(secret)
-	})
-	if len(secrets) == 0 {
+	executor := ledger.NodeID(changes.Node)
+	hasUpdateKey := len(d.getExecutorKeys(executor).UpdateKey) > 0
+	issued := &wire.IssuedKeys{Secrets: slices.DeleteFunc(slices.Clone(changes.CollectionSecrets), func(secret *wire.CollectionSecret) bool {
+		return !keyring.HasKey(secret) || secret.Share != nil && !hasUpdateKey
+	})}
+	if hasUpdateKey {
+		issued.UpdateSecret = changes.UpdateSecret
+	}
+	if issued.SizeVT() == 0 {
 		return nil
 	}
-	executor := ledger.NodeID(changes.Node)
 	keys := d.company.Manifest.Clusters[executor.Cluster().Shard]
-	ciphertext, err := d.encryptIssuedKeys(executor, wire.Encode(&wire.IssuedKeys{Secrets: secrets}))
+	ciphertext, err := d.encryptIssuedKeys(executor, wire.Encode(issued))
 	parent := d.getIssuedKeysPath(executor, keys.ShareGeneration)
 	if err := errors.Join(err, os.MkdirAll(parent, 0o700)); err != nil {
 		return err
@@ -47,8 +63,7 @@ func (d *Directory) saveIssuedKeys(changes *wire.NodeConfig) error {
 	return errors.Join(durable.ReplaceFile(path, ciphertext, 0o600), durable.SyncTree(parent))
 }
 
-// encryptIssuedKeys uses the release share only if the state has no update key of executor, because a copy of the
-// directory from before the bundling has the release shares of generation 0.
+// encryptIssuedKeys uses the release share only if the state has no update key of executor.
 func (d *Directory) encryptIssuedKeys(executor ledger.NodeID, plaintext []byte) ([]byte, error) {
 	if updateKey := d.getExecutorKeys(executor).UpdateKey; len(updateKey) > 0 {
 		return seal.EncryptMessage(d.env.Random, updateKey, []byte(keyring.IssuedKeysContext), plaintext)
@@ -64,6 +79,8 @@ func (d *Directory) loadIssuedKeys(executor ledger.NodeID) (ciphertexts [][]byte
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	// The names are decimal revisions, which ReadDir has sorted lexicographically.
+	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return len(a.Name()) - len(b.Name()) })
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != issuedKeysExtension {
 			continue

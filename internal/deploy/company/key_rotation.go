@@ -1,6 +1,7 @@
 package company
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -47,6 +48,7 @@ func (d *Directory) RotateKeys(exchangeDirectory string, names []string) ([]KeyR
 		if secrets[name], err = provision.GenerateKeySecret(d.env, collection); err != nil {
 			return nil, err
 		}
+		secrets[name].KeyEpoch = max(secrets[name].KeyEpoch, d.state.Collections[name].ReservedKeyEpoch+1)
 		for _, seat := range collection.Committee {
 			peer := member.Directory.FindCompany(seat.Company).Name
 			if secretsByPeer[peer] == nil {
@@ -105,7 +107,7 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 		if collection == nil || !collection.HasMember(d.state.Spec.GetCompanyID(sender)) || ledger.CollectionID(secrets[name].GetCollection()) != collection.ID {
 			return nil, fmt.Errorf("%s has a key for %.80q, which this company does not share with %q", path, name, sender)
 		}
-		if err := member.CheckKeyEpoch(collection, secrets[name]); err != nil {
+		if err := cmp.Or(member.CheckKeyEpoch(collection, secrets[name]), d.checkUnreserved(name, secrets[name].KeyEpoch)); err != nil {
 			epochErr = errors.Join(epochErr, err)
 			delete(secrets, name)
 		}
@@ -115,7 +117,7 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 	}
 	rotations, err := d.approveKeys(member, secrets)
 	if err == nil {
-		err = d.replaceUnneededMessageKey()
+		err = errors.Join(d.replaceUnneededMessageKey(), d.setExchangeDirectory(exchangeDirectory))
 	}
 	if err == nil {
 		err = d.PublishManifest(exchangeDirectory)
@@ -124,6 +126,14 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 		return nil, err
 	}
 	return rotations, errors.Join(epochErr, os.Remove(path))
+}
+
+func (d *Directory) checkUnreserved(name string, keyEpoch uint32) error {
+	if keyEpoch <= d.state.Collections[name].ReservedKeyEpoch {
+		return fmt.Errorf("collection %q: %q may have used key epoch %d before its recovery; it must start the next rotation itself",
+			name, d.getName(), keyEpoch)
+	}
+	return nil
 }
 
 // joinForRotation requires that all executors get the new secrets in the same way, from the next update.

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -95,24 +96,63 @@ func (d *Directory) PublishManifest(outputDirectory string) error {
 // refreshPeers takes each known peer's manifest from exchangeDirectory, if that one is newer.
 func (d *Directory) refreshPeers(exchangeDirectory string) error {
 	for _, name := range d.listPeerNames() {
-		var manifest Manifest
-		path := getManifestPath(exchangeDirectory, name)
-		err := readJSON(path, &manifest, &manifest.FormatVersion)
-		if errors.Is(err, fs.ErrNotExist) || err == nil && manifest.IssuedAtNs <= d.state.Peers[name].IssuedAtNs {
-			continue
+		manifest, isNewer, err := d.readPeerManifest(exchangeDirectory, name)
+		if err != nil {
+			return err
 		}
-		if err == nil && manifest.computeFingerprint() != d.state.Peers[name].computeFingerprint() {
-			err = errors.New("it has another fingerprint than the manifest that was added")
+		if isNewer {
+			d.storePeer(manifest)
 		}
-		if err == nil {
-			err = d.checkPeer(manifest)
+	}
+	return d.setExchangeDirectory(exchangeDirectory)
+}
+
+func (d *Directory) setExchangeDirectory(path string) (err error) {
+	d.state.ExchangeDirectory, err = filepath.Abs(path)
+	return err
+}
+
+// refreshPeerAddresses takes the manifests with new addresses from the last exchange directory. The operator has not
+// asked for them, so one that is invalid, or that the nodes would refuse, causes only a warning.
+func (d *Directory) refreshPeerAddresses() {
+	if d.state.ExchangeDirectory == "" {
+		return
+	}
+	for _, name := range d.listPeerNames() {
+		known := d.state.Peers[name]
+		manifest, isNewer, err := d.readPeerManifest(d.state.ExchangeDirectory, name)
+		if isNewer && !areAddressesEqual(manifest.Orderers, known.Orderers) {
+			if err = update.CheckCompaniesKept([]*wire.Company{known.Company}, []*wire.Company{manifest.Company}); err == nil {
+				d.storePeer(manifest)
+			}
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			d.warnings = append(d.warnings, fmt.Sprintf("ignored the manifest of %q in %s: %v", name, d.state.ExchangeDirectory, err))
 		}
-		d.storePeer(manifest)
 	}
-	return nil
+}
+
+func areAddressesEqual(a, b []*wire.Endpoint) bool {
+	return slices.EqualFunc(a, b, func(first, second *wire.Endpoint) bool { return first.GetAddress() == second.GetAddress() })
+}
+
+// readPeerManifest verifies the manifest of a known peer in exchangeDirectory, if that exists and is newer than the stored one.
+func (d *Directory) readPeerManifest(exchangeDirectory, name string) (manifest Manifest, isNewer bool, err error) {
+	path := getManifestPath(exchangeDirectory, name)
+	err = readJSON(path, &manifest, &manifest.FormatVersion)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && manifest.IssuedAtNs <= d.state.Peers[name].IssuedAtNs {
+		return manifest, false, nil
+	}
+	if err == nil && manifest.computeFingerprint() != d.state.Peers[name].computeFingerprint() {
+		err = errors.New("it has another fingerprint than the manifest that was added")
+	}
+	if err == nil {
+		err = d.checkPeer(manifest)
+	}
+	if err != nil {
+		return manifest, false, fmt.Errorf("%s: %w", path, err)
+	}
+	return manifest, true, nil
 }
 
 // AddPeer trusts the manifest at path, whose fingerprint must come from its company
@@ -177,7 +217,7 @@ func (d *Directory) listPeerNames() []string { return slices.Sorted(maps.Keys(d.
 // buildPublishedPlan is BuildPlan for an inventory that must agree with the company's manifest.
 func (d *Directory) buildPublishedPlan(inventory *wiring.Inventory) (*wiring.Plan, error) {
 	plan, err := d.BuildPlan(inventory)
-	if err == nil && !slices.EqualFunc(plan.ListPublishedOrderers(d.company.GetID()), d.state.Manifest.Orderers, func(a, b *wire.Endpoint) bool { return a.Address == b.Address }) {
+	if err == nil && !areAddressesEqual(plan.ListPublishedOrderers(d.company.GetID()), d.state.Manifest.Orderers) {
 		err = errUnpublishedInventory
 	}
 	return plan, err

@@ -2,6 +2,7 @@ package company
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -54,13 +55,36 @@ func TestDirectoryCopyDecryptsNoRotatedKey(t *testing.T) {
 }
 
 func TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys(t *testing.T) {
-	c := startCopiedCeremony(t)
+	t.Run("key in the first update", func(t *testing.T) {
+		c := startCopiedCeremony(t)
+		c.runSteps("a", removeExecutorKeys)
+		c.requireNoError(c.rotateKeys("a", "a"))
+		c.requireNoError(errors.Join(c.writeUpdates("rotation"), c.writeUpdates("routine")))
+		configPath := filepath.Join(c.root, "copies", firstExecutor, "config.json")
+		_, err := update.Apply(c.Context(), configPath, filepath.Join(c.root, "routine", firstExecutor))
+		c.requireError(err, `key epoch 1 of collection "a" is in an earlier update`)
+		c.requireNoError(errors.Join(c.applyUpdate("rotation", firstExecutor), c.applyUpdate("routine", firstExecutor)))
+	})
+	t.Run("key after one applied update among lost ones", func(t *testing.T) {
+		c := startCopiedCeremony(t)
+		c.runSteps("a", removeExecutorKeys)
+		for index := range 10 {
+			c.requireNoError(c.writeUpdates(fmt.Sprint("earlier", index)))
+		}
+		c.requireNoError(c.applyUpdate("earlier1", firstExecutor))
+		c.requireError(c.applyRotationToCopy(), `key epoch 1 of collection "a" is in an earlier update`)
+	})
+}
+
+func TestNewCollectionNeedsUpdateKeys(t *testing.T) {
+	c := startBundledCeremony(t)
 	c.runSteps("a", removeExecutorKeys)
-	var violation error
-	if c.applyRotationToCopy() == nil {
-		violation = errors.New("a copy of the directory from before the bundling decrypts a share of key epoch 1")
-	}
-	require.ExpectFailure(t, violation)
+	c.runSteps("ac", c.proposePair, c.sign)
+	c.requireError(c.runStep("a", c.accept), "no update keys yet")
+	c.requireNoError(errors.Join(c.writeUpdates("first"), c.applyUpdate("first", firstExecutor)))
+	c.runSteps("a", c.accept)
+	c.requireNoError(errors.Join(c.writeUpdates("lost"), c.writeUpdates("later"), c.applyAfterLoss("later", firstExecutor)))
+	c.requireKeysOf("lost")
 }
 
 // removeExecutorKeys leaves the state as if v0.1.0 had written the bundles.

@@ -12,11 +12,23 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// The lost directory may have issued revisions and key epochs that no orderer has. A recovery skips this many of each.
+const skippedRevisionCount, skippedKeyEpochCount = 100, 16
+
 // RecoverState brings a directory that was restored from an old backup to the revision of the orderers with the
 // configurations at configPaths, and returns that. It takes their collections, approvals and public keys.
 // If configPaths also has those of filters with a later revision, it takes that revision and its public keys instead.
+// If the directory is ahead of all of them, it withdraws the key rotations of the lost updates.
 func (d *Directory) RecoverState(configPaths []string) (revision uint64, err error) {
-	source, err := d.readRecoverySource(configPaths)
+	files, err := d.readConfigFiles(configPaths)
+	if err != nil {
+		return 0, err
+	}
+	d.state.RecoveryTimeNs = max(d.env.Now.UnixNano(), d.state.RecoveryTimeNs+1)
+	if !slices.ContainsFunc(files, func(file configFile) bool { return file.Revision >= d.state.Revision }) {
+		return d.state.Revision, d.withdrawLostKeys(selectRole(files, ledger.RoleOrderer))
+	}
+	source, err := d.selectRecoverySource(files)
 	if err != nil {
 		return 0, err
 	}
@@ -28,7 +40,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	if index < 0 {
 		return 0, fmt.Errorf("%s is not a configuration from this company directory", configPaths[0])
 	}
-	if source.Revision <= d.state.Revision {
+	if source.Revision < d.state.Revision {
 		return 0, fmt.Errorf("the orderers are at revision %d, and this directory at %d; if it has written updates since it was "+
 			"restored, restore it again", source.Revision, d.state.Revision)
 	}
@@ -36,7 +48,9 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 		return 0, err
 	}
 	d.adoptManifest(source.Directory.Companies[index])
-	d.state.Revision, d.state.ReshareRequest, d.state.Inventory, d.state.ReshareInventory = source.Revision, nil, nil, nil
+	d.state.Revision = source.Revision + skippedRevisionCount
+	d.state.ReshareRequest, d.state.Inventory, d.state.ReshareInventory = nil, nil, nil
+	maps.DeleteFunc(d.state.ExecutorKeys, func(_ uint32, keys executorKeys) bool { return keys.IsFromUpdate })
 	if _, err := d.join(); err != nil {
 		return 0, err
 	}
@@ -91,12 +105,23 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 		}
 		d.state.Spec.Collections = append(d.state.Spec.Collections, collection)
 		adopted := &collectionState{Agreement: agreement, IsAccepted: true}
+		lastKeyEpoch := adopted.getLastKeyEpoch()
 		if c := earlier[descriptor.Name]; c.isSigned() && bytes.Equal(c.Agreement.Descriptor.EncodedDescriptor, signed.EncodedDescriptor) {
-			adopted.Offer.GenesisRoots = c.Offer.GenesisRoots
+			adopted.Offer.GenesisRoots, lastKeyEpoch = c.Offer.GenesisRoots, max(lastKeyEpoch, c.getLastKeyEpoch())
 		}
+		adopted.ReservedKeyEpoch = lastKeyEpoch + skippedKeyEpochCount
 		d.state.Collections[descriptor.Name] = adopted
 	}
 	return nil
+}
+
+// getLastKeyEpoch returns the highest key epoch that is approved or reserved.
+func (c *collectionState) getLastKeyEpoch() uint32 {
+	keyEpoch := c.ReservedKeyEpoch
+	for _, secret := range c.Agreement.RotatedSecrets {
+		keyEpoch = max(keyEpoch, secret.KeyEpoch)
+	}
+	return keyEpoch
 }
 
 // buildIssuedAgreement returns the agreement on collection id, with those of approvals that concern it and no secret.

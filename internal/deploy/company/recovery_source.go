@@ -2,7 +2,6 @@ package company
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -18,37 +17,63 @@ type configFile struct {
 	path string
 }
 
-// readRecoverySource returns the configuration on which the orderers at paths agree. If paths also has filters with a
-// later revision, as after FinishReshare, which writes no update for orderers, the result has their revision and manifest.
-func (d *Directory) readRecoverySource(paths []string) (*wire.NodeConfig, error) {
-	filesByRole := map[ledger.Role][]configFile{}
+func (d *Directory) readConfigFiles(paths []string) (files []configFile, _ error) {
 	for _, path := range paths {
 		nodeConfig, err := config.ReadNodeConfig(path)
 		if err != nil {
 			return nil, err
 		}
-		node := ledger.NodeID(nodeConfig.Node)
-		if node.Role() != ledger.RoleOrderer && node.Role() != ledger.RoleFilter || node.Cluster().Company != d.company.GetID() {
-			return nil, fmt.Errorf("%s is not the configuration of an orderer or a filter of this company", path)
+		isOwnNode := ledger.NodeID(nodeConfig.Node).Cluster().Company == d.company.GetID()
+		if !isOwnNode || !slices.ContainsFunc(nodeConfig.Directory.GetCompanies(), d.isOwnManifest) {
+			return nil, fmt.Errorf("%s is not a configuration from this company directory", path)
 		}
-		filesByRole[node.Role()] = append(filesByRole[node.Role()], configFile{nodeConfig, path})
+		files = append(files, configFile{nodeConfig, path})
 	}
-	source, err := selectAgreedConfig(filesByRole[ledger.RoleOrderer], "orderers", d.company.Parameters.OrdererFaults)
-	if err != nil || len(filesByRole[ledger.RoleFilter]) == 0 {
+	return files, nil
+}
+
+func selectRole(files []configFile, role ledger.Role) []configFile {
+	return slices.DeleteFunc(slices.Clone(files), func(file configFile) bool { return ledger.NodeID(file.Node).Role() != role })
+}
+
+// selectRecoverySource is selectAgreedSource with the collections that only nodes with a later revision have.
+// One node suffices for those, because every member has signed a descriptor.
+func (d *Directory) selectRecoverySource(files []configFile) (*wire.NodeConfig, error) {
+	source, err := d.selectAgreedSource(files)
+	if err != nil {
+		return nil, err
+	}
+	directory := source.Directory
+	for _, file := range files {
+		for _, signed := range file.Directory.Collections {
+			if !slices.ContainsFunc(directory.Collections, func(held *wire.SignedDescriptor) bool { return proto.Equal(held, signed) }) {
+				directory.Collections = append(directory.Collections, signed)
+			}
+		}
+		// RecoverState verifies the descriptors again, with the peers' own manifests.
+		for _, manifest := range file.Directory.Companies {
+			if !slices.ContainsFunc(directory.Companies, func(held *wire.Company) bool { return held.Id == manifest.Id }) {
+				directory.Companies = append(directory.Companies, manifest)
+			}
+		}
+	}
+	return source, nil
+}
+
+// selectAgreedSource returns the configuration on which the orderers in files agree. If files also has filters with a
+// later revision, as after FinishReshare, which writes no update for orderers, the result has their revision and manifest.
+func (d *Directory) selectAgreedSource(files []configFile) (*wire.NodeConfig, error) {
+	filters := selectRole(files, ledger.RoleFilter)
+	source, err := selectAgreedConfig(selectRole(files, ledger.RoleOrderer), "orderers", d.company.Parameters.OrdererFaults)
+	if err != nil || len(filters) == 0 {
 		return source, err
 	}
-	filter, err := selectAgreedConfig(filesByRole[ledger.RoleFilter], "filters", d.company.Parameters.FilterFaults)
+	filter, err := selectAgreedConfig(filters, "filters", d.company.Parameters.FilterFaults)
 	if err != nil || filter.Revision <= source.Revision {
 		return source, err
 	}
 	sourceIndex := slices.IndexFunc(source.Directory.GetCompanies(), d.isOwnManifest)
 	filterIndex := slices.IndexFunc(filter.Directory.GetCompanies(), d.isOwnManifest)
-	if sourceIndex < 0 || filterIndex < 0 {
-		return nil, errors.New("the configurations are not all from this company directory")
-	}
-	if len(filter.Directory.Collections) != len(source.Directory.Collections) {
-		return nil, errors.New("the filters and the orderers differ in their collections; apply the orderers' remaining updates")
-	}
 	manifest := filter.Directory.Companies[filterIndex]
 	for _, keys := range manifest.Clusters {
 		keys.PreviousShareKeys = nil

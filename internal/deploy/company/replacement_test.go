@@ -133,6 +133,30 @@ func TestUpdateTakesNewAddressOfPartner(t *testing.T) {
 	c.requirePeerAddress(c.readConfig("a-s0-orderer0"), address)
 }
 
+func TestUpdateTakesNewAddressFromLastExchangeDirectory(t *testing.T) {
+	c := startBundledCeremony(t)
+	publishPort := func(port int) (address string) {
+		c.runSteps("b", func(d *Directory) error {
+			_, err := d.WriteManifest(parseInventory(fmt.Sprintf("nodes: {b-s0-orderer1: {port: %d}}", port)), c.exchange)
+			address = d.state.Manifest.Orderers[1].Address
+			return err
+		})
+		return address
+	}
+	c.replaceTree(filepath.Join(c.root, "backup"), filepath.Join(c.root, "b"))
+	c.runSteps("b", c.buildReplaceStep("b-s0-orderer1"))
+	address := publishPort(7777)
+	c.requireNoError(os.WriteFile(getManifestPath(c.exchange, "c"), []byte("invalid"), 0o600))
+	c.updateNodes("updates", firstOrderer)
+	c.requirePeerAddress(c.readConfig(firstOrderer), address)
+
+	// The orderers would refuse this manifest, which lacks the replacement.
+	c.replaceTree(filepath.Join(c.root, "b"), filepath.Join(c.root, "backup"))
+	publishPort(7778)
+	c.updateNodes("later", firstOrderer)
+	c.requirePeerAddress(c.readConfig(firstOrderer), address)
+}
+
 func TestReplacementKeepsCertificateLifetime(t *testing.T) {
 	const lifetime = 2400 * time.Hour
 	isShortLived := func(identity *wire.TlsIdentity) bool {

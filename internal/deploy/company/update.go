@@ -25,7 +25,7 @@ type UpdateOptions struct {
 	OutputDirectory string
 	// CertificateLifetime of zero keeps the last one, at first transport.DefaultCertificateLifetime.
 	CertificateLifetime time.Duration
-	// ExchangeDirectory, unless it is empty, may have newer manifests of the peers.
+	// ExchangeDirectory may have newer manifests of the peers. Empty means the last one, for new addresses only.
 	ExchangeDirectory string
 
 	// replaced gets the files of writeBundle instead of an update, unless it is zero.
@@ -43,6 +43,8 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 		if err := d.refreshPeers(options.ExchangeDirectory); err != nil {
 			return 0, err
 		}
+	} else if options.replaced == 0 {
+		d.refreshPeerAddresses()
 	}
 	if err := d.approveCurrentKeys(); err != nil {
 		return 0, err
@@ -86,9 +88,12 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 				nodePlan = ordererPlan
 			}
 			update, err := d.buildUpdate(member, nodePlan, node)
+			if err == nil {
+				err = d.issueKeys(update.Config)
+			}
 			if path := filepath.Join(stagingDirectory, node.FormatName(d.getName())); err == nil {
 				getGenesisPath := func(id ledger.CollectionID) string { return config.GetUpdateGenesisPath(path, uint64(id)) }
-				err = errors.Join(config.SaveNodeUpdate(path, update), d.copyArtifacts(member, node, getGenesisPath), d.saveIssuedKeys(update.Config))
+				err = errors.Join(config.SaveNodeUpdate(path, update), d.copyArtifacts(member, node, getGenesisPath))
 			}
 			if err != nil {
 				return err
@@ -131,7 +136,7 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 	}
 	update := &wire.NodeUpdate{Config: nodeConfig}
 	if err == nil && node.Role() == ledger.RoleExecutor {
-		update.RecoverySalt = d.getExecutorKeys(node).RecoverySalt
+		update.RecoverySalt, nodeConfig.RecoveryTimeNs = d.getExecutorKeys(node).RecoverySalt, d.state.RecoveryTimeNs
 		if update.ReshareTranscript, err = d.encodeLastTranscript(node.Cluster().Shard); err == nil {
 			update.IssuedKeys, err = d.loadIssuedKeys(node)
 		}

@@ -144,6 +144,9 @@ func (p *preparation) writeDeployment(ctx context.Context) error {
 	}
 	if err := p.runStage(ctx, "Writing nodes", len(consortium.Nodes), func(index int) error {
 		node := p.deployment.Nodes[index]
+		if err := company.GenerateUpdateSecret(p.env.Random, consortium.Nodes[index]); err != nil {
+			return err
+		}
 		return p.writeNode(node, consortium.Nodes[index], consortium.GetMember(node.ID.Cluster().Company).Directory, artifacts)
 	}); err != nil {
 		return err

@@ -50,21 +50,35 @@ func areSecretsEqual(a, b []*wire.CollectionSecret) bool {
 	return slices.EqualFunc(a, b, func(first, second *wire.CollectionSecret) bool { return proto.Equal(first, second) })
 }
 
+// listResharedSecrets returns the secrets of payload, except for each abandoned one that another of payloads lacks.
+func listResharedSecrets(payload *wire.ResharePayload, payloads []*wire.ResharePayload) []*wire.CollectionSecret {
+	return slices.DeleteFunc(slices.Clone(payload.CollectionSecrets), func(secret *wire.CollectionSecret) bool {
+		return secret.IsAbandoned && slices.ContainsFunc(payloads, func(other *wire.ResharePayload) bool {
+			return !proto.Equal(keyring.FindSecret(other.CollectionSecrets, secret.Collection, secret.KeyEpoch), secret)
+		})
+	})
+}
+
+func listSharedSecrets(secrets []*wire.CollectionSecret) []*wire.CollectionSecret {
+	return slices.DeleteFunc(slices.Clone(secrets), func(secret *wire.CollectionSecret) bool { return secret.Share == nil })
+}
+
 // combineCollectionKeys returns this executor's collection keys with their new shares. payloads is aligned with p.dealings.
 func (p *participant) combineCollectionKeys(payloads []*wire.ResharePayload) ([]*wire.CollectionSecret, error) {
-	secrets := payloads[0].CollectionSecrets
+	secrets := listResharedSecrets(payloads[0], payloads)
 	for offset, payload := range payloads {
 		// One of the g+1 dealers is honest.
-		if !areSecretsEqual(secrets, payload.CollectionSecrets) {
+		if !areSecretsEqual(secrets, listResharedSecrets(payload, payloads)) {
 			return nil, fmt.Errorf("%s and %s sent different collection secrets, so one of them is faulty",
 				p.formatName(p.dealings[0].DealerIndex), p.formatName(p.dealings[offset].DealerIndex))
 		}
 	}
-	shared := slices.DeleteFunc(slices.Clone(secrets), func(secret *wire.CollectionSecret) bool { return secret.Share == nil })
-	for keyIndex, secret := range shared {
+	for _, secret := range listSharedSecrets(secrets) {
 		var dealings []*thresholddh.Dealing
 		for offset, payload := range payloads {
 			dealer, published := p.dealings[offset].DealerIndex, p.encodedDealings[offset].KeyDealings
+			shared := listSharedSecrets(payload.CollectionSecrets)
+			keyIndex := slices.Index(shared, keyring.FindSecret(shared, secret.Collection, secret.KeyEpoch))
 			if len(published) != len(shared) || len(payload.KeySubShares) != len(shared) {
 				return nil, p.blameDealer(dealer, fmt.Errorf("it does not cover exactly the %d collection keys", len(shared)))
 			}

@@ -27,8 +27,8 @@ func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory
 	}
 	for _, err := range []error{
 		checkCollectionsKept(earlier, later),
-		checkCompaniesKept(current.Directory.Companies, changes.Directory.Companies),
-		checkSecretsKept(current.CollectionSecrets, changes.CollectionSecrets, earlier),
+		CheckCompaniesKept(current.Directory.Companies, changes.Directory.Companies),
+		checkSecretsKept(current, changes, earlier),
 	} {
 		if err != nil {
 			return explainOldCopy(err)
@@ -72,7 +72,8 @@ func describeChange(change *ledger.Change) string {
 	}
 }
 
-func checkCompaniesKept(earlier, later []*wire.Company) error {
+// CheckCompaniesKept returns an error unless a node with the manifests earlier accepts an update with later.
+func CheckCompaniesKept(earlier, later []*wire.Company) error {
 	for _, held := range earlier {
 		index := slices.IndexFunc(later, func(company *wire.Company) bool { return company.Id == held.Id })
 		if index < 0 || !bytes.Equal(later[index].AuthorityKey, held.AuthorityKey) ||
@@ -122,12 +123,14 @@ func extendsShareKeys(held, updated *wire.ClusterKeys) bool {
 	return updated.ShareGeneration > held.ShareGeneration || slices.EqualFunc(held.ShareKeys, updated.ShareKeys, bytes.Equal)
 }
 
-// checkSecretsKept relies on every update of an executor naming all key epochs but the first.
-func checkSecretsKept(earlier, later []*wire.CollectionSecret, directory *ledger.Directory) error {
-	for _, held := range earlier {
-		updated := keyring.FindSecret(later, held.GetCollection(), held.GetKeyEpoch())
-		isOmitted := updated == nil && held.GetKeyEpoch() > 0
-		if isOmitted || keyring.HasKey(updated) && !proto.Equal(updated, held) {
+// checkSecretsKept relies on every update of an executor naming all key epochs but the first. Only a recovery of the
+// company directory abandons any.
+func checkSecretsKept(current, changes *wire.NodeConfig, directory *ledger.Directory) error {
+	for _, held := range current.CollectionSecrets {
+		updated := keyring.FindSecret(changes.CollectionSecrets, held.GetCollection(), held.GetKeyEpoch())
+		mayBeOmitted := held.GetKeyEpoch() == 0 || held.IsAbandoned || changes.RecoveryTimeNs > current.RecoveryTimeNs
+		isChanged := keyring.HasKey(updated) && (!bytes.Equal(updated.Secret, held.GetSecret()) || !proto.Equal(updated.Share, held.GetShare()))
+		if updated == nil && !mayBeOmitted || isChanged {
 			return fmt.Errorf("it lacks the node's key of key epoch %d in collection %q",
 				held.GetKeyEpoch(), directory.FormatCollectionName(ledger.CollectionID(held.GetCollection())))
 		}

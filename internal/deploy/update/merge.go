@@ -50,6 +50,14 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate) (*wire.NodeC
 	if err := errors.Join(mergeAddresses(merged, changes), reshare.SwitchShare(merged), checkSigningKey(merged, directory), checkSecrets(merged, directory), transport.CheckIdentity(directory, node, merged.Tls)); err != nil {
 		return nil, err
 	}
+	if len(changes.UpdateSecret) > 0 {
+		merged.UpdateSecret = changes.UpdateSecret
+	}
+	// An abandoned key is kept, in case an orderer that the recovery did not read has got its approval into the log.
+	merged.RecoveryTimeNs = max(merged.RecoveryTimeNs, changes.RecoveryTimeNs)
+	for _, secret := range merged.CollectionSecrets {
+		secret.IsAbandoned = secret.KeyEpoch > 0 && keyring.FindSecret(changes.CollectionSecrets, secret.Collection, secret.KeyEpoch) == nil
+	}
 	return merged, nil
 }
 
@@ -67,15 +75,19 @@ func isMerged(current, changes *wire.NodeConfig) bool {
 // ciphertext matters only if the node lacks its keys, which mergeSecrets and checkSecrets report.
 func addIssuedKeys(changes *wire.NodeConfig, ciphertexts [][]byte, nodeConfig *wire.NodeConfig) *wire.NodeConfig {
 	changes = proto.CloneOf(changes)
+	updateSecrets := [][]byte{nodeConfig.UpdateSecret, reshare.DeriveUpdateSecret(nodeConfig.Reshare)}
 	for _, ciphertext := range ciphertexts {
 		var issued wire.IssuedKeys
-		if issued.UnmarshalVT(decryptIssuedKeys(nodeConfig, ciphertext)) != nil {
+		if issued.UnmarshalVT(decryptIssuedKeys(nodeConfig, updateSecrets, ciphertext)) != nil {
 			continue
 		}
+		if len(issued.UpdateSecret) > 0 {
+			updateSecrets[0] = issued.UpdateSecret
+		}
 		for _, secret := range issued.Secrets {
-			if named := keyring.FindSecret(changes.CollectionSecrets, secret.Collection, secret.KeyEpoch); named == nil {
+			if named := keyring.FindSecret(changes.CollectionSecrets, secret.Collection, secret.KeyEpoch); named == nil && secret.KeyEpoch == 0 {
 				changes.CollectionSecrets = append(changes.CollectionSecrets, secret)
-			} else if !keyring.HasKey(named) {
+			} else if named != nil && !keyring.HasKey(named) {
 				named.Secret, named.Share = secret.Secret, secret.Share
 			}
 		}
@@ -83,9 +95,9 @@ func addIssuedKeys(changes *wire.NodeConfig, ciphertexts [][]byte, nodeConfig *w
 	return changes
 }
 
-// decryptIssuedKeys tries the secrets of the current and the next share generation. It returns nil if none fits.
-func decryptIssuedKeys(nodeConfig *wire.NodeConfig, ciphertext []byte) []byte {
-	for _, secret := range [][]byte{nodeConfig.UpdateSecret, reshare.DeriveUpdateSecret(nodeConfig.Reshare)} {
+// decryptIssuedKeys tries updateSecrets, and the current and the next release share. It returns nil if none fits.
+func decryptIssuedKeys(nodeConfig *wire.NodeConfig, updateSecrets [][]byte, ciphertext []byte) []byte {
+	for _, secret := range updateSecrets {
 		if plaintext, err := seal.DecryptMessage(secret, []byte(keyring.IssuedKeysContext), ciphertext); err == nil {
 			return plaintext
 		}
@@ -148,7 +160,8 @@ func mergeSecrets(merged, changes *wire.NodeConfig, directory *ledger.Directory)
 			continue
 		}
 		if !keyring.HasKey(secret) {
-			return fmt.Errorf("key epoch %d of collection %q is in an earlier update; apply that one first",
+			return fmt.Errorf("key epoch %d of collection %q is in an earlier update; apply that one first or, if it is lost, "+
+				"withdraw the key with \"cordon company recover\" and the configurations of all orderers",
 				secret.GetKeyEpoch(), directory.FormatCollectionName(ledger.CollectionID(secret.GetCollection())))
 		}
 		merged.CollectionSecrets = append(merged.CollectionSecrets, secret)

@@ -1,0 +1,131 @@
+package company
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/keyring"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+)
+
+var (
+	allExecutors = []string{firstExecutor, "a-s0-executor1", "a-s0-executor2"}
+	allOrderers  = []string{firstOrderer, "a-s0-orderer1", "a-s0-orderer2", "a-s0-orderer3"}
+)
+
+func (c ceremony) recoverFromNodes(nodes ...string) error {
+	var paths []string
+	for _, node := range nodes {
+		paths = append(paths, c.getConfigPath(node))
+	}
+	return c.runStep("a", func(d *Directory) error {
+		_, err := d.RecoverState(paths)
+		return err
+	})
+}
+
+func (c ceremony) updateNodes(output string, nodes ...string) {
+	c.Helper()
+	c.requireNoError(c.writeUpdates(output))
+	for _, node := range nodes {
+		c.requireNoError(c.applyUpdate(output, node))
+	}
+}
+
+// requireRotationAndResharing rotates the key of collection a and replaces an executor. Every executor must then
+// have each key that the orderers approve.
+func (c ceremony) requireRotationAndResharing() {
+	c.Helper()
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.updateNodes("rotated", allExecutors...)
+	c.replaceMachine("a-s0-executor2", &wiring.Inventory{})
+	c.updateNodes("reshared", append([]string{firstOrderer}, allExecutors...)...)
+	approvals := c.readConfig(firstOrderer).Directory.Approvals
+	if len(approvals) != 1 {
+		c.Fatalf("the orderer has %d approvals, expected 1", len(approvals))
+	}
+	change := require.Value(ledger.ParseChange(approvals[0].Change))
+	for _, node := range allExecutors {
+		key := require.Value(keyring.LoadKey(c.readConfig(node), ledger.CollectionID(change.Collection), change.KeyEpoch))
+		if string(key.GetPublicKey()) != string(change.PublicKey) {
+			c.Errorf("%s has another key in key epoch %d than the approved one", node, change.KeyEpoch)
+		}
+	}
+}
+
+func TestRecoveryAbandonsRotationThatOnlyExecutorsHave(t *testing.T) {
+	for _, holders := range [][]string{allExecutors, allExecutors[:1], allExecutors[1:]} {
+		c := startBundledCeremony(t)
+		companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+		c.replaceTree(backupPath, companyPath)
+		if len(holders) > 1 {
+			c.updateNodes("routine", allOrderers...)
+		}
+		c.requireNoError(c.rotateKeys("a", "a"))
+		c.updateNodes("lost", holders...)
+		c.replaceTree(companyPath, backupPath)
+		c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+		c.updateNodes("recovered", allExecutors...)
+		c.requireRotationAndResharing()
+	}
+}
+
+func TestOldCopyOfRecoveredDirectoryAbandonsNoKey(t *testing.T) {
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+	c.replaceTree(backupPath, companyPath)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.updateNodes("current", firstExecutor)
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(errors.Join(c.writeUpdates("same-revision"), c.writeUpdates("stale")))
+	c.requireError(c.applyUpdate("stale", firstExecutor), "old copy of the company directory")
+}
+
+func TestRecoveredDirectoryAcceptsNoKeyInReservedEpoch(t *testing.T) {
+	c := startBundledCeremony(t)
+	acceptKeys := func(recipient, sender string) error {
+		return c.runStep(recipient, func(d *Directory) error {
+			_, err := d.AcceptKeys(c.exchange, sender)
+			return err
+		})
+	}
+	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+	c.runSteps("a", func(d *Directory) error { return d.PublishManifest(c.exchange) })
+	c.requireNoError(c.rotateKeys("b", "a+b"))
+	c.requireError(acceptKeys("a", "b"), "must start the next rotation itself")
+	c.requireNoError(errors.Join(c.rotateKeys("a", "a+b"), acceptKeys("b", "a"), c.rotateKeys("b", "a+b"), acceptKeys("a", "b")))
+}
+
+func TestRotationInLostFirstUpdateIsWithdrawn(t *testing.T) {
+	c := startBundledCeremony(t)
+	c.runSteps("a", removeExecutorKeys)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.updateNodes("lost", firstExecutor)
+	c.requireNoError(c.writeUpdates("later"))
+	c.requireError(c.applyUpdate("later", "a-s0-executor1"), "cordon company recover")
+	c.requireError(c.recoverFromNodes(allOrderers[:3]...), "including a-s0-orderer3")
+	c.requireNoError(c.recoverFromNodes(allOrderers...))
+	c.requireRotationAndResharing()
+
+	c.requireNoError(c.writeUpdates("unapplied"))
+	c.requireError(c.recoverFromNodes(allOrderers...), "no key to withdraw")
+}
+
+func TestRecoveryTakesCollectionThatOnlyExecutorsHave(t *testing.T) {
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	c.runSteps("ac", c.proposePair, c.sign, c.accept)
+	c.updateNodes("lost", allExecutors...)
+	c.requireNoError(os.RemoveAll(c.exchange))
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(c.recoverFromNodes(firstOrderer, "a-s0-orderer1", firstExecutor))
+	c.updateNodes("recovered", allExecutors...)
+	c.requireError(c.applyUpdate("recovered", firstOrderer), `collection "a+c" is in an earlier update`)
+	c.requireNoError(c.applyAfterLoss("recovered", firstOrderer))
+}
