@@ -47,11 +47,11 @@ func (c *Committee) verifySignatures(suite crypto.Suite, term uint64, signatures
 		if !isVoter {
 			return fmt.Errorf("signer %s is not a voter", signer)
 		}
-		verifier, err := c.seats[seat].GetVerifier(signer.Index())
+		verifier, resolved, err := c.seats[seat].ResolveSignature(suite, c.collection, signer.Index(), signature.Signature)
 		if err != nil {
 			return fmt.Errorf("key of %s: %w", signer, err)
 		}
-		items[index] = crypto.SignedMessage{Verifier: verifier, Message: getMessage(index), Signature: signature.Signature}
+		items[index] = crypto.SignedMessage{Verifier: verifier, Message: getMessage(index), Signature: resolved}
 	}
 	if index := slices.Index(suite.VerifyBatch(items), false); index >= 0 {
 		return fmt.Errorf("invalid signature of %s", ledger.NodeID(signatures[index].Signer))

@@ -26,6 +26,8 @@ type Config struct {
 // participant is what a Replica and an Archive have in common.
 type participant struct {
 	Config
+	// Signer signs for the committee. It is Config.Signer, with this orderer's delegation in the first epoch.
+	Signer    crypto.Signer
 	env       node.Env
 	storage   Storage
 	committee *Committee
@@ -40,6 +42,9 @@ func newParticipant(env node.Env, config Config, storage Storage) participant {
 	p := participant{
 		Config: config, env: env, storage: storage, committee: config.Committee,
 		throttle: peers.NewThrottle(env), catchUpThrottle: config.CatchUpThrottle.ShareRate(),
+	}
+	if p.Signer = config.Signer; p.committee.Epoch == 0 {
+		p.Signer = config.Collection.BuildDelegatedSigner(p.Self, config.Signer)
 	}
 	p.seat, _ = p.committee.FindSeat(p.Self)
 	for offset := range len(p.committee.Voters) {

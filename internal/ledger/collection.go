@@ -36,7 +36,9 @@ type Collection struct {
 	// Supersets are the directory's collections that are, or can become, dependencies, ascending.
 	Supersets []CollectionID
 	// Approvals are those of the directory's company, in the order in which their changes apply.
-	Approvals   []*Approval
+	Approvals []*Approval
+	// Delegations are those of the orderers of the directory's company.
+	Delegations []*wire.KeyDelegation
 	PublicKey   []byte
 	GenesisMACs [][]byte
 	// GenesisHash is the parent hash of block 1.
@@ -108,6 +110,9 @@ func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor) (*Collection
 		}
 		collection.Committee = append(collection.Committee, ClusterID{company.ID, int(seat.Shard)})
 		collection.Seats = append(collection.Seats, d.NewSeat(seat))
+		if len(seat.DelegationKey) > 0 && collection.Format >= Format2 {
+			collection.Seats[index].getDelegationVerifier = d.getLazyVerifier(seat.DelegationKey)
+		}
 	}
 	for _, id := range descriptor.Dependencies {
 		collection.Dependencies = append(collection.Dependencies, CollectionID(id))

@@ -98,7 +98,7 @@ func NewDirectory(encoded *wire.Directory, suite crypto.Suite) (*Directory, erro
 			return nil, err
 		}
 	}
-	if err := d.addApprovals(encoded.Approvals); err != nil {
+	if err := cmp.Or(d.addApprovals(encoded.Approvals), d.addDelegations(encoded.Delegations)); err != nil {
 		return nil, err
 	}
 	return d, nil

@@ -13,6 +13,8 @@ type Seat struct {
 	Cluster    ClusterID
 	Generation uint32
 	verifiers  []lazyVerifier
+	// getDelegationVerifier is nil unless the seat is that of a descriptor, and has a delegation key.
+	getDelegationVerifier lazyVerifier
 }
 
 // lazyVerifier parses its key on first use, since a node uses few of the keys that it knows.

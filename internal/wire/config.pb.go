@@ -494,7 +494,9 @@ type Seat struct {
 	// The company's generation when it had these keys.
 	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Zero in a descriptor, and higher in each Change.
-	Revision      uint32 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	// In a descriptor of format 2, the Ed25519 key that signs this seat's KeyDelegations. It may be empty.
+	DelegationKey []byte `protobuf:"bytes,6,opt,name=delegation_key,json=delegationKey,proto3" json:"delegation_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +566,75 @@ func (x *Seat) GetRevision() uint32 {
 	return 0
 }
 
+func (x *Seat) GetDelegationKey() []byte {
+	if x != nil {
+		return x.DelegationKey
+	}
+	return nil
+}
+
+// KeyDelegation lets an orderer that was replaced before it got a collection vote in the first epoch with its new key.
+type KeyDelegation struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Orderer    uint32                 `protobuf:"varint,2,opt,name=orderer,proto3" json:"orderer,omitempty"`
+	// The new public key, followed by the signature of the seat's delegation key.
+	Certificate   []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyDelegation) Reset() {
+	*x = KeyDelegation{}
+	mi := &file_cordon_v1_config_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyDelegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyDelegation) ProtoMessage() {}
+
+func (x *KeyDelegation) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyDelegation.ProtoReflect.Descriptor instead.
+func (*KeyDelegation) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyDelegation) GetCollection() uint64 {
+	if x != nil {
+		return x.Collection
+	}
+	return 0
+}
+
+func (x *KeyDelegation) GetOrderer() uint32 {
+	if x != nil {
+		return x.Orderer
+	}
+	return 0
+}
+
+func (x *KeyDelegation) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 // SignedDescriptor carries one authority signature per seat, in committee order.
 type SignedDescriptor struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -575,7 +646,7 @@ type SignedDescriptor struct {
 
 func (x *SignedDescriptor) Reset() {
 	*x = SignedDescriptor{}
-	mi := &file_cordon_v1_config_proto_msgTypes[7]
+	mi := &file_cordon_v1_config_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +658,7 @@ func (x *SignedDescriptor) String() string {
 func (*SignedDescriptor) ProtoMessage() {}
 
 func (x *SignedDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[7]
+	mi := &file_cordon_v1_config_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +671,7 @@ func (x *SignedDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedDescriptor.ProtoReflect.Descriptor instead.
 func (*SignedDescriptor) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SignedDescriptor) GetEncodedDescriptor() []byte {
@@ -635,7 +706,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_cordon_v1_config_proto_msgTypes[8]
+	mi := &file_cordon_v1_config_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +718,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[8]
+	mi := &file_cordon_v1_config_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +731,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetCollection() uint64 {
@@ -717,7 +788,7 @@ type ChangeApproval struct {
 
 func (x *ChangeApproval) Reset() {
 	*x = ChangeApproval{}
-	mi := &file_cordon_v1_config_proto_msgTypes[9]
+	mi := &file_cordon_v1_config_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +800,7 @@ func (x *ChangeApproval) String() string {
 func (*ChangeApproval) ProtoMessage() {}
 
 func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[9]
+	mi := &file_cordon_v1_config_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +813,7 @@ func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApproval.ProtoReflect.Descriptor instead.
 func (*ChangeApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeApproval) GetChange() []byte {
@@ -773,14 +844,16 @@ type Directory struct {
 	Companies   []*Company             `protobuf:"bytes,2,rep,name=companies,proto3" json:"companies,omitempty"`
 	Collections []*SignedDescriptor    `protobuf:"bytes,3,rep,name=collections,proto3" json:"collections,omitempty"`
 	// The changes that this company has approved, whether or not a log has them.
-	Approvals     []*ChangeApproval `protobuf:"bytes,4,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	Approvals []*ChangeApproval `protobuf:"bytes,4,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	// Those of this company's orderers.
+	Delegations   []*KeyDelegation `protobuf:"bytes,5,rep,name=delegations,proto3" json:"delegations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cordon_v1_config_proto_msgTypes[10]
+	mi := &file_cordon_v1_config_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +865,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[10]
+	mi := &file_cordon_v1_config_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +878,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Directory) GetParameters() *Parameters {
@@ -836,6 +909,13 @@ func (x *Directory) GetApprovals() []*ChangeApproval {
 	return nil
 }
 
+func (x *Directory) GetDelegations() []*KeyDelegation {
+	if x != nil {
+		return x.Delegations
+	}
+	return nil
+}
+
 // Endpoint is the address at which a node is dialed.
 type Endpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -848,7 +928,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[11]
+	mi := &file_cordon_v1_config_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +940,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[11]
+	mi := &file_cordon_v1_config_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +953,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Endpoint) GetNode() uint32 {
@@ -901,7 +981,7 @@ type TlsIdentity struct {
 
 func (x *TlsIdentity) Reset() {
 	*x = TlsIdentity{}
-	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +993,7 @@ func (x *TlsIdentity) String() string {
 func (*TlsIdentity) ProtoMessage() {}
 
 func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1006,7 @@ func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TlsIdentity.ProtoReflect.Descriptor instead.
 func (*TlsIdentity) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TlsIdentity) GetCertificate() []byte {
@@ -960,7 +1040,7 @@ type CollectionSecret struct {
 
 func (x *CollectionSecret) Reset() {
 	*x = CollectionSecret{}
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1052,7 @@ func (x *CollectionSecret) String() string {
 func (*CollectionSecret) ProtoMessage() {}
 
 func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1065,7 @@ func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSecret.ProtoReflect.Descriptor instead.
 func (*CollectionSecret) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CollectionSecret) GetCollection() uint64 {
@@ -1041,7 +1121,7 @@ type KeyShare struct {
 
 func (x *KeyShare) Reset() {
 	*x = KeyShare{}
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1133,7 @@ func (x *KeyShare) String() string {
 func (*KeyShare) ProtoMessage() {}
 
 func (x *KeyShare) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1146,7 @@ func (x *KeyShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyShare.ProtoReflect.Descriptor instead.
 func (*KeyShare) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyShare) GetPublicKey() []byte {
@@ -1144,7 +1224,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1236,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1249,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeConfig) GetFormatVersion() uint32 {
@@ -1327,7 +1407,7 @@ type ReshareState struct {
 
 func (x *ReshareState) Reset() {
 	*x = ReshareState{}
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1419,7 @@ func (x *ReshareState) String() string {
 func (*ReshareState) ProtoMessage() {}
 
 func (x *ReshareState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1432,7 @@ func (x *ReshareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareState.ProtoReflect.Descriptor instead.
 func (*ReshareState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReshareState) GetRequestDigest() []byte {
@@ -1427,7 +1507,7 @@ type NodeUpdate struct {
 
 func (x *NodeUpdate) Reset() {
 	*x = NodeUpdate{}
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1519,7 @@ func (x *NodeUpdate) String() string {
 func (*NodeUpdate) ProtoMessage() {}
 
 func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1532,7 @@ func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUpdate.ProtoReflect.Descriptor instead.
 func (*NodeUpdate) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeUpdate) GetFormatVersion() uint32 {
@@ -1509,7 +1589,7 @@ type IssuedKeys struct {
 
 func (x *IssuedKeys) Reset() {
 	*x = IssuedKeys{}
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1601,7 @@ func (x *IssuedKeys) String() string {
 func (*IssuedKeys) ProtoMessage() {}
 
 func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1614,7 @@ func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedKeys.ProtoReflect.Descriptor instead.
 func (*IssuedKeys) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IssuedKeys) GetSecrets() []*CollectionSecret {
@@ -1568,7 +1648,7 @@ type MachineWiring struct {
 
 func (x *MachineWiring) Reset() {
 	*x = MachineWiring{}
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1660,7 @@ func (x *MachineWiring) String() string {
 func (*MachineWiring) ProtoMessage() {}
 
 func (x *MachineWiring) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1673,7 @@ func (x *MachineWiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineWiring.ProtoReflect.Descriptor instead.
 func (*MachineWiring) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MachineWiring) GetMachine() string {
@@ -1646,7 +1726,7 @@ type PlannedInterface struct {
 
 func (x *PlannedInterface) Reset() {
 	*x = PlannedInterface{}
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1738,7 @@ func (x *PlannedInterface) String() string {
 func (*PlannedInterface) ProtoMessage() {}
 
 func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1751,7 @@ func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedInterface.ProtoReflect.Descriptor instead.
 func (*PlannedInterface) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlannedInterface) GetName() string {
@@ -1717,7 +1797,7 @@ type ForbiddenEndpoint struct {
 
 func (x *ForbiddenEndpoint) Reset() {
 	*x = ForbiddenEndpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1809,7 @@ func (x *ForbiddenEndpoint) String() string {
 func (*ForbiddenEndpoint) ProtoMessage() {}
 
 func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1822,7 @@ func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForbiddenEndpoint.ProtoReflect.Descriptor instead.
 func (*ForbiddenEndpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForbiddenEndpoint) GetNode() uint32 {
@@ -1796,7 +1876,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1888,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1901,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Credential) GetCompany() uint32 {
@@ -1926,7 +2006,7 @@ type SignedCredential struct {
 
 func (x *SignedCredential) Reset() {
 	*x = SignedCredential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2018,7 @@ func (x *SignedCredential) String() string {
 func (*SignedCredential) ProtoMessage() {}
 
 func (x *SignedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2031,7 @@ func (x *SignedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCredential.ProtoReflect.Descriptor instead.
 func (*SignedCredential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SignedCredential) GetCredential() []byte {
@@ -1988,7 +2068,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2080,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2093,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -2126,7 +2206,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12!\n" +
 	"\fgenesis_macs\x18\x05 \x03(\fR\vgenesisMacs\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"\x95\x01\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"\xbc\x01\n" +
 	"\x04Seat\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12!\n" +
@@ -2134,7 +2214,14 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\rR\brevision\"a\n" +
+	"\brevision\x18\x05 \x01(\rR\brevision\x12%\n" +
+	"\x0edelegation_key\x18\x06 \x01(\fR\rdelegationKey\"k\n" +
+	"\rKeyDelegation\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\x06R\n" +
+	"collection\x12\x18\n" +
+	"\aorderer\x18\x02 \x01(\rR\aorderer\x12 \n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"a\n" +
 	"\x10SignedDescriptor\x12-\n" +
 	"\x12encoded_descriptor\x18\x01 \x01(\fR\x11encodedDescriptor\x12\x1e\n" +
 	"\n" +
@@ -2153,14 +2240,15 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0eChangeApproval\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xec\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa8\x02\n" +
 	"\tDirectory\x125\n" +
 	"\n" +
 	"parameters\x18\x01 \x01(\v2\x15.cordon.v1.ParametersR\n" +
 	"parameters\x120\n" +
 	"\tcompanies\x18\x02 \x03(\v2\x12.cordon.v1.CompanyR\tcompanies\x12=\n" +
 	"\vcollections\x18\x03 \x03(\v2\x1b.cordon.v1.SignedDescriptorR\vcollections\x127\n" +
-	"\tapprovals\x18\x04 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"8\n" +
+	"\tapprovals\x18\x04 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\x12:\n" +
+	"\vdelegations\x18\x05 \x03(\v2\x18.cordon.v1.KeyDelegationR\vdelegations\"8\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"P\n" +
@@ -2293,7 +2381,7 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),            // 0: cordon.v1.Parameters
 	(*Company)(nil),               // 1: cordon.v1.Company
@@ -2302,24 +2390,25 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*ClusterKeys)(nil),           // 4: cordon.v1.ClusterKeys
 	(*Descriptor)(nil),            // 5: cordon.v1.Descriptor
 	(*Seat)(nil),                  // 6: cordon.v1.Seat
-	(*SignedDescriptor)(nil),      // 7: cordon.v1.SignedDescriptor
-	(*Change)(nil),                // 8: cordon.v1.Change
-	(*ChangeApproval)(nil),        // 9: cordon.v1.ChangeApproval
-	(*Directory)(nil),             // 10: cordon.v1.Directory
-	(*Endpoint)(nil),              // 11: cordon.v1.Endpoint
-	(*TlsIdentity)(nil),           // 12: cordon.v1.TlsIdentity
-	(*CollectionSecret)(nil),      // 13: cordon.v1.CollectionSecret
-	(*KeyShare)(nil),              // 14: cordon.v1.KeyShare
-	(*NodeConfig)(nil),            // 15: cordon.v1.NodeConfig
-	(*ReshareState)(nil),          // 16: cordon.v1.ReshareState
-	(*NodeUpdate)(nil),            // 17: cordon.v1.NodeUpdate
-	(*IssuedKeys)(nil),            // 18: cordon.v1.IssuedKeys
-	(*MachineWiring)(nil),         // 19: cordon.v1.MachineWiring
-	(*PlannedInterface)(nil),      // 20: cordon.v1.PlannedInterface
-	(*ForbiddenEndpoint)(nil),     // 21: cordon.v1.ForbiddenEndpoint
-	(*Credential)(nil),            // 22: cordon.v1.Credential
-	(*SignedCredential)(nil),      // 23: cordon.v1.SignedCredential
-	(*ClientProfile)(nil),         // 24: cordon.v1.ClientProfile
+	(*KeyDelegation)(nil),         // 7: cordon.v1.KeyDelegation
+	(*SignedDescriptor)(nil),      // 8: cordon.v1.SignedDescriptor
+	(*Change)(nil),                // 9: cordon.v1.Change
+	(*ChangeApproval)(nil),        // 10: cordon.v1.ChangeApproval
+	(*Directory)(nil),             // 11: cordon.v1.Directory
+	(*Endpoint)(nil),              // 12: cordon.v1.Endpoint
+	(*TlsIdentity)(nil),           // 13: cordon.v1.TlsIdentity
+	(*CollectionSecret)(nil),      // 14: cordon.v1.CollectionSecret
+	(*KeyShare)(nil),              // 15: cordon.v1.KeyShare
+	(*NodeConfig)(nil),            // 16: cordon.v1.NodeConfig
+	(*ReshareState)(nil),          // 17: cordon.v1.ReshareState
+	(*NodeUpdate)(nil),            // 18: cordon.v1.NodeUpdate
+	(*IssuedKeys)(nil),            // 19: cordon.v1.IssuedKeys
+	(*MachineWiring)(nil),         // 20: cordon.v1.MachineWiring
+	(*PlannedInterface)(nil),      // 21: cordon.v1.PlannedInterface
+	(*ForbiddenEndpoint)(nil),     // 22: cordon.v1.ForbiddenEndpoint
+	(*Credential)(nil),            // 23: cordon.v1.Credential
+	(*SignedCredential)(nil),      // 24: cordon.v1.SignedCredential
+	(*ClientProfile)(nil),         // 25: cordon.v1.ClientProfile
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -2329,31 +2418,32 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	6,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
 	0,  // 5: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
 	1,  // 6: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
-	7,  // 7: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
-	9,  // 8: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
-	14, // 9: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
-	10, // 10: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	12, // 11: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	11, // 12: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	13, // 13: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	16, // 14: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	19, // 15: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	13, // 16: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	15, // 17: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	13, // 18: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	20, // 19: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	11, // 20: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	21, // 21: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	10, // 22: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	12, // 23: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	11, // 24: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	23, // 25: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	8,  // 26: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 7: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
+	10, // 8: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
+	7,  // 9: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
+	15, // 10: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	11, // 11: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	13, // 12: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	12, // 13: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	14, // 14: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	17, // 15: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	20, // 16: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	14, // 17: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	16, // 18: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	14, // 19: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	21, // 20: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	12, // 21: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	22, // 22: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	11, // 23: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	13, // 24: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	12, // 25: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	24, // 26: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	9,  // 27: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -2367,7 +2457,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

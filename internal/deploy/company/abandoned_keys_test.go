@@ -88,17 +88,11 @@ func TestOldCopyOfRecoveredDirectoryAbandonsNoKey(t *testing.T) {
 
 func TestRecoveredDirectoryAcceptsNoKeyInReservedEpoch(t *testing.T) {
 	c := startBundledCeremony(t)
-	acceptKeys := func(recipient, sender string) error {
-		return c.runStep(recipient, func(d *Directory) error {
-			_, err := d.AcceptKeys(c.exchange, sender)
-			return err
-		})
-	}
 	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
 	c.runSteps("a", func(d *Directory) error { return d.PublishManifest(c.exchange) })
 	c.requireNoError(c.rotateKeys("b", "a+b"))
-	c.requireError(acceptKeys("a", "b"), "must start the next rotation itself")
-	c.requireNoError(errors.Join(c.rotateKeys("a", "a+b"), acceptKeys("b", "a"), c.rotateKeys("b", "a+b"), acceptKeys("a", "b")))
+	c.requireError(c.acceptKeys("a", "b"), "must start the next rotation itself")
+	c.requireNoError(errors.Join(c.rotateKeys("a", "a+b"), c.acceptKeys("b", "a"), c.rotateKeys("b", "a+b"), c.acceptKeys("a", "b")))
 }
 
 func TestRotationInLostFirstUpdateIsWithdrawn(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
@@ -106,6 +107,12 @@ func (d *Directory) buildOffer(collection provision.Collection, seat int) (_ *co
 	}
 	if c == nil || !slices.Equal(c.Offer.Members, members) {
 		c = &collectionState{Offer: offer{Members: members, Seat: ledger.BuildSeat(d.company.Manifest, seat)}}
+		// No orderer can be replaced during the founding.
+		if d.isFounded() {
+			if c.DelegationSeed, c.Offer.Seat.DelegationKey, err = crypto.GenerateSigningKey(d.env.Random); err != nil {
+				return nil, err
+			}
+		}
 		if members[0] == d.getName() {
 			if c.Offer.Secret, err = seal.GenerateCollectionSecret(d.env.Random); err != nil {
 				return nil, err

@@ -101,7 +101,7 @@ func TestCollectionOverDependencyLimitIsNotProposed(t *testing.T) {
 func TestPartnerRefusesSeatWithTooManyRetiredKeys(t *testing.T) {
 	for _, isSigned := range []bool{false, true} {
 		c := startBundledCeremony(t)
-		c.runSteps("ac", c.proposePair)
+		c.runSteps("ac", c.proposePairWithoutDelegationKey)
 		nextStep := c.sign
 		if isSigned {
 			c.runSteps("ac", c.sign)
@@ -111,17 +111,6 @@ func TestPartnerRefusesSeatWithTooManyRetiredKeys(t *testing.T) {
 			func(d *Directory) error { return d.PublishManifest(c.exchange) })
 		c.requireError(c.runStep("c", nextStep), "2 orderers of its seat were replaced")
 	}
-}
-
-// No node of c has a+c yet, so the two remaining keys of a's seat can never commit the change that renews it.
-func TestAcceptedCollectionKeepsQuorumUntilItStarts(t *testing.T) {
-	c := startBundledCeremony(t)
-	c.runSteps("ac", c.proposePair, c.sign)
-	c.runSteps("a", c.buildReplaceStep("a-s0-orderer1"))
-	c.runSteps("ac", c.accept)
-	c.requireNoError(c.writeUpdates("updates"))
-	c.runSteps("a", c.buildReplaceStep("a-s0-orderer2"))
-	require.ExpectFailure(t, c.runStep("a", func(d *Directory) error { return d.checkOfferedSeat(d.state.Collections["a+c"].Offer.Seat) }))
 }
 
 func TestBundleApprovesLaterSupersets(t *testing.T) {

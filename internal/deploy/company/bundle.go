@@ -151,7 +151,7 @@ func (d *Directory) eraseKeys(configs []*wire.NodeConfig) {
 func (d *Directory) eraseCollectionSecrets() {
 	for _, collection := range d.state.Collections {
 		if collection.IsAccepted {
-			collection.Agreement.Secret = nil
+			collection.Agreement.Secret, collection.DelegationSeed = nil, nil
 			for _, rotated := range collection.Agreement.RotatedSecrets {
 				rotated.Secret = nil
 			}

@@ -86,6 +86,8 @@ type collectionState struct {
 	// Its secret is erased once every executor has been given it.
 	Agreement  provision.Agreement `json:"agreement"`
 	IsAccepted bool                `json:"is_accepted"`
+	// DelegationSeed is the secret of Offer.Seat.DelegationKey, until the first update with the collection.
+	DelegationSeed []byte `json:"delegation_seed,omitempty"`
 	// ReservedKeyEpoch is the highest key epoch in which executors may have a key that RecoverState has abandoned.
 	ReservedKeyEpoch uint32 `json:"reserved_key_epoch,omitempty"`
 }

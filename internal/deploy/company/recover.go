@@ -104,6 +104,7 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 			return err
 		}
 		d.state.Spec.Collections = append(d.state.Spec.Collections, collection)
+		agreement.Delegations = directory.FindCollection(directory.ComputeCollectionID(descriptor.Name)).Delegations
 		adopted := &collectionState{Agreement: agreement, IsAccepted: true}
 		lastKeyEpoch := adopted.getLastKeyEpoch()
 		if c := earlier[descriptor.Name]; c.isSigned() && bytes.Equal(c.Agreement.Descriptor.EncodedDescriptor, signed.EncodedDescriptor) {

@@ -40,7 +40,34 @@ func (d *Directory) approveCurrentKeys() error {
 	if err != nil {
 		return err
 	}
+	if err := d.delegateCurrentKeys(member); err != nil {
+		return err
+	}
 	return d.ApproveChanges(member.ListSeatChanges()...)
+}
+
+// delegateCurrentKeys lets the orderers that were replaced since its proposal vote in each collection that no update
+// has had yet. Their predecessors never get that collection, so they have cast no vote in it.
+func (d *Directory) delegateCurrentKeys(member *provision.Member) error {
+	for _, collection := range member.Directory.Collections {
+		c := d.state.Collections[collection.Name]
+		if c.DelegationSeed == nil {
+			continue
+		}
+		signer, err := d.env.Suite.NewSigner(c.DelegationSeed)
+		if err != nil {
+			return fmt.Errorf("delegation key of collection %q: %w", collection.Name, err)
+		}
+		index, _ := collection.FindSeat(member.GetID())
+		seat, company := collection.Seats[index], member.Directory.FindCompany(member.GetID())
+		for _, orderer := range member.Parameters.ListOrderers(seat.Cluster) {
+			if company.GetKeyGeneration(orderer) > seat.Generation {
+				key := member.Manifest.Clusters[seat.Cluster.Shard].OrdererKeys[orderer.Index()]
+				c.Agreement.Delegations = append(c.Agreement.Delegations, collection.SignDelegation(signer, orderer, key))
+			}
+		}
+	}
+	return nil
 }
 
 // checkCommittee is checkOfferedSeat for every seat of committee.
@@ -51,8 +78,12 @@ func (d *Directory) checkCommittee(committee []*wire.Seat) (err error) {
 	return err
 }
 
-// checkOfferedSeat requires that a proposed seat still has enough current keys to commit the change that renews it.
+// checkOfferedSeat requires that a proposed seat without a delegation key, such as one of v0.1.0, still has enough
+// current keys to commit the change that renews it.
 func (d *Directory) checkOfferedSeat(seat *wire.Seat) error {
+	if len(seat.DelegationKey) > 0 {
+		return nil
+	}
 	manifest := d.company.Manifest
 	if seat.Company != manifest.Id {
 		manifest = d.state.Peers[d.state.Spec.Companies[seat.Company-1]].Company

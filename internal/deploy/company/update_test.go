@@ -48,7 +48,7 @@ func TestProposalWithTooManyRetiredKeysIsRefused(t *testing.T) {
 	require.SkipIfShort(t)
 	for _, isSigned := range []bool{false, true} {
 		c := startBundledCeremony(t)
-		c.requireNoError(c.runStep("ac", c.proposePair))
+		c.requireNoError(c.runStep("ac", c.proposePairWithoutDelegationKey))
 		nextStep := c.sign
 		if isSigned {
 			c.requireNoError(c.runStep("ac", c.sign))

@@ -16,6 +16,8 @@ type Agreement struct {
 	RotatedSecrets []*wire.CollectionSecret `json:",omitempty"`
 	// Approvals are this company's, from Member.ApproveChange.
 	Approvals []*wire.ChangeApproval `json:",omitempty"`
+	// Delegations are those of this company's orderers.
+	Delegations []*wire.KeyDelegation `json:",omitempty"`
 }
 
 // Member is a company together with its verified collections. It is safe for
@@ -57,6 +59,7 @@ func (c *Company) Join(env Environment, manifests []*wire.Company, agreements []
 		m.agreements[c.Parameters.ComputeCollectionID(descriptor.Name)] = agreement
 		encoded.Collections = append(encoded.Collections, agreement.Descriptor)
 		encoded.Approvals = append(encoded.Approvals, agreement.Approvals...)
+		encoded.Delegations = append(encoded.Delegations, agreement.Delegations...)
 	}
 	var err error
 	if m.Directory, err = ledger.NewDirectory(encoded, env.Suite); err != nil {
@@ -85,6 +88,7 @@ func (m *Member) encodeDirectory(collections []*ledger.Collection, isForOrderer 
 		directory.Collections = append(directory.Collections, m.agreements[collection.ID].Descriptor)
 		if isForOrderer {
 			directory.Approvals = append(directory.Approvals, m.agreements[collection.ID].Approvals...)
+			directory.Delegations = append(directory.Delegations, collection.Delegations...)
 		}
 	}
 	for _, company := range m.Directory.Companies {
