@@ -103,5 +103,9 @@ func newOperatorCommand() *cobra.Command {
 	addRequiredFlag(issue, &options.Tier, "tier", "orderers, executors, or a `tier` of filters such as row0")
 	addRequiredFlag(issue, &options.OutputDirectory, "output", "new `directory` for the host's files")
 	issue.Flags().IntSliceVar(&options.Shards, "shard", nil, "only the nodes of these `shards` (default: all)")
-	return newGroupCommand("operator", "Issue operator certificates", issue)
+	revoke := newDirectoryCommand("revoke", "Revoke all operator certificates issued so far", func(directory *company.Directory) (string, error) {
+		return "Each node refuses the earlier operator certificates from its next update on. " +
+			"Next: cordon operator issue, for each host that you keep, and cordon company update", directory.RevokeOperators()
+	})
+	return newGroupCommand("operator", "Issue and revoke operator certificates", issue, revoke)
 }

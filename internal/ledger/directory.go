@@ -36,6 +36,9 @@ type Company struct {
 	CertificateGenerations []*wire.CertificateGeneration
 }
 
+// OperatorCertificateID is no node's ID. Its entry in CertificateGenerations applies to all of a company's operators.
+const OperatorCertificateID NodeID = 0
+
 // FindCertificateGeneration returns the lowest generation of the TLS certificates of node that entries have not retired.
 func FindCertificateGeneration(entries []*wire.CertificateGeneration, node NodeID) uint32 {
 	for _, entry := range entries {

@@ -85,14 +85,34 @@ func (a *authenticator) verifyCertificate(certificate *x509.Certificate) (ledger
 	if err := a.checkIssuer(certificate, company, id.FormatName(company.Name)); err != nil {
 		return 0, err
 	}
-	generation, minimum := getCertificateGeneration(certificate), ledger.FindCertificateGeneration(company.CertificateGenerations, id)
-	if a.partners != nil && company.ID != a.self.Cluster().Company && a.directory.IsNode(id) && a.directory.IsPathAllowed(a.self, id) {
-		minimum = max(minimum, a.partners.observeGeneration(company.TLSAuthority, id, generation))
-	}
-	if generation < minimum {
+	if a.isRetired(id, certificate) {
 		return 0, fmt.Errorf("certificate of %s is retired, because the node was replaced", id.FormatName(company.Name))
 	}
+	for _, unit := range certificate.Subject.OrganizationalUnit {
+		var node, generation uint32
+		_, err := fmt.Sscanf(unit, listedGenerationFormat, &node, &generation)
+		if listed := ledger.NodeID(node); err == nil && listed.Cluster().Company == company.ID && a.isPartnerOrderer(listed) {
+			a.partners.observeGeneration(company.TLSAuthority, listed, generation)
+		}
+	}
 	return id, nil
+}
+
+func (a *authenticator) isPartnerOrderer(id ledger.NodeID) bool {
+	return a.partners != nil && id.Cluster().Company != a.self.Cluster().Company && a.directory.IsNode(id) && a.directory.IsPathAllowed(a.self, id)
+}
+
+// isRetired takes a certificate of id that has passed checkIssuer. It records the generation of a partner's orderer.
+func (a *authenticator) isRetired(id ledger.NodeID, certificate *x509.Certificate) bool {
+	company := a.directory.FindCompany(id.Cluster().Company)
+	generation, minimum := getCertificateGeneration(certificate), ledger.FindCertificateGeneration(company.CertificateGenerations, id)
+	if a.isPartnerOrderer(id) {
+		minimum = max(minimum, a.partners.observeGeneration(company.TLSAuthority, id, generation))
+	}
+	if a.self.Role() == ledger.RoleClient && company.GetKeyGeneration(id) > 0 {
+		minimum = max(minimum, 1) // A profile does not list generation 1.
+	}
+	return generation < minimum
 }
 
 // getCertificateGeneration returns the generation that IssueNode was given.

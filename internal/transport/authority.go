@@ -25,6 +25,8 @@ const (
 	operatorIdentity = "operator"
 	// serverName is the DNS name in every node's certificate, for HTTPS clients that require one.
 	serverName = "node.cordon.invalid"
+	// listedGenerationFormat is that of an organizational unit with an orderer's ID and its certificate generation.
+	listedGenerationFormat = "%d:%d"
 
 	// DefaultCertificateLifetime is long because expiry, unlike replacement, stops a cluster.
 	DefaultCertificateLifetime = 20 * 365 * 24 * time.Hour
@@ -81,11 +83,17 @@ func ImportAuthority(identity *wire.TlsIdentity) (*Authority, error) {
 }
 
 // IssueNode generates the TLS identity of a node of the authority's company. generation increases when the node
-// is replaced, and is the serial number of the certificate's subject.
-func (a *Authority) IssueNode(random io.Reader, node ledger.NodeID, generation uint32, now time.Time) (*wire.TlsIdentity, error) {
+// is replaced, and is the serial number of the certificate's subject. An orderer's certificate also lists the orderers'
+// entries of companyGenerations, which partners learn from it.
+func (a *Authority) IssueNode(
+	random io.Reader, node ledger.NodeID, generation uint32, now time.Time, companyGenerations ...*wire.CertificateGeneration,
+) (*wire.TlsIdentity, error) {
 	template := newLeafTemplate(formatIdentity(node), node.String())
-	if generation > 0 {
-		template.Subject.SerialNumber = strconv.FormatUint(uint64(generation), 10)
+	setCertificateGeneration(template, generation)
+	for _, entry := range companyGenerations {
+		if node.Role() == ledger.RoleOrderer && ledger.NodeID(entry.Node).Role() == ledger.RoleOrderer {
+			template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, fmt.Sprintf(listedGenerationFormat, entry.Node, entry.Generation))
+		}
 	}
 	template.DNSNames, template.ExtKeyUsage = []string{serverName}, append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	return a.issueIdentity(random, template, now)
@@ -99,8 +107,17 @@ func (a *Authority) IssueClient(random io.Reader, company ledger.CompanyID, name
 }
 
 // IssueOperator generates a TLS identity that may read the status and metrics of the company's nodes.
-func (a *Authority) IssueOperator(random io.Reader, now time.Time) (*wire.TlsIdentity, error) {
-	return a.issueIdentity(random, newLeafTemplate(operatorIdentity, operatorIdentity), now)
+// generation increases when the company revokes its operator certificates.
+func (a *Authority) IssueOperator(random io.Reader, generation uint32, now time.Time) (*wire.TlsIdentity, error) {
+	template := newLeafTemplate(operatorIdentity, operatorIdentity)
+	setCertificateGeneration(template, generation)
+	return a.issueIdentity(random, template, now)
+}
+
+func setCertificateGeneration(template *x509.Certificate, generation uint32) {
+	if generation > 0 {
+		template.Subject.SerialNumber = strconv.FormatUint(uint64(generation), 10)
+	}
 }
 
 func formatIdentity(id ledger.NodeID) string { return strconv.FormatUint(uint64(id), 10) }

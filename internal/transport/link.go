@@ -98,6 +98,9 @@ func (n *Network) attachSession(l *link, s *session, preamble []byte) {
 	n.handler.HandleLinkUp(l.peer)
 	// The handshake may have read past the greeting.
 	n.decryptInput(c, nil)
+	if n.isBetweenCompanies(l) {
+		n.closeRetiredConnections(l.peer.Cluster().Company)
+	}
 }
 
 // isBetweenCompanies selects the links that may be slow, on which votes must not wait behind buffered bulk frames.

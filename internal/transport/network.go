@@ -115,6 +115,7 @@ func Listen(config *wire.NodeConfig, directory *ledger.Directory, logger *slog.L
 			n.startDial(l)
 		}
 	}
+	n.announceReplacements()
 	return n, nil
 }
 

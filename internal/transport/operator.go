@@ -48,7 +48,11 @@ func (a *authenticator) checkOperator(certificate *x509.Certificate) error {
 	if getCertificateIdentity(certificate) != operatorIdentity {
 		return errors.New("certificate is not that of an operator")
 	}
-	return a.checkIssuer(certificate, a.directory.FindCompany(a.self.Cluster().Company), "an operator")
+	company := a.directory.FindCompany(a.self.Cluster().Company)
+	if getCertificateGeneration(certificate) < ledger.FindCertificateGeneration(company.CertificateGenerations, ledger.OperatorCertificateID) {
+		return errors.New("certificate of an operator is revoked")
+	}
+	return a.checkIssuer(certificate, company, "an operator")
 }
 
 // guardedListener closes the connections from some addresses before it reads or writes.

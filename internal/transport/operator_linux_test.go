@@ -6,10 +6,12 @@ import (
 	"crypto/x509"
 	"io"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/transport/transporttest"
 	"pinegate.example/cordon/internal/wire"
@@ -25,7 +27,7 @@ func startWiredExecutor(t *testing.T, consortium *transporttest.Consortium, wiri
 }
 
 func issueOperator(t *testing.T, consortium *transporttest.Consortium, company ledger.CompanyID) *wire.TlsIdentity {
-	identity, err := consortium.GetMember(company).TLSAuthority.IssueOperator(rand.Reader, time.Now())
+	identity, err := consortium.GetMember(company).TLSAuthority.IssueOperator(rand.Reader, 0, time.Now())
 	requireNoError(t, err)
 	return identity
 }
@@ -73,6 +75,33 @@ func TestOperatorListenerAdmitsOnlyOwnOperators(t *testing.T) {
 		}
 		if isAnswered := string(answer) == "status"; isAnswered != test.isAnswered {
 			t.Errorf("%s: answer %q and error %v, expected an answer = %t", test.name, answer, err, test.isAnswered)
+		}
+	}
+}
+
+func TestOperatorListenerRefusesRevokedCertificate(t *testing.T) {
+	consortium := transporttest.NewConsortium(t)
+	member := consortium.GetMember(maker.Company)
+	member.Directory.FindCompany(maker.Company).CertificateGenerations = []*wire.CertificateGeneration{
+		{Node: uint32(ledger.OperatorCertificateID), Generation: 2},
+	}
+	network := startWiredExecutor(t, consortium, &wire.MachineWiring{IsVirtualNetwork: true, Interfaces: []*wire.PlannedInterface{{Address: outerAddress}}})
+	listener := require.Value(network.ListenForOperators(outerAddress + ":0"))
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.NotFoundHandler()}
+	defer func() { _ = server.Close() }()
+	go func() { _ = server.Serve(listener) }()
+	pool := x509.NewCertPool()
+	pool.AddCert(require.Value(x509.ParseCertificate(member.TLSAuthority.Certificate)))
+	for generation := range uint32(4) {
+		identity := require.Value(member.TLSAuthority.IssueOperator(rand.Reader, generation, time.Now()))
+		certificate := tls.Certificate{Certificate: [][]byte{identity.Certificate}, PrivateKey: require.Value(x509.ParsePKCS8PrivateKey(identity.PrivateKey))}
+		client := http.Client{Transport: &http.Transport{TLSClientConfig: transport.NewOperatorConfig(certificate, pool, maker.Executor(0))}}
+		response, err := client.Do(require.Value(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+listener.Addr().String(), nil)))
+		if err == nil {
+			requireNoError(t, response.Body.Close())
+		}
+		if isValid := generation >= 2; (err == nil) != isValid {
+			t.Errorf("generation %d: error %v, expected an answer = %t", generation, err, isValid)
 		}
 	}
 }

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/transport"
@@ -23,43 +27,58 @@ func checkIdentityIsRefused(t *testing.T, consortium *transporttest.Consortium, 
 	return nil
 }
 
-// v0.1.0 gave a replacement the certificate generation 0, like its predecessor.
-func TestKnownBugReplacedCertificateOfGeneration0IsAcceptedAfterRestart(t *testing.T) {
-	consortium := transporttest.NewConsortium(t)
-	config, replaced := consortium.BuildNodeConfig(t, maker.Orderer(0)), consortium.BuildNodeConfig(t, maker.Orderer(1)).Tls
-	config.DataDirectory = filepath.Join(t.TempDir(), "data")
-	authority := consortium.GetMember(maker.Company).TLSAuthority
-	successor := require.Value(authority.IssueNode(rand.Reader, maker.Orderer(1), 0, time.Now().Add(time.Minute)))
-	target := startConfiguredNode(t, config, consortium.GetDirectory(maker.Orderer(0)))
-	connectRaw(consortium, target, successor)
-	require.NoError(t, checkIdentityIsRefused(t, consortium, target.id, replaced))
+// replaceOrderer gives the maker's later configurations and profiles the first replacement of orderer.
+func replaceOrderer(consortium *transporttest.Consortium, orderer ledger.NodeID) {
+	member := consortium.GetMember(maker.Company)
+	env := provision.Environment{Random: rand.Reader, Now: time.Now(), Suite: member.Directory.Suite}
+	member.Manifest = proto.CloneOf(member.Manifest)
+	member.Manifest.CertificateGenerations = []*wire.CertificateGeneration{{Node: uint32(orderer), Generation: 1}}
+	consortium.Members[maker.Company-1] = require.Value(member.ReplaceOrdererKey(env, orderer))
+}
 
-	target.stop()
-	startConfiguredNode(t, config, consortium.GetDirectory(target.id))
-	require.ExpectFailure(t, checkIdentityIsRefused(t, consortium, target.id, replaced))
+// The partner has no update, gets no message, and never sees the replacement itself.
+func TestPartnerLearnsOfRetiredCertificateFromAnotherOrderer(t *testing.T) {
+	consortium := transporttest.NewConsortium(t)
+	replaced := maker.Orderer(1)
+	retired, config := consortium.BuildNodeConfig(t, replaced).Tls, consortium.BuildNodeConfig(t, supplier.Orderer(0))
+	config.DataDirectory = filepath.Join(t.TempDir(), "data")
+	partner := startConfiguredNode(t, config, consortium.GetDirectory(supplier.Orderer(0)))
+	connectRaw(consortium, partner, retired)
+
+	replaceOrderer(consortium, replaced)
+	peer := startNode(t, consortium, maker.Orderer(0))
+	partner.awaitEvent(replaced, linkDownEvent)
+	require.NoError(t, checkIdentityIsRefused(t, consortium, partner.id, retired))
+
+	peer.stop()
+	partner.stop()
+	startConfiguredNode(t, config, consortium.GetDirectory(partner.id))
+	require.NoError(t, checkIdentityIsRefused(t, consortium, partner.id, retired))
+}
+
+func checkClientRefusesRetiredOrderer(t *testing.T, isProfileOlder bool) error {
+	consortium := transporttest.NewConsortium(t)
+	replaced := maker.Orderer(1)
+	profile := consortium.BuildClientProfile(t, maker.Company)
+	startNode(t, consortium, replaced)
+	if replaceOrderer(consortium, replaced); !isProfileOlder {
+		profile = consortium.BuildClientProfile(t, maker.Company)
+	}
+	directory := require.Value(ledger.NewDirectory(profile.Directory, consortium.GetDirectory(replaced).Suite))
+	conn, err := transport.DialOrderer(t.Context(), profile, directory, replaced)
+	if err == nil {
+		return errors.Join(errors.New("the client accepted the certificate of a replaced orderer"), conn.Close())
+	}
+	if !strings.Contains(err.Error(), "is retired") {
+		t.Fatal(err)
+	}
+	return nil
+}
+
+func TestClientRefusesRetiredCertificate(t *testing.T) {
+	require.NoError(t, checkClientRefusesRetiredOrderer(t, false))
 }
 
 func TestKnownBugRetiredCertificateIsAcceptedWithOlderDirectory(t *testing.T) {
-	consortium := transporttest.NewConsortium(t)
-	peer, replaced, partner := maker.Orderer(0), maker.Orderer(1), supplier.Orderer(0)
-	retiredConfig, profile := consortium.BuildNodeConfig(t, replaced), consortium.BuildClientProfile(t, maker.Company)
-	updatedConfig := consortium.BuildNodeConfig(t, peer)
-	updatedDirectory := require.Value(ledger.NewDirectory(updatedConfig.Directory, consortium.GetDirectory(peer).Suite))
-	updatedDirectory.FindCompany(maker.Company).CertificateGenerations = []*wire.CertificateGeneration{{Node: uint32(replaced), Generation: 1}}
-	updatedPeer := startConfiguredNode(t, updatedConfig, updatedDirectory)
-	connectNodes(updatedPeer, startNode(t, consortium, partner), consortium.Shared)
-	require.NoError(t, checkIdentityIsRefused(t, consortium, peer, retiredConfig.Tls))
-
-	t.Run("partner", func(t *testing.T) {
-		require.ExpectFailure(t, checkIdentityIsRefused(t, consortium, partner, retiredConfig.Tls))
-	})
-	t.Run("older profile", func(t *testing.T) {
-		startConfiguredNode(t, retiredConfig, consortium.GetDirectory(replaced))
-		var violation error
-		if conn, err := transport.DialOrderer(t.Context(), profile, consortium.GetDirectory(replaced), replaced); err == nil {
-			violation = errors.New("the client accepted the certificate of a replaced orderer")
-			require.NoError(t, conn.Close())
-		}
-		require.ExpectFailure(t, violation)
-	})
+	require.ExpectFailure(t, checkClientRefusesRetiredOrderer(t, true))
 }

@@ -9,14 +9,15 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
 )
 
-// partnerGenerations holds the highest certificate generation that each orderer of another company has shown. A node
-// gets no update when a partner replaces one, so it keeps these in a file. It is safe for concurrent use.
+// partnerGenerations holds the highest certificate generation of each orderer of another company that a handshake has
+// shown. A node gets no update when a partner replaces one, so it keeps these in a file. It is safe for concurrent use.
 type partnerGenerations struct {
 	path   string
 	logger *slog.Logger
@@ -75,4 +76,30 @@ func (g *partnerGenerations) observeGeneration(authority []byte, node ledger.Nod
 		}
 	}
 	return g.byNode[key]
+}
+
+// announceReplacements connects to every orderer of the partners if this node's cluster has replaced an orderer.
+// One that shares no committee with the cluster would otherwise never see a certificate that retires the old one.
+func (n *Network) announceReplacements() {
+	company := n.directory.FindCompany(n.self.Cluster().Company)
+	if !slices.ContainsFunc(n.directory.ListOrderers(n.self.Cluster()), func(id ledger.NodeID) bool { return company.GetKeyGeneration(id) > 0 }) {
+		return
+	}
+	for _, l := range n.links {
+		if n.isBetweenCompanies(l) {
+			n.startDial(l)
+		}
+	}
+}
+
+// closeRetiredConnections ends the connections with those certificates of partner that a later handshake has retired.
+func (n *Network) closeRetiredConnections(partner ledger.CompanyID) {
+	for shard := range n.directory.ShardCount {
+		for _, peer := range n.directory.ListOrderers(ledger.ClusterID{Company: partner, Shard: shard}) {
+			l := n.links[peer]
+			if l != nil && l.connection != nil && n.authenticator.isRetired(peer, l.connection.tls.ConnectionState().PeerCertificates[0]) {
+				n.failConnection(l.connection, errCertificateReplaced)
+			}
+		}
+	}
 }

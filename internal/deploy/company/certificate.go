@@ -11,7 +11,8 @@ import (
 
 // issueCertificate gives nodeConfig a TLS identity of generation.
 func (d *Directory) issueCertificate(nodeConfig *wire.NodeConfig, generation uint32) (err error) {
-	nodeConfig.Tls, err = d.company.TLSAuthority.IssueNode(d.env.Random, ledger.NodeID(nodeConfig.Node), generation, d.env.Now)
+	nodeConfig.Tls, err = d.company.TLSAuthority.IssueNode(d.env.Random, ledger.NodeID(nodeConfig.Node), generation, d.env.Now,
+		d.company.Manifest.CertificateGenerations...)
 	return err
 }
 
@@ -21,20 +22,25 @@ func (d *Directory) retireCertificates(node ledger.NodeID, generation uint32) er
 	return d.signManifest()
 }
 
-// retireFormat1Certificates moves the executors of a company that v0.1.0 provisioned out of generation 0, which the
-// certificates of the machines that v0.1.0 replaced have too. A repetition changes nothing.
+// retireFormat1Certificates moves the nodes that v0.1.0 may have replaced out of generation 0, which their
+// predecessors' certificates have too. It recorded only the replacements of orderers. A repetition changes nothing.
 func (d *Directory) retireFormat1Certificates(directory *ledger.Directory) error {
 	manifest := d.company.Manifest
-	executors := slices.DeleteFunc(d.company.Parameters.ListCompanyNodes(d.company.GetID()), func(node ledger.NodeID) bool {
-		return node.Role() != ledger.RoleExecutor || ledger.FindCertificateGeneration(manifest.CertificateGenerations, node) > 0
+	nodes := slices.DeleteFunc(d.company.Parameters.ListCompanyNodes(d.company.GetID()), func(node ledger.NodeID) bool {
+		isOriginalOrderer := node.Role() == ledger.RoleOrderer && directory.FindCompany(d.company.GetID()).GetKeyGeneration(node) == 0
+		return isOriginalOrderer || ledger.FindCertificateGeneration(manifest.CertificateGenerations, node) > 0
 	})
 	hasFormat1 := slices.ContainsFunc(directory.Collections, func(c *ledger.Collection) bool { return c.Format == ledger.Format1 })
-	if !hasFormat1 || len(executors) == 0 {
+	if !hasFormat1 || len(nodes) == 0 {
 		return nil
 	}
 	d.state.ReshareSerial++
-	for _, executor := range executors {
-		setCertificateGeneration(manifest, executor, d.state.ReshareSerial)
+	for _, node := range nodes {
+		generation := uint32(1)
+		if node.Role() == ledger.RoleExecutor {
+			generation = d.state.ReshareSerial
+		}
+		setCertificateGeneration(manifest, node, generation)
 	}
 	if err := d.signManifest(); err != nil {
 		return err

@@ -75,6 +75,10 @@ type state struct {
 	RecoveryTimeNs int64 `json:"recovery_time_ns,omitempty"`
 	// ExchangeDirectory is the absolute path from which the peers' manifests were last read.
 	ExchangeDirectory string `json:"exchange_directory,omitempty"`
+	// UnwrittenMessages has, by file name, the messages of a rotation from its approval until all of them are written.
+	UnwrittenMessages map[string]message `json:"unwritten_messages,omitempty"`
+	// AcceptedKeySignatures has, by sender, the signature of the last message whose keys were approved.
+	AcceptedKeySignatures map[string][]byte `json:"accepted_key_signatures,omitempty"`
 	// OutputCount is the number of calls of commitOutput that have saved the state.
 	OutputCount uint64 `json:"output_count,omitempty"`
 }

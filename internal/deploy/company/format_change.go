@@ -1,6 +1,7 @@
 package company
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -12,11 +13,11 @@ import (
 
 // UpgradeCollections starts the format change, which is a key rotation, in each collection that has an earlier format
 // and this company as its first member. Every member can therefore call it, and no two propose a key for one epoch.
-// It also retires the executors' certificates of v0.1.0.
+// It also retires the certificates of the machines that v0.1.0 replaced.
 func (d *Directory) UpgradeCollections(exchangeDirectory string) ([]KeyRotation, error) {
 	member, err := d.join()
 	if err == nil {
-		err = d.retireFormat1Certificates(member.Directory)
+		err = errors.Join(d.flushMessages(exchangeDirectory), d.retireFormat1Certificates(member.Directory))
 	}
 	if err != nil {
 		return nil, err

@@ -97,6 +97,26 @@ func TestUpgradeRetiresEarlierExecutorCertificates(t *testing.T) {
 	c.requireError(checkIdentity(upgraded), "is retired")
 }
 
+func TestUpgradeRetiresReplacedCertificateOfGeneration0(t *testing.T) {
+	for _, node := range []string{"a-s0-orderer1", "a-s0-row0-filter0"} {
+		c := startBundledCeremony(t)
+		replaced := c.readConfig(node)
+		c.replaceMachine(node, &wiring.Inventory{})
+		c.runSteps("a", func(d *Directory) error {
+			d.company.Manifest.CertificateGenerations = nil // v0.1.0 had none.
+			return d.PublishManifest(c.exchange)
+		})
+		c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
+		c.runSteps("a", c.accept, func(d *Directory) error {
+			_, err := d.UpgradeCollections(c.exchange)
+			return err
+		})
+		c.updateNodes("upgrade", firstOrderer)
+		directory := require.Value(ledger.NewDirectory(c.readConfig(firstOrderer).Directory, crypto.NewSuite()))
+		c.requireError(transport.CheckIdentity(directory, ledger.NodeID(replaced.Node), replaced.Tls), "is retired")
+	}
+}
+
 func TestAcceptChangesFormatOfCollectionSignedInFormat1(t *testing.T) {
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)

@@ -1,6 +1,7 @@
 package company
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ type KeyRotation struct {
 func (d *Directory) RotateKeys(exchangeDirectory string, names []string) ([]KeyRotation, error) {
 	member, err := d.joinForRotation()
 	if err == nil && exchangeDirectory != "" {
-		err = errors.Join(os.MkdirAll(exchangeDirectory, 0o755), d.refreshPeers(exchangeDirectory))
+		err = errors.Join(os.MkdirAll(exchangeDirectory, 0o755), d.flushMessages(exchangeDirectory), d.refreshPeers(exchangeDirectory))
 	}
 	if err != nil {
 		return nil, err
@@ -70,16 +71,23 @@ func (d *Directory) RotateKeys(exchangeDirectory string, names []string) ([]KeyR
 		}
 	}
 	rotations, err := d.approveKeys(member, secrets)
-	if err == nil {
-		// A secret that another member has approved must not be lost here.
-		err = d.saveState()
+	if err != nil {
+		return nil, err
+	}
+	if len(peers) > 0 {
+		d.state.UnwrittenMessages = map[string]message{}
 	}
 	for _, peer := range peers {
-		if err == nil {
-			err = d.writeMessage(exchangeDirectory, keyRound, peer, secretsByPeer[peer])
+		name := formatMessageName(keyRound, d.getName(), peer)
+		if d.state.UnwrittenMessages[name], err = d.buildMessage(name, peer, secretsByPeer[peer]); err != nil {
+			return nil, err
 		}
 	}
-	return rotations, err
+	// A secret that another member has approved must not be lost here.
+	if err := d.saveState(); err != nil {
+		return nil, err
+	}
+	return rotations, d.flushMessages(exchangeDirectory)
 }
 
 // AcceptKeys approves the keys in sender's message in exchangeDirectory, and deletes that. Unless
@@ -95,6 +103,17 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 	}
 	var secrets map[string]*wire.CollectionSecret
 	path := filepath.Join(exchangeDirectory, formatMessageName(keyRound, sender, d.getName()))
+	var received message
+	if err := readJSON(path, &received, &received.FormatVersion); err != nil {
+		return nil, err
+	}
+	if accepted := d.state.AcceptedKeySignatures[sender]; accepted != nil && bytes.Equal(accepted, received.Signature) {
+		d.warnings = append(d.warnings, fmt.Sprintf("an earlier command has accepted %s", path))
+		if err := d.PublishManifest(exchangeDirectory); err != nil {
+			return nil, err
+		}
+		return nil, os.Remove(path)
+	}
 	if err := d.readMessage(path, sender, &secrets); err != nil {
 		if d.isFormat1Message(path, d.state.Peers[sender]) {
 			return nil, fmt.Errorf("%s was written by v0.1.0; delete it and continue the upgrade, whose format change supersedes its keys", path)
@@ -115,6 +134,10 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 	if epochErr != nil && len(secrets) == 0 {
 		return nil, errors.Join(epochErr, os.Remove(path))
 	}
+	if d.state.AcceptedKeySignatures == nil {
+		d.state.AcceptedKeySignatures = map[string][]byte{}
+	}
+	d.state.AcceptedKeySignatures[sender] = received.Signature
 	rotations, err := d.approveKeys(member, secrets)
 	if err == nil {
 		err = errors.Join(d.replaceUnneededMessageKey(), d.setExchangeDirectory(exchangeDirectory))

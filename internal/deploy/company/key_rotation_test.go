@@ -3,7 +3,10 @@ package company
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/update"
@@ -96,4 +99,33 @@ func TestExecutorCannotSkipUpdateWithKey(t *testing.T) {
 	if count := len(require.Value(config.ReadNodeConfig(configPath)).CollectionSecrets); count != 4 {
 		t.Errorf("the executor has %d secrets, expected those of 3 collections and 1 rotation", count)
 	}
+}
+
+func TestRepeatedUpgradeWritesMessageOfInterruptedRotation(t *testing.T) {
+	c := startBundledCeremony(t)
+	// In this directory, the path of a manifest is within PATH_MAX, and that of a message's temporary file is not.
+	unwritable := c.root
+	for len(unwritable) < unix.PathMax-len("/a.to.b.keys.json")-1 {
+		unwritable += "/" + strings.Repeat("x", max(1, min(100, unix.PathMax-len("/a.to.b.keys.json")-2-len(unwritable))))
+	}
+	c.requireError(c.runStep("a", func(d *Directory) error {
+		_, err := d.RotateKeys(unwritable, []string{"a+b"})
+		return err
+	}), "file name too long")
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.UpgradeCollections(c.exchange)
+		return err
+	})
+	c.requireNoError(c.acceptKeys("b", "a"))
+}
+
+func TestRepeatedAcceptKeysDeletesAcceptedMessage(t *testing.T) {
+	c := startBundledCeremony(t)
+	c.requireNoError(c.rotateKeys("a", "a+b"))
+	c.replaceTree(filepath.Join(c.root, "before"), c.exchange)
+	c.requireNoError(c.acceptKeys("b", "a"))
+	c.replaceTree(c.exchange, filepath.Join(c.root, "before"))
+	c.requireNoError(c.acceptKeys("b", "a"))
+	c.requireNoError(c.rotateKeys("a", "a+b"))
+	c.requireNoError(c.acceptKeys("b", "a"))
 }

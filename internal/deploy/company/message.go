@@ -122,22 +122,44 @@ func (d *Directory) sendSignatures(exchangeDirectory string, isResend bool) erro
 }
 
 func (d *Directory) writeMessage(exchangeDirectory, round, peer string, entries any) error {
-	plaintext, err := json.Marshal(entries)
-	if err != nil {
-		return err
-	}
-	plaintext = append(plaintext, bytes.Repeat([]byte(" "), paddingUnitBytes-len(plaintext)%paddingUnitBytes)...)
 	name := formatMessageName(round, d.getName(), peer)
-	context := d.buildContext(name)
-	session, err := seal.NewSession(d.env.Random, d.state.Peers[peer].MessageEncryptionKey, context)
+	m, err := d.buildMessage(name, peer, entries)
 	if err != nil {
-		return fmt.Errorf("encrypt to %q: %w", peer, err)
-	}
-	m := message{FormatVersion: formatVersion, Encapsulation: session.GetEncapsulation(), Ciphertext: session.SealRequest(0, plaintext, nil)}
-	if m.Signature, err = d.signAsAuthority(frameMessage(context, m)); err != nil {
 		return err
 	}
 	return writeJSON(filepath.Join(exchangeDirectory, name), m, 0o644)
+}
+
+func (d *Directory) buildMessage(name, peer string, entries any) (m message, _ error) {
+	plaintext, err := json.Marshal(entries)
+	if err != nil {
+		return m, err
+	}
+	plaintext = append(plaintext, bytes.Repeat([]byte(" "), paddingUnitBytes-len(plaintext)%paddingUnitBytes)...)
+	context := d.buildContext(name)
+	session, err := seal.NewSession(d.env.Random, d.state.Peers[peer].MessageEncryptionKey, context)
+	if err != nil {
+		return m, fmt.Errorf("encrypt to %q: %w", peer, err)
+	}
+	m = message{FormatVersion: formatVersion, Encapsulation: session.GetEncapsulation(), Ciphertext: session.SealRequest(0, plaintext, nil)}
+	m.Signature, err = d.signAsAuthority(frameMessage(context, m))
+	return m, err
+}
+
+// flushMessages moves the state's unwritten messages to exchangeDirectory, unless that is empty.
+func (d *Directory) flushMessages(exchangeDirectory string) error {
+	if len(d.state.UnwrittenMessages) == 0 || exchangeDirectory == "" {
+		return nil
+	}
+	err := os.MkdirAll(exchangeDirectory, 0o755)
+	for name, m := range d.state.UnwrittenMessages {
+		err = errors.Join(err, writeJSON(filepath.Join(exchangeDirectory, name), m, 0o644))
+	}
+	if err != nil {
+		return fmt.Errorf("the keys are approved, but their messages are not written; repeat this command: %w", err)
+	}
+	d.state.UnwrittenMessages = nil
+	return d.saveState()
 }
 
 // receiveRound returns the entries of every peer, by peer and collection name. A peer

@@ -44,7 +44,7 @@ func (d *Directory) IssueOperator(options OperatorOptions) (nodeCount int, err e
 		return 0, fmt.Errorf("tier %q has no node in shards %v; the tiers are orderers, row0 to row%d and executors, and the shards 0 to %d",
 			options.Tier, options.Shards, parameters.RowCount()-1, parameters.ShardCount-1)
 	}
-	identity, err := d.company.TLSAuthority.IssueOperator(d.env.Random, d.env.Now)
+	identity, err := d.company.TLSAuthority.IssueOperator(d.env.Random, d.getOperatorGeneration(), d.env.Now)
 	if err != nil {
 		return 0, err
 	}
@@ -53,6 +53,18 @@ func (d *Directory) IssueOperator(options OperatorOptions) (nodeCount int, err e
 		err = monitor.WriteDirectory(options.OutputDirectory, member.EncodeOrdererDirectory())
 	}
 	return len(targets), err
+}
+
+// RevokeOperators makes every later update refuse the operator certificates that were issued so far.
+func (d *Directory) RevokeOperators() error {
+	if err := d.retireCertificates(ledger.OperatorCertificateID, d.getOperatorGeneration()+1); err != nil {
+		return err
+	}
+	return d.saveState()
+}
+
+func (d *Directory) getOperatorGeneration() uint32 {
+	return ledger.FindCertificateGeneration(d.company.Manifest.CertificateGenerations, ledger.OperatorCertificateID)
 }
 
 func getTierName(node ledger.NodeID) string {

@@ -66,6 +66,10 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 
 // adoptManifest takes the company's public keys from manifest, and erases the nodes' keys.
 func (d *Directory) adoptManifest(manifest *wire.Company) {
+	// No update may have carried the directory's last revocation of operator certificates yet.
+	if generation := d.getOperatorGeneration(); generation > ledger.FindCertificateGeneration(manifest.CertificateGenerations, ledger.OperatorCertificateID) {
+		setCertificateGeneration(manifest, ledger.OperatorCertificateID, generation)
+	}
 	d.company.Manifest, d.state.Manifest.Company = manifest, manifest
 	for _, entry := range manifest.CertificateGenerations {
 		d.state.ReshareSerial = max(d.state.ReshareSerial, entry.Generation)

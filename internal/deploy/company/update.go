@@ -36,6 +36,12 @@ type UpdateOptions struct {
 // WriteUpdates writes, for each node, the company's collections and partners, the secrets that it
 // lacks and a new TLS identity. It erases those secrets, and returns the new revision.
 func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err error) {
+	// RotateKeys changes the format too, so UpgradeCollections may not have run.
+	if member, err := d.join(); err == nil && d.hasUnissuedCollections() {
+		if err := d.retireFormat1Certificates(member.Directory); err != nil {
+			return 0, err
+		}
+	}
 	if options.ExchangeDirectory != "" {
 		if _, err := os.Stat(options.ExchangeDirectory); err != nil {
 			return 0, err

@@ -104,13 +104,13 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 	return profile, nil
 }
 
-// encodeClientDirectory omits the certificate generations of executors. No client connects to one, and a
+// encodeClientDirectory keeps only those certificate generations of orderers that a retired key does not imply. A
 // client of v0.1.0, which rejects that field, must read a profile that is issued while an upgrade is prepared.
 func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.Directory {
 	directory := proto.CloneOf(m.encodeDirectory(collections, false))
 	for _, company := range directory.Companies {
 		company.CertificateGenerations = slices.DeleteFunc(company.CertificateGenerations, func(entry *wire.CertificateGeneration) bool {
-			return ledger.NodeID(entry.Node).Role() == ledger.RoleExecutor
+			return ledger.NodeID(entry.Node).Role() != ledger.RoleOrderer || entry.Generation == 1
 		})
 	}
 	return directory

@@ -28,7 +28,7 @@ func (m *Member) BuildNodeConfig(env Environment, node ledger.NodeID, getAddress
 		return nil, fmt.Errorf("%s is not a node of company %q", node, m.Manifest.Name)
 	}
 	generation := ledger.FindCertificateGeneration(m.Manifest.CertificateGenerations, node)
-	identity, err := m.TLSAuthority.IssueNode(env.Random, node, generation, env.Now)
+	identity, err := m.TLSAuthority.IssueNode(env.Random, node, generation, env.Now, m.Manifest.CertificateGenerations...)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"pinegate.example/cordon/internal/config"
@@ -27,7 +28,7 @@ const (
 	OutcomeNeedsRestart Outcome = "its addresses changed, so restart the node"
 	OutcomeNeedsPeers   Outcome = "the orderer has loaded it; its certificate had expired, so update the remaining orderers now"
 
-	OutcomeNeedsExecutors Outcome = "the executor has loaded it; it refuses the earlier certificates, so update the remaining executors now"
+	OutcomeNeedsExecutors Outcome = "the node has loaded it; it refuses the earlier certificates, so update the remaining nodes now"
 )
 
 // Apply applies and deletes the update in updateDirectory. If the node at configPath is running, Apply makes it
@@ -85,7 +86,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		return "", fmt.Errorf("%w; repeat this command", err)
 	}
 	pending := pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision, Before: before}
-	pending.NeedsExecutors = pending.Node.Role() == ledger.RoleExecutor && findOwnGeneration(merged) > findOwnGeneration(stored)
+	pending.NeedsExecutors = retiresInnerCertificates(stored, merged)
 	isLoaded := before != nil && merged == stored && before.Revision == stored.Revision
 	if before != nil && !isLoaded {
 		pending.saveFile(updateDirectory)
@@ -105,9 +106,16 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	}
 }
 
-// findOwnGeneration returns the node's certificate generation. Only the update of the upgrade from v0.1.0 increases it.
-func findOwnGeneration(nodeConfig *wire.NodeConfig) uint32 {
-	node := ledger.NodeID(nodeConfig.Node)
+// retiresInnerCertificates reports whether every filter and executor has a higher certificate generation in later than
+// in earlier, as after the update of the upgrade from v0.1.0.
+func retiresInnerCertificates(earlier, later *wire.NodeConfig) bool {
+	parameters, err := ledger.ParseParameters(later.Directory.GetParameters())
+	return err == nil && !slices.ContainsFunc(parameters.ListCompanyNodes(ledger.NodeID(later.Node).Cluster().Company), func(node ledger.NodeID) bool {
+		return node.Role() != ledger.RoleOrderer && findGeneration(later, node) <= findGeneration(earlier, node)
+	})
+}
+
+func findGeneration(nodeConfig *wire.NodeConfig, node ledger.NodeID) uint32 {
 	for _, company := range nodeConfig.Directory.GetCompanies() {
 		if ledger.CompanyID(company.GetId()) == node.Cluster().Company {
 			return ledger.FindCertificateGeneration(company.CertificateGenerations, node)

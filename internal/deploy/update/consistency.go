@@ -86,6 +86,9 @@ func CheckCompaniesKept(earlier, later []*wire.Company) error {
 		}
 		for _, entry := range held.CertificateGenerations {
 			if node := ledger.NodeID(entry.Node); ledger.FindCertificateGeneration(updated.CertificateGenerations, node) < entry.Generation {
+				if node == ledger.OperatorCertificateID {
+					return fmt.Errorf("it lacks a revocation of the operator certificates of %q", held.Name)
+				}
 				return fmt.Errorf("it lacks the replacement of %s", node.FormatName(held.Name))
 			}
 		}

@@ -20,7 +20,7 @@ type pendingReload struct {
 	Revision uint64        `json:"revision"`
 	// Before is the node's status from before the reload.
 	Before *host.Status `json:"before"`
-	// NeedsExecutors is set if the node cannot work until the other executors have their updates too.
+	// NeedsExecutors is set if the node cannot work until the other nodes have their updates too.
 	NeedsExecutors bool `json:"needs_executors"`
 }
 
@@ -48,7 +48,7 @@ func (p pendingReload) awaitOutcome(ctx context.Context, socketPath, updateDirec
 	if isExpiredOrderer(p.Before, p.Node.Role()) {
 		outcome = OutcomeNeedsPeers
 	} else if p.NeedsExecutors {
-		outcome, before.Collections = OutcomeNeedsExecutors, nil
+		outcome, before.Collections, before.Network.InnerConnectionCount = OutcomeNeedsExecutors, nil, 0
 	}
 	if err := awaitReload(ctx, socketPath, p.Revision, &before, p.Node.Role()); err != nil {
 		return outcome, err
