@@ -13,8 +13,17 @@ updates for the other executors too, and `replace-node` writes updates for a fil
 orderers store the highest generation that they have seen. A minimum issue time was rejected on paper, because it depends
 on the clock of the company's machine.
 
-**Cost.** Replacing a filter takes an update of the company's nodes, and replacing an executor one more of the executors.
-A manifest shows which nodes were replaced. A certificate that v0.1.0 replaced has the same generation as its successor,
-so such an orderer or filter must be replaced once more. The upgrade retires those of executors.
+**Second fix.** A certificate that v0.1.0 replaced has the same generation as its successor, so the upgrade raises that of every executor,
+every filter and each replaced orderer. A partner learned a generation only from the new machine, and its orderers without a seat never
+did. An orderer's certificate now lists all of its company's orderers' generations, a cluster that has replaced an orderer connects to all
+partners' orderers, and those close a connection whose certificate they learn to be retired.
 
-**Tests.** `TestReplacementRetiresCertificateInPeerConfiguration`, `TestPartnerRefusesRetiredCertificateAfterRestart`.
+**Still open.** A client with an older profile accepts the retired certificate, and so does a partner that no updated orderer has reached.
+The handshake that such a party sees is the same as before the replacement, so only a short certificate lifetime could refuse it.
+
+**Cost.** Replacing a filter takes an update of the company's nodes, and replacing an executor one more of the executors.
+A manifest shows which nodes were replaced. A cluster that has replaced an orderer keeps idle connections to all partners' orderers.
+
+**Tests.** `TestReplacementRetiresCertificateInPeerConfiguration`, `TestPartnerRefusesRetiredCertificateAfterRestart`,
+`TestUpgradeRetiresReplacedCertificateOfGeneration0`, `TestPartnerLearnsOfRetiredCertificateFromAnotherOrderer`.
+`TestKnownBugRetiredCertificateIsAcceptedWithOlderDirectory` is the expected failure.

@@ -7,10 +7,9 @@ collection, but the partner's succeeded, and the partner's orderers stayed not r
 
 **Cause.** `Sign` and `Accept` checked only the company's own seat.
 
-**Fix.** Both take newer manifests, and check every seat against its company's. A partner that lacks the new manifest,
-or has already accepted, is not protected: that needs a way to withdraw an accepted collection.
+**Fix.** Both take newer manifests, and check every seat against its company's. That protects no partner that lacks the new
+manifest, so [delegated keys](bug-known-j7-waiting-collection.md) have superseded the check, except for seats that v0.1.0 proposed.
 
 **Cost.** `sign` and `accept` now fail on an invalid manifest in the exchange directory, as `propose` does.
 
-**Tests.** `TestPartnerRefusesSeatWithTooManyRetiredKeys`. `TestAcceptedCollectionKeepsQuorumUntilItStarts` is an
-expected failure for replacements after `accept`.
+**Tests.** `TestPartnerRefusesSeatWithTooManyRetiredKeys`.

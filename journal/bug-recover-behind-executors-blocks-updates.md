@@ -8,11 +8,16 @@ update or a resharing.
 
 **Cause.** `recover` read only orderers, which get every change last.
 
-**Fix.** Partial. `recover` also accepts the configurations of h+1 agreeing filters, and takes their revision and public
-keys, which completes a replacement. The key rotation stays open: only the executors name its key epoch, and only the
-lost updates had its approval. Reading executors' configurations was rejected, because g+1 of them on one machine
-disclose every key.
+**Fix.** `recover` also accepts the configurations of h+1 agreeing filters, and takes their revision and public keys, which
+completes a replacement. It takes a new collection from any one node, since every member has signed the descriptor.
 
-**Cost.** The operator must also bring the filters' configurations.
+A lost rotation is abandoned, because only the lost updates had its approval. The first update after a recovery may omit key epochs.
+The executor keeps those keys, in case an orderer that `recover` did not read has offered the approval, and a resharing skips an abandoned
+key that not all dealers have. `recover` skips the revisions and key epochs that the lost directory may have used.
 
-**Tests.** `TestOldCompanyDirectoryRecoversResharingFromFilters`.
+**Cost.** The operator must also bring the filters' configurations, or the public part of an executor's. After a recovery, the
+company must start the next rotation of each shared collection itself.
+
+**Tests.** `TestOldCompanyDirectoryRecoversResharingFromFilters`, `TestRecoveryAbandonsRotationThatOnlyExecutorsHave`,
+`TestRecoveryTakesCollectionThatOnlyExecutorsHave`, `TestRecoveredDirectoryAcceptsNoKeyInReservedEpoch`,
+`TestOldCopyOfRecoveredDirectoryAbandonsNoKey`.

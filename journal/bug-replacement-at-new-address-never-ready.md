@@ -9,8 +9,9 @@ steps. None became ready.
 
 **Fix.** `replace-node` writes updates for a filter too. `finish-reshare` uses the inventory of `replace-executor`.
 `company update --exchange` takes the partners' newer manifests.
+Without that flag, it takes those with new addresses from the last exchange directory, so that v0.1.0's steps work. It skips, with a
+warning, one that is invalid or that the nodes would refuse.
 
-**Cost.** A partner must pass `--exchange`, since it has no other source of the address.
+**Cost.** The company directory stores an absolute path.
 
-**Tests.** `TestReplacementAnnouncesItsNewAddress`, `TestUpdateTakesNewAddressOfPartner`. The reproducer was ported to
-pass that flag.
+**Tests.** `TestReplacementAnnouncesItsNewAddress`, `TestUpdateTakesNewAddressOfPartner`, `TestUpdateTakesNewAddressFromLastExchangeDirectory`.

@@ -12,14 +12,15 @@ copy has and which no rotation changes.
 stores only the public key. A resharing replaces it with one that the executor generates and that is independent of the
 release shares, so that a former holder of the release secret gains nothing either.
 
-**Still open.** For a cluster that v0.1.0 bundled, or after a recovery from a backup that predates the bundling, the directory
-knows no public key of an executor except that of its release share. It uses that until the cluster's next resharing, and the bug
-remains so long. Sending the update secret in an update was rejected on paper: the directory cannot tell whether that update
-was applied, and after its loss another lost update would block the executors for good. That is worse than this bug, which takes
-two disclosures of the directory.
+**Second fix.** For a cluster that v0.1.0 bundled, the directory still used the release shares. Each update of such an executor now
+has a new update secret, stored encrypted to the previous one, so the directory need not know which update was applied. The first
+update's shares are not stored at all: before it, the executor has no secret that the directory can encrypt to and that the early
+copy is sure to lack. If that update is lost, `company recover` withdraws its rotations after it has checked that no orderer has
+their approvals. A new collection has no such way out, so `accept` refuses one before the first update. `dev up` generates update keys.
 
-**Cost.** One more secret in an executor's `config.json`. By reading, a backup from before the bundling that is bundled again,
-and then used for the original nodes, has update keys that they lack. Its updates apply, but do not replace a lost one.
+**Cost.** One more secret in an executor's `config.json`. Until the next resharing of such a cluster, a kept copy of an executor's
+update and a later directory together yield that executor's later shares. The loss of the upgrade's update takes a withdrawal and
+another rotation; if an orderer has applied it and over g executors of a cluster cannot, its keys are lost, as in v0.1.0.
 
-**Tests.** `TestDirectoryCopyDecryptsNoRotatedKey`, `TestReshareGivesEveryExecutorAnUpdateKey`.
-`TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys` shows the open part as an expected failure.
+**Tests.** `TestDirectoryCopyDecryptsNoRotatedKey`, `TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys`,
+`TestRotationInLostFirstUpdateIsWithdrawn`, `TestNewCollectionNeedsUpdateKeys`, `TestReshareGivesEveryExecutorAnUpdateKey`.

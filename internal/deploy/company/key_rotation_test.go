@@ -1,6 +1,7 @@
 package company
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -59,6 +60,10 @@ func TestCompanyApprovesOneKeyPerEpoch(t *testing.T) {
 	delivered := require.Value(os.ReadFile(path))
 	c.requireNoError(c.acceptKeys("ac", "b"))
 	c.requireNoError(os.WriteFile(path, delivered, 0o600))
+	c.runSteps("a", func(d *Directory) error {
+		d.state.AcceptedKeySignatures = nil // AcceptKeys would otherwise delete the message without trying to decrypt it.
+		return d.saveState()
+	})
 	c.requireError(c.acceptKeys("a", "b"), "is from an earlier agreement")
 
 	for _, test := range []struct {
@@ -103,6 +108,7 @@ func TestExecutorCannotSkipUpdateWithKey(t *testing.T) {
 
 func TestRepeatedUpgradeWritesMessageOfInterruptedRotation(t *testing.T) {
 	c := startBundledCeremony(t)
+	c.runSteps("a", func(d *Directory) error { return errors.Join(d.refreshPeers(c.exchange), d.saveState()) })
 	// In this directory, the path of a manifest is within PATH_MAX, and that of a message's temporary file is not.
 	unwritable := c.root
 	for len(unwritable) < unix.PathMax-len("/a.to.b.keys.json")-1 {

@@ -1,0 +1,23 @@
+# A collection never started after two orderers of a seat were replaced
+
+**Found by.** A model-written review of the membership changes; an independent model-run test reproduced it.
+
+**How it showed.** A company replaced one orderer between `sign` and `accept`, and a second one before its partner had updated. The
+collection never started, and no orderer of either company was ready again.
+
+**Cause.** The descriptor fixes the first epoch's keys at the proposal. The first replacement looked complete, but had no vote there.
+
+**Fix.** A seat has a delegation key. The update that first issues the collection uses it to certify the keys of the orderers that were
+replaced meanwhile, and erases its secret. The certificate travels in each signature, so partners and audits need only the descriptor.
+Signing with the authority key was rejected on paper: the company directory could then forge votes for ever.
+
+**Still open.** Over f orderers that already had the collection are replaced before it starts, against step 4 of the procedure. They may
+have voted, and a company cannot tell whether a partner has started, so this is the loss of more than f orderers' votes. Their
+successors cannot safely vote, whatever their keys. `replace-node` cannot refuse it either, since the offline directory does not know
+which collections have started. Withdrawing an accepted collection was not attempted.
+
+**Cost.** 96 more bytes and one more verification per signature of such an orderer, until the seat change that ends the first epoch.
+A copy of the directory from between the proposal and the update can forge its seat's votes in that epoch.
+
+**Tests.** `TestAcceptedCollectionKeepsQuorumUntilItStarts`, `TestDelegationCoversOneKeyOfOneOrderer`.
+`TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting` is the expected failure.
