@@ -17,13 +17,17 @@ var totalLabels = bytes.Split([]byte("total,totals,grand total,sum"), []byte(","
 // rowFilter separates records from the other rows of a file, which may be several concatenated exports.
 type rowFilter struct {
 	*table
-	// totalLine is the line of the previous record if its key is the label of a total, and otherwise 0.
+	// totalLine is the line of the previous record if its key is the label of a total, and otherwise 0. It ignores
+	// rows that could be a footer.
 	totalLine int
 	// possibleTitleLine is the line of the last record that has one cell or resembles a title. It could be a title of the next
 	// export if that export's header is among the next titleRowCount rows.
 	possibleTitleLine, titleRowCount int
 	// titleLine is the line of a repeated title that no header has followed yet, and otherwise 0.
 	titleLine int
+	// lastCellCount is the number of nonempty cells of the last record, or 0 before the first.
+	lastCellCount   int
+	followsEmptyRow bool
 }
 
 func (o Options) readCSV(text *textReader, visit visitFunc) error {
@@ -58,11 +62,17 @@ func (o Options) readCSV(text *textReader, visit visitFunc) error {
 // classifyRow returns false for an empty row, and for a repeated title or header.
 func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord bool, err error) {
 	cellCount, isHeader := countNonemptyCells(cells), slices.EqualFunc(cells, f.columns, matchesName)
+	followsEmptyRow := f.followsEmptyRow
+	f.followsEmptyRow = cellCount == 0
+	// Without Options.HeaderLine, a later export may have a title although the first has none.
+	acceptsNewTitle := f.HeaderLine == 0 && len(f.otherColumns) > 0
 	switch {
 	case cellCount == 0:
+	case f.parser.hasDittoMarks(row):
+		return false, errors.New(`a cell that is only " starts a quoted cell with the next rows; replace such ditto marks with their values`)
 	case isHeader && f.totalLine > 0:
 		return false, fmt.Errorf("line %d, above this repeated header, %s", f.totalLine, totalRemedy)
-	case isHeader && f.titleRowCount > 0:
+	case isHeader && (f.titleRowCount > 0 || acceptsNewTitle && followsEmptyRow && f.lastCellCount == 1 && len(f.titles) == 0):
 		return false, fmt.Errorf("line %d, above this repeated header, looks like a title; "+
 			"delete it or, if it is a record, delete this header", f.possibleTitleLine)
 	case isHeader:
@@ -71,31 +81,49 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 		f.titleLine, f.titleRowCount = line, max(f.titleRowCount-1, 0)
 	case f.titleLine > 0:
 		return false, fmt.Errorf("expected the header, because line %d repeats a title", f.titleLine)
-	case f.resemblesHeader(cells, line):
+	case f.resemblesHeader(cells, line, followsEmptyRow || f.lastCellCount == 0 && matchesName(cells[0], f.columns[f.keyIndexes[0]])),
+		bytes.HasPrefix(row, byteOrderMark) && hasAnyName(cells, f.columns):
 		return false, f.newAmbiguousHeaderError(line)
 	default:
-		f.totalLine, f.titleRowCount = 0, max(f.titleRowCount-1, 0)
+		f.lastCellCount, f.titleRowCount = cellCount, max(f.titleRowCount-1, 0)
+		isNote := len(f.otherColumns) > 0 && (cellCount == 1 && len(bytes.Fields(cells[0])) > 1 || isLabel(cells[0]))
+		if !isNote {
+			f.totalLine = 0
+		}
 		if index := f.keyIndexes[0]; index < len(cells) && findColumn(totalLabels, bytes.Trim(cells[index], " :")) >= 0 {
 			f.totalLine = line
 		}
 		if cellCount == 1 || f.resemblesTitle(cells) {
 			f.possibleTitleLine, f.titleRowCount = line, len(f.titles)
 		}
+		if isNote && acceptsNewTitle {
+			f.possibleTitleLine, f.titleRowCount = line, max(len(f.titles), 1)
+		}
 		return true, nil
 	}
 	return false, nil
 }
 
-// resemblesTitle reports whether a row starts with a title's label, such as "Date:", or is incomplete in the same way as one.
+// resemblesTitle reports whether a row starts with the first cell or two words of a title, or is incomplete in the same way as one.
 func (t *table) resemblesTitle(cells [][]byte) bool {
 	cellCount := countNonemptyCells(cells)
 	return slices.ContainsFunc(t.titleCells, func(title [][]byte) bool {
-		hasSameShape := cellCount < countNonemptyCells(t.columns) && cellCount == countNonemptyCells(title)
+		hasSameShape := cellCount < countNonemptyCells(t.columns) && cellCount == countNonemptyCells(title) &&
+			isLabel(cells[0]) == isLabel(title[0])
 		for index := range min(len(cells), len(title)) {
 			hasSameShape = hasSameShape && (len(cells[index]) == 0) == (len(title[index]) == 0)
 		}
-		return hasSameShape || len(cells[0]) > 0 && bytes.Equal(cells[0], title[0])
+		return hasSameShape || len(cells[0]) > 0 && bytes.Equal(selectFirstWords(cells[0]), selectFirstWords(title[0]))
 	})
+}
+
+// selectFirstWords returns cell up to its second space.
+func selectFirstWords(cell []byte) []byte {
+	start := bytes.IndexByte(cell, ' ') + 1
+	if length := bytes.IndexByte(cell[start:], ' '); length > 0 {
+		return cell[:start+length]
+	}
+	return cell
 }
 
 func (t *table) checkCells(cells [][]byte) error {

@@ -26,6 +26,8 @@ type table struct {
 	// columns has an empty element for a column without a name.
 	columns    [][]byte
 	keyIndexes []int
+	// otherColumns holds the names of the columns outside keyIndexes.
+	otherColumns [][]byte
 	// valueIndex is -1 if the value is the whole row.
 	valueIndex int
 }
@@ -54,7 +56,7 @@ func (o Options) readHeader(text *textReader) (*table, error) {
 			"to skip the lines above it, pass --header-line %d", line, t.headerLine)
 	}
 	t.titles = map[string]bool{}
-	for _, line := range bytes.FieldsFunc(head[:t.startOffset], func(r rune) bool { return r == '\r' || r == '\n' }) {
+	for _, line := range listNonemptyLines(head[:t.startOffset]) {
 		t.titles[string(trimLine(line))] = true
 		if _, _, err := t.parser.splitRow(bytes.Clone(line), true); err == nil {
 			t.titleCells = append(t.titleCells, slices.Clone(t.parser.cells))
@@ -114,7 +116,7 @@ func (t *table) skipTitles(head []byte) (*table, error) {
 		switch next := t.parseHeader(head, line, offset); {
 		case next == nil:
 		case t.ValueColumn == "" &&
-			(countNonemptyCells(next.columns) <= countNonemptyCells(t.columns) || !t.resemblesHeader(next.columns, line)):
+			(countNonemptyCells(next.columns) <= countNonemptyCells(t.columns) || !t.resemblesHeader(next.columns, line, t.checkCells(next.columns) != nil)):
 		case hasRecord:
 			return nil, fmt.Errorf("line %d: %w", line, t.newAmbiguousHeaderError(line))
 		default:
@@ -149,8 +151,11 @@ func (o Options) parseHeader(head []byte, line, offset int) (best *table) {
 		}
 		t.firstRowLine = line + countLineEndings(row)
 		t.parser = rowParser{separator: separator, isPadded: parser.hasPadding}
-		for _, cell := range parser.cells {
-			t.columns = append(t.columns, bytes.Clone(bytes.TrimSpace(cell)))
+		for index, cell := range parser.cells {
+			name := bytes.Clone(bytes.TrimSpace(cell))
+			if t.columns = append(t.columns, name); len(name) > 0 && !slices.Contains(t.keyIndexes, index) {
+				t.otherColumns = append(t.otherColumns, name)
+			}
 		}
 		t.valueIndex = findColumn(t.columns, []byte(cmp.Or(o.ValueColumn, valueColumn)))
 		if o.ValueColumn == "" && t.hasOtherColumn() {
@@ -183,28 +188,42 @@ func (t *table) checkColumns() error {
 	return nil
 }
 
-// resemblesHeader reports whether cells, a row below the header, could be a header too. Such a row names the key and
-// value columns. A record may mention those names in other columns, so there they count only near the start of the
-// file and in a row without digits.
-func (t *table) resemblesHeader(cells [][]byte, line int) bool {
+// resemblesHeader reports whether cells, a row below the header, could be a header too. A record may mention a key
+// column's name in another column, so there the name counts only with a further one, if isHeaderLikely, or near the
+// start of the file in a row without digits.
+func (t *table) resemblesHeader(cells [][]byte, line int, isHeaderLikely bool) bool {
 	isAligned := true
 	for _, keyIndex := range t.keyIndexes {
 		index := findColumn(cells, t.columns[keyIndex])
 		if index < 0 {
-			return false
+			// A later export may have renamed the key column.
+			return t.HeaderLine == 0 && len(t.otherColumns) > 1 && hasAllNames(cells, t.otherColumns)
 		}
 		isAligned = isAligned && index == keyIndex
 	}
-	isMissing := func(name []byte) bool { return len(name) > 0 && findColumn(cells, name) < 0 }
 	hasDigit := func(cell []byte) bool { return bytes.ContainsAny(cell, "0123456789") }
 	switch {
-	case !slices.ContainsFunc(t.columns, isMissing):
+	case hasAllNames(cells, t.otherColumns):
 		return true
-	case t.HeaderLine != 0 || t.valueIndex >= 0 && isMissing(t.columns[t.valueIndex]):
+	case hasAnyName(cells, t.otherColumns):
+		return isAligned || t.HeaderLine == 0
+	case t.HeaderLine != 0 || t.valueIndex >= 0 && findColumn(cells, t.columns[t.valueIndex]) < 0:
 		return false
 	}
-	return isAligned || line <= maxHeaderLine && !slices.ContainsFunc(cells, hasDigit)
+	return isAligned || isHeaderLikely ||
+		line <= maxHeaderLine && (!slices.ContainsFunc(cells, hasDigit) || slices.ContainsFunc(t.columns, isLabel))
 }
+
+func hasAllNames(cells, names [][]byte) bool {
+	return !slices.ContainsFunc(names, func(name []byte) bool { return findColumn(cells, name) < 0 })
+}
+
+func hasAnyName(cells, names [][]byte) bool {
+	return slices.ContainsFunc(names, func(name []byte) bool { return len(name) > 0 && findColumn(cells, name) >= 0 })
+}
+
+// isLabel reports whether cell is like the "Date:" of a title.
+func isLabel(cell []byte) bool { return bytes.HasSuffix(bytes.TrimSpace(cell), []byte(":")) }
 
 func (t *table) newAmbiguousHeaderError(line int) error {
 	if t.HeaderLine != 0 {

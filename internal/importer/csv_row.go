@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // maxColumnCount is the limit of a spreadsheet.
 const maxColumnCount = 16384
 
 var errInvalidQuote = errors.New(`extraneous or missing " in a quoted cell; write a quote inside such a cell as ""`)
+
+var errInnerMark = errors.New("an unquoted cell has a byte-order mark; add a line ending before it if another export " +
+	"starts there, and otherwise delete it or quote the cell")
 
 // rowParser splits CSV text into cells. It replaces encoding/csv, which changes a quoted CRLF to LF, ends no row at
 // a CR, and accepts a quote in an unquoted cell only in a mode that also accepts an unclosed quote.
@@ -21,6 +25,8 @@ type rowParser struct {
 	cells [][]byte
 	// hasPadding means that a space follows a separator of the last row.
 	hasPadding bool
+	// hasInnerMark means that an unquoted cell of the last row has a byte-order mark.
+	hasInnerMark bool
 }
 
 // splitRow is a bufio.SplitFunc that yields a row with its line ending, and sets p.cells.
@@ -28,7 +34,7 @@ func (p *rowParser) splitRow(data []byte, atEOF bool) (length int, row []byte, e
 	if len(data) == 0 {
 		return 0, nil, nil
 	}
-	p.cells, p.hasPadding = p.cells[:0], false
+	p.cells, p.hasPadding, p.hasInnerMark = p.cells[:0], false, false
 	for rest := bytes.TrimPrefix(data, byteOrderMark); ; rest = rest[1:] {
 		var isClosed bool
 		rest, isClosed = p.appendCell(rest)
@@ -38,6 +44,8 @@ func (p *rowParser) splitRow(data []byte, atEOF bool) (length int, row []byte, e
 			return 0, nil, nil
 		case len(p.cells) > maxColumnCount:
 			return 0, nil, fmt.Errorf("the row has more than %d columns", maxColumnCount)
+		case p.hasInnerMark:
+			return 0, nil, errInnerMark
 		case !isClosed || len(rest) > 0 && !p.isDelimiter(rest[0]):
 			return 0, nil, errInvalidQuote
 		case len(rest) == 0 || rest[0] != p.separator:
@@ -59,6 +67,9 @@ func (p *rowParser) appendCell(text []byte) (rest []byte, isClosed bool) {
 	}
 	end := 0
 	for end < len(text) && !p.isDelimiter(text[end]) {
+		if text[end] == byteOrderMark[0] && bytes.HasPrefix(text[end:], byteOrderMark) {
+			p.hasInnerMark = true
+		}
 		end++
 	}
 	p.cells = append(p.cells, text[:end])
@@ -84,6 +95,20 @@ func (p *rowParser) appendQuotedCell(text []byte) (rest []byte, isClosed bool) {
 		p.cells = append(p.cells, cell)
 		return p.skipSpaces(text[end+1:]), true
 	}
+}
+
+// hasDittoMarks reports whether the last row, whose text is row, is also valid as several rows in which two cells are
+// only a quote.
+func (p *rowParser) hasDittoMarks(row []byte) bool {
+	isBetweenMarks := func(cell []byte) bool {
+		return len(cell) > 1 && p.isDelimiter(cell[0]) && p.isDelimiter(cell[len(cell)-1]) && bytes.ContainsAny(cell, "\r\n")
+	}
+	isIncomplete := func(line []byte) bool { return bytes.Count(line, []byte{p.separator}) < max(len(p.cells)-1, 1) }
+	return slices.ContainsFunc(p.cells, isBetweenMarks) && !slices.ContainsFunc(listNonemptyLines(row), isIncomplete)
+}
+
+func listNonemptyLines(text []byte) [][]byte {
+	return bytes.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' })
 }
 
 func (p *rowParser) isDelimiter(character byte) bool {
