@@ -294,12 +294,7 @@ func (t *route) scanWindow(now time.Time) {
 		switch {
 		case r.windowShare == 0:
 		case t.stopCalls(r, now) == len(r.calls):
-			// The callers' deadlines can precede a large request's timeout. Their next requests must avoid this orderer.
-			isLarge := len(r.sealed.Encoded) > maxSmallSubmissionBytes
-			if isLarge && r.link != nil && now.Sub(r.sentAt) > t.retries.getTimeout() {
-				t.selector.recordTimeout(r.link, r.sentAt, now)
-			}
-			t.removeRequest(r)
+			t.removeAbandoned(r, now)
 		case r.link == nil:
 			t.resendRequest(r, now)
 		case r.answeredBy&r.link.bit != 0, t.window.large.isInTransit(r, now):
@@ -315,6 +310,18 @@ func (t *route) scanWindow(now time.Time) {
 	}
 	t.lastScan = scan
 	t.retries.finishScan()
+}
+
+// removeAbandoned removes a request whose callers' deadlines preceded its timeout. Their next requests must avoid a silent orderer.
+func (t *route) removeAbandoned(r *request, now time.Time) {
+	switch {
+	case r.link == nil:
+	case len(r.sealed.Encoded) > maxSmallSubmissionBytes && now.Sub(r.sentAt) > t.retries.getTimeout():
+		t.selector.recordTimeout(r.link, r.sentAt, now)
+	case !t.retries.answeredAt.After(r.sentAt):
+		t.selector.recordAbandonment(r.link, r.sentAt, now)
+	}
+	t.removeRequest(r)
 }
 
 // stopCalls abandons the calls of r that must not be sent again, and returns their count.

@@ -27,6 +27,8 @@ func (s ordererSet) countMembers() int { return bits.OnesCount32(uint32(s)) }
 type suspicion struct {
 	since, until time.Time
 	timeoutCount int
+	// silentSince is when the orderer's silence on abandoned requests began, or zero.
+	silentSince time.Time
 }
 
 // ordererSelector chooses the orderer of one route. It returns to the preferred
@@ -117,10 +119,24 @@ func (s *ordererSelector) recordTimeout(silent *link, sentAt, now time.Time) {
 	}
 }
 
+// recordAbandonment takes a request that its callers gave up after a silence from silentSince on. Their deadlines may
+// all precede the timeout, so the silence adds up over such requests, and counts as a timeout from minTimeout on.
+func (s *ordererSelector) recordAbandonment(silent *link, silentSince, now time.Time) {
+	record := &s.suspicions[silent.index]
+	if record.silentSince.IsZero() {
+		record.silentSince = silentSince
+	}
+	if now.Sub(record.silentSince) >= minTimeout {
+		record.silentSince = time.Time{}
+		s.recordTimeout(silent, silentSince, now)
+	}
+}
+
 // recordAnswer clears a suspicion that is older than the answered request. It also
 // clears that of an orderer that answered before its replacement: the log had
 // stalled, and the replacement may be the silent leader.
 func (s *ordererSelector) recordAnswer(from *link, sentAt time.Time, wasReplaced bool) {
+	s.suspicions[from.index].silentSince = time.Time{}
 	if record := &s.suspicions[from.index]; wasReplaced || sentAt.After(record.since) {
 		*record = suspicion{}
 	}

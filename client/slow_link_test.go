@@ -178,3 +178,25 @@ func TestOrdererIsAvoidedAfterLargeSubmissionEndsWithoutAnswer(t *testing.T) {
 		requireStatus(t, submitAsync(newTimeoutContext(t, 3*time.Second), cluster.client, large), StatusApplied)
 	})
 }
+
+func TestSilentOrdererIsAvoidedAlthoughEveryDeadlinePrecedesTheTimeout(t *testing.T) {
+	for _, deadline := range []time.Duration{minTimeout / 3, initialTimeout / 2} {
+		submitUntilAnswered := func(t *testing.T, cluster *simulatedCluster) {
+			var silent atomic.Pointer[submissiontest.Orderer]
+			cluster.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
+				if silent.CompareAndSwap(nil, orderer) || silent.Load() == orderer {
+					return nil
+				}
+				return submissiontest.AnswerCorrectly(orderer, received)
+			})
+			transaction := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}", nil)}}
+			for start := time.Now(); time.Since(start) < 2*initialTimeout; {
+				if _, err := cluster.client.Submit(newTimeoutContext(t, deadline), transaction); err == nil {
+					return
+				}
+			}
+			t.Errorf("no submission with a deadline of %s was answered", deadline)
+		}
+		t.Run(deadline.String(), func(t *testing.T) { runSimulated(t, submitUntilAnswered) })
+	}
+}
