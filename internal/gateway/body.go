@@ -8,7 +8,11 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"pinegate.example/cordon/internal/clientjson"
 )
@@ -16,6 +20,7 @@ import (
 // A body is charged to gateway.bodyBytes as its chunks arrive, so a stalled upload holds only what it has sent.
 // Incomplete bodies could then take the whole limit and wait for each other. To prevent that deadlock, a single chunk
 // is charged only if bodyHeadroomBytes remain free. Otherwise the request waits for the whole rest of its body at once.
+// That rest may also come from its collection's reserve, so that the outage of one collection blocks no other.
 const (
 	// bodyChunkBytes is also the length from which a body is charged. maxConnections bounds the shorter bodies.
 	bodyChunkBytes    = 64 << 10
@@ -24,7 +29,7 @@ const (
 	bodyChunkTimeout = 10 * time.Second
 )
 
-// readBody sets e.body. Even after an error, the caller must release e.chargedBytes from e.bodyBytes.
+// readBody sets e.body. Even after an error, the caller must call releaseBody.
 func (e *exchange) readBody(maxBytes int64) error {
 	if err := checkWriteHeaders(e.request); err != nil {
 		return err
@@ -80,32 +85,66 @@ func readChunk(input io.Reader, byteCount int64) ([]byte, error) {
 	return chunk, nil
 }
 
-// chargeBody raises e.chargedBytes to receivedBytes or, if it has to wait, to lengthBound.
+// chargeBody raises the request's charge to receivedBytes or, if it has to wait, to lengthBound.
 func (e *exchange) chargeBody(receivedBytes, lengthBound int64) error {
-	if receivedBytes < bodyChunkBytes || receivedBytes <= e.chargedBytes {
+	if receivedBytes < bodyChunkBytes || receivedBytes <= e.chargedBytes+e.reservedBytes {
 		return nil
 	}
-	if e.tryAcquireBodyBytes(receivedBytes - e.chargedBytes) {
+	if e.tryAcquireBodyBytes(receivedBytes-e.chargedBytes, bodyHeadroomBytes) {
 		e.chargedBytes = receivedBytes
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(e.request.Context(), e.timeout)
-	defer cancel()
-	if e.bodyBytes.Acquire(ctx, lengthBound-e.chargedBytes) != nil {
+	switch remainingBytes := lengthBound - e.chargedBytes; e.waitForBodyBytes(remainingBytes) {
+	case nil:
 		return newProblem(codeOverloaded, "the bodies of the requests in progress have reached the limit of %d bytes", maxPendingBodyBytes)
+	case e.bodyBytes:
+		e.chargedBytes = lengthBound
+	default:
+		e.reservedBytes = remainingBytes
 	}
-	e.chargedBytes = lengthBound
 	return nil
 }
 
-// tryAcquireBodyBytes acquires byteCount from g.bodyBytes if bodyHeadroomBytes remain free afterwards.
-func (g *gateway) tryAcquireBodyBytes(byteCount int64) bool {
+// waitForBodyBytes acquires byteCount from e.bodyBytes or the collection's reserve, and returns which, or nil after the timeout.
+func (e *exchange) waitForBodyBytes(byteCount int64) *semaphore.Weighted {
+	reserve := e.getQuerySlots().bodyReserve
+	if e.tryAcquireBodyBytes(byteCount, 0) {
+		return e.bodyBytes
+	}
+	if reserve.TryAcquire(byteCount) {
+		return reserve
+	}
+	ctx, cancel := context.WithTimeout(e.request.Context(), e.timeout)
+	defer cancel()
+	var first atomic.Pointer[semaphore.Weighted]
+	var waiters sync.WaitGroup
+	for _, candidate := range [...]*semaphore.Weighted{e.bodyBytes, reserve} {
+		waiters.Go(func() {
+			defer cancel()
+			if candidate.Acquire(ctx, byteCount) == nil && !first.CompareAndSwap(nil, candidate) {
+				candidate.Release(byteCount)
+			}
+		})
+	}
+	waiters.Wait()
+	return first.Load()
+}
+
+func (e *exchange) releaseBody() {
+	e.bodyBytes.Release(e.chargedBytes)
+	if e.reservedBytes > 0 {
+		e.getQuerySlots().bodyReserve.Release(e.reservedBytes)
+	}
+}
+
+// tryAcquireBodyBytes acquires byteCount from g.bodyBytes if headroomBytes remain free afterwards.
+func (g *gateway) tryAcquireBodyBytes(byteCount, headroomBytes int64) bool {
 	g.headroomMutex.Lock()
 	defer g.headroomMutex.Unlock()
-	if !g.bodyBytes.TryAcquire(byteCount + bodyHeadroomBytes) {
+	if !g.bodyBytes.TryAcquire(byteCount + headroomBytes) {
 		return false
 	}
-	g.bodyBytes.Release(bodyHeadroomBytes)
+	g.bodyBytes.Release(headroomBytes)
 	return true
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -14,7 +15,7 @@ import (
 	"pinegate.example/cordon/internal/submission/submissiontest"
 )
 
-func TestKnownBugUploadsToSilentCollectionBlockAnother(t *testing.T) {
+func TestUploadsToSilentCollectionBlockNoOther(t *testing.T) {
 	require.SkipIfShort(t)
 	const uploadCount, operations = 32, `[{"op":"put","key":"k","value":"v"}]`
 	cluster := submissiontest.StartCluster(t)
@@ -72,5 +73,21 @@ func TestKnownBugUploadsToSilentCollectionBlockAnother(t *testing.T) {
 		case <-time.After(10 * time.Millisecond):
 		}
 	}
-	require.ExpectFailure(t, checkAdmission())
+	require.NoError(t, checkAdmission())
+}
+
+func TestBodyReserveServesWaitingUploadsInTurn(t *testing.T) {
+	g := openTestGateway(t, time.Hour)
+	require.NoError(t, g.bodyBytes.Acquire(t.Context(), maxPendingBodyBytes))
+	var uploads sync.WaitGroup
+	for range 4 {
+		uploads.Go(func() {
+			// Without a length, each upload takes the whole reserve.
+			response := postBody(g, io.MultiReader(strings.NewReader(strings.Repeat("x", 1<<20))))
+			if !strings.Contains(response.Body.String(), "not a JSON array") {
+				t.Errorf("got %s, expected the decoder's error", response.Body)
+			}
+		})
+	}
+	uploads.Wait()
 }

@@ -19,8 +19,8 @@ type exchange struct {
 	collection string
 	parameters url.Values
 	body       []byte
-	// chargedBytes is what the request has acquired from bodyBytes.
-	chargedBytes int64
+	// chargedBytes is what the request has acquired from bodyBytes, and reservedBytes from its collection's bodyReserve.
+	chargedBytes, reservedBytes int64
 	// idempotencyKey is empty until it has been validated.
 	idempotencyKey string
 }
@@ -34,7 +34,7 @@ func (e *exchange) runRoute(route *route) error {
 		return newProblem(codeInvalidRequest,
 			"a PUT needs a Content-Length, or HTTP/1.1 and a chunked body; for an empty body, send Content-Length: 0")
 	}
-	defer func() { e.bodyBytes.Release(e.chargedBytes) }()
+	defer e.releaseBody()
 	if err := e.readBody(route.maxBodyBytes); err != nil {
 		return err
 	}

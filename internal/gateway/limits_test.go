@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 )
@@ -54,6 +55,7 @@ func TestExhaustedLimitsRejectAndRecover(t *testing.T) {
 	})
 	require.NoError(t, err)
 	defer g.ledger.Close()
+	require.NoError(t, g.slotsByCollection["maker"].bodyReserve.Acquire(t.Context(), clientjson.MaxOperationsBytes))
 	for _, test := range []struct {
 		method, target, body string
 		limit                *semaphore.Weighted

@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	"golang.org/x/sync/semaphore"
+
+	"pinegate.example/cordon/internal/clientjson"
 )
 
 // querySlots bounds the queries that one collection orders, so that its outage delays those of no other.
@@ -11,12 +13,15 @@ type querySlots struct {
 	pages, streams *semaphore.Weighted
 	// Once gateway.responseBytes is exhausted, /values uses valueBytes, and transactions and /outcome use outcomeBytes.
 	valueBytes, outcomeBytes *semaphore.Weighted
+	// bodyReserve is used once gateway.bodyBytes is exhausted. It holds the largest body.
+	bodyReserve *semaphore.Weighted
 }
 
 func newQuerySlots() querySlots {
 	return querySlots{
 		pages: semaphore.NewWeighted(maxPageCount), streams: semaphore.NewWeighted(maxStreamCount),
 		valueBytes: semaphore.NewWeighted(reservedResponseBytes), outcomeBytes: semaphore.NewWeighted(reservedResponseBytes),
+		bodyReserve: semaphore.NewWeighted(clientjson.MaxOperationsBytes),
 	}
 }
 
@@ -24,8 +29,10 @@ func (e *exchange) getQuerySlots() querySlots {
 	if slots, isKnown := e.slotsByCollection[cmp.Or(e.parameters.Get("via"), e.collection)]; isKnown {
 		return slots
 	}
-	// The SDK rejects an unknown collection without waiting.
-	return newQuerySlots()
+	// The SDK rejects an unknown collection without waiting. Its body is read first, and so gets no reserve.
+	slots := newQuerySlots()
+	slots.bodyReserve = semaphore.NewWeighted(0)
+	return slots
 }
 
 // acquireResponseBytes charges byteCount to the common budget, or else to reserve. A response that exceeds the size
