@@ -64,6 +64,7 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	cellCount, isHeader := countNonemptyCells(cells), slices.EqualFunc(cells, f.columns, matchesName)
 	followsEmptyRow := f.followsEmptyRow
 	f.followsEmptyRow = cellCount == 0
+	isHeaderLikely := followsEmptyRow || f.lastCellCount == 0 && matchesName(cells[0], f.columns[f.keyIndexes[0]])
 	// Without Options.HeaderLine, a later export may have a title although the first has none.
 	acceptsNewTitle := f.HeaderLine == 0 && len(f.otherColumns) > 0
 	switch {
@@ -81,8 +82,7 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 		f.titleLine, f.titleRowCount = line, max(f.titleRowCount-1, 0)
 	case f.titleLine > 0:
 		return false, fmt.Errorf("expected the header, because line %d repeats a title", f.titleLine)
-	case f.resemblesHeader(cells, line, followsEmptyRow || f.lastCellCount == 0 && matchesName(cells[0], f.columns[f.keyIndexes[0]])),
-		bytes.HasPrefix(row, byteOrderMark) && hasAnyName(cells, f.columns):
+	case f.resemblesHeader(cells, line, isHeaderLikely), bytes.HasPrefix(row, byteOrderMark) && hasAnyName(cells, f.columns):
 		return false, f.newAmbiguousHeaderError(line)
 	default:
 		f.lastCellCount, f.titleRowCount = cellCount, max(f.titleRowCount-1, 0)
