@@ -8,5 +8,10 @@
   showed that reading a chunk also read the next chunk's first record, and failed if that was damaged. It now stops at its last key.
 - **Cost:** One restart of the store per damaged table. A repair within an hour of another keeps no copy of the store.
 - **Test:** `TestSecondDamagedGenesisTableKeepsIntactChunks`. The original script passes.
-- **Still open:** A quarantine for another cause drops a damaged or incomplete genesis, whose chunk list and bounds only the
-  corrupt key-value store has. No fix was tried. `TestQuarantineKeepsIntactChunksOfDamagedGenesis` is an expected failure.
+
+## A quarantine for another cause
+
+- **Cause:** It dropped a damaged or incomplete genesis, whose chunk list and bounds only the corrupt key-value store had.
+- **Fix:** Two `chunks` files repeat them. A quarantine installs the tables that match the list, and keeps all others as salvage.
+- **Cost:** Two small files per import.
+- **Tests:** `TestQuarantineKeepsIntactChunksOfDamagedGenesis` and `TestSalvageInstallsIntactTablesOfIncompleteGenesis`.

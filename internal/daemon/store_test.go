@@ -72,9 +72,15 @@ func TestSecondDamagedGenesisTableKeepsIntactChunks(t *testing.T) {
 
 func TestQuarantineKeepsIntactChunksOfDamagedGenesis(t *testing.T) {
 	d, _, chunkCount := createDamagedGenesis(t)
-	path, source := t.TempDir(), files.NewDiskDirectory(d.config.DataDirectory)
-	successor := require.Value(pebblekv.Open(path, pebblekv.RecordOptions()))
-	require.NoError(t, records.NewStore(successor).Salvage(source, damagedCollection, func(records.GenesisRoot) bool { return true }))
-	require.NoError(t, successor.Close())
-	require.ExpectFailure(t, checkIntactChunks(t, path, chunkCount))
+	emptyRoot := require.Value(records.ComputeGenesisRoot(nil))
+	isGenesisRoot := func(root records.GenesisRoot) bool { return root != emptyRoot }
+	sourcePath := d.config.DataDirectory
+	for range 2 {
+		path := t.TempDir()
+		successor := require.Value(pebblekv.Open(path, pebblekv.RecordOptions()))
+		require.NoError(t, records.NewStore(successor).Salvage(files.NewDiskDirectory(sourcePath), damagedCollection, isGenesisRoot))
+		require.NoError(t, successor.Close())
+		require.NoError(t, checkIntactChunks(t, path, chunkCount))
+		sourcePath = path
+	}
 }

@@ -30,6 +30,16 @@ func (w *world) damageAndRepair(id ledger.NodeID, kind string, percent int) {
 	require.NoError(w.t, errors.Join(damaged.Append(content), damaged.Sync(), file.Discard(w.stores[id])))
 }
 
+// quarantineStore requires that id is of shard 0, and that the last executor of that shard runs.
+func (w *world) quarantineStore(id ledger.NodeID) {
+	successor := memorykv.New()
+	for _, log := range []*testLog{w.all, w.private} {
+		isGenesisRoot := w.findPipeline(getExecutorID(0, 2), log).worker.isGenesisRoot
+		require.NoError(w.t, records.NewStore(successor).Salvage(w.stores[id].GetFiles(), uint64(log.collection.ID), isGenesisRoot))
+	}
+	w.stores[id] = successor
+}
+
 // restartFirstShard restarts the executors of shard 0, the last one with an empty disk.
 func (w *world) restartFirstShard() {
 	w.stores[getExecutorID(0, 2)] = memorykv.New()
@@ -67,26 +77,28 @@ func TestFilesOfQuarantinedStoreRestoreTheCluster(t *testing.T) {
 	w, id := newWorld(t, getCheckpointFixture(), 1, maker), getExecutorID(0, 0)
 	w.commitRandomBlocks(120)
 	w.waitUntilIdle()
-	successor := memorykv.New()
-	for _, log := range []*testLog{w.all, w.private} {
-		isGenesisRoot := w.findPipeline(id, log).worker.isGenesisRoot
-		require.NoError(t, records.NewStore(successor).Salvage(w.stores[id].GetFiles(), uint64(log.collection.ID), isGenesisRoot))
-	}
-	w.stores[id], w.stores[getExecutorID(0, 1)] = successor, memorykv.New()
+	w.quarantineStore(id)
+	w.stores[getExecutorID(0, 1)] = memorykv.New()
 	w.checkRecoveryOfFirstShard()
 }
 
-// Imported records are copied in whole chunks, so two copies of one chunk with damage at different offsets are not combined.
 func TestChunkWithDifferentDamageOnEveryExecutorIsRecovered(t *testing.T) {
-	w, emptied := newWorld(t, getCheckpointFixture(), 1, maker), getExecutorID(0, 2)
-	w.waitUntilIdle()
-	w.damageAndRepair(getExecutorID(0, 0), "genesis", 0)
-	w.damageAndRepair(getExecutorID(0, 1), "genesis", 15)
-	w.restartFirstShard()
-	w.network.RunFor(time.Minute)
-	var violation error
-	if status := w.getStatus(emptied, "all"); status.WaitingFor != "" {
-		violation = fmt.Errorf("%s waits for %s", emptied, status.WaitingFor)
+	for name, isQuarantined := range map[string]bool{"repaired": false, "quarantined": true} {
+		t.Run(name, func(t *testing.T) {
+			w, emptied := newWorld(t, getCheckpointFixture(), 1, maker), getExecutorID(0, 2)
+			w.waitUntilIdle()
+			for index, percent := range []int{0, 15} {
+				if w.damageAndRepair(getExecutorID(0, index), "genesis", percent); isQuarantined {
+					w.quarantineStore(getExecutorID(0, index))
+				}
+			}
+			w.restartFirstShard()
+			w.network.RunFor(time.Minute)
+			if status := w.getStatus(emptied, "all"); status.WaitingFor != "" {
+				t.Fatalf("%s waits for %s", emptied, status.WaitingFor)
+			}
+			w.commitRandomBlocks(40)
+			w.checkAgainstModel()
+		})
 	}
-	require.ExpectFailure(t, violation)
 }

@@ -1245,7 +1245,9 @@ type PartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Part  uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
 	// The height of the snapshot, or 0 for the genesis.
-	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// If it is 1+i, the request is for the unverified page i of the genesis table that holds the part.
+	TablePage     uint32 `protobuf:"varint,3,opt,name=table_page,json=tablePage,proto3" json:"table_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,6 +1296,13 @@ func (x *PartRequest) GetHeight() uint64 {
 	return 0
 }
 
+func (x *PartRequest) GetTablePage() uint32 {
+	if x != nil {
+		return x.TablePage
+	}
+	return 0
+}
+
 // StatePart answers a PartRequest.
 type StatePart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1301,7 +1310,8 @@ type StatePart struct {
 	Data   []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	Height uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// The sender does not have that snapshot.
-	Unavailable   bool `protobuf:"varint,4,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	Unavailable   bool   `protobuf:"varint,4,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	TablePage     uint32 `protobuf:"varint,5,opt,name=table_page,json=tablePage,proto3" json:"table_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1362,6 +1372,13 @@ func (x *StatePart) GetUnavailable() bool {
 		return x.Unavailable
 	}
 	return false
+}
+
+func (x *StatePart) GetTablePage() uint32 {
+	if x != nil {
+		return x.TablePage
+	}
+	return 0
 }
 
 var File_cordon_v1_executor_proto protoreflect.FileDescriptor
@@ -1468,15 +1485,19 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"RecordPage\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.cordon.v1.RecordRequestR\arequest\x12\x1c\n" +
 	"\tfragments\x18\x02 \x03(\fR\tfragments\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"9\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"X\n" +
 	"\vPartRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"m\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1d\n" +
+	"\n" +
+	"table_page\x18\x03 \x01(\rR\ttablePage\"\x8c\x01\n" +
 	"\tStatePart\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12 \n" +
-	"\vunavailable\x18\x04 \x01(\bR\vunavailableB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\vunavailable\x18\x04 \x01(\bR\vunavailable\x12\x1d\n" +
+	"\n" +
+	"table_page\x18\x05 \x01(\rR\ttablePageB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_executor_proto_rawDescOnce sync.Once

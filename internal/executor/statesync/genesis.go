@@ -40,9 +40,12 @@ func (r *Replica) FetchGenesis(done func(records.GenesisRoot)) {
 		receiver, err = r.scope.store.NewGenesisReceiver(r.scope.getID(), root, list)
 		return receiver, err
 	}, func(bool) {
+		r.tableRecovery.stopRecovery()
+		r.tableRecovery = nil
 		r.scope.runJob(receiver.Finish, func() {
 			r.isFetching = false
 			done(root)
 		})
 	})
+	r.tableRecovery = startTableRecovery(r.partTransfer)
 }

@@ -53,6 +53,8 @@ type Replica struct {
 	isFetching     bool
 	partTransfer   *partTransfer
 	recordTransfer *recordTransfer
+	// tableRecovery is set while partTransfer copies the genesis.
+	tableRecovery *tableRecovery
 	// finishCatchUp ends the current FetchState. retryTimer calls it after an abandoned snapshot.
 	finishCatchUp  func(isCommitted bool)
 	retryTimer     node.Timer
@@ -83,6 +85,10 @@ func (r *Replica) HandleMessage(from ledger.NodeID, message *wire.ExecutorMessag
 			if transfer != nil {
 				transfer.handlePage(from, message.GetRecordPage())
 			}
+		}
+	case message.GetStatePart().GetTablePage() > 0:
+		if r.tableRecovery != nil {
+			r.tableRecovery.handlePage(index, message.GetStatePart())
 		}
 	case message.GetStatePart() != nil && r.partTransfer != nil:
 		r.partTransfer.handlePart(from, message.GetStatePart())

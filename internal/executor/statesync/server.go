@@ -69,7 +69,10 @@ func (s *server) addRequest(queue *requestQueue, message *wire.ExecutorMessage) 
 	if r := message.GetRecordRequest(); r != nil {
 		request := &wire.RecordRequest{Height: r.Height, Offset: r.Offset, LowestHeight: r.LowestHeight}
 		answer = func() (*wire.ExecutorMessage, int, error) { return queue.loadRecordPage(request) }
-	} else if r := message.GetPartRequest(); r != nil {
+	} else if r := message.GetPartRequest(); r.GetTablePage() > 0 {
+		part, page := r.Part, r.TablePage
+		answer = func() (*wire.ExecutorMessage, int, error) { return queue.loadTablePage(part, page) }
+	} else if r != nil {
 		height, part := r.Height, r.Part
 		answer = func() (*wire.ExecutorMessage, int, error) { return queue.loadStatePart(height, part) }
 	}

@@ -51,6 +51,14 @@ func (q *requestQueue) loadStatePart(height uint64, part uint32) (_ *wire.Execut
 	return &wire.ExecutorMessage{Body: &wire.ExecutorMessage_StatePart{StatePart: answer}}, costBytes, nil
 }
 
+func (q *requestQueue) loadTablePage(part, page uint32) (_ *wire.ExecutorMessage, costBytes int, err error) {
+	answer := &wire.StatePart{Part: part, TablePage: page}
+	if answer.Data, err = q.store.ReadTablePage(q.getID(), int(part)-1, int(page)-1); err != nil {
+		return nil, 0, err
+	}
+	return &wire.ExecutorMessage{Body: &wire.ExecutorMessage_StatePart{StatePart: answer}}, len(answer.Data), nil
+}
+
 // readSnapshotChunk runs one step, and returns errUnfinished unless that was the last.
 func (q *requestQueue) readSnapshotChunk(height uint64, index int) (chunk []byte, keyCount int, err error) {
 	reader := q.slowChunk.reader

@@ -20,6 +20,8 @@ type Service struct {
 	answerCounts map[ledger.NodeID]int
 	// transferCount is the number of running transfers, which share the links to the peers.
 	transferCount int
+	// isRecoveringTable limits the memory for copies of genesis tables to that of one tableRecovery.
+	isRecoveringTable bool
 	// revision is the result of GetRevision. isAwaited is true if a block waits for the next one.
 	revision       uint64
 	isAwaited      bool

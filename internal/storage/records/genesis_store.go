@@ -141,6 +141,9 @@ func (s *Store) beginGenesis(collection uint64, root GenesisRoot, list ChunkList
 		}
 		batch.Reset()
 	}
+	if err := s.writeChunkFile(collection, chunkListFile, list); err != nil {
+		return false, err
+	}
 	batch.Set(listKey, 0, list)
 	return false, s.backend.Apply(&batch)
 }
@@ -161,6 +164,9 @@ func (s *Store) putChunkBounds(collection uint64, firstIndex int, allBounds []ch
 // completeGenesis publishes the tables before it stores the root, because a concurrent reader that
 // finds the root expects them in the view. openMutex keeps the collection from being opened in between.
 func (s *Store) completeGenesis(collection uint64, root GenesisRoot, list ChunkList) error {
+	if err := s.writeChunkBoundsFile(collection, list); err != nil {
+		return err
+	}
 	s.openMutex.Lock()
 	defer s.openMutex.Unlock()
 	if c := s.findCollection(collection); c != nil {

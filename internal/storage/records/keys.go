@@ -85,6 +85,8 @@ const (
 	kindIndex    = "index"
 	kindBundles  = "bundles"
 	kindSnapshot = "snapshot"
+	// kindChunks describes the chunks of a genesis. See genesis_chunk_files.go.
+	kindChunks = "chunks"
 	// These kinds hold what a repair has discarded. See salvage.go.
 	kindSalvagedValues, kindSalvagedGenesis = "salvagedvalues", "salvagedgenesis"
 )

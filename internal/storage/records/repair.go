@@ -24,7 +24,7 @@ func FindDamagedFile(cause error) (file DamagedFile, found bool) {
 		return file, false
 	}
 	file, found = parseFileName(corruption.FileName)
-	return file, found && slices.Contains([]string{kindGenesis, kindIndex, kindValues, kindSnapshot}, file.kind)
+	return file, found && slices.Contains([]string{kindGenesis, kindChunks, kindIndex, kindValues, kindSnapshot}, file.kind)
 }
 
 // IsGenesisTable reports whether the file holds imported records, which no log can restore.
@@ -59,6 +59,10 @@ func (f DamagedFile) Discard(backend kv.Store) error {
 		}
 		batch.Delete(buildMetadataKey(metadataGenesisRoot, f.collection), 0)
 		batch.DeleteRange(buildChunkBoundsKey(f.collection, firstChunk), buildChunkBoundsKey(f.collection, firstChunk+chunksPerTable))
+	case kindChunks:
+		if err := store.rewriteChunkFiles(f.collection); err != nil {
+			return err
+		}
 	case kindIndex:
 		batch.Delete(buildMetadataKey(metadataManifest, f.collection), 0)
 	default:

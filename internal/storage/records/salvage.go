@@ -68,13 +68,19 @@ func decodeBlockFrame(payload []byte) (height uint64, record []byte) {
 	return height, AppendRecord(nil, recordWithoutWrites, writes)
 }
 
+// readDamagedRange ignores read errors. The frames in an unreadable part fail their checksums.
+func readDamagedRange(file files.File, offset, length int64) []byte {
+	content := make([]byte, length)
+	for part := range slices.Chunk(content, salvageReadBytes) {
+		_ = file.ReadAt(part, offset)
+		offset += salvageReadBytes
+	}
+	return content
+}
+
 // scanSalvagedSegment finds every intact frame of file, also after a damaged one whose length is unknown.
 func scanSalvagedSegment(file files.File) *salvagedSegment {
-	content := make([]byte, file.GetSize())
-	for offset := 0; offset < len(content); offset += salvageReadBytes {
-		// The frames in an unreadable part fail their checksums.
-		_ = file.ReadAt(content[offset:min(offset+salvageReadBytes, len(content))], int64(offset))
-	}
+	content := readDamagedRange(file, 0, file.GetSize())
 	scanned := &salvagedSegment{file: file, frameOffsets: map[uint64]int64{}}
 	for offset := 0; offset+files.FrameHeaderBytes < len(content); offset++ {
 		start := offset + files.FrameHeaderBytes
@@ -165,7 +171,8 @@ func (s *Store) DropSalvagedSegment(collection, height uint64) (isUnfinished boo
 }
 
 // Salvage adds to an empty store what the files of a corrupt one, in source, hold of a collection: the block records as
-// salvage, and the genesis if it is intact and isGenesisRoot accepts it. The collection is then recovering.
+// salvage, the intact tables of a genesis that isGenesisRoot accepts, and the other tables as salvage. The collection is
+// then recovering.
 func (s *Store) Salvage(source files.Directory, collection uint64, isGenesisRoot func(GenesisRoot) bool) error {
 	if err := s.setMetadata(buildMetadataKey(metadataRecovering, collection), nil); err != nil {
 		return err

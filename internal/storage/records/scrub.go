@@ -26,6 +26,9 @@ func (s *Store) NewScrubber() *Scrubber { return &Scrubber{store: s} }
 func (s *Scrubber) VerifyNext(maxBytes int64) (isPassFinished bool, err error) {
 	if s.file == nil {
 		finishedName, _, err := s.store.getMetadata([]byte{metadataScrubbedName})
+		if err == nil && len(finishedName) == 0 {
+			err = s.store.verifyChunkFiles()
+		}
 		if err != nil {
 			return false, err
 		}
