@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"net/http"
@@ -11,24 +12,45 @@ import (
 )
 
 // eventWriter writes server-sent events. An event's ID is the position through which the feed is complete.
-type eventWriter struct {
-	*stream
-	event bytes.Buffer
-}
+type eventWriter struct{ *stream }
 
 // writeEvent leaves out the type "message", which is the default. JSON escapes every line break of data.
 func (w *eventWriter) writeEvent(eventType string, position uint64, data any) error {
-	w.event.Reset()
-	if eventType != "message" {
-		fmt.Fprintf(&w.event, "event: %s\n", eventType)
+	return w.writeItem(func(output *bufio.Writer) {
+		if eventType != "message" {
+			fmt.Fprintf(output, "event: %s\n", eventType)
+		}
+		fmt.Fprintf(output, "id: %d\ndata: ", position)
+		if change, isChange := data.(clientjson.Change); isChange {
+			writeChange(output, change)
+		} else {
+			_, _ = output.Write(encodeLine(data))
+		}
+		_ = output.WriteByte('\n')
+	})
+}
+
+// writeChange writes the line of change. It encodes the values of a large one as the caller reads them.
+func writeChange(output *bufio.Writer, change clientjson.Change) {
+	writes, byteCount := change.Writes, 0
+	for _, write := range writes {
+		byteCount += countValueBytes([]clientjson.Value{write.Value})
 	}
-	fmt.Fprintf(&w.event, "id: %d\ndata: ", position)
-	if err := clientjson.WriteLine(&w.event, data); err != nil {
-		return err
+	if byteCount <= textChunkBytes {
+		_, _ = output.Write(encodeLine(change))
+		return
 	}
-	w.event.WriteByte('\n')
-	_, err := w.Write(w.event.Bytes())
-	return err
+	change.Writes = []clientjson.Record{{}}
+	prefix, suffix, _ := bytes.Cut(encodeLine(change), []byte(emptyWritesJSON))
+	_, _ = output.Write(prefix)
+	separator := `"writes":[`
+	for _, write := range writes {
+		_, _ = output.WriteString(separator)
+		writeValue(output, write)
+		separator = ","
+	}
+	_ = output.WriteByte(']')
+	_, _ = output.Write(suffix)
 }
 
 type feedPosition struct {

@@ -50,8 +50,14 @@ func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
 	return s, nil
 }
 
-// Write sends data, which a keep-alive never divides, within flushDelay.
-func (s *stream) Write(data []byte) (int, error) {
+// Write is writeItem for data.
+func (s *stream) Write(data []byte) (count int, err error) {
+	err = s.writeItem(func(output *bufio.Writer) { count, _ = output.Write(data) })
+	return count, err
+}
+
+// writeItem sends what encode writes, which a keep-alive never divides, within flushDelay.
+func (s *stream) writeItem(encode func(*bufio.Writer)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.timer == nil {
@@ -60,7 +66,9 @@ func (s *stream) Write(data []byte) (int, error) {
 		s.timer.Reset(flushDelay)
 	}
 	s.isFlushScheduled = true
-	return s.buffer.Write(data)
+	encode(s.buffer)
+	_, err := s.buffer.Write(nil) // The buffer keeps its first error.
+	return err
 }
 
 func (s *stream) flushBuffer() {

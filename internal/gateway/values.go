@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// The encodings of the placeholders that writeValues and writeValue replace. Neither can occur within a JSON string.
+	// The encodings of the placeholders that writeValues, writeChange and writeValue replace. None can occur within a JSON string.
 	emptyValuesJSON = `"values":[{"exists":false,"position":0}]`
+	emptyWritesJSON = `"writes":[{"exists":false,"position":0}]`
 	emptyTextJSON   = `"value":""`
 	// textChunkBytes is how much of a value is encoded at a time. Its JSON is up to six times as long.
 	textChunkBytes = 8 << 10
@@ -75,7 +76,7 @@ func writeValues(destination io.Writer, envelope []byte, values []clientjson.Val
 		if _, err := output.WriteString(separator); err != nil {
 			return
 		}
-		writeValue(output, value)
+		writeValue(output, clientjson.Record{Value: value})
 		separator = ","
 	}
 	_ = output.WriteByte(']')
@@ -83,7 +84,8 @@ func writeValues(destination io.Writer, envelope []byte, values []clientjson.Val
 	_ = output.Flush()
 }
 
-func writeValue(output *bufio.Writer, value clientjson.Value) {
+// writeValue omits an empty key.
+func writeValue(output *bufio.Writer, value clientjson.Record) {
 	if value.Text == nil {
 		_, _ = output.Write(bytes.TrimSpace(encodeLine(value)))
 		return

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -96,5 +97,28 @@ func TestSlowReadersBlockNoOtherCollectionOrRoute(t *testing.T) {
 	}
 	if !own.outcomeBytes.TryAcquire(reservedResponseBytes) {
 		t.Error("a response has not released its reserved bytes")
+	}
+}
+
+func TestFeedStreamsLargeChange(t *testing.T) {
+	const writeCount = 28
+	value := clientjson.Value{Exists: true, Text: new(strings.Repeat("\x00", ledger.MaxValueBytes))}
+	change := clientjson.Change{Writes: slices.Repeat([]clientjson.Record{{Key: emptyTextJSON, Value: value}}, writeCount)}
+	g := openTestGateway(t, time.Minute)
+	sendChange := func(writer http.ResponseWriter) {
+		e := &exchange{gateway: g, writer: writer, request: httptest.NewRequest(http.MethodGet, "/", nil)}
+		output := require.Value(e.openStream("text/event-stream", ""))
+		defer output.close()
+		require.NoError(t, (&eventWriter{stream: output}).writeEvent("message", 1, change))
+	}
+	heap := &heapRecorder{deadlineRecorder: &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}}
+	initialBytes := measureLiveHeap()
+	if sendChange(heap); heap.heapBytes-initialBytes > 2*writeCount*ledger.MaxValueBytes {
+		t.Errorf("the feed holds %d bytes at its first write", heap.heapBytes-initialBytes)
+	}
+	change.Writes = change.Writes[:2]
+	recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
+	if sendChange(recorder); recorder.Body.String() != "id: 1\ndata: "+string(encodeLine(change))+"\n" {
+		t.Error("the event differs from the encoding of the change")
 	}
 }
