@@ -1,8 +1,11 @@
 package clientcli
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/clientjson"
@@ -15,11 +18,7 @@ func printText(stdout, stderr io.Writer, receipt *client.Receipt, operations []c
 	}
 	isCallResult := findCallResults(operations)
 	for index, value := range receipt.Values {
-		line := formatValue(value)
-		if isCallResult[index] && value.Exists {
-			line = string(clientjson.EscapeUnprintable(value.Data))
-		}
-		if _, err := fmt.Fprintln(stdout, line); err != nil {
+		if _, err := fmt.Fprintln(stdout, formatResult(value, isCallResult[index])); err != nil {
 			return fmt.Errorf("print the values of applied transaction %s: %w", receipt.ID, err)
 		}
 	}
@@ -41,6 +40,25 @@ func findCallResults(operations []clientjson.Operation) map[int]bool {
 		}
 	}
 	return indexes
+}
+
+// printOutcomeValues prints values as printText does. An outcome lacks its operations, so any JSON without a position
+// counts as the result of a call. Only an imported record has none either.
+func printOutcomeValues(stdout io.Writer, values []client.Value) error {
+	for _, value := range values {
+		if _, err := fmt.Fprintln(stdout, formatResult(value, value.Position == 0 && jsontext.Value(value.Data).IsValid())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func formatResult(value client.Value, isCallResult bool) string {
+	// A call's JSON is compact, unlike that of some imported records.
+	if isCallResult && value.Exists && !bytes.ContainsAny(value.Data, "\t\r\n") {
+		return string(clientjson.EscapeUnprintable(value.Data))
+	}
+	return formatValue(value)
 }
 
 func printValues(stdout io.Writer, values []client.Value) error {

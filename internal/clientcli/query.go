@@ -181,7 +181,7 @@ func (q *QueryCommand) PrintOutcome(ctx context.Context, idempotencyKey string) 
 			err = errors.Join(err, clientjson.WriteLine(q.stdout, clientjson.ConvertResult(result, idempotencyKey)))
 		} else {
 			_, writeErr := fmt.Fprintln(q.stdout, strings.TrimSpace(fmt.Sprint(receipt.Status, " ", receipt.ID, " ", receipt.Reason)))
-			err = errors.Join(err, writeErr, printValues(q.stdout, receipt.Values))
+			err = errors.Join(err, writeErr, printOutcomeValues(q.stdout, receipt.Values))
 		}
 	}
 	if !isApplied {
