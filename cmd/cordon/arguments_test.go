@@ -23,6 +23,12 @@ func TestArgumentsAreParsedExactlyOrRejected(t *testing.T) {
 		{"tx maker transfer a 5 b,add c 1", "", 1, "looks like a separator"},
 		{"tx maker add a 1 min=0 min=500", "", 1, "min is repeated"},
 		{"add maker a 1 --json --idempotency-key \xff", "", 1, "not UTF-8"},
+		{"add maker a 1 --idempotency-key=", "", 1, "the value is empty"},
+		{"add maker a 1 --receipt=", "", 1, "the value is empty"},
+		{"add maker a 1 --profile=", "", 1, "the value is empty"},
+		{"get maker a --at=", "", 1, "the value is empty"},
+		{"scan maker --via= --timeout 1ms", "", 1, "the value is empty"},
+		{"tx maker get a from=", "", 1, "from is empty"},
 		{"tx maker transfer a 1 site=basel b,c", "", 0, "107\n1\n1\n"},
 	})
 }

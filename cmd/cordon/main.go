@@ -56,6 +56,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Provisioning", newCompanyCommand(), newCollectionCommand(), newImportCommand(), newClientCommand(), newOperatorCommand())
 	addSection("Operations", newNodeCommand(), newNetCommand(), newStatusCommand(), newAuditCommand())
 	requireDecimalFlags(root)
+	requireNonemptyFlags(root)
 	return root
 }
 

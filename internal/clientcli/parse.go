@@ -86,7 +86,9 @@ func ParseOperation(name string, operands []string) (clientjson.Operation, error
 func setField(o *clientjson.Operation, field, text string) (err error) {
 	switch field {
 	case "from":
-		o.From = text
+		if o.From = text; text == "" {
+			return errors.New("from is empty")
+		}
 	case "value":
 		o.Value = &text
 	case "to":

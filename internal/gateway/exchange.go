@@ -58,6 +58,8 @@ func (e *exchange) parseParameters(accepted []string) (err error) {
 		case slices.Contains(accepted, name+"..."):
 		case !slices.Contains(accepted, name) || strings.HasSuffix(name, "..."):
 			return newProblem(codeInvalidRequest, "unknown parameter %.32q, expected one of %q", name, accepted)
+		case name == "via" && values[0] == "":
+			return newProblem(codeInvalidRequest, "the parameter via is empty")
 		case len(values) > 1:
 			return newProblem(codeInvalidRequest, "the parameter %s is repeated", name)
 		}
