@@ -41,6 +41,8 @@ func (e *exchange) runRoute(route *route) error {
 	var cancel context.CancelFunc
 	e.ctx, cancel = context.WithTimeout(e.request.Context(), e.timeout)
 	defer cancel()
+	// The server writes an unsent header and a stream's last chunk after the handler has returned.
+	defer renewWriteDeadline(e.writer)
 	return route.handle(e)
 }
 

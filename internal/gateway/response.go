@@ -36,9 +36,13 @@ func sendBytes(writer http.ResponseWriter, status int, contentType string, body 
 	_, _ = deadlineWriter{writer}.Write(body)
 }
 
-func sendHeader(writer http.ResponseWriter, status int, contentType string, contentLength int) {
-	// The wait for the ledger may have outlasted the server's deadline, and an empty body does not renew it.
+// renewWriteDeadline follows a wait for the ledger, which may have outlasted the deadline. An empty body does not renew it.
+func renewWriteDeadline(writer http.ResponseWriter) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+}
+
+func sendHeader(writer http.ResponseWriter, status int, contentType string, contentLength int) {
+	renewWriteDeadline(writer)
 	writer.Header().Set("Content-Type", contentType)
 	writer.Header().Set("Content-Length", strconv.Itoa(contentLength))
 	writer.WriteHeader(status)

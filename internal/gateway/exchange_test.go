@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"pinegate.example/cordon/internal/require"
+)
+
+type writeDeadlineRecorder struct {
+	http.ResponseWriter
+	deadline time.Time
+}
+
+func (r *writeDeadlineRecorder) SetWriteDeadline(deadline time.Time) error {
+	r.deadline = deadline
+	return nil
+}
+
+func TestResponseCanEndAfterASilenceLongerThanTheWriteTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := &writeDeadlineRecorder{httptest.NewRecorder(), time.Now().Add(writeTimeout)}
+		g := &gateway{timeout: time.Hour, bodyBytes: semaphore.NewWeighted(0)}
+		e := &exchange{gateway: g, writer: recorder, request: httptest.NewRequest(http.MethodGet, "/", nil)}
+		require.NoError(t, e.runRoute(&route{handle: func(*exchange) error {
+			time.Sleep(2 * writeTimeout)
+			return nil
+		}}))
+		if remaining := time.Until(recorder.deadline); remaining != writeTimeout {
+			t.Errorf("the write deadline is in %s, expected %s", remaining, writeTimeout)
+		}
+	})
+}
