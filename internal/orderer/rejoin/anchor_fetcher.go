@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -109,8 +110,14 @@ func (f *AnchorFetcher) addAnchor(search *anchorSearch, encoded *wire.Anchor) er
 	if err != nil {
 		return err
 	}
-	if highest := f.anchors[search.collection.ID]; highest == nil || anchor.Header.Height > highest.Header.Height {
+	if highest := f.anchors[search.collection.ID]; highest == nil || f.compareHeaders(anchor.Header, highest.Header) > 0 {
 		f.anchors[search.collection.ID] = anchor
 	}
 	return nil
+}
+
+// compareHeaders orders by generation first, since retired keys can attest any height of an earlier generation.
+func (f *AnchorFetcher) compareHeaders(a, b *ledger.Header) int {
+	company := f.Self.Cluster().Company
+	return cmp.Or(cmp.Compare(a.GetGeneration(company), b.GetGeneration(company)), cmp.Compare(a.Height, b.Height))
 }
