@@ -6,5 +6,4 @@
 - **Fix:** The first damage to each segment of bodies is always repaired by itself.
 - **Cost:** One restart of the store per damaged segment. A repair within an hour of another keeps no copy of the store.
 - **Test:** `TestFirstDamageToEachSegmentKeepsVotes` fails without the fix. The original script passes.
-- **Still open:** Damage to the key-value store still costs the votes. That test showed the same halt once with a shortened `.blob`
-  file, which only a peer's recovery read. It was not reproduced, and no fix was tried.
+- **Elsewhere:** That test showed the same halt once with a shortened `.blob` file. See [its fix](bug-damaged-table-discards-votes.md).

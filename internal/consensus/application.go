@@ -107,4 +107,6 @@ type Snapshot struct {
 	Blocks []*Block
 	// IsCaughtUp means that the node saw the epoch begin, and need not ask for the committee's state.
 	IsCaughtUp bool
+	// MayHaveVoted means that an earlier run may have seen the epoch begin too. It matters only if IsCaughtUp is set.
+	MayHaveVoted bool
 }

@@ -71,15 +71,20 @@ func (r *Replica) resumeGossip(peer ledger.NodeID) {
 }
 
 // requestCertificates asks the neighbors at once. They may have decided a vote, and no longer repeat their own.
-func (r *Replica) requestCertificates() {
+func (r *Replica) requestCertificates() { r.requestStatus(r.listNeighbors()...) }
+
+func (r *Replica) requestStatus(peers ...ledger.NodeID) {
 	status := r.buildStatus()
 	status.Request = 1
-	r.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, r.listNeighbors()...)
+	r.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, peers...)
 }
 
 // handleGossipTimeout gossips also before a quorum has answered, since certificates need no trust in their sender.
 func (r *Replica) handleGossipTimeout() {
-	if !r.joining.hasQuorum {
+	if r.joining.isRecovering {
+		r.recoverFromWitnesses()
+	}
+	if r.joining.needsAnswers() {
 		r.requestJoinStatus(r.peers...)
 		r.scheduleGossip()
 	}
@@ -107,6 +112,7 @@ func (r *Replica) buildStatus() *wire.Status {
 		Term: r.rules.Term, CommittedHeight: r.committed.Height,
 		NotarizedTerm: r.rules.Notarized.Term, NotarizedHeight: r.rules.Notarized.Height,
 		Recovering: r.joining.isRecovering || !r.joining.hasKey,
+		SyncedTerm: r.syncedTerm, Salvaged: r.joining.isSalvaged && r.joining.hasKey,
 	}
 }
 
@@ -145,11 +151,13 @@ func (r *Replica) handleStatus(from ledger.NodeID, status *wire.Status) error {
 	if status.Request != 0 {
 		answer := r.buildStatus()
 		answer.AnswerTo, answer.Certificates = status.Request, r.selectCertificates(stated)
+		answer.RejoinTerm = r.joining.rejoinTerm
 		r.send(&wire.Message{Body: &wire.Message_Status{Status: answer}}, from)
 		if n != nil {
 			n.sent = r.getProgress()
 		}
 	}
 	r.noteJoinStatus(from, status)
+	r.noteRecoveryStatus(from, status)
 	return nil
 }

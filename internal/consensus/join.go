@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/catchup"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -15,6 +16,11 @@ import (
 const (
 	recoveryBurst    = 4
 	recoveryInterval = 30 * time.Second
+	// maxTermsEndedPerOrigin bounds their total. A new term only lets a recovered voter vote sooner.
+	maxTermsEndedPerOrigin = 4
+	// rejoinTimeout is how long a recovering voter waits for that term. It then ends its
+	// recovery without voting in the current term, which times out if it needs those votes.
+	rejoinTimeout = 5 * time.Second
 )
 
 // joiningState keeps a replica that has just started from voting on stale knowledge.
@@ -29,12 +35,21 @@ type joiningState struct {
 	isVoting      bool
 	// hasKey means that the committee has this orderer's key.
 	hasKey bool
+	// hasInitialRecord means that no replica had written the voting record that this one started from.
+	hasInitialRecord bool
+	// abstentionEnd is the last round in which an earlier run may have voted, and
+	// abstainedTerm the last term in which the replica has withheld a vote.
+	abstentionEnd Round
+	abstainedTerm uint64
 
 	// isRecovering means that the replica may have signed votes that it has forgotten.
 	isRecovering bool
-	// The first of recoveryBatches to commit sets rejoinTerm.
-	recoveryBatches RecoveryBatches
-	rejoinTerm      uint64
+	// isSalvaged is VotingRecord.Salvaged.
+	isSalvaged bool
+	// The first of recoveryBatches to commit sets rejoinTerm and batchCommittedAt.
+	recoveryBatches  RecoveryBatches
+	rejoinTerm       uint64
+	batchCommittedAt time.Time
 	// isRejoinUnsynced delays voting, and so readiness, until the end of the recovery is
 	// durable. An operator replaces the next disk then, and a power loss must not undo it.
 	isRejoinUnsynced bool
@@ -43,7 +58,11 @@ type joiningState struct {
 	// burstRestoredAt is when the whole burst is available again.
 	recoveryTerm    uint64
 	burstRestoredAt time.Time
+	// endedTerms holds, by origin, the terms that its recovery batches have made this replica complain about.
+	endedTerms map[ledger.NodeID][]uint64
 }
+
+func (j *joiningState) needsAnswers() bool { return !j.hasQuorum || j.isRecovering }
 
 // IsVoting reports whether the replica has joined the committee since it started.
 func (r *Replica) IsVoting() bool { return r.joining.isVoting }
@@ -60,18 +79,28 @@ func (r *Replica) IsRecovering() bool { return r.joining.isRecovering }
 func (r *Replica) initializeJoining() {
 	j := &r.joining
 	j.nonce, j.answers = catchup.DrawRequestNonce(r.env), catchup.NewTracker(r.committee.Voters, r.committee.ContainsQuorum)
-	j.answers.RecordAnswer(r.Self, catchup.Answer{Height: r.finalization.GetHeight(), IsRecovering: j.isRecovering})
+	j.endedTerms = map[ledger.NodeID][]uint64{}
+	r.recordOwnAnswer()
+}
+
+func (r *Replica) recordOwnAnswer() {
+	r.joining.answers.RecordAnswer(r.Self, catchup.Answer{Height: r.finalization.GetHeight(), IsRecovering: r.joining.isRecovering})
 }
 
 func (r *Replica) requestJoinStatus(peers ...ledger.NodeID) {
-	if r.joining.hasQuorum {
+	if !r.joining.needsAnswers() {
 		return
 	}
 	status := r.buildStatus()
 	status.Request = r.joining.nonce
-	pending := slices.DeleteFunc(r.joining.answers.ListPending(r.finalization.GetHeight()), func(voter ledger.NodeID) bool {
-		return !slices.Contains(peers, voter)
-	})
+	pending := peers
+	if r.joining.isRecovering {
+		status.RejoinTerm = r.quorumLoss.rejoinTerm
+	} else {
+		pending = slices.DeleteFunc(r.joining.answers.ListPending(r.finalization.GetHeight()), func(voter ledger.NodeID) bool {
+			return !slices.Contains(peers, voter)
+		})
+	}
 	r.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, pending...)
 }
 
@@ -86,17 +115,22 @@ func (r *Replica) noteJoinStatus(from ledger.NodeID, status *wire.Status) {
 
 func (r *Replica) advanceJoining() {
 	j := &r.joining
-	if r.IsVoting() {
+	if !j.hasQuorum && j.answers.HasQuorum() {
+		j.hasQuorum = true
+		r.startAbstention()
+	}
+	if r.limitAbstention(); r.IsVoting() {
 		return
 	}
-	j.hasQuorum = j.hasQuorum || j.answers.HasQuorum()
 	if !j.isCaughtUp && j.answers.IsCaughtUp(r.committed.Height) {
 		j.isCaughtUp, j.catchUpHeight = true, r.committed.Height
 	}
-	if j.isRecovering && j.rejoinTerm != 0 && r.rules.Term >= j.rejoinTerm {
-		j.isRecovering, j.isRejoinUnsynced = false, true
+	if j.isRecovering && j.rejoinTerm != 0 &&
+		(r.rules.Term >= j.rejoinTerm || timing.GetRemaining(rejoinTimeout, j.batchCommittedAt, r.env.Now()) <= 0) {
+		j.isRecovering, j.isSalvaged, j.isRejoinUnsynced = false, false, true
 		r.saveRecord(func() {
 			j.isRejoinUnsynced = false
+			r.recordOwnAnswer()
 			r.Advance()
 		})
 	}
@@ -143,10 +177,20 @@ func (r *Replica) noteRecoveryBatches(block *Block) {
 		}
 		if j.rejoinTerm == 0 && j.recoveryBatches.Contains(batch) {
 			j.rejoinTerm = block.Header.Term + 1
+			j.batchCommittedAt = r.env.Now()
 		}
-		if _, isVoter := r.committee.FindSeat(batch.Origin); isVoter && block.Header.Term == r.rules.Term && j.permitEndingTerm(r.rules.Term, r.env.Now()) {
-			r.Complain()
+		if _, isVoter := r.committee.FindSeat(batch.Origin); isVoter && block.Header.Term == r.rules.Term {
+			r.endTermForRecovery(batch.Origin)
 		}
+	}
+}
+
+func (r *Replica) endTermForRecovery(origin ledger.NodeID) {
+	j := &r.joining
+	terms := slices.Compact(append(j.endedTerms[origin], r.rules.Term))
+	if len(terms) <= maxTermsEndedPerOrigin && j.permitEndingTerm(r.rules.Term, r.env.Now()) {
+		j.endedTerms[origin] = terms
+		r.Complain()
 	}
 }
 

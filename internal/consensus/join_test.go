@@ -41,9 +41,62 @@ func TestRecoveryBatchesEndFourTermsAndThenOneInThirtySeconds(t *testing.T) {
 		{time.Hour, 7}, {0, 8}, {0, 9}, {0, 10}, {0, 10},
 	} {
 		w.RunFor(step.pause)
-		if term := w.orderRecoveryBatch(w.getLeader(1)); term != step.expectedTerm {
+		if term := w.orderRecoveryBatch(w.getLeader(w.getLeader(1).GetTerm())); term != step.expectedTerm {
 			t.Fatalf("term is %d after recovery batch %d, expected %d", term, index, step.expectedTerm)
 		}
+	}
+}
+
+func TestFalseRecoveryBatchesStopEndingTerms(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	faulty := w.getLeader(1)
+	for range 10 {
+		w.orderRecoveryBatch(faulty)
+		w.RunFor(time.Hour)
+	}
+	if term := faulty.GetTerm(); term != 5 {
+		t.Errorf("one orderer ended %d terms, expected 4", term-1)
+	}
+}
+
+func TestRecoveryEndsWithoutNewTerm(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	id := w.committee.GetLeader(3)
+	for range 4 {
+		w.orderRecoveryBatch(w.voters[id])
+	}
+	const term = 5
+	rounds := w.recordVotes(id)
+	w.FindHost(id).Crash()
+	w.voters[id].durableRecord = nil
+	host := w.AddHost(id, func(env node.Env) (node.Machine, error) {
+		w.voters[id] = w.newVoter(env, id, consensus.Snapshot{Record: w.voters[id].durableRecord})
+		return w.voters[id], nil
+	})
+	w.RunFor(time.Second)
+	w.orderRecoveryBatch(w.voters[id])
+	if w.RunFor(10 * time.Second); !w.voters[id].IsVoting() || w.voters[id].GetTerm() != term {
+		t.Fatalf("the voter waits for %q in term %d", w.voters[id].DescribeWait(), w.voters[id].GetTerm())
+	}
+	for _, isRestarted := range []bool{false, true} {
+		if isRestarted {
+			host.Crash()
+			host.Restart()
+			w.RunFor(time.Second)
+		}
+		for size := range 4 {
+			w.commitBatch(w.getLeader(term), w.buildBatch(size+1))
+		}
+	}
+	if len(*rounds) > 0 {
+		t.Fatalf("the voter voted in %v, expected no vote in the term of its recovery batch", *rounds)
+	}
+	w.FindHost(w.committee.GetLeader(term)).Crash()
+	for offset := range uint64(3) {
+		w.getLeader(term + 1 + offset).Complain()
+	}
+	if w.RunFor(time.Second); len(*rounds) == 0 {
+		t.Error("the voter does not vote in the next term")
 	}
 }
 

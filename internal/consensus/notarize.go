@@ -41,6 +41,10 @@ func (r *Replica) reserveVote() {
 			r.rejectProposal(e, err)
 			return
 		}
+		if r.mayHaveVoted(e.getRound()) {
+			r.abstainFromProposal(e)
+			continue
+		}
 		r.saveEntry(e)
 		r.rules.RecordNotarizeVote(e.getRound())
 		r.votedHash, r.isVoteUnchecked = e.Header.Hash, r.GetLeader() != r.Self

@@ -215,6 +215,9 @@ func (r *Replica) checkProposedHeader(e *entry, parent *ledger.Header) error {
 
 // voteToFinalize votes for each linked block of this term that is not known to be final.
 func (r *Replica) voteToFinalize() {
+	if r.rules.Term < r.joining.rejoinTerm {
+		return // A forgotten report for the next term must stay true.
+	}
 	for _, e := range r.entries {
 		round := e.getRound()
 		if e.isLinked && round.IsAfter(r.voting.lastFinalizeRound) && round.IsAfter(getRound(r.finalization)) && r.rules.CanFinalize(round) {

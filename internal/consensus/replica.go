@@ -19,6 +19,8 @@ type Replica struct {
 	votedHash ledger.Hash
 	// isVoteUnchecked means that the application has not accepted the block with votedHash.
 	isVoteUnchecked bool
+	// syncedTerm is the term of the last durable voting record.
+	syncedTerm uint64
 	// The highest certificate of each kind, or nil. notarization is the
 	// certificate of rules.Notarized, and may be a finalization.
 	notarization, finalization, complaint *wire.Votes
@@ -34,6 +36,8 @@ type Replica struct {
 	joining  joiningState
 	timeouts timeouts
 	speed    leaderSpeedState
+
+	quorumLoss quorumLossState
 
 	progressTimer node.Timer
 	// complainedAt is zero until the replica complains in this term.
@@ -56,6 +60,7 @@ func NewReplica(env node.Env, config Config, storage Storage, application Applic
 		participant: newParticipant(env, config, storage), application: application,
 		committed: snapshot.Committed, finalization: snapshot.Finalization,
 		timeouts: newTimeouts(), receivedComplaints: map[ledger.NodeID]receivedComplaint{},
+		quorumLoss: quorumLossState{claimedAt: map[ledger.NodeID]time.Time{}, answers: map[ledger.NodeID]witnessAnswer{}},
 	}
 	r.restore(snapshot)
 	r.progressTimer = r.newTimer(r.handleProgressTimeout)
@@ -69,6 +74,12 @@ func NewReplica(env node.Env, config Config, storage Storage, application Applic
 
 func (r *Replica) restore(snapshot Snapshot) {
 	record := snapshot.Record
+	if voter := ledger.NodeID(record.GetVoter()); voter != 0 && voter != r.Self {
+		record = nil
+	}
+	r.joining.hasInitialRecord = record != nil && len(record.VotedHash) == 0
+	// This replica would overwrite the record of a later epoch.
+	r.joining.isSalvaged = record.GetSalvaged() && GetEpoch(record.GetTerm()) <= r.committee.Epoch
 	r.joining.isRecovering = record == nil || record.Recovering
 	r.joining.hasQuorum, r.joining.isCaughtUp = snapshot.IsCaughtUp, snapshot.IsCaughtUp
 	r.joining.hasKey = r.holdsCommitteeKey()
@@ -82,7 +93,15 @@ func (r *Replica) restore(snapshot Snapshot) {
 	}
 	r.rules.ObserveNotarization(getHeaderRound(r.committee.Genesis))
 	r.votedHash, _ = ledger.ParseHash(record.GetVotedHash())
-	r.isVoteUnchecked = record.GetVoteUnchecked()
+	// A record that names no voter may be a peer's, whose vote must not be repeated.
+	r.isVoteUnchecked = record.GetVoteUnchecked() || record.GetVoter() == 0
+	r.syncedTerm = record.GetTerm()
+	if !r.joining.isRecovering {
+		r.joining.rejoinTerm = record.GetRejoinTerm()
+	}
+	if snapshot.IsCaughtUp && snapshot.MayHaveVoted {
+		r.startAbstention()
+	}
 	r.notarization, r.complaint = record.GetNotarization(), record.GetComplaint()
 	// The record or a saved block can hold a finalization above the committed block. The
 	// replica commits with it, so its answers must carry it as the proof of their height.
@@ -223,6 +242,8 @@ func (r *Replica) GetLeader() ledger.NodeID { return r.committee.GetLeader(r.rul
 // DescribeWait says what keeps the replica from committing, or returns "".
 func (r *Replica) DescribeWait() string {
 	switch {
+	case r.joining.isRecovering && r.isQuorumLost():
+		return "all orderers of its cluster, and a voting record in every quorum, since more than f have lost their votes"
 	case !r.joining.hasQuorum:
 		return "the status of a quorum of the committee"
 	case r.findMissingCertificate() != nil:
@@ -273,8 +294,14 @@ func (r *Replica) saveRecord(then func()) {
 		Notarization:  r.notarization,
 		Complaint:     r.complaint,
 		Recovering:    r.joining.isRecovering,
+		Voter:         uint32(r.Self),
+		RejoinTerm:    r.joining.rejoinTerm,
+		Salvaged:      r.joining.isSalvaged,
 	})
-	startedAt := r.env.Now()
-	r.storage.Sync(func() { r.timeouts.syncLatencies.AddSample(r.env.Now().Sub(startedAt)) })
+	startedAt, term := r.env.Now(), r.rules.Term
+	r.storage.Sync(func() {
+		r.syncedTerm = term
+		r.timeouts.syncLatencies.AddSample(r.env.Now().Sub(startedAt))
+	})
 	r.storage.Sync(r.skipAfterEnd(then))
 }

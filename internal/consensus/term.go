@@ -27,9 +27,12 @@ func (r *Replica) getCommittedTerm() uint64 { return max(r.committed.Term, r.com
 // voter to nothing: it keeps voting until a quorum has complained. The term is
 // durable first: recovery relies on a complainer never voting in an earlier one.
 func (r *Replica) Complain() {
-	if !r.IsVoting() {
-		return
+	if r.IsVoting() {
+		r.sendComplaint()
 	}
+}
+
+func (r *Replica) sendComplaint() {
 	now := r.env.Now()
 	ballot := Ballot{Kind: kindComplain, Round: Round{Term: r.rules.Term}}
 	if timing.GetRemaining(minRelayTimeout, r.complainedAt, now) > 0 {

@@ -1,7 +1,7 @@
 package daemon
 
 import (
-	"errors"
+	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -19,10 +19,11 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-func TestKnownBugDamagedKeyValueFileDiscardsIntactVotes(t *testing.T) {
-	id, voteKey, otherKey := ledger.ClusterID{Company: 1}.Orderer(0), []byte("vote"), []byte("other")
+func TestDamagedKeyValueFileKeepsIntactVotes(t *testing.T) {
+	id, voteKey, otherKey := ledger.ClusterID{Company: 1}.Orderer(0), binary.BigEndian.AppendUint64([]byte("v"), 1), []byte("other")
+	directory := &ledger.Directory{Collections: []*ledger.Collection{{ID: 1}}}
 	config := &wire.NodeConfig{Node: uint32(id), DataDirectory: filepath.Join(t.TempDir(), "data")}
-	d := &daemon{configuration: configuration{config, &ledger.Directory{}}, logger: slog.New(slog.DiscardHandler)}
+	d := &daemon{configuration: configuration{config, directory}, logger: slog.New(slog.DiscardHandler)}
 	options := selectStoreOptions(config)
 	options.Logger, options.DisablesCompactions = d.logger, true
 	useLog := func(use func(*votelog.Log)) {
@@ -33,15 +34,15 @@ func TestKnownBugDamagedKeyValueFileDiscardsIntactVotes(t *testing.T) {
 		network.RunFor(time.Minute)
 		require.NoError(t, store.Close())
 	}
-	checkVote := func(log *votelog.Log) error {
-		_, found, err := log.GetRecord(voteKey, 1)
-		if require.NoError(t, err); !found {
-			return errors.New("the vote is lost, although its table was intact")
+	checkVote := func(log *votelog.Log, isSalvaged bool) {
+		stored, _, err := log.GetRecord(voteKey, 0)
+		expected := &wire.VotingRecord{Term: 7, Recovering: isSalvaged, Salvaged: isSalvaged}
+		if require.NoError(t, err); !slices.Equal(stored, wire.Encode(expected)) {
+			t.Errorf("the voting record is %x, expected %v", stored, expected)
 		}
-		return nil
 	}
 	// Each Open flushes the preceding writes to a new table.
-	useLog(func(log *votelog.Log) { log.SetRecord(voteKey, 1, []byte{1}) })
+	useLog(func(log *votelog.Log) { log.SetRecord(voteKey, 0, wire.Encode(&wire.VotingRecord{Term: 7})) })
 	const recordCount = 1000
 	useLog(func(log *votelog.Log) {
 		random := rand.NewChaCha8([32]byte{})
@@ -57,12 +58,12 @@ func TestKnownBugDamagedKeyValueFileDiscardsIntactVotes(t *testing.T) {
 
 	var cause error
 	useLog(func(log *votelog.Log) {
-		require.NoError(t, checkVote(log))
+		checkVote(log, false)
 		for version := uint64(1); version <= recordCount && cause == nil; version++ {
 			_, _, cause = log.GetRecord(otherKey, version)
 		}
 	})
 	require.ErrorIs(t, cause, kv.ErrCorrupt)
 	require.NoError(t, d.repairStore(cause))
-	useLog(func(log *votelog.Log) { require.ExpectFailure(t, checkVote(log)) })
+	useLog(func(log *votelog.Log) { checkVote(log, true) })
 }

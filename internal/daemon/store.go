@@ -191,10 +191,10 @@ func chooseQuarantinePath(dataDirectory string) (directory, destination string, 
 	return directory, prefix + formatTime(time.Now()), nil
 }
 
-// salvageFiles creates an executor's store in path, with what its peers may need from the corrupt one.
+// salvageFiles creates a store in path, with what the node's peers may need from the corrupt one.
 func (d *daemon) salvageFiles(path string) error {
 	if ledger.NodeID(d.config.Node).Role() != ledger.RoleExecutor {
-		return nil
+		return d.salvageVotes(path)
 	}
 	store, err := pebblekv.Open(path, pebblekv.RecordOptions())
 	if err != nil {

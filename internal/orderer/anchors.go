@@ -8,7 +8,6 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/rejoin"
-	"pinegate.example/cordon/internal/wire"
 )
 
 func (o *Orderer) buildRejoinConfig() rejoin.Config {
@@ -20,7 +19,7 @@ func (o *Orderer) needsAnchors() (bool, error) {
 	for _, collection := range o.directory.Collections {
 		store := newLogStore(o, collection)
 		height, heightErr := store.readLastHeight(keyCommit)
-		hasRecord, recordErr := store.readOptional(keyVotingRecord, &wire.VotingRecord{})
+		hasRecord, recordErr := store.hasVotes()
 		if err := errors.Join(heightErr, recordErr); err != nil {
 			return false, fmt.Errorf("load collection %s: %w", collection.Name, err)
 		}

@@ -69,7 +69,7 @@ func (c *catchUp) isCheckpointQuorum(sources []ledger.NodeID) bool {
 // loadCheckpointRecovery detects an empty or restored disk, or an unfinished recovery from one.
 func (c *catchUp) loadCheckpointRecovery() error {
 	store := c.log.store
-	hasVotingRecord, err := store.readOptional(keyVotingRecord, &wire.VotingRecord{})
+	hasVotingRecord, err := store.hasVotes()
 	if err != nil {
 		return err
 	}

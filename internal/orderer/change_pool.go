@@ -110,7 +110,7 @@ func (p *changePool) update() {
 		return len(offered.senders) == 0 || !p.voter.log.isChangePending(offered.Change)
 	})
 	for _, offered := range p.changes {
-		offered.isReady = p.isOfferedEverywhere(offered)
+		offered.isReady = p.isOfferedEverywhere(offered) && !p.voter.log.exceedsEpochRate(offered.Change, p.voter.log.env.Now())
 	}
 	if p.hasReadyChange() {
 		node.StartTimer(p.timer, p.getTimeout())

@@ -46,6 +46,11 @@ func (v *voter) loadReplica() error {
 	log := v.log
 	snapshot, err := log.store.readSnapshot(log.history.committed, log.committee)
 	snapshot.IsCaughtUp = log.catchUp.isFinished
+	// A follower's catch-up does not bound the epochs that an earlier run has entered.
+	snapshot.MayHaveVoted = log.catchUp.finishedHeight > 0
+	if v.replica != nil {
+		snapshot.MayHaveVoted = v.replica.MayHaveVotedInNextEpoch()
+	}
 	if err != nil {
 		return err
 	}
@@ -155,6 +160,9 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	}
 	if err := v.log.directory.VerifyChange(v.log.collection, header); err != nil {
 		return err
+	}
+	if v.log.exceedsEpochRate(header.Change, time.Unix(0, header.TimestampNs)) {
+		return fmt.Errorf("the member has replaced its seat %d times within %s", maxSeatChangeCount, seatChangeWindow)
 	}
 	err := v.log.frontiers.CheckVector(header, parent, receivedAt)
 	v.hasDeferredBlock = errors.Is(err, consensus.ErrDeferred)

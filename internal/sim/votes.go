@@ -27,7 +27,7 @@ type voterHistory struct {
 	hashes             map[voteKey]ledger.Hash
 	finalized, reports []termRound
 	highestTerm        uint64
-	// exemptTerm is the last term in which an old disk may have made the voter forget a signature.
+	// exemptTerm is the last term in which an old disk may have made the voter forget a finalize vote or a report.
 	exemptTerm uint64
 }
 
@@ -74,7 +74,9 @@ func (m *voteMonitor) observeVote(voter ledger.NodeID, collection *ledger.Collec
 	}
 	h, key := m.getHistory(voter, collection, ballot.Term), voteKey{ballot.Kind, ballot.Round}
 	if hash, isKnown := h.hashes[key]; isKnown {
-		if hash != ballot.Hash && ballot.Term > h.exemptTerm {
+		// A disk from before the collection's first vote looks like that of a new collection.
+		isFirstRound := h.exemptTerm > 0 && ballot.Term == consensus.FirstTerm && ballot.Height <= 2
+		if hash != ballot.Hash && !isFirstRound {
 			m.world.ReportViolation("%s signed two blocks of %s: %v in round %v", voter, collection.Name, ballot.Kind, ballot.Round)
 		}
 		return

@@ -575,7 +575,14 @@ type Status struct {
 	// The sender lost its votes, so its Status counts toward no quorum.
 	Recovering bool `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// The sender has committed the epoch's last block. Its Status counts toward no quorum.
-	Ended         bool `protobuf:"varint,9,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended bool `protobuf:"varint,9,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The sender's voting record durably has this term or a later one.
+	SyncedTerm uint64 `protobuf:"varint,10,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
+	// In a request, the sender recovers without a quorum of voting records, and needs the receiver to enter this term.
+	// In an answer, it is VotingRecord.rejoin_term.
+	RejoinTerm uint64 `protobuf:"varint,11,opt,name=rejoin_term,json=rejoinTerm,proto3" json:"rejoin_term,omitempty"`
+	// See VotingRecord.salvaged.
+	Salvaged      bool `protobuf:"varint,12,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +676,27 @@ func (x *Status) GetRecovering() bool {
 func (x *Status) GetEnded() bool {
 	if x != nil {
 		return x.Ended
+	}
+	return false
+}
+
+func (x *Status) GetSyncedTerm() uint64 {
+	if x != nil {
+		return x.SyncedTerm
+	}
+	return 0
+}
+
+func (x *Status) GetRejoinTerm() uint64 {
+	if x != nil {
+		return x.RejoinTerm
+	}
+	return 0
+}
+
+func (x *Status) GetSalvaged() bool {
+	if x != nil {
+		return x.Salvaged
 	}
 	return false
 }
@@ -805,6 +833,12 @@ type VotingRecord struct {
 	Recovering bool `protobuf:"varint,7,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// The content of the block with voted_hash had not been checked yet, so a restart must not repeat that vote.
 	VoteUnchecked bool `protobuf:"varint,12,opt,name=vote_unchecked,json=voteUnchecked,proto3" json:"vote_unchecked,omitempty"`
+	// The orderer that wrote the record. Zero in an initial record, and in one of version 0.1.0.
+	Voter uint32 `protobuf:"varint,13,opt,name=voter,proto3" json:"voter,omitempty"`
+	// The orderer has recovered, and signs only complaints in earlier terms than this one.
+	RejoinTerm uint64 `protobuf:"varint,14,opt,name=rejoin_term,json=rejoinTerm,proto3" json:"rejoin_term,omitempty"`
+	// The orderer is recovering because it lost the rest of its store. This record has all of its votes.
+	Salvaged      bool `protobuf:"varint,15,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -895,6 +929,27 @@ func (x *VotingRecord) GetVoteUnchecked() bool {
 	return false
 }
 
+func (x *VotingRecord) GetVoter() uint32 {
+	if x != nil {
+		return x.Voter
+	}
+	return 0
+}
+
+func (x *VotingRecord) GetRejoinTerm() uint64 {
+	if x != nil {
+		return x.RejoinTerm
+	}
+	return 0
+}
+
+func (x *VotingRecord) GetSalvaged() bool {
+	if x != nil {
+		return x.Salvaged
+	}
+	return false
+}
+
 var File_cordon_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_consensus_proto_rawDesc = "" +
@@ -936,7 +991,7 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x19\n" +
 	"\btip_hash\x18\x02 \x01(\fR\atipHash\"2\n" +
 	"\x06Blocks\x12(\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x10.cordon.v1.BlockR\x06blocks\"\xbc\x02\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x10.cordon.v1.BlockR\x06blocks\"\x9a\x03\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10committed_height\x18\x02 \x01(\x04R\x0fcommittedHeight\x12%\n" +
@@ -948,7 +1003,13 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\b \x01(\bR\n" +
 	"recovering\x12\x14\n" +
-	"\x05ended\x18\t \x01(\bR\x05ended\"R\n" +
+	"\x05ended\x18\t \x01(\bR\x05ended\x12\x1f\n" +
+	"\vsynced_term\x18\n" +
+	" \x01(\x04R\n" +
+	"syncedTerm\x12\x1f\n" +
+	"\vrejoin_term\x18\v \x01(\x04R\n" +
+	"rejoinTerm\x12\x1a\n" +
+	"\bsalvaged\x18\f \x01(\bR\bsalvaged\"R\n" +
 	"\fBatchRequest\x12\x1d\n" +
 	"\n" +
 	"block_hash\x18\x01 \x01(\fR\tblockHash\x12#\n" +
@@ -958,7 +1019,7 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
 	"signatures\x12\x18\n" +
-	"\arequest\x18\x03 \x01(\bR\arequest\"\xb0\x02\n" +
+	"\arequest\x18\x03 \x01(\bR\arequest\"\x83\x03\n" +
 	"\fVotingRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -971,7 +1032,11 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\a \x01(\bR\n" +
 	"recovering\x12%\n" +
-	"\x0evote_unchecked\x18\f \x01(\bR\rvoteUnchecked*m\n" +
+	"\x0evote_unchecked\x18\f \x01(\bR\rvoteUnchecked\x12\x14\n" +
+	"\x05voter\x18\r \x01(\rR\x05voter\x12\x1f\n" +
+	"\vrejoin_term\x18\x0e \x01(\x04R\n" +
+	"rejoinTerm\x12\x1a\n" +
+	"\bsalvaged\x18\x0f \x01(\bR\bsalvaged*m\n" +
 	"\bVoteKind\x12\x19\n" +
 	"\x15VOTE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12VOTE_KIND_NOTARIZE\x10\x01\x12\x16\n" +

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -20,12 +19,7 @@ func runLongLog(t *testing.T, blockCount uint64, steps func(*scenario, *ledger.C
 		collection := s.FindCollection("a")
 		s.startNodes()
 		s.extendLog(collection, 10)
-		proposals := s.recordProposals(collection)
-		s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool {
-			votes := message.GetVotes()
-			return slices.ContainsFunc(*proposals, (*ledger.Header).EndsEpoch) &&
-				votes.GetKind() == wire.VoteKind_VOTE_KIND_FINALIZE && votes.Term == 1
-		}
+		s.dropFirstEpochEndFinalization(collection)
 		s.GetOperator(1).MoveSeat(collection, getFollowingCluster(collection).Shard)
 		s.awaitEpoch(collection, 1)
 		s.isDropped, s.SendObservers = nil, s.SendObservers[:len(s.SendObservers)-1]

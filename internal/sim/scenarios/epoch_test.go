@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -49,6 +50,22 @@ func (s *scenario) auditLog(collection *ledger.Collection) {
 	s.requireTrue(err == nil && len(result.Findings) == 0 && result.Height == s.getTip(collection).Height, "the audit has the result %+v and the error %v", result, err)
 }
 
+// dropFirstEpochEndFinalization drops the finalize votes for the first notarized block that ends the epoch.
+func (s *scenario) dropFirstEpochEndFinalization(collection *ledger.Collection) {
+	proposals := s.recordProposals(collection)
+	// The update restarts the voters, which abstain from the first proposal of the change.
+	var notarizedTerm uint64
+	s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool {
+		votes := message.GetVotes()
+		isVotedEnd := func(h *ledger.Header) bool { return h.EndsEpoch() && string(h.Hash[:]) == string(votes.BlockHash) }
+		if votes.GetKind() != wire.VoteKind_VOTE_KIND_FINALIZE || !slices.ContainsFunc(*proposals, isVotedEnd) {
+			return false
+		}
+		notarizedTerm = cmp.Or(notarizedTerm, votes.Term)
+		return votes.Term == notarizedTerm
+	}
+}
+
 // The block that moves the seat is notarized and not finalized in its term. Every
 // disk of both clusters is then replaced, so each orderer passes through both epochs again.
 func TestSeatMoveIsFinalizedAfterLeaderChange(t *testing.T) {
@@ -56,12 +73,7 @@ func TestSeatMoveIsFinalizedAfterLeaderChange(t *testing.T) {
 		collection := s.FindCollection("a+b")
 		s.startNodes()
 		s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
-		proposals := s.recordProposals(collection)
-		s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool {
-			index := slices.IndexFunc(*proposals, (*ledger.Header).EndsEpoch)
-			votes := message.GetVotes()
-			return index >= 0 && votes.GetKind() == wire.VoteKind_VOTE_KIND_FINALIZE && votes.Term == (*proposals)[index].Term
-		}
+		s.dropFirstEpochEndFinalization(collection)
 		following := getFollowingCluster(collection)
 		s.GetOperator(1).MoveSeat(collection, following.Shard)
 		s.awaitEpoch(collection, 1)

@@ -9,10 +9,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/require"
-	"pinegate.example/cordon/internal/sim"
-	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -36,47 +33,6 @@ func TestKnownBugRevokedClientGrowsTheLog(t *testing.T) {
 		}
 		require.ExpectFailure(t, violation)
 	})
-}
-
-func restartWithStore(n *sim.Node, store *memorykv.Store) {
-	n.Crash(sim.KillProcess)
-	n.Store = store
-	n.Restart()
-}
-
-// A restored orderer votes only after its recovery batch has committed, which needs the vote of the other one.
-func TestKnownBugTwoRestoredOrderersHaltPartners(t *testing.T) {
-	for _, restoredCount := range []int{1, 2} {
-		runSeed(t, 0, newTopology(1, "a+b"), func(s *scenario) {
-			collection := s.FindCollection("a+b")
-			s.startNodes()
-			s.awaitReceipt(s.submitAdd(2, collection, 0))
-			s.requireNoError(s.AwaitConvergence())
-			var originals []*memorykv.Store
-			for index := range restoredCount {
-				n := s.GetNode(firstCluster.Orderer(index))
-				backup := n.CopyDisk()
-				require.NoError(t, orderer.DiscardVotes(backup))
-				originals = append(originals, n.Store)
-				restartWithStore(n, backup)
-			}
-			write := s.submitAdd(2, collection, 0)
-			s.runFor(time.Minute)
-			var violation error
-			if write.Receipt == nil {
-				violation = fmt.Errorf("b's write has no receipt a minute after a restored %d orderers", restoredCount)
-			}
-			if restoredCount == 1 {
-				require.NoError(t, violation)
-				return
-			}
-			require.ExpectFailure(t, violation)
-			// The original disks still have their votes, and let the scenario finish.
-			for index, store := range originals {
-				restartWithStore(s.GetNode(firstCluster.Orderer(index)), store)
-			}
-		})
-	}
 }
 
 func TestKnownBugScopedClientSeesPositionsOfAllDependencies(t *testing.T) {

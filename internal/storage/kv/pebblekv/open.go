@@ -51,6 +51,9 @@ func (s *Store) openDirectory(directory string, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	if options.IsReadOnly && marker != formatMarker {
+		return fmt.Errorf("%w: the file %s is missing", ErrUnknownFormat, formatMarker)
+	}
 	if s.prefixes, err = openSyncedPrefixes(s.fileSystem, directory, names, marker == formatMarker); err != nil {
 		return err
 	}

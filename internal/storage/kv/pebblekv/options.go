@@ -38,6 +38,9 @@ type Options struct {
 	FileSystem vfs.FS
 	// DisablesCompactions suits a store that is opened only to move its entries elsewhere.
 	DisablesCompactions bool
+	// IsReadOnly suits a damaged store: no background work reads it. Open then
+	// fails unless the store exists in the current format, which shows the loss of a synced write.
+	IsReadOnly bool
 
 	blockBytes int
 	// levelZeroDepth is how many overlapping flushes accumulate before they are compacted.
@@ -70,6 +73,7 @@ func (o Options) buildPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		Comparer:           comparer,
 		FormatMajorVersion: pebbleFormat,
+		ReadOnly:           o.IsReadOnly,
 		// Pebble charges memtables to the block cache.
 		CacheSize:                   o.CacheBytes + 2*o.MemTableBytes,
 		MemTableSize:                uint64(o.MemTableBytes),

@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// No recovery batch can commit while the voters with a voting record are no quorum. A recovering voter then takes
+// its state from witnesses: voters with a complete record, of which every quorum has one. It first learns a term
+// above all of its forgotten votes, and then the highest notarization that the witnesses hold in that term.
+// See docs/protocol.md, "The loss of more than f voting records".
+
+// recoveryClaimLifetime keeps recoveries that followed each other from adding up to a lost quorum.
+const recoveryClaimLifetime = 4 * time.Second
+
+type quorumLossState struct {
+	// claimedAt holds the voters whose last Status stated that they are recovering, with its arrival time.
+	claimedAt map[ledger.NodeID]time.Time
+	// answers holds each voter's last answer since this replica started, while it recovers.
+	answers map[ledger.NodeID]witnessAnswer
+	// rejoinTerm follows the term of every forgotten vote, or is zero.
+	rejoinTerm uint64
+}
+
+type witnessAnswer struct {
+	isWitness        bool
+	term, syncedTerm uint64
+	notarized        Round
+}
+
+func newWitnessAnswer(status *wire.Status) witnessAnswer {
+	return witnessAnswer{
+		isWitness: !status.Recovering || status.Salvaged, syncedTerm: status.SyncedTerm,
+		// A voter that has recovered before its RejoinTerm may have been in that term earlier.
+		term:      max(status.Term, status.RejoinTerm),
+		notarized: Round{status.NotarizedTerm, status.NotarizedHeight},
+	}
+}
+
+func (r *Replica) isQuorumLost() bool {
+	now := r.env.Now()
+	return !r.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(r.committee.Voters), func(voter ledger.NodeID) bool {
+		if voter == r.Self {
+			return r.joining.isRecovering
+		}
+		return timing.GetRemaining(recoveryClaimLifetime, r.quorumLoss.claimedAt[voter], now) > 0
+	}))
+}
+
+func (r *Replica) noteRecoveryStatus(from ledger.NodeID, status *wire.Status) {
+	q := &r.quorumLoss
+	if delete(q.claimedAt, from); status.Recovering {
+		q.claimedAt[from] = r.env.Now()
+	}
+	if r.joining.isRecovering && status.AnswerTo == r.joining.nonce && !status.Ended {
+		q.answers[from] = newWitnessAnswer(status)
+	}
+	if status.Request == 0 || status.RejoinTerm <= r.syncedTerm {
+		return
+	}
+	if r.isQuorumLost() {
+		r.requestTerm(status.RejoinTerm)
+	} else {
+		// A voter that lacks only the committee's key sends no requests, and so no claim.
+		r.requestStatus(slices.DeleteFunc(slices.Clone(r.peers), func(peer ledger.NodeID) bool {
+			return peer == from || peer.Cluster() != from.Cluster()
+		})...)
+	}
+}
+
+// requestTerm takes the next step toward a durable term of at least term. Unlike Complain, it works before the replica votes.
+func (r *Replica) requestTerm(term uint64) {
+	if r.rules.Term < term && r.joining.hasKey {
+		r.sendComplaint()
+	} else if r.syncedTerm < r.rules.Term {
+		r.saveRecord(func() {})
+	}
+}
+
+// recoverFromWitnesses runs once per gossip period while the replica recovers.
+func (r *Replica) recoverFromWitnesses() {
+	q := &r.quorumLoss
+	if !r.isQuorumLost() {
+		return
+	}
+	q.answers[r.Self] = newWitnessAnswer(r.buildStatus())
+	// The lowest sufficient term counts, so a faulty voter outside the witnesses cannot raise it.
+	for _, voter := range r.committee.Voters {
+		term := q.answers[voter].term + 1
+		if (q.rejoinTerm == 0 || term < q.rejoinTerm) && r.hasWitnesses(func(a witnessAnswer) bool { return a.term < term }) {
+			q.rejoinTerm = term
+		}
+	}
+	if q.rejoinTerm == 0 {
+		return
+	}
+	r.requestTerm(q.rejoinTerm)
+	isCovered := func(a witnessAnswer) bool {
+		return a.syncedTerm >= q.rejoinTerm && !a.notarized.IsAfter(r.rules.Notarized)
+	}
+	if r.rules.Term >= q.rejoinTerm && r.findMissingCertificate() == nil && r.hasWitnesses(isCovered) {
+		r.env.Logger().Warn("recovered without a quorum of voting records", "collection", r.Collection.Name)
+		r.joining.rejoinTerm = q.rejoinTerm
+		r.abstainInTerm(q.rejoinTerm - 1)
+		r.Advance()
+	}
+}
+
+// hasWitnesses reports whether every quorum includes a witness whose answer satisfies isAccepted. The witnesses of
+// a cluster count if they are 2f+1, or if each of its other voters has answered that it is no witness.
+func (r *Replica) hasWitnesses(isAccepted func(witnessAnswer) bool) bool {
+	var answered, others []ledger.NodeID
+	for cluster := range slices.Chunk(r.committee.Voters, r.committee.getClusterSize()) {
+		isComplete := true
+		remaining := slices.DeleteFunc(slices.Clone(cluster), func(voter ledger.NodeID) bool {
+			answer, hasAnswered := r.quorumLoss.answers[voter]
+			isComplete = isComplete && hasAnswered && (!answer.isWitness || isAccepted(answer))
+			return answer.isWitness && isAccepted(answer)
+		})
+		if isComplete || len(remaining) <= r.committee.faults {
+			answered, others = append(answered, cluster...), append(others, remaining...)
+		} else {
+			others = append(others, cluster...)
+		}
+	}
+	return r.committee.ContainsQuorum(answered) && !r.committee.ContainsQuorum(others)
+}

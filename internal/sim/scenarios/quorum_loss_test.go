@@ -1,0 +1,63 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/orderer"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/kv/memorykv"
+)
+
+// storeBuilder returns the store that replaces that of a stopped orderer.
+type storeBuilder func(*scenario, *sim.Node) *memorykv.Store
+
+func buildRestoredStore(s *scenario, n *sim.Node) *memorykv.Store {
+	backup := n.CopyDisk()
+	s.requireNoError(orderer.DiscardVotes(backup))
+	return backup
+}
+
+func buildEmptyStore(*scenario, *sim.Node) *memorykv.Store { return memorykv.New() }
+
+func buildSalvagedStore(s *scenario, n *sim.Node) *memorykv.Store {
+	store := memorykv.New()
+	s.requireNoError(store.Apply(orderer.SalvageVotes(n.Store, n.Directory)))
+	return store
+}
+
+func TestClusterRecoversFromLossOfMoreThanFVotingRecords(t *testing.T) {
+	for name, builders := range map[string][]storeBuilder{
+		"two restored":               {buildRestoredStore, buildRestoredStore},
+		"two empty":                  {buildEmptyStore, buildEmptyStore},
+		"one empty and two salvaged": {buildEmptyStore, buildSalvagedStore, buildSalvagedStore},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newTopology(1, "a", "a+b"), func(s *scenario) {
+				private, shared := s.FindCollection("a"), s.FindCollection("a+b")
+				s.startNodes()
+				s.awaitReceipt(s.submitAdd(1, private, 0))
+				s.awaitReceipt(s.submitAdd(2, shared, 0))
+				s.requireNoError(s.AwaitConvergence())
+				// The loss of two disks may interrupt a block. That of three could destroy all of its copies.
+				if len(builders) == 2 {
+					s.submitAdd(1, private, 0)
+					s.submitAdd(2, shared, 0)
+					s.runFor(time.Duration(s.Random.IntN(10_000)) * time.Microsecond)
+				}
+				for position, index := range s.Random.Perm(4)[:len(builders)] {
+					n := s.GetNode(firstCluster.Orderer(index))
+					n.Crash(sim.KillProcess)
+					n.Store = builders[position](s, n)
+					n.Restart()
+				}
+				s.awaitReceipt(s.submitAdd(2, shared, 0))
+				s.awaitReceipt(s.submitAdd(1, private, 0))
+				for _, id := range s.Parameters.ListOrderers(firstCluster) {
+					s.runUntil(fmt.Sprintf("the readiness of %s", id), func() bool { return s.GetNode(id).GetStatus().Ready })
+				}
+			})
+		})
+	}
+}
