@@ -20,7 +20,8 @@ their approvals. A new collection has no such way out, so `accept` refuses one b
 
 **Cost.** One more secret in an executor's `config.json`. Until the next resharing of such a cluster, a kept copy of an executor's
 update and a later directory together yield that executor's later shares. The loss of the upgrade's update takes a withdrawal and
-another rotation; if an orderer has applied it and over g executors of a cluster cannot, its keys are lost, as in v0.1.0.
+another rotation; if an orderer has applied it and over g executors of a cluster cannot, its keys are lost, as in v0.1.0
+(`TestKnownBugLostFirstUpdateBlocksExecutorsAfterOrderer`).
 
 **Tests.** `TestDirectoryCopyDecryptsNoRotatedKey`, `TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys`,
 `TestRotationInLostFirstUpdateIsWithdrawn`, `TestNewCollectionNeedsUpdateKeys`, `TestReshareGivesEveryExecutorAnUpdateKey`.

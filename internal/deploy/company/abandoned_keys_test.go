@@ -110,6 +110,16 @@ func TestRotationInLostFirstUpdateIsWithdrawn(t *testing.T) {
 	c.requireError(c.recoverFromNodes(allOrderers...), "no key to withdraw")
 }
 
+func TestKnownBugLostFirstUpdateBlocksExecutorsAfterOrderer(t *testing.T) {
+	c := startBundledCeremony(t)
+	c.runSteps("a", removeExecutorKeys)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.updateNodes("lost", firstOrderer)
+	c.requireNoError(c.writeUpdates("later"))
+	c.requireError(c.recoverFromNodes(allOrderers...), "no key to withdraw")
+	require.ExpectFailure(t, c.applyUpdate("later", firstExecutor))
+}
+
 func TestRecoveryTakesCollectionThatOnlyExecutorsHave(t *testing.T) {
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
