@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"container/heap"
 	"crypto/rand"
 	"fmt"
@@ -126,7 +127,15 @@ func (t *route) finishKeyProbe(result Result) {
 	t.isProbingKey = false
 	t.scheduleFlush(time.Now())
 	t.mutex.Unlock()
-	if len(failed) > 0 {
+	if isUnknown && unknown.Reason == ReasonUnauthorized {
+		// The orderers would reject the calls likewise, and an earlier attempt may have applied.
+		for _, pending := range failed {
+			if sentAt, _, isClaimed := pending.claimCompletion(); isClaimed {
+				sentAt = cmp.Or(sentAt, unknown.SentAt)
+				pending.deliverResult(Result{SentAt: sentAt, Err: pending.buildUnknownError(unknown.Reason, unknown.Cause, sentAt)})
+			}
+		}
+	} else if len(failed) > 0 {
 		// The probe's error is only quoted, since its type would describe the outcome of the calls.
 		abandonCalls(failed, fmt.Errorf("the probe for the collection's key failed: %s", result.Err.Error()))
 	}

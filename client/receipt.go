@@ -56,6 +56,8 @@ const (
 	ReasonOverloaded        Reason = "overloaded"
 	ReasonMinimumNotReached Reason = "minimum_not_reached"
 	ReasonNotReady          Reason = "not_ready"
+	// ReasonCertificateRevoked is one orderer's claim. Once f+1 have made it, the reason is ReasonUnauthorized.
+	ReasonCertificateRevoked Reason = "certificate_revoked"
 	// ReasonBlockStepsExhausted means that a call repeatedly lacked steps, of its block or of its client's rate.
 	ReasonBlockStepsExhausted Reason = "block_steps_exhausted"
 	// ReasonDependencyPending means a read of a new collection before all members have updated their nodes.

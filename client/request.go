@@ -53,8 +53,8 @@ type request struct {
 	firstSentAt, sentAt time.Time
 	retryAt             time.Time
 	timeoutCount        int
-	// failedBy is reset by each return to the sendQueue; permanentlyRejectedBy never is.
-	failedBy, permanentlyRejectedBy ordererSet
+	// failedBy is reset by each return to the sendQueue; the other two never are.
+	failedBy, permanentlyRejectedBy, rejectedAsRevokedBy ordererSet
 	// answeredBy holds the orderers whose receipts are being verified.
 	answeredBy ordererSet
 	// isAwaitingMinimum is set if the last rejection was ReasonMinimumNotReached.

@@ -205,6 +205,11 @@ func (t *route) handleRejection(from *link, rejection *wire.Rejection) {
 		return
 	}
 	reason := convertRejectionReason(rejection.Reason)
+	if reason == ReasonCertificateRevoked {
+		if r.rejectedAsRevokedBy |= from.bit; r.rejectedAsRevokedBy.countMembers() > t.cluster.faultBound {
+			reason = ReasonUnauthorized
+		}
+	}
 	for _, pending := range r.calls {
 		pending.setReason(reason)
 	}
@@ -220,6 +225,10 @@ func (t *route) handleRejection(from *link, rejection *wire.Rejection) {
 			t.returnToQueue(r, now)
 			return
 		}
+	case ReasonUnauthorized:
+		t.removeRequest(r)
+		t.workers.post(func() { abandonCalls(r.calls, errors.New("the orderers report that this profile is revoked")) })
+		return
 	case ReasonMalformed, ReasonWrongCluster, ReasonUnknownCollection, ReasonExpired:
 		if r.permanentlyRejectedBy |= from.bit; r.permanentlyRejectedBy.countMembers() > t.cluster.faultBound {
 			t.removeRequest(r)

@@ -47,7 +47,7 @@ func (n *Network) admitClient(s *session) {
 		id = client.WithConnection(n.clients.lastNumber)
 	}
 	n.clients.count++
-	n.links[id] = &link{peer: id}
+	n.links[id] = &link{peer: id, isRevoked: n.revokedClients.containsCertificate(s.tls.ConnectionState().PeerCertificates[0])}
 	n.attachSession(n.links[id], s, n.getNextGreeting().encode())
 }
 

@@ -18,6 +18,8 @@ type link struct {
 	// isDown is true if the last event was HandleLinkDown. A link without a
 	// connection that is not down has never been up.
 	isDown bool
+	// isRevoked is set for a client whose certificate is revoked.
+	isRevoked bool
 	// peerGreeting is that of the latest connection.
 	peerGreeting greeting
 

@@ -53,6 +53,8 @@ type Network struct {
 	connections  map[int]*connection
 	lastGreeting greeting
 	clients      clientAccounts
+	// revokedClients may connect, but not submit.
+	revokedClients FingerprintSet
 	// unflushed have output for Flush, and undelivered have input for Poll.
 	unflushed, undelivered []*connection
 	// monitored await the next stall check.
@@ -91,6 +93,9 @@ func Listen(config *wire.NodeConfig, directory *ledger.Directory, logger *slog.L
 	var err error
 	if n.routes, err = newRouteTable(config.Wiring); err != nil {
 		return nil, fmt.Errorf("invalid wiring: %w", err)
+	}
+	if n.revokedClients, err = ParseFingerprints(config.RevokedCertificates); err != nil {
+		return nil, err
 	}
 	if n.authenticator, err = newAuthenticator(directory, n.self, config.Tls); err != nil {
 		return nil, err

@@ -1216,6 +1216,8 @@ type NodeConfig struct {
 	OperatorAddress string `protobuf:"bytes,15,opt,name=operator_address,json=operatorAddress,proto3" json:"operator_address,omitempty"`
 	// The number of the last NodeUpdate that was applied, or zero.
 	Revision uint64 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Orderers only. The concatenated 16-byte fingerprints of the TLS certificates of revoked clients.
+	RevokedCertificates []byte `protobuf:"bytes,40,opt,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
 	// Executors only. The time of the company directory's last recovery before that update, or zero.
 	RecoveryTimeNs int64 `protobuf:"varint,32,opt,name=recovery_time_ns,json=recoveryTimeNs,proto3" json:"recovery_time_ns,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1376,6 +1378,13 @@ func (x *NodeConfig) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *NodeConfig) GetRevokedCertificates() []byte {
+	if x != nil {
+		return x.RevokedCertificates
+	}
+	return nil
 }
 
 func (x *NodeConfig) GetRecoveryTimeNs() int64 {
@@ -2270,7 +2279,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
 	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
-	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xa9\x06\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xdc\x06\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -2291,7 +2300,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x06wiring\x18\r \x01(\v2\x18.cordon.v1.MachineWiringR\x06wiring\x12)\n" +
 	"\x10development_mode\x18\x0e \x01(\bR\x0fdevelopmentMode\x12)\n" +
 	"\x10operator_address\x18\x0f \x01(\tR\x0foperatorAddress\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\x04R\brevision\x12(\n" +
+	"\brevision\x18\x10 \x01(\x04R\brevision\x121\n" +
+	"\x14revoked_certificates\x18( \x01(\fR\x13revokedCertificates\x12(\n" +
 	"\x10recovery_time_ns\x18  \x01(\x03R\x0erecoveryTimeNs\"\xcf\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +

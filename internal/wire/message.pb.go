@@ -33,6 +33,7 @@ const (
 	RejectionReason_REJECTION_REASON_OVERLOADED          RejectionReason = 5
 	RejectionReason_REJECTION_REASON_MINIMUM_NOT_REACHED RejectionReason = 6
 	RejectionReason_REJECTION_REASON_NOT_READY           RejectionReason = 7
+	RejectionReason_REJECTION_REASON_CERTIFICATE_REVOKED RejectionReason = 8
 )
 
 // Enum value maps for RejectionReason.
@@ -46,6 +47,7 @@ var (
 		5: "REJECTION_REASON_OVERLOADED",
 		6: "REJECTION_REASON_MINIMUM_NOT_REACHED",
 		7: "REJECTION_REASON_NOT_READY",
+		8: "REJECTION_REASON_CERTIFICATE_REVOKED",
 	}
 	RejectionReason_value = map[string]int32{
 		"REJECTION_REASON_UNSPECIFIED":         0,
@@ -56,6 +58,7 @@ var (
 		"REJECTION_REASON_OVERLOADED":          5,
 		"REJECTION_REASON_MINIMUM_NOT_REACHED": 6,
 		"REJECTION_REASON_NOT_READY":           7,
+		"REJECTION_REASON_CERTIFICATE_REVOKED": 8,
 	}
 )
 
@@ -1502,7 +1505,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\"d\n" +
 	"\tRejection\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\fR\fsubmissionId\x122\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x1a.cordon.v1.RejectionReasonR\x06reason*\xa9\x02\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x1a.cordon.v1.RejectionReasonR\x06reason*\xd3\x02\n" +
 	"\x0fRejectionReason\x12 \n" +
 	"\x1cREJECTION_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aREJECTION_REASON_MALFORMED\x10\x01\x12\"\n" +
@@ -1511,7 +1514,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x18REJECTION_REASON_EXPIRED\x10\x04\x12\x1f\n" +
 	"\x1bREJECTION_REASON_OVERLOADED\x10\x05\x12(\n" +
 	"$REJECTION_REASON_MINIMUM_NOT_REACHED\x10\x06\x12\x1e\n" +
-	"\x1aREJECTION_REASON_NOT_READY\x10\aB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x1aREJECTION_REASON_NOT_READY\x10\a\x12(\n" +
+	"$REJECTION_REASON_CERTIFICATE_REVOKED\x10\bB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_message_proto_rawDescOnce sync.Once

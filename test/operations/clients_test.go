@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -98,6 +100,62 @@ func TestOperationsIssueAndRevokeClients(t *testing.T) {
 	c.ResumeNodes(c.ListCompanyNodes("supplier")...)
 	harness.RunCommand(t, append(submit, harness.Timeout.String())...)
 	expectFailure(t, "unauthorized", "get", "maker+supplier", "price", administrator)
+}
+
+func TestUpdatedOrderersOrderNothingOfRevokedClient(t *testing.T) {
+	c := startConsortium(t, twoCompanies)
+	current, legacy := c.issueClientWith("current", ""), c.issueClientWith("legacy", "")
+	clientsPath := filepath.Join(c.GetCompanyDirectory("maker"), "clients")
+	for _, path := range require.Value(filepath.Glob(filepath.Join(clientsPath, "*.json"))) {
+		var record company.IssuedClient
+		if require.NoError(t, json.Unmarshal(require.Value(os.ReadFile(path)), &record)); record.Name == "legacy" {
+			record.CertificateFingerprint = nil // v0.1.0 recorded none.
+			require.NoError(t, os.WriteFile(path, require.Value(json.Marshal(record)), 0o600))
+		}
+	}
+	c.finishAndCheck()
+	payment := []string{"add", "maker", "balance", "1", "--idempotency-key", "payment", "--json", "--timeout", harness.Timeout.String()}
+	getPosition := func(arguments ...string) uint64 {
+		var outcome struct{ Position uint64 }
+		require.NoError(t, json.Unmarshal([]byte(harness.RunCommand(t, arguments...)), &outcome))
+		return outcome.Position
+	}
+	paymentPosition := getPosition(append(payment, current)...)
+	c.runAs("maker", "client revoke --name current --name legacy --output %s", c.getPath("revocation.json"))
+	successor := c.issueClient("maker", "current")
+	harness.RunCommand(t, "client", "submit-revocation", c.getPath("revocation.json"), successor, "--timeout", harness.Timeout.String())
+	c.updateNodes("maker")
+	// A recovered company directory has no list of clients.
+	require.NoError(t, os.RemoveAll(clientsPath))
+	c.updateNodes("maker")
+
+	countBatchBytes := func() (byteCount uint64) {
+		for _, node := range c.ListCompanyNodes("maker") {
+			traffic := require.Value(c.FetchStatus(node)).Network.Traffic
+			byteCount += traffic["batches"].ReceivedBytes + traffic["streamed_batch"].ReceivedBytes
+		}
+		return byteCount
+	}
+	earlierBytes := countBatchBytes()
+	for _, revoked := range []string{current, legacy} {
+		expectFailure(t, "outcome unknown (unauthorized)", append(payment, revoked)...)
+		expectFailure(t, "unauthorized", "scan", "maker", "", revoked, "--timeout", harness.Timeout.String())
+	}
+	// After its key lease, a client first sends a probe, which is rejected too.
+	prober := require.Value(client.Open(c.getPath("current.json"), client.WithKeyLease(0)))
+	t.Cleanup(func() { _ = prober.Close() })
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	defer cancel()
+	_, err := prober.Submit(ctx, client.Transaction{Collection: "maker", Operations: []client.Operation{client.Add("balance", 1)}})
+	if unknown, _ := errors.AsType[*client.UnknownError](err); unknown == nil || unknown.Reason != client.ReasonUnauthorized {
+		t.Errorf("the submission after a probe ended with %v, expected an unknown outcome with unauthorized", err)
+	}
+	if byteCount := countBatchBytes() - earlierBytes; byteCount > 0 {
+		t.Errorf("the revoked clients caused %d bytes of batches", byteCount)
+	}
+	if position := getPosition(append(payment, successor)...); position != paymentPosition {
+		t.Errorf("the successor's retry has position %d, expected %d", position, paymentPosition)
+	}
 }
 
 // startFlood keeps 200 cross-shard writes of a profile pending in the shared collection.

@@ -160,7 +160,7 @@ func (d *Directory) eraseCollectionSecrets() {
 }
 
 func (d *Directory) writeBundle(parentDirectory string, member *provision.Member, plan *wiring.Plan, nodeConfig *wire.NodeConfig, isFirstBundle bool) error {
-	if err := plan.ConfigureNode(nodeConfig); err != nil {
+	if err := errors.Join(plan.ConfigureNode(nodeConfig), d.addRevokedCertificates(nodeConfig)); err != nil {
 		return err
 	}
 	machine := plan.FindMachine(ledger.NodeID(nodeConfig.Node))

@@ -2,6 +2,7 @@ package company
 
 import (
 	"cmp"
+	"crypto/x509"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -15,8 +16,10 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -38,6 +41,8 @@ type IssuedClient struct {
 	ExpiresAt            time.Time `json:"expires_at,omitzero"`
 	// HasNamedOutcomes is false for a profile that v0.1.0 issued.
 	HasNamedOutcomes bool `json:"has_named_outcomes,omitempty"`
+	// CertificateFingerprint identifies the TLS key. It is empty for a profile that v0.1.0 issued.
+	CertificateFingerprint []byte `json:"certificate_fingerprint,omitempty"`
 	// RevokedAt is when the first revocation was signed. The directory cannot know whether that was submitted.
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
 }
@@ -47,10 +52,15 @@ func (d *Directory) recordClient(client provision.ClientSpec, profile *wire.Clie
 	if err != nil {
 		return err
 	}
+	certificate, err := x509.ParseCertificate(profile.Tls.GetCertificate())
+	if err != nil {
+		return err
+	}
+	fingerprint := transport.ComputeKeyFingerprint(certificate)
 	record := IssuedClient{
 		Key: hex.EncodeToString(publicKey), Name: client.Name, ReadOnly: client.ReadOnly, Role: client.Role,
 		AdministersContracts: client.AdministersContracts, IssuedAt: d.env.Now.UTC(), ExpiresAt: d.env.Now.Add(client.Lifetime).UTC(),
-		HasNamedOutcomes: true,
+		HasNamedOutcomes: true, CertificateFingerprint: fingerprint[:],
 	}
 	for _, scope := range client.Scopes {
 		record.Scopes = append(record.Scopes, strings.TrimSuffix(scope.Collection+":"+strings.Join(scope.ReadableDependencies, ","), ":"))
@@ -162,4 +172,33 @@ func (d *Directory) selectClients(names, keys []string) ([]IssuedClient, error) 
 		return nil, errors.New("no name or key was given")
 	}
 	return selected, nil
+}
+
+// addRevokedCertificates lists the revoked clients in an orderer's configuration. Without a recorded fingerprint, a
+// certificate is known only by its name and second of issue, and is omitted if a valid client has the same.
+func (d *Directory) addRevokedCertificates(nodeConfig *wire.NodeConfig) error {
+	if ledger.NodeID(nodeConfig.Node).Role() != ledger.RoleOrderer {
+		return nil
+	}
+	clients, err := d.ListClients()
+	if err != nil {
+		return err
+	}
+	revoked := transport.FingerprintSet{}
+	for _, client := range clients {
+		switch {
+		case client.RevokedAt.IsZero():
+		case len(client.CertificateFingerprint) == len(transport.Fingerprint{}):
+			revoked[transport.Fingerprint(client.CertificateFingerprint)] = true
+		case client.Name != "":
+			revoked[transport.ComputeNameFingerprint(client.Name, client.IssuedAt)] = true
+		}
+	}
+	for _, client := range clients {
+		if client.RevokedAt.IsZero() {
+			delete(revoked, transport.ComputeNameFingerprint(client.Name, client.IssuedAt))
+		}
+	}
+	nodeConfig.RevokedCertificates = revoked.Encode()
+	return nil
 }

@@ -127,6 +127,9 @@ func (d *Directory) hasUnissuedCollections() bool {
 
 func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, node ledger.NodeID) (*wire.NodeUpdate, error) {
 	nodeConfig, err := member.BuildNodeConfig(d.env, node, d.findOrdererAddress)
+	if err == nil {
+		err = d.addRevokedCertificates(nodeConfig)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -44,6 +44,12 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate) (*wire.NodeC
 		return nil, err
 	}
 	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, cmp.Or(changes.Tls, merged.Tls)
+	// A recovered or restored company directory lacks some revocations, so the node keeps its own.
+	revoked, err := transport.ParseFingerprints(slices.Concat(merged.RevokedCertificates, changes.RevokedCertificates))
+	if err != nil {
+		return nil, err
+	}
+	merged.RevokedCertificates = revoked.Encode()
 	if err := mergeSecrets(merged, changes, directory); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,20 @@
+# A revoked client could fill the log (fixed once the orderers are updated)
+
+**Found by** a model-written review of the journal and the manual of v0.1.0.
+
+**Symptom.** Orderers ordered and stored a revoked client's submissions until its TLS certificate expired, after 20 years.
+
+**Cause.** A revocation is an encrypted transaction that names a signing key. Orderers see only the TLS certificate, and had no list.
+
+**Fix.** The company directory records each certificate's fingerprint, and every update or bundle of an orderer lists the revoked ones.
+A certificate of v0.1.0 is identified by its name and second of issue. The orderer's transport rejects such a client's submissions.
+After f+1 rejections the SDK reports `unknown` with `unauthorized`, as before. A new profile with the same name still finds the outcome.
+
+**Rejected without a trial:** marking the replies of a revoked client for the orderers. It could send ciphertext that gets no reply.
+
+**Cost.** 16 bytes per revoked client in each orderer's configuration. The SDK of v0.1.0 retries the new rejection until its deadline.
+
+**Open.** The revocation transaction alone still tells the orderers nothing, so the log can grow until their update
+(`TestKnownBugRevokedClientGrowsTheLog`). A client that the directory has no record of is never listed.
+
+**Test.** `TestUpdatedOrderersOrderNothingOfRevokedClient`. Without the check, the revoked clients caused 25,005 bytes of batches.
