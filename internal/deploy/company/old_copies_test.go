@@ -76,6 +76,21 @@ func TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys(t *testing.T) {
 	})
 }
 
+// The restored directory encrypts to an update secret that the executor's last update has superseded.
+func TestRestoredDirectoryKeepsKeysOfRefusedUpdate(t *testing.T) {
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.runSteps("a", removeExecutorKeys)
+	c.updateNodes("first", firstExecutor)
+	c.replaceTree(backupPath, companyPath)
+	c.updateNodes("second", firstExecutor)
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("refused")))
+	c.requireError(c.applyUpdate("refused", firstExecutor), "already at revision 2")
+	c.updateNodes("later", firstExecutor)
+	c.requireKeysOf("refused")
+}
+
 func TestNewCollectionNeedsUpdateKeys(t *testing.T) {
 	c := startBundledCeremony(t)
 	c.runSteps("a", removeExecutorKeys)

@@ -97,6 +97,9 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			if err == nil {
 				err = d.issueKeys(update.Config)
 			}
+			if err == nil && len(update.Config.UpdateSecret) > 0 {
+				update.IssuedKeys, err = d.loadIssuedKeys(node) // They now include the new update secret.
+			}
 			if path := filepath.Join(stagingDirectory, node.FormatName(d.getName())); err == nil {
 				getGenesisPath := func(id ledger.CollectionID) string { return config.GetUpdateGenesisPath(path, uint64(id)) }
 				err = errors.Join(config.SaveNodeUpdate(path, update), d.copyArtifacts(member, node, getGenesisPath))

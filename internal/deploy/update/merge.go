@@ -98,6 +98,10 @@ func addIssuedKeys(changes *wire.NodeConfig, ciphertexts [][]byte, nodeConfig *w
 			}
 		}
 	}
+	// The executor keeps an update secret that leads to the new one, since a restored company directory may encrypt to it.
+	if bytes.Equal(updateSecrets[0], changes.UpdateSecret) {
+		changes.UpdateSecret = nil
+	}
 	return changes
 }
 
