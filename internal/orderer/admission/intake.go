@@ -109,6 +109,9 @@ func (in *Intake) HandleSubmission(client ledger.NodeID, encoded []byte) {
 		in.oversized = admitted
 	}
 	in.admittedAt = in.env.Now()
+	if admitted.reservedBytes > maxSmallResultBytes {
+		in.waiters.reservations.largeAdmittedAt = in.admittedAt
+	}
 	if in.holdsMinimums(submission) {
 		in.addToBatch(submission, admitted)
 		return

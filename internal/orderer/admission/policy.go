@@ -42,7 +42,7 @@ const (
 func (in *Intake) isWithinLimits(client ledger.NodeID, submission *ledger.Submission) bool {
 	held := in.waiters.usageByClient[client.GetClient()]
 	return in.log.GetCongestion() != CongestionFull && held.add(getUsage(submission)).isWithin(clientQuota) &&
-		in.waiters.reservations.hasRoom(client.GetClient(), int(submission.Envelope.ResultBytes))
+		in.waiters.reservations.hasRoom(client.GetClient(), int(submission.Envelope.ResultBytes), in.env.Now())
 }
 
 // canAdmitOversized admits one submission at a time that exceeds every share, so that a lasting overload does not starve it.
