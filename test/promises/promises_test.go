@@ -28,6 +28,7 @@ var (
 	roundNames   = flag.String("rounds", "", "comma-separated `names` of rounds to draw from, instead of all")
 	companyCount = flag.Int("companies", 3, "`count` of companies, 3 or 4")
 
+	shouldRunAllRounds    = flag.Bool("all-rounds", false, "run every kind of round at least once")
 	shouldDiscardUnsynced = flag.Bool("discard-unsynced", false,
 		"run on an ext4 image, whose unsynced writes a power loss discards; needs root on Linux")
 )
@@ -71,7 +72,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if *roundNames != "" {
 		drawnRounds = strings.Split(*roundNames, ",")
 	}
-	for in.load.getTime() < *minDuration {
+	for count := 0; in.load.getTime() < *minDuration || *shouldRunAllRounds && count < len(drawnRounds); count++ {
 		name := in.drawName("round", drawnRounds)
 		if !slices.Contains(laterRounds, name) {
 			t.Fatalf("-rounds has the name %q, expected one of %q", name, laterRounds)
