@@ -94,7 +94,7 @@ type pipeline struct {
 
 func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServices) (*pipeline, error) {
 	p := &pipeline{env: env, worker: w, filters: w.directory.ListOuterNeighbors(self), sharedServices: shared}
-	w.registerKeys(p.sessions)
+	p.registerKeys()
 	var err error
 	if p.readiness, err = p.transfers.NewReadiness(w.collection, p.advance); err != nil {
 		return nil, err

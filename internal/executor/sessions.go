@@ -8,18 +8,42 @@ import (
 	"pinegate.example/cordon/internal/submission"
 )
 
-// registerKeys adds the key epochs of which this executor holds a share to sessions.
-func (w *worker) registerKeys(sessions *sessionkeys.Exchange) {
+// registerKeys adds the key epochs of which this executor holds a share to p.sessions.
+func (p *pipeline) registerKeys() {
+	w := p.worker
 	for keyEpoch, key := range w.keys {
 		if key.isSplit() {
-			sessions.AddKey(sessionkeys.Key{
+			p.sessions.AddKey(sessionkeys.Key{
 				Collection:         w.collection.ID,
 				KeyEpoch:           keyEpoch,
 				Shares:             key.Shares,
 				DeriveSession:      key.opener.DeriveSession,
 				LoadEncapsulations: func(height uint64) ([]byte, error) { return w.releases.LoadEncapsulations(keyEpoch, height) },
+				ListUnstoredEncapsulations: func(height uint64) []seal.Encapsulation {
+					if header, encapsulations := p.findUnstoredBlock(height); header != nil && header.KeyEpoch == keyEpoch {
+						return encapsulations
+					}
+					return nil
+				},
 			})
 		}
+	}
+}
+
+// findUnstoredBlock returns a nil header unless the block at height is verified and not yet stored.
+func (p *pipeline) findUnstoredBlock(height uint64) (*ledger.Header, []seal.Encapsulation) {
+	for _, run := range p.unstored {
+		if run.Block.Header.Height == height {
+			return run.Block.Header, run.Block.Encapsulations
+		}
+	}
+	switch pending := p.inbox.pending[height]; {
+	case pending == nil:
+		return nil, nil
+	case pending.block != nil:
+		return pending.block.Header, pending.block.Encapsulations
+	default:
+		return pending.preparation.GetEncapsulations()
 	}
 }
 

@@ -106,3 +106,36 @@ func TestOutboxStopsWaitingForSessionsOfAcknowledgedRelease(t *testing.T) {
 		t.Errorf("the executor still sends %d requests a minute after the filters have acknowledged the release", count)
 	}
 }
+
+// The sibling shard is down, so the block stays unstored while its sessions overflow the cache.
+func TestExecutorServesEvictedSessionsOfUnstoredBlock(t *testing.T) {
+	require.SkipIfShort(t)
+	const cacheCapacity = 16384
+	w := newWorld(t, getFixture(), 1, maker)
+	lagging := w.network.FindHost(getExecutorID(0, 0))
+	lagging.Crash()
+	for index := range 3 {
+		w.network.FindHost(getExecutorID(1, index)).Crash()
+	}
+	requests := []*request{w.all.newRequest(newTransfer(1, formatKeyOnShard(w, 1, 0), formatKeyOnShard(w, 0, 0)))}
+	for count := 0; count <= cacheCapacity; count += ledger.MaxReservedBytes / ledger.BytesPerEncapsulation {
+		draft := w.newRequestWithOwnSessions().draft
+		draft.ResultBytes = []int{ledger.MaxReservedBytes}
+		requests = append(requests, w.all.sealDraft(draft))
+	}
+	w.commitBlock(w.all, requests...)
+	waitUntilDecrypted := func(id ledger.NodeID) {
+		t.Helper()
+		if !w.network.RunUntil(20*time.Second, func() bool {
+			executor, isRunning := w.network.FindHost(id).GetMachine().(*Executor)
+			return isRunning && executor.pipelinesByID[w.all.collection.ID].run != nil
+		}) {
+			t.Fatalf("%s has not decrypted the block: %+v", id, w.getStatus(id, "all"))
+		}
+	}
+	waitUntilDecrypted(getExecutorID(0, 1))
+	waitUntilDecrypted(getExecutorID(0, 2))
+	w.network.FindHost(getExecutorID(0, 2)).Crash() // It may have evicted other sessions than its peer.
+	lagging.Restart()
+	waitUntilDecrypted(lagging.GetID())
+}

@@ -11,6 +11,14 @@ const (
 	maxCountedReservedBytes = 16 << 20
 )
 
+// Each BytesPerEncapsulation of a reservation cost every executor a key exchange, and add only 32 bytes to the block.
+const (
+	// MaxBatchReservedBytes is below maxCountedReservedBytes, so that the summary of a valid batch is exact.
+	MaxBatchReservedBytes = 15 << 20
+	// MaxSectionReservedBytes bounds the reservations in one section of a block.
+	MaxSectionReservedBytes = 64 << 20
+)
+
 func addReservedBytes(a, b uint32) uint32 {
 	return uint32(min(uint64(a)+uint64(b), maxCountedReservedBytes))
 }

@@ -42,3 +42,23 @@ func TestLargestReservationIsAdmittedOnceAfterTheQuota(t *testing.T) {
 	c.checkAdmission(secondClient, setResultBytes(ledger.MaxReservedBytes), reasonNone)
 	c.checkAdmission(ledger.NewClientID(1, 3), setResultBytes(ledger.MaxReservedBytes), reasonOverloaded)
 }
+
+func TestUnansweredReservationsExcludeNoOtherClient(t *testing.T) {
+	c := startCluster(t)
+	c.checkAdmission(firstClient, setResultBytes(7<<19), reasonNone)
+	c.checkAdmission(firstClient, setResultBytes(ledger.MaxReservedBytes), reasonNone)
+	c.RunFor(time.Second)
+	c.checkAdmission(firstClient, setResultBytes(256<<10), reasonOverloaded)
+	c.checkAdmission(secondClient, setResultBytes(256<<10), reasonNone)
+	c.checkAdmission(ledger.NewClientID(1, 3), setResultBytes(256<<10), reasonOverloaded)
+}
+
+func TestReservationsOfManyClientsAreSplitIntoValidBatches(t *testing.T) {
+	const clientCount, reservedBytes = 300, 64 << 10
+	c := startCluster(t)
+	for index := range clientCount {
+		c.subject.intake.HandleSubmission(ledger.NewClientID(1, uint32(index+1)), c.encodeSubmission(privateName, 1, setResultBytes(reservedBytes)))
+	}
+	c.RunFor(5 * time.Second)
+	c.checkPosition(clientCount)
+}

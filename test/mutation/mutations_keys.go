@@ -24,7 +24,7 @@ func init() {
 		disable("Keys: share matches the public key", curve+"share.go", "!bytes.Equal(derived[:], publicKey)"),
 		disable("Keys: a dealer shares its own share", curve+"reshare.go", "dealtKey.Equal(dealerKey) != 1"),
 		{"Keys: only proven values combine", exchange + "pending.go", "clear(partials)", ""},
-		{"Keys: only encapsulations from the firewall", exchange + "server.go", "slices.Contains(stored, encapsulation)", "len(stored) >= 0"},
+		{"Keys: only encapsulations from the firewall", exchange + "server.go", "slices.Contains(committed, encapsulation)", "len(committed) >= 0"},
 		{"Keys: only the own cluster is served", exchange + "exchange.go", "slices.Index(x.peerIDs, from)", "max(0, slices.Index(x.peerIDs, from))"},
 		{"Keys: a polynomial per shard", "internal/keyring/deal.go", "executor.Cluster().Shard", "0"},
 		{"Keys: a polynomial per company", "internal/keyring/deal.go", "executor.Cluster().Company", "0"},

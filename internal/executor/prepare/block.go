@@ -24,7 +24,7 @@ type Block struct {
 	groups          []*group
 	batches         [][]plan.Submission
 	shardBatchCount int
-	// encapsulations has the distinct ones of each group.
+	// encapsulations has the distinct ones of all groups.
 	encapsulations []seal.Encapsulation
 	// inlineParts is what Plan has to open.
 	inlineParts []part
@@ -58,6 +58,14 @@ func (b *Block) IsReady() bool { return b.isReady }
 // AwaitsSessions reports whether b, which may be nil, is verified and waits for the cluster's other executors.
 func (b *Block) AwaitsSessions() bool {
 	return b != nil && slices.ContainsFunc(b.groups, (*group).awaitsSessions)
+}
+
+// GetEncapsulations returns the header and the immutable encapsulations of b, or nil if b is nil or unverified.
+func (b *Block) GetEncapsulations() (*ledger.Header, []seal.Encapsulation) {
+	if b == nil || !b.isVerified {
+		return nil, nil
+	}
+	return b.header, b.encapsulations
 }
 
 // Cancel stops the preparation of b, which may be nil.
@@ -94,6 +102,7 @@ func (b *Block) finishVerification(delivery *ledger.Delivery, invalid error) {
 		s.lastHeader = b.header
 		b.isVerified, b.shardBatchCount = true, len(delivery.ShardBatches)
 		s.assignGroups(b, slices.Concat(delivery.ShardBatches, delivery.CrossBatches))
+		b.encapsulations = removeDuplicates(b.encapsulations)
 	}
 }
 
@@ -154,7 +163,7 @@ func (b *Block) Plan() *plan.Block {
 		HasFormat1Outcomes: s.Collection.Format == ledger.Format1,
 	}
 	local, cross := slices.Concat(b.batches[:b.shardBatchCount]...), slices.Concat(b.batches[b.shardBatchCount:]...)
-	return plan.NewBlock(scope, b.header, local, cross, removeDuplicates(b.encapsulations))
+	return plan.NewBlock(scope, b.header, local, cross, b.encapsulations)
 }
 
 // PrefetchRemainder prefetches for the submissions that Plan opened. It is for a job that will not execute the block.

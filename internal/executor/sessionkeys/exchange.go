@@ -33,6 +33,9 @@ type Key struct {
 	// LoadEncapsulations returns the concatenated encapsulations of the stored block at height.
 	// It returns none if that block is not stored, or is of another key epoch.
 	LoadEncapsulations func(height uint64) ([]byte, error)
+	// ListUnstoredEncapsulations does the same for a block from its verification until it is stored, since the cache
+	// may evict its sessions. Unlike the other functions, it runs on the event loop. Its result is immutable.
+	ListUnstoredEncapsulations func(height uint64) []seal.Encapsulation
 }
 
 type keyID struct {

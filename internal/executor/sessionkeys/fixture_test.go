@@ -60,7 +60,8 @@ func newCluster(t testing.TB, seed uint64, faultCount int) *cluster {
 			e.exchange = New(env, testCluster.Executor(index), parameters.ExecutorCount())
 			e.exchange.AddKey(Key{
 				Collection: testCollection, KeyEpoch: testKeyEpoch, Shares: e.shares, DeriveSession: c.deriveSession,
-				LoadEncapsulations: func(height uint64) ([]byte, error) { return e.stored[height], nil },
+				LoadEncapsulations:         func(height uint64) ([]byte, error) { return e.stored[height], nil },
+				ListUnstoredEncapsulations: func(uint64) []seal.Encapsulation { return nil },
 			})
 			handleMessage := func(from ledger.NodeID, message *wire.Message) { e.exchange.HandleMessage(from, message) }
 			return &simnet.Script{OnMessage: handleMessage}, nil

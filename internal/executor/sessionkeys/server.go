@@ -59,8 +59,8 @@ func (x *Exchange) serveNextRequest(to *peer) {
 	}
 	var answer *wire.Message
 	var err error
-	startedAt := x.env.Now()
-	x.env.RunAsync(func() { answer, err = next.buildAnswer(known, unknown) }, func() {
+	startedAt, unstored := x.env.Now(), next.sharing.key.ListUnstoredEncapsulations(next.height)
+	x.env.RunAsync(func() { answer, err = next.buildAnswer(known, unknown, unstored) }, func() {
 		if err != nil {
 			x.env.Fail(fmt.Errorf("load the encapsulations of block %d: %w", next.height, err))
 			return
@@ -78,19 +78,19 @@ func (x *Exchange) serveNextRequest(to *peer) {
 	to.requests = slices.Delete(to.requests, 0, 1)
 }
 
-// buildAnswer proves the known values, and those of the unknown encapsulations that the stored block has.
-// It returns nil if there are none.
-func (r *request) buildAnswer(known []*ownValues, unknown []seal.Encapsulation) (*wire.Message, error) {
-	if len(unknown) > 0 {
+// buildAnswer proves the known values, and those of the unknown encapsulations that the block has. It loads the
+// block if committed is empty, and returns nil if there are no values.
+func (r *request) buildAnswer(known []*ownValues, unknown, committed []seal.Encapsulation) (*wire.Message, error) {
+	if len(unknown) > 0 && len(committed) == 0 {
 		concatenated, err := r.sharing.key.LoadEncapsulations(r.height)
 		if err != nil {
 			return nil, err
 		}
-		stored := splitPoints(concatenated)
-		for _, encapsulation := range unknown {
-			if slices.Contains(stored, encapsulation) {
-				known = append(known, computeOwnValues(r.sharing.key, encapsulation))
-			}
+		committed = splitPoints(concatenated)
+	}
+	for _, encapsulation := range unknown {
+		if slices.Contains(committed, encapsulation) {
+			known = append(known, computeOwnValues(r.sharing.key, encapsulation))
 		}
 	}
 	var answer *wire.Message

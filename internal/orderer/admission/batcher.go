@@ -19,6 +19,8 @@ type pendingBatch struct {
 	submissions []*ledger.Submission
 	waiters     []*waiter
 	usage       usage
+	// reservedBytes is what the submissions reserve for their results.
+	reservedBytes int
 	// verdicts has an element for each submission whose verification has started.
 	verdicts        []bool
 	runningJobCount int
@@ -44,9 +46,11 @@ func newBatcher(env node.Env, verifyBatch func(*pendingBatch)) *batcher {
 // addSubmission adds to the open batch, which closes about one interval after the previous one, at the
 // given phase. The batches of a cluster's origins then share syncs and availability votes.
 func (b *batcher) addSubmission(submission *ledger.Submission, admitted *waiter, phase, interval time.Duration) {
-	if len(b.open.submissions) > 0 && !b.open.usage.add(admitted.usage).isWithin(fullBatch) {
+	if len(b.open.submissions) > 0 && !b.open.usage.add(admitted.usage).isWithin(fullBatch) ||
+		b.open.reservedBytes+admitted.reservedBytes > ledger.MaxBatchReservedBytes && b.open.reservedBytes > 0 {
 		b.closeBatch()
 	}
+	b.open.reservedBytes += admitted.reservedBytes
 	b.open.submissions = append(b.open.submissions, submission)
 	b.open.waiters = append(b.open.waiters, admitted)
 	b.open.usage = b.open.usage.add(admitted.usage)

@@ -83,7 +83,11 @@ func (c *blockChecker) checkContent(block *consensus.Block, ancestors chain) err
 		summaries = append(summaries, &batch.BatchSummary)
 	}
 	isInBlock := make(map[ledger.Hash]bool, len(summaries))
+	reservedBytes := make([]int, c.Directory.ShardCount+1)
 	for _, summary := range summaries {
+		if reservedBytes[summary.Section] += int(summary.ReservedBytes); reservedBytes[summary.Section] > ledger.MaxSectionReservedBytes {
+			return fmt.Errorf("section %d of block %d reserves over %d bytes", summary.Section, header.Height, ledger.MaxSectionReservedBytes)
+		}
 		if isInBlock[summary.Digest] || !ancestors.canHold(summary) {
 			return fmt.Errorf("block %d repeats a batch, or holds one outside its lifetime", header.Height)
 		}

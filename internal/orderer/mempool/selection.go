@@ -25,14 +25,18 @@ func (m *member) getMaxBatchCount() int {
 
 // isBlockFull reports whether a block may have had no room for another batch.
 func (m *member) isBlockFull(header *ledger.Header, batchCount int) bool {
-	return header.CountBytes() >= minFullBlockBytes ||
+	hasFullSection := slices.ContainsFunc(header.Sections, func(section *wire.SectionSummary) bool {
+		return section.ReservedBytes > ledger.MaxBatchReservedBytes // A header counts hardly further.
+	})
+	return header.CountBytes() >= minFullBlockBytes || hasFullSection ||
 		header.CountTransactions() >= ledger.MaxTransactionsPerBlock/2 || batchCount >= m.getMaxBatchCount()/2
 }
 
 // computeBlockShare returns the largest part of a block's limits that a batch uses, scaled to bytes.
 func computeBlockShare(summary *ledger.BatchSummary) int {
 	return max(summary.ByteCount, ledger.MaxBlockBytes/ledger.MaxBatchesPerBlock,
-		summary.TransactionCount*(ledger.MaxBlockBytes/ledger.MaxTransactionsPerBlock))
+		summary.TransactionCount*(ledger.MaxBlockBytes/ledger.MaxTransactionsPerBlock),
+		int(summary.ReservedBytes)/(ledger.MaxSectionReservedBytes/ledger.MaxBlockBytes))
 }
 
 // selectEntries returns what fits in the next block, in position order. Accounts take
@@ -52,7 +56,11 @@ func (p *pool) selectEntries(ancestors chain) (selected []*entry) {
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.bytesAhead, b.bytesAhead) })
 	var byteCount, transactionCount, inlineBytes int
+	reservedBytes := make([]int, p.Directory.ShardCount+1)
 	for _, c := range candidates[:min(len(candidates), p.getMaxBatchCount())] {
+		if reservedBytes[c.Section] += int(c.ReservedBytes); reservedBytes[c.Section] > ledger.MaxSectionReservedBytes {
+			continue
+		}
 		if p.isShared() && !p.isAtEveryVoter(c.entry) {
 			if inlineBytes >= p.inlineLimit.byteCount {
 				continue

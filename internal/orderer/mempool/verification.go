@@ -17,7 +17,7 @@ const (
 	maxSignatureTime = 100 * time.Microsecond
 )
 
-var errForgedSubmission = errors.New("batch holds a submission with an invalid signature")
+var errForgedSubmission = errors.New("batch holds a submission with an invalid signature, or reserves too many result bytes")
 
 // verifyBatches checks the clients' signatures off the event loop, and calls done with a verdict for each batch.
 func (m *member) verifyBatches(batches []*ledger.Batch, done func(verdicts []bool)) {
@@ -28,7 +28,8 @@ func (m *member) verifyBatches(batches []*ledger.Batch, done func(verdicts []boo
 	m.verifySubmissions(submissions, func(remaining []bool) {
 		verdicts := make([]bool, len(batches))
 		for index, batch := range batches {
-			verdicts[index] = !slices.Contains(remaining[:len(batch.Submissions)], false)
+			verdicts[index] = !slices.Contains(remaining[:len(batch.Submissions)], false) &&
+				batch.ReservedBytes <= ledger.MaxBatchReservedBytes
 			remaining = remaining[len(batch.Submissions):]
 		}
 		done(verdicts)
