@@ -212,7 +212,11 @@ func Open(path string) (*Directory, error) {
 }
 
 // Close releases the lock.
-func (d *Directory) Close() { _ = d.lockFile.Close() }
+func (d *Directory) Close() {
+	// Closing alone leaves the lock to a child process that has inherited the descriptor and not yet called exec.
+	_ = syscall.Flock(int(d.lockFile.Fd()), syscall.LOCK_UN)
+	_ = d.lockFile.Close()
+}
 
 func (d *Directory) loadState() error {
 	path := filepath.Join(d.path, stateName)
