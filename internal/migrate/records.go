@@ -50,11 +50,11 @@ func ConvertRecords(ctx context.Context, backend kv.Store, options Options) erro
 	if err != nil {
 		return err
 	}
-	store := records.NewStoreWithLimits(backend, options.Limits)
+	c := &conversion{Options: options, backend: backend, store: records.NewStoreWithLimits(backend, options.Limits)}
 	for index, id := range collections {
 		options.Logger.Info("converting records to the current storage format", "collection_number", index+1, "collection_count", len(collections))
-		err := (&conversion{options, backend, store, id}).convertCollection(ctx)
-		if err != nil {
+		c.collection = id
+		if err := c.convertCollection(ctx); err != nil {
 			return fmt.Errorf("convert the collection with ID %016x: %w", id, err)
 		}
 	}
@@ -118,12 +118,22 @@ func (c *conversion) convertHistory(ctx context.Context, root []byte) error {
 	}
 	if errors.Is(err, kv.ErrCorrupt) {
 		// No block has read the damaged records, since they fail their checksum.
-		err = c.preserveAndReport("a collection's imported records are damaged; fetching them", err)
+		if err = c.preserveAndReport("a collection's imported records are damaged; fetching them", err); err == nil {
+			err = c.salvageGenesis(ctx)
+		}
 	}
 	if err != nil {
 		return err
 	}
-	return c.convertBlocks(ctx, root)
+	reached := &wire.ExecutorProgress{Digest: bytes.Clone(root)}
+	err = c.convertBlocks(ctx, reached)
+	if _, isConvertedFile := records.FindDamagedFile(err); isConvertedFile || !errors.Is(err, kv.ErrCorrupt) {
+		return err
+	}
+	if err := c.preserveAndReport("a collection's block records are damaged; fetching them", err); err != nil {
+		return err
+	}
+	return c.salvageBlocks(ctx, reached.Height)
 }
 
 func (c *conversion) preserveAndReport(problem string, cause error) error {
@@ -150,7 +160,10 @@ func (c *conversion) convertGenesis(ctx context.Context, root []byte) error {
 	}
 	receiver, err := c.store.NewGenesisReceiver(c.collection, records.GenesisRoot(root), list.Value)
 	if err == nil {
-		err = receiver.AddSortedRecords(func(add func(records.GenesisRecord) error) error { return c.scanGenesis(ctx, add) })
+		prefix := c.buildKey(format1Record)
+		err = receiver.AddSortedRecords(func(add func(records.GenesisRecord) error) error {
+			return c.scanGenesis(ctx, prefix, kv.GetPrefixEnd(prefix), add)
+		})
 	}
 	if err == nil {
 		err = receiver.Finish()
@@ -163,9 +176,9 @@ func (c *conversion) convertGenesis(ctx context.Context, root []byte) error {
 
 var errWrongGenesis = errors.New("the records at position 0 are not the agreed ones")
 
-func (c *conversion) scanGenesis(ctx context.Context, add func(records.GenesisRecord) error) error {
+func (c *conversion) scanGenesis(ctx context.Context, start, end []byte, add func(records.GenesisRecord) error) error {
 	prefix := c.buildKey(format1Record)
-	return c.scanEntries(ctx, prefix, kv.GetPrefixEnd(prefix), func(entry kv.Entry) error {
+	return c.scanEntries(ctx, start, end, func(entry kv.Entry) error {
 		switch key := entry.Key[len(prefix):]; {
 		case entry.Version != 0:
 			return nil
@@ -178,8 +191,8 @@ func (c *conversion) scanGenesis(ctx context.Context, add func(records.GenesisRe
 }
 
 // convertBlocks appends the block records through the stored progress to the value log. They hold every
-// later version, and their hash chain shows that they are complete.
-func (c *conversion) convertBlocks(ctx context.Context, genesisRoot []byte) error {
+// later version, and their hash chain shows that they are complete. It advances reached from the genesis.
+func (c *conversion) convertBlocks(ctx context.Context, reached *wire.ExecutorProgress) error {
 	stored, found, err := c.backend.Get(c.buildKey(format1Progress), 0)
 	if err != nil || !found {
 		return err
@@ -188,7 +201,7 @@ func (c *conversion) convertBlocks(ctx context.Context, genesisRoot []byte) erro
 	if err != nil {
 		return err
 	}
-	target, reached := &wire.ExecutorProgress{}, &wire.ExecutorProgress{Digest: bytes.Clone(genesisRoot)}
+	target := &wire.ExecutorProgress{}
 	if target.UnmarshalVT(stored.Value) != nil || reached.UnmarshalVT(converted) != nil {
 		return fmt.Errorf("%w: progress record", kv.ErrCorrupt)
 	}

@@ -125,13 +125,87 @@ func TestConversionIsDurableBeforeItDeletes(t *testing.T) {
 	checkConverted(t, original, disk, 1)
 }
 
-func TestConversionRefusesBrokenChain(t *testing.T) {
+func TestBrokenChainBecomesSalvage(t *testing.T) {
 	for _, height := range []uint64{1, 10, storedHeight} {
 		store := buildFormat1Store(t)
 		var batch kv.Batch
 		batch.Delete(buildFormat1BlockKey(1, height), 0)
 		require.NoError(t, store.Apply(&batch))
-		require.ErrorIs(t, convertStore(t, store), kv.ErrCorrupt)
+		require.NoError(t, convertStore(t, store))
+		checkSalvaged(t, store, height)
+	}
+}
+
+// checkSalvaged expects that collection 1 has no blocks, but salvage of all except damagedHeight.
+func checkSalvaged(t *testing.T, disk *memorykv.Store, damagedHeight uint64) {
+	t.Helper()
+	disk.Crash(0)
+	original, store := buildFormat1Store(t), records.NewStore(disk)
+	if _, hasProgress, err := store.GetProgress(1); hasProgress || err != nil || !require.Value(store.IsRecovering(1)) {
+		t.Fatalf("hasProgress is %v with the error %v, expected a collection that recovers from its genesis", hasProgress, err)
+	}
+	for height := uint64(1); height <= storedHeight; height++ {
+		record, err := store.GetSalvagedBlock(1, height)
+		for errors.Is(err, records.ErrSalvageUnscanned) {
+			record, err = store.GetSalvagedBlock(1, height)
+		}
+		expected, _, _ := original.Get(buildFormat1BlockKey(1, height), 0)
+		if err != nil || bytes.Equal(record, expected.Value) == (height == damagedHeight) {
+			t.Fatalf("the salvaged block %d is %x, with the error %v", height, record, err)
+		}
+	}
+	checkConverted(t, original, disk, 2)
+}
+
+// damagedEntry fails every scan that reaches key.
+type damagedEntry struct {
+	kv.Store
+	key []byte
+}
+
+func (d damagedEntry) Scan(start, end []byte, visit func(kv.Entry) bool) error {
+	var corruption error
+	err := d.Store.Scan(start, end, func(entry kv.Entry) bool {
+		if bytes.Equal(entry.Key, d.key) {
+			corruption = kv.ErrCorrupt
+		}
+		return corruption == nil && visit(entry)
+	})
+	return errors.Join(err, corruption)
+}
+
+func TestSalvageOfDamagedBlocksSurvivesPowerLossAtEveryStep(t *testing.T) {
+	const damagedHeight = 10
+	disk, key := buildFormat1Store(t), buildFormat1BlockKey(1, damagedHeight)
+	require.NoError(t, convertStore(t, damagedEntry{key: key, Store: &kvtest.ObservedStore{Store: disk, BeforeWrite: func() {
+		for _, keptCount := range []int{0, disk.CountUnsyncedBatches()} {
+			crashed := disk.Clone()
+			crashed.Crash(keptCount)
+			require.NoError(t, convertStore(t, damagedEntry{crashed, key}))
+			checkSalvaged(t, crashed, damagedHeight)
+		}
+	}}}))
+	checkSalvaged(t, disk, damagedHeight)
+}
+
+func TestDamagedGenesisKeepsItsIntactChunks(t *testing.T) {
+	var batch kv.Batch
+	var genesis []records.GenesisRecord
+	for index := range byte(3) {
+		record := records.GenesisRecord{Key: []byte{index}, Value: make([]byte, 1<<20)}
+		genesis = append(genesis, record)
+		batch.Set(buildFormat1Key('r', 1, 0, index), 0, append([]byte{1}, record.Value...))
+		batch.Set(binary.BigEndian.AppendUint64(buildFormat1Key('c', 1), uint64(index)), 0, []byte{0, 0, 0, 2, 0, index, 0, index})
+	}
+	reference, disk := records.NewStore(memorykv.New()), memorykv.New()
+	root := require.Value(reference.InstallGenesisRecords(1, genesis))
+	batch.Set(buildFormat1Key('g', 1), 0, root[:])
+	batch.Set(buildFormat1Key('l', 1), 0, require.Value(reference.GetChunkList(1)))
+	require.NoError(t, errors.Join(disk.Apply(&batch), convertStore(t, damagedEntry{disk, buildFormat1Key('r', 1, 0, 1)})))
+	for index, expected := range []error{nil, records.ErrNoGenesis, nil} {
+		if _, err := records.NewStore(disk).ReadChunkOfIncompleteGenesis(1, index); !errors.Is(err, expected) {
+			t.Errorf("chunk %d gives the error %v, expected %v", index, err, expected)
+		}
 	}
 }
 

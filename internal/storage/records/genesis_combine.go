@@ -65,11 +65,9 @@ func (s *Store) CombineTableCopies(collection uint64, chunkIndex int, copies [][
 	}
 	firstChunk := chunkIndex - chunkIndex%chunksPerTable
 	var chunksByIndex map[int][]byte
-	visitSubsets([][]byte{ownCopy}, copies, faultBound, func(subset [][]byte) bool {
-		directory := files.NewMemoryDirectory()
-		file, _ := directory.Create(kindGenesis) // Writes to memory do not fail.
-		_ = file.Append(combineFrames(subset))
-		chunks, err := readListedChunks(directory, kindGenesis, list, firstChunk)
+	// The own copy may be omitted too, since one from SalvageGenesisChunks has other frames.
+	visitSubsets(nil, append(slices.Clip(copies), ownCopy), faultBound+1, func(subset [][]byte) bool {
+		chunks, err := readListedChunks(newMemorySource(kindGenesis, combineFrames(subset)), kindGenesis, list, firstChunk)
 		if err != nil {
 			return true
 		}
@@ -80,6 +78,14 @@ func (s *Store) CombineTableCopies(collection uint64, chunkIndex int, copies [][
 		return false
 	})
 	return chunksByIndex, nil
+}
+
+// newMemorySource returns a directory with one file, which has a copy of content.
+func newMemorySource(name string, content []byte) files.Directory {
+	directory := files.NewMemoryDirectory()
+	file, _ := directory.Create(name) // Writes to memory do not fail.
+	_ = file.Append(content)
+	return directory
 }
 
 // visitSubsets visits included with each subset of candidates that omits at most maxOmittedCount, until visit returns false.

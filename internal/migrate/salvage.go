@@ -1,0 +1,70 @@
+package migrate
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
+)
+
+// All executors of a cluster convert their stores at once, and each may find other damage. What one of them can still
+// read may therefore be the last copy.
+
+const (
+	// failuresPerDoubling is the number of consecutive failed scans after which a scan skips twice as many heights.
+	failuresPerDoubling = 256
+	maxSalvagedHeight   = 1 << 40
+)
+
+// salvageBlocks returns the collection to its genesis, and keeps every readable block record as salvage. The value log
+// has those through convertedHeight. It replaces c.store.
+func (c *conversion) salvageBlocks(ctx context.Context, convertedHeight uint64) error {
+	if err := c.store.Sync(c.collection); err != nil {
+		return err
+	}
+	err := c.store.SalvageBlockRecords(c.collection, func(add func(height uint64, record []byte) error) error {
+		return c.scanReadableBlocks(ctx, convertedHeight+1, add)
+	})
+	if err != nil {
+		return err
+	}
+	c.store = records.NewStoreWithLimits(c.backend, c.Limits)
+	return records.DiscardBlocks(c.backend, c.collection)
+}
+
+// scanReadableBlocks visits the block records from height on, and continues after each damaged one.
+func (c *conversion) scanReadableBlocks(ctx context.Context, height uint64, visit func(height uint64, record []byte) error) error {
+	prefix := c.buildKey(format1Block)
+	for failureCount := 0; height < maxSalvagedHeight; failureCount++ {
+		start := binary.BigEndian.AppendUint64(c.buildKey(format1Block), height)
+		err := c.scanEntries(ctx, start, kv.GetPrefixEnd(prefix), func(entry kv.Entry) error {
+			if len(entry.Key) != len(start) || len(entry.Value) == 0 {
+				return nil
+			}
+			height, failureCount = binary.BigEndian.Uint64(entry.Key[len(prefix):])+1, 0
+			return visit(height-1, entry.Value)
+		})
+		if !errors.Is(err, kv.ErrCorrupt) {
+			return err
+		}
+		height += 1 << (failureCount / failuresPerDoubling)
+	}
+	return nil
+}
+
+// salvageGenesis keeps the readable chunks that convertGenesis has not installed.
+func (c *conversion) salvageGenesis(ctx context.Context) error {
+	return c.store.SalvageGenesisChunks(c.collection, func(index int, add func(records.GenesisRecord) error) error {
+		// The value is the length of the chunk's first key, that key, and the last one.
+		bounds, _, err := c.backend.Get(binary.BigEndian.AppendUint64(c.buildKey(format1ChunkBounds), uint64(index)), 0)
+		if err != nil || len(bounds.Value) < 4 {
+			return err
+		}
+		prefix, keys := c.buildKey(format1Record), bounds.Value[4:]
+		length := min(int(binary.BigEndian.Uint32(bounds.Value)), len(keys))
+		return c.scanGenesis(ctx, slices.Concat(prefix, keys[:length]), slices.Concat(prefix, keys[length:], []byte{0}), add)
+	})
+}
