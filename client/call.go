@@ -22,7 +22,9 @@ type call struct {
 	// followsUpgrades hands a result that an upgrade may explain to a follower, and isUnbound the whole call.
 	followsUpgrades, isUnbound bool
 	isFirstAttempt             bool
-	shape                      resultShape
+	// mayReuseKey is set if the caller may have used the idempotency key for another transaction.
+	mayReuseKey bool
+	shape       resultShape
 	// dependencies are the collections whose minimum positions the transaction needs, and claims raise those.
 	dependencies []*collectionState
 	claims       []*positionClaim
@@ -37,9 +39,15 @@ type call struct {
 	reason Reason
 }
 
+// acceptedKey marks the context of a transaction that started before Close, and so of the calls that it needs.
+type acceptedKey struct{}
+
 // start queues the call, or ends it if the client is closed or the queue is full.
 func (c *call) start() {
-	if c.isUnbound {
+	if c.isUnbound || c.findUncheckedShards(c.transaction) != 0 {
+		if !c.owner.isClosed.Load() {
+			c.ctx = context.WithValue(c.ctx, acceptedKey{}, true)
+		}
 		c.isDone = true
 		c.startFollower(nil, c.sentAt)
 		return
@@ -48,7 +56,7 @@ func (c *call) start() {
 	c.route, c.shape = c.target.routes[shard], getResultShape(c.transaction)
 	isWithinLimits := c.route.size.addCall(len(c.transaction.Encoded), c.owner.engine.queueLimit)
 	switch {
-	case c.owner.isClosed.Load() || c.owner.engine.ctx.Err() != nil:
+	case c.owner.isClosed.Load() && c.ctx.Value(acceptedKey{}) == nil, c.owner.engine.ctx.Err() != nil:
 		c.abandon(ErrClosed)
 	case !isWithinLimits:
 		c.abandon(ErrQueueFull)
@@ -203,6 +211,7 @@ func (c *call) buildUnknownError(reason Reason, cause error, sentAt time.Time) *
 		owner:          c.owner,
 		target:         c.target,
 		transaction:    c.transaction,
+		mayReuseKey:    c.mayReuseKey,
 	}
 }
 

@@ -183,7 +183,7 @@ func (c *Client) Resolve(ctx context.Context, unknown *UnknownError) (*Receipt, 
 	}
 	receipt, err := (&call{
 		ctx: ctx, owner: c, target: unknown.target, transaction: unknown.transaction, sentAt: unknown.SentAt, reason: unknown.Reason,
-		isUnbound: unknown.transaction.HasCall(),
+		isUnbound: unknown.transaction.HasCall(), mayReuseKey: unknown.mayReuseKey,
 	}).waitForResult()
 	return unknown.next.continueAfter(ctx, receipt, err)
 }
@@ -206,6 +206,7 @@ func (c *Client) newCall(ctx context.Context, transaction Transaction) (*call, e
 		ctx: ctx, owner: c, target: target, reason: ReasonNoReply,
 		isFirstAttempt: transaction.IsFirstAttempt || transaction.IdempotencyKey == "",
 	}
+	pending.mayReuseKey = !pending.isFirstAttempt
 	body, err := buildBody(target, transaction)
 	switch {
 	case err != nil:

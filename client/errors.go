@@ -45,6 +45,7 @@ type UnknownError struct {
 	owner       *Client
 	target      *collectionState
 	transaction *contract.Transaction
+	mayReuseKey bool
 	next        continuation
 }
 

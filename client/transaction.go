@@ -22,8 +22,8 @@ type Transaction struct {
 	// identity submits the same key and operations again within RetryWindow, it gets
 	// the first receipt and nothing executes. A read-only transaction just reads again.
 	IdempotencyKey string
-	// IsFirstAttempt promises that IdempotencyKey was never submitted and is not being submitted. It
-	// saves a Call the search for an earlier attempt under a contract version that was recently replaced.
+	// IsFirstAttempt promises that IdempotencyKey was never submitted and is not being submitted. It saves the
+	// query of the other shards for an earlier use of the key, and a Call the search under recently replaced versions.
 	IsFirstAttempt bool
 }
 

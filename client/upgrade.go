@@ -161,6 +161,10 @@ func (s *followerSet) waitUntilEmpty() {
 func (c *call) startFollower(first *Result, sentAt time.Time) {
 	f := &follower{call: c, sentAt: sentAt, reason: ReasonNoReply, results: make(map[ledger.Hash]Result)}
 	size, byteCount := &c.target.contracts.queueSize, len(c.transaction.Encoded)
+	if !c.transaction.HasCall() {
+		homeShard, _ := c.transaction.Locate(len(c.target.routes))
+		size = &c.target.routes[homeShard].size
+	}
 	f.leaveQueue = sync.OnceFunc(func() { size.removeCall(byteCount) })
 	// A transaction with a result was admitted to a queue before.
 	if !size.addCall(byteCount, c.owner.engine.queueLimit) && first == nil {
@@ -175,13 +179,13 @@ func (c *call) startFollower(first *Result, sentAt time.Time) {
 		if first != nil {
 			f.noteResult(c.transaction, *first)
 		}
-		receipt, err := f.followUpgrades()
+		receipt, err := f.findReceipt()
 		f.leaveQueue()
 		c.done(Result{Receipt: receipt, Err: err, SentAt: f.sentAt})
 	}()
 }
 
-// follower finds the one final receipt of a transaction with calls.
+// follower finds the one final receipt of a transaction with calls, or with an idempotency key that may be reused.
 type follower struct {
 	call   *call
 	sentAt time.Time
@@ -196,6 +200,8 @@ type follower struct {
 	mayHaveExecuted bool
 	// wasValid is set once replaced versions are known to accept the calls, with keys that the profile permits.
 	wasValid bool
+	// unusedShards has a bit for each shard that has answered that the key has no outcome.
+	unusedShards uint64
 }
 
 func (f *follower) noteResult(encoding *contract.Transaction, result Result) {
@@ -205,6 +211,18 @@ func (f *follower) noteResult(encoding *contract.Transaction, result Result) {
 	if unknown, isUnknown := errors.AsType[*UnknownError](result.Err); isUnknown {
 		f.reason = unknown.Reason
 	}
+}
+
+func (f *follower) findReceipt() (*Receipt, error) {
+	transaction := f.call.transaction
+	if transaction.HasCall() {
+		return f.followUpgrades()
+	}
+	if err := f.fenceReusedKey(transaction); err != nil {
+		return nil, err
+	}
+	result := f.submitEncoding(transaction)
+	return result.Receipt, result.Err
 }
 
 // followUpgrades repeats only after a new result, or once to replace a cached snapshot.
@@ -247,6 +265,9 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 				return nil, c.buildUnknownError(receipt.Reason, nil, f.sentAt)
 			}
 			return result.Receipt, result.Err
+		}
+		if err := f.fenceReusedKey(current); err != nil {
+			return nil, err
 		}
 		if result := f.submitEncoding(current); !mayConcernUpgrade(result) {
 			return result.Receipt, result.Err
@@ -365,7 +386,7 @@ func (f *follower) findOutcomePosition(shard int, known map[int]uint64) (uint64,
 	case err != nil:
 		return 0, f.convertError(err)
 	case len(outcome.Executions) == 0:
-		known[shard] = 0
+		known[shard], f.unusedShards = 0, f.unusedShards|1<<shard
 	default:
 		known[shard] = outcome.Executions[0].ID.Position
 	}

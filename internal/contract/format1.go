@@ -7,6 +7,7 @@ import (
 
 const (
 	transactionApprovalField = 3
+	transactionFenceField    = 5
 	lastFormat1ApprovalField = 2
 )
 
@@ -15,9 +16,13 @@ func ParseFormat1(encoded []byte) (*Transaction, error) {
 	return parseTransaction(encoded, dropLaterApprovalFields(encoded))
 }
 
-// dropLaterApprovalFields removes the fields of an approval that format 1 skipped as unknown, whatever their wire type.
+// dropLaterApprovalFields removes a fence and the fields of an approval that format 1 skipped as unknown, whatever
+// their wire type.
 func dropLaterApprovalFields(encoded []byte) []byte {
 	return mapFields(encoded, func(number protowire.Number, field []byte) []byte {
+		if number == transactionFenceField {
+			return nil
+		}
 		tag, value := cutVarint(field)
 		wireType := protowire.Type(tag & 7)
 		if number != transactionApprovalField || wireType != protowire.BytesType {

@@ -49,7 +49,7 @@ func parseTransaction(encoded, knownFields []byte) (*Transaction, error) {
 	}
 	transaction.IdempotencyKey, transaction.Digest = body.IdempotencyKey, ComputeDigest(encoded)
 	transaction.Approval, transaction.Inspection, transaction.Query = body.Approval, body.Inspection, body.Query
-	transaction.operations = body.Operations
+	transaction.operations, transaction.FenceShard = body.Operations, body.FenceShard
 	transaction.Keys, transaction.references = transaction.inline.keys[:0], transaction.inline.references[:0]
 	capacity := min(countKeyReferences(body.Operations), MaxKeyReferences)
 	if capacity > len(transaction.inline.keys) {
@@ -88,7 +88,9 @@ func countKeyReferences(operations []*wire.Operation) (count int) {
 // checkKind validates everything but the operations.
 func (t *Transaction) checkKind() error {
 	kindCount := 0
-	for _, isSet := range [...]bool{len(t.operations) > 0, t.Approval != nil, t.Inspection != nil, t.Revocation != nil, t.Query != nil} {
+	for _, isSet := range [...]bool{
+		len(t.operations) > 0, t.Approval != nil, t.Inspection != nil, t.Revocation != nil, t.Query != nil, t.FenceShard != nil,
+	} {
 		if isSet {
 			kindCount++
 		}
@@ -97,7 +99,7 @@ func (t *Transaction) checkKind() error {
 	case kindCount == 0:
 		return errors.New("transaction has no operations")
 	case kindCount > 1:
-		return errors.New("transaction has more than one of operations, an approval, an inspection, a revocation and a query")
+		return errors.New("transaction has more than one of operations, an approval, an inspection, a revocation, a query and a fence")
 	case t.Query != nil:
 		// The key stands for the queried collection in scope checks, minimum positions and dependency waits.
 		return t.declareRead(t.Query.Collection, []byte("query"))

@@ -49,6 +49,7 @@ type Transaction struct {
 	Inspection *wire.Inspection
 	Revocation *Revocation
 	Query      *wire.Query
+	FenceShard *uint32
 
 	operations []*wire.Operation
 	// references holds the index in Keys of each key that the operations name, in order.
@@ -74,9 +75,9 @@ func (t *Transaction) findFirstWrite() int {
 	return slices.IndexFunc(t.Keys, func(key Key) bool { return key.IsWritten })
 }
 
-// IsReadOnly reports whether the transaction has no write, approval or unbound call, and so has no outcome record.
+// IsReadOnly reports whether the transaction has no write, approval, fence or unbound call, and so has no outcome record.
 func (t *Transaction) IsReadOnly() bool {
-	return t.Approval == nil && !t.hasUnboundCall && t.findFirstWrite() < 0
+	return t.Approval == nil && t.FenceShard == nil && !t.hasUnboundCall && t.findFirstWrite() < 0
 }
 
 // ConcernsAllShards reports whether every shard executes the transaction.
@@ -98,6 +99,9 @@ func (t *Transaction) IsMetered() bool { return t.hasCall || t.Approval != nil |
 func (t *Transaction) Locate(shardCount int) (homeShard int, isCrossShard bool) {
 	if t.Query != nil {
 		return int(t.Query.Shard), false
+	}
+	if t.FenceShard != nil {
+		return int(*t.FenceShard % uint32(shardCount)), false
 	}
 	spansAllShards := (t.ConcernsAllShards() || t.hasUnboundCall) && shardCount > 1
 	if len(t.Keys) == 0 {

@@ -61,7 +61,10 @@ func (e *exchange) submitOperations(operations ...client.Operation) (err error) 
 		return err
 	}
 	var result client.Result
-	result.Receipt, result.Err = e.ledger.Submit(e.ctx, client.Transaction{Collection: e.collection, Operations: operations, IdempotencyKey: e.idempotencyKey})
+	result.Receipt, result.Err = e.ledger.Submit(e.ctx, client.Transaction{
+		Collection: e.collection, Operations: operations, IdempotencyKey: e.idempotencyKey,
+		IsFirstAttempt: len(e.request.Header.Values("Idempotency-Key")) == 0,
+	})
 	outcome := &transactionOutcome{Outcome: clientjson.ConvertResult(result, e.idempotencyKey)}
 	if disclosure != nil && result.Receipt != nil {
 		if outcome.Receipt, err = result.Receipt.BuildFile(*disclosure); err != nil {

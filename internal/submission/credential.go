@@ -101,6 +101,9 @@ func (c *credential) permitsTransaction(dependencies, descriptorIDs []ledger.Col
 	if transaction.Approval != nil {
 		return c.AdministersContracts && !c.ReadOnly
 	}
+	if transaction.FenceShard != nil {
+		return !c.ReadOnly
+	}
 	for _, key := range transaction.Keys {
 		if key.IsWritten && c.ReadOnly {
 			return false

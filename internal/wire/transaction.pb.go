@@ -294,8 +294,10 @@ type Transaction struct {
 	IdempotencyKey []byte       `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	Operations     []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
 	// At most one of these is set, instead of operations.
-	Approval      *Approval         `protobuf:"bytes,3,opt,name=approval,proto3" json:"approval,omitempty"`
-	Inspection    *Inspection       `protobuf:"bytes,4,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	Approval   *Approval   `protobuf:"bytes,3,opt,name=approval,proto3" json:"approval,omitempty"`
+	Inspection *Inspection `protobuf:"bytes,4,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	// Since format 2: unless this shard has an outcome under idempotency_key, it stores a fence.
+	FenceShard    *uint32           `protobuf:"varint,5,opt,name=fence_shard,json=fenceShard,proto3,oneof" json:"fence_shard,omitempty"`
 	Revocation    *SignedRevocation `protobuf:"bytes,14,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	Query         *Query            `protobuf:"bytes,15,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -358,6 +360,13 @@ func (x *Transaction) GetInspection() *Inspection {
 		return x.Inspection
 	}
 	return nil
+}
+
+func (x *Transaction) GetFenceShard() uint32 {
+	if x != nil && x.FenceShard != nil {
+		return *x.FenceShard
+	}
+	return 0
 }
 
 func (x *Transaction) GetRevocation() *SignedRevocation {
@@ -1067,7 +1076,7 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"credential\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1c\n" +
-	"\texpensive\x18\x04 \x01(\bR\texpensive\"\xb9\x02\n" +
+	"\texpensive\x18\x04 \x01(\bR\texpensive\"\xef\x02\n" +
 	"\vTransaction\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\x124\n" +
 	"\n" +
@@ -1076,11 +1085,14 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"\bapproval\x18\x03 \x01(\v2\x13.cordon.v1.ApprovalR\bapproval\x125\n" +
 	"\n" +
 	"inspection\x18\x04 \x01(\v2\x15.cordon.v1.InspectionR\n" +
-	"inspection\x12;\n" +
+	"inspection\x12$\n" +
+	"\vfence_shard\x18\x05 \x01(\rH\x00R\n" +
+	"fenceShard\x88\x01\x01\x12;\n" +
 	"\n" +
 	"revocation\x18\x0e \x01(\v2\x1b.cordon.v1.SignedRevocationR\n" +
 	"revocation\x12&\n" +
-	"\x05query\x18\x0f \x01(\v2\x10.cordon.v1.QueryR\x05query\"\xdd\x02\n" +
+	"\x05query\x18\x0f \x01(\v2\x10.cordon.v1.QueryR\x05queryB\x0e\n" +
+	"\f_fence_shard\"\xdd\x02\n" +
 	"\tOperation\x12\"\n" +
 	"\x03get\x18\x01 \x01(\v2\x0e.cordon.v1.GetH\x00R\x03get\x12\"\n" +
 	"\x03put\x18\x02 \x01(\v2\x0e.cordon.v1.PutH\x00R\x03put\x12+\n" +
@@ -1205,6 +1217,7 @@ func file_cordon_v1_transaction_proto_init() {
 	file_cordon_v1_contract_proto_init()
 	file_cordon_v1_query_proto_init()
 	file_cordon_v1_revocation_proto_init()
+	file_cordon_v1_transaction_proto_msgTypes[3].OneofWrappers = []any{}
 	file_cordon_v1_transaction_proto_msgTypes[4].OneofWrappers = []any{
 		(*Operation_Get)(nil),
 		(*Operation_Put)(nil),

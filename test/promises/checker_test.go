@@ -203,8 +203,8 @@ func (c *checker) replayLog(state *collectionState, log []execution) {
 			}
 			state.outcomes[key] = append(state.outcomes[key], each.call)
 			continue
-		case each.Reason == client.ReasonIdempotencyKeyReused && r.hasOperation("call") && len(owners[key]) > 0:
-			// The copy may name a replaced version, which writes other shards.
+		case each.Reason == client.ReasonIdempotencyKeyReused && len(owners[key]) > 0:
+			// The SDK also finds an owner on other shards, and a call may name a replaced version that writes them.
 		case !slices.ContainsFunc(checkedShards, func(shard uint64) bool { return owners[key][shard] != nil }):
 			for _, shard := range storedShards {
 				owners[key][shard] = cmp.Or(owners[key][shard], r)

@@ -122,6 +122,8 @@ type request struct {
 	Operations                 []operation
 	// Minimums holds what was passed to ObservePosition before the first call.
 	Minimums map[string]uint64
+	// ReusesKey is set if an earlier request has the same IdempotencyKey.
+	ReusesKey bool
 }
 
 func (r *request) listWrittenKeys() (keys []string) {

@@ -161,6 +161,8 @@ func convertValues(returned []client.Value) (values []value) {
 
 func buildTransaction(r *request) client.Transaction {
 	transaction := client.Transaction{Collection: r.Collection, IdempotencyKey: r.IdempotencyKey}
+	// A search for an earlier use of the key would meet the faults in the place of the write.
+	transaction.IsFirstAttempt = !r.ReusesKey && !r.hasOperation("call")
 	for _, o := range r.Operations {
 		if o.Kind == "call" {
 			transaction.Operations = append(transaction.Operations, client.Call(contractName, o.Function, buildArguments(r, o)))

@@ -135,6 +135,7 @@ func (w *worker) submitNewRequest() {
 func (w *worker) reuseIdempotencyKey() {
 	r := w.newRequest(w.primary, []operation{w.drawIncrement(), w.drawIncrement()})
 	r.IdempotencyKey = drawElement(w.Rand, w.sent[max(0, len(w.sent)-3):]...).IdempotencyKey
+	r.ReusesKey = true
 	w.submitRequest(w.primary, r)
 }
 

@@ -50,6 +50,10 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	} else if len(stored) > 0 {
 		return r.answerRepetition(t, stored)
 	}
+	if t.Body.FenceShard != nil {
+		r.writeFences(s, t, nil)
+		return Answer{t, &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}, t.Position}, nil
+	}
 	var effect contract.Effect
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
 	case t.HasInvalidRead:
