@@ -90,7 +90,7 @@ func locateResultError(callee *starlark.Function) {
 	switch cause := recover().(type) {
 	case nil:
 	case *Error:
-		panic(cause.addPrefix(callee.Position().String() + ": result of " + callee.Name() + ": "))
+		panic(cause.addPrefix(formatPosition(callee.Position()) + ": result of " + callee.Name() + ": "))
 	default:
 		panic(cause)
 	}

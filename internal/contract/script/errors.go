@@ -92,10 +92,6 @@ func convertError(err error) *Error {
 	return failure
 }
 
-func formatPosition(position syntax.Position) string {
-	return fmt.Sprintf("%s:%d:%d", position.Filename(), position.Line, position.Col)
-}
-
 // locateError prefixes the message with the innermost position in the source.
 func locateError(evaluation *starlark.EvalError) *Error {
 	cause, found := errors.AsType[*Error](evaluation)
@@ -106,7 +102,7 @@ func locateError(evaluation *starlark.EvalError) *Error {
 	}
 	for index := range evaluation.CallStack {
 		if frame := evaluation.CallStack.At(index); frame.Pos.Line > 0 {
-			return cause.addPrefix(fmt.Sprintf("%s: in %s: ", frame.Pos, frame.Name))
+			return cause.addPrefix(fmt.Sprintf("%s: in %s: ", formatPosition(frame.Pos), frame.Name))
 		}
 	}
 	return cause.addPrefix("")

@@ -10,10 +10,10 @@ const (
 	maxExtraLineEntries = 1 << 17
 )
 
-// checkLineTable estimates those entries for a rewritten file. It counts a node both before and after its operands.
-func checkLineTable(file *syntax.File) {
+// findLineTableOverflow returns the position at which those entries of a rewritten file exceed maxExtraLineEntries.
+// Its estimate counts a node both before and after its operands.
+func findLineTableOverflow(file *syntax.File) (last syntax.Position, found bool) {
 	var ancestors []syntax.Position
-	var last syntax.Position
 	var entryCount int32
 	unpackings := unpackingPositions{}
 	syntax.Walk(file, func(node syntax.Node) bool {
@@ -23,15 +23,14 @@ func checkLineTable(file *syntax.File) {
 		} else {
 			ancestors = append(ancestors, position)
 		}
-		if position.Line > 0 {
+		if position.Line > 0 && !found {
 			lineEntries, columnEntries := (position.Line-last.Line)/linesPerEntry, (position.Col-last.Col)/columnsPerEntry
 			entryCount, last = entryCount+max(lineEntries, -lineEntries, columnEntries, -columnEntries), position
-			if entryCount > maxExtraLineEntries {
-				failAt(position, "nested expressions span too many lines or columns; split them, or remove whitespace")
-			}
+			found = entryCount > maxExtraLineEntries
 		}
 		return true
 	})
+	return last, found
 }
 
 // unpackingPositions maps each tuple or list that is assigned to the position of its "=" or "for".

@@ -69,30 +69,47 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 	return p, nil
 }
 
-func compileSource(fileName, source string, usesFormat1Dialect bool) (*starlark.Program, starlark.StringDict) {
+// parseSource returns the rewritten syntax tree of source, and the names that it needs.
+func parseSource(fileName, source string, usesFormat1Dialect bool) (*syntax.File, *rewriter, starlark.StringDict) {
 	file, err := dialect.Parse(fileName, source, 0)
 	failOnError(err)
-	r := rewriter{predeclared: predeclared}
+	r := &rewriter{predeclared: predeclared}
 	if usesFormat1Dialect {
 		r.predeclared = format1Predeclared
 	}
-	environment := r.rewriteFile(file)
-	if !usesFormat1Dialect {
-		checkLineTable(file)
+	return file, r, r.rewriteFile(file)
+}
+
+// isPredeclared claims every name. That hides the interpreter's own functions, and
+// avoids the resolver's spelling suggestions, which take quadratic time.
+func isPredeclared(name string) bool { return name != "None" && name != "True" && name != "False" }
+
+func compileSource(fileName, source string, usesFormat1Dialect bool) (*starlark.Program, starlark.StringDict) {
+	file, r, environment := parseSource(fileName, source, usesFormat1Dialect)
+	if position, overflows := findLineTableOverflow(file); overflows {
+		if !usesFormat1Dialect {
+			failAt(position, "nested expressions span too many lines or columns; split them, or remove whitespace")
+		}
+		// The resolver formats the positions in its own messages, and modifies the tree.
+		failOnFirstError(resolve.File(file, isPredeclared, starlark.Universe.Has))
+		file, r, environment = parseSource(fileName, source, usesFormat1Dialect)
+		compactPositions(file)
 	}
-	// Claiming every name hides the interpreter's own functions, and avoids the
-	// resolver's spelling suggestions, which take quadratic time.
-	program, err := starlark.FileProgram(file, func(name string) bool { return name != "None" && name != "True" && name != "False" })
-	if list := (resolve.ErrorList{}); errors.As(err, &list) {
-		err = list[0]
-	}
-	failOnError(err)
+	program, err := starlark.FileProgram(file, isPredeclared)
+	failOnFirstError(err)
 	for _, identifier := range r.identifiers {
 		if binding, _ := identifier.Binding.(*resolve.Binding); binding != nil && binding.Scope == resolve.Predeclared && !predeclared.Has(identifier.Name) {
 			failAt(identifier.NamePos, "undefined: %s", identifier.Name)
 		}
 	}
 	return program, environment
+}
+
+func failOnFirstError(err error) {
+	if list := (resolve.ErrorList{}); errors.As(err, &list) {
+		err = list[0]
+	}
+	failOnError(err)
 }
 
 // freezeGlobal first charges for a traversal of value, because Freeze follows

@@ -40,7 +40,7 @@ type rewriter struct {
 }
 
 func failAt(position syntax.Position, format string, arguments ...any) {
-	failf("%s: %s", position, fmt.Sprintf(format, arguments...))
+	failf("%s: %s", formatPosition(position), fmt.Sprintf(format, arguments...))
 }
 
 // enterNode charges for a node. The caller must defer leaveNode.
