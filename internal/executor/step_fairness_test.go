@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -86,7 +88,7 @@ func TestReplaysOfAnExecutedCallAddNoDebt(t *testing.T) {
 	}
 }
 
-// The copies divide a cross section's steps, so none completes or leaves a record, and each is charged.
+// The copies divide a cross section's steps, so none completes or leaves an outcome.
 func TestReplaysOfAnUnexecutedCallAddNoDebt(t *testing.T) {
 	require.SkipIfShort(t)
 	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
@@ -96,10 +98,33 @@ func TestReplaysOfAnUnexecutedCallAddNoDebt(t *testing.T) {
 		if reason := w.commitCalls(w.newCall(victim, mediumLoopCount, true))[0]; reason != reasonApplied {
 			violation = fmt.Errorf("after the replays of one call, the next ends with %v", reason)
 		}
-		if w.isCross {
-			require.ExpectFailure(t, violation)
-		} else {
-			require.NoError(t, violation)
+		require.NoError(t, violation)
+	})
+}
+
+// Other clients take the steps of each block, so no copy completes.
+func TestReplaysInLaterBlocksAddNoDebt(t *testing.T) {
+	require.SkipIfShort(t)
+	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
+		replayed := w.newCall(w.issueClient(), endlessLoopCount, false)
+		for blockIndex := range 2 {
+			var requests []*request
+			for range 12 {
+				requests = append(requests, w.newCall(w.issueClient(), endlessLoopCount, false))
+			}
+			w.requireReasons(w.commitCalls(append(requests, replayed)...)[len(requests):], reasonExhausted)
+			isCharged := false
+			for shard := range w.Parameters.ShardCount {
+				var record wire.BlockRecord
+				encoded, _, err := records.NewStore(w.stores[getExecutorID(shard, 0)]).GetBlock(uint64(w.private.collection.ID), w.private.header.Height)
+				require.NoError(t, errors.Join(err, record.UnmarshalVT(encoded)))
+				isCharged = isCharged || slices.ContainsFunc(record.Writes, func(write *wire.RecordWrite) bool {
+					return write.Position == w.private.header.GetLastPosition() && records.Namespace(write.Namespace) == records.NamespaceSystem
+				})
+			}
+			if isCharged != (blockIndex == 0) {
+				t.Errorf("copy %d has isCharged=%t, expected a charge only for copy 0", blockIndex, isCharged)
+			}
 		}
 	})
 }

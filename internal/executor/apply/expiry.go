@@ -44,6 +44,14 @@ func (l Loader) loadUnexpiredRecord(name []byte, position, logSeconds uint64) (r
 	return stored, nil
 }
 
+// loadCurrentExpiring returns an expiring record of this shard after the run's present writes, outside the load budget.
+func (r *Run) loadCurrentExpiring(key plan.Key) (*wire.Value, error) {
+	header, values := r.Block.Header, make([]*wire.Value, 1)
+	state := Snapshot{Position: header.FirstPosition - 1, logSeconds: header.GetLogSeconds()}
+	err := r.loader.includeWrites(r).loadBatch([]plan.Key{key}, values, state)
+	return values[0], err
+}
+
 // addLoadRecords writes the load records of a cross section that has loaded keys from state.
 func (r *Run) addLoadRecords(keys []plan.Key, state Snapshot) {
 	if len(state.unexpiredPositions) == 0 {

@@ -98,12 +98,11 @@ func (r *Run) writeOutcomeCopies(s *sectionRun, t *plan.Transaction, data []byte
 		case stored == nil && int(key.Shard) == r.Block.Shard:
 			// The load budget excluded the record. Its slot stays nil, as on the other shards. This read is outside
 			// the budget, but an idempotency key causes at most one for each other shard.
-			header, loaded := r.Block.Header, make([]*wire.Value, 1)
-			state := Snapshot{Position: header.FirstPosition - 1, logSeconds: header.GetLogSeconds()}
-			if err := r.loader.includeWrites(r).loadBatch(s.Keys[slot:slot+1], loaded, state); err != nil {
+			current, err := r.loadCurrentExpiring(*key)
+			if err != nil {
 				return fmt.Errorf("load outcome record: %w", err)
 			}
-			if !loaded[0].Exists {
+			if !current.Exists {
 				r.writeValue(key, &wire.Value{Exists: true, Data: data, Position: t.Position})
 			}
 		}

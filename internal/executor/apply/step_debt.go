@@ -59,15 +59,43 @@ func (r *Run) executeWithinRate(s *sectionRun, t *plan.Transaction) (contract.Ef
 	if time.Duration(repaidAtNs-nowNs) >= MaxDebtSteps*StepDuration {
 		return r.executeBody(s, t, FreeSteps)
 	}
+	// Any orderer can replay a copy that did not complete, so a client pays for each only once.
+	if marker, err := r.findChargeMarker(s, t); err != nil {
+		return contract.Effect{}, fmt.Errorf("load charge marker: %w", err)
+	} else if marker == nil || marker.Exists {
+		return r.executeBody(s, t, FreeSteps)
+	}
 	effect, err := r.executeBody(s, t, script.MaxSteps)
 	if chargedSteps := r.environment.UsedSteps - FreeSteps; chargedSteps > 0 {
 		// A client whose share of the block did not cover the compilation pays at most four times that share.
 		if !r.environment.IsFormat1 {
 			chargedSteps += min(sourceByteDebtSteps*len(t.Body.Approval.GetSource()), 3*chargedSteps)
+			r.storeChargeMarker(s, t)
 		}
 		r.storeDebt(s, t, repaidAtNs+int64(chargedSteps)*int64(StepDuration))
 	}
 	return effect, err
+}
+
+// findChargeMarker returns the record that exists if this copy of t was charged, or nil if the load budget excluded it.
+func (r *Run) findChargeMarker(s *sectionRun, t *plan.Transaction) (*wire.Value, error) {
+	switch {
+	case r.environment.IsFormat1 || !t.Body.IsMetered():
+		return unwrittenValue, nil
+	case s.IsCross:
+		return s.values[t.ChargeMarkerSlot], nil
+	default:
+		return r.loadCurrentExpiring(t.BuildChargeMarkerKey(r.Block.Shard))
+	}
+}
+
+func (r *Run) storeChargeMarker(s *sectionRun, t *plan.Transaction) {
+	marker := &wire.Value{Exists: true, Data: records.AppendExpiry(nil, r.convertExpiry(t)), Position: t.Position}
+	if s.IsCross {
+		r.setValue(s, t.ChargeMarkerSlot, marker)
+	} else {
+		r.writeValue(new(t.BuildChargeMarkerKey(r.Block.Shard)), marker)
+	}
 }
 
 // findDebt returns the debt record of t's client, or nil if the section has not loaded it for t.

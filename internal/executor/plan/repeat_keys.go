@@ -11,7 +11,7 @@ import (
 )
 
 // A key of SpaceExpiring begins with 4 bytes that the keys of about the same time share. The store's prefix filters
-// then rule out a new key in all older tables. Outcome records and read markers have keys of different lengths.
+// then rule out a new key in all older tables. Each kind of record has keys of another length.
 const (
 	timeGroupBytes = 4
 	// timeCharacterCount characters of an SDK's idempotency key give its time to within 256 ms.
@@ -40,6 +40,11 @@ func appendOutcomeKey(key []byte, opened *submission.Opened, idempotencyKey []by
 func appendReadMarkerKey(key []byte, opened *submission.Opened, index int) []byte {
 	id := opened.GetCopyID(index)
 	return append(binary.BigEndian.AppendUint32(key, uint32(opened.Submission.Envelope.Expiry)), id[:]...)
+}
+
+// BuildChargeMarkerKey returns the key of the record which shows that this copy of t has added to its client's step debt.
+func (t *Transaction) BuildChargeMarkerKey(shard int) Key {
+	return Key{Name: append(appendReadMarkerKey(nil, t.Opened, t.Index), 0), Space: SpaceExpiring, Shard: uint8(shard), Need: NeedData}
 }
 
 // repeatKey is the key of the record that detects a repetition of a transaction in a block of format 2.

@@ -62,7 +62,7 @@ func (s *Section) isPlanned(t *Transaction) bool {
 
 // declareKeys gives a slot to every key of the section's admitted transactions.
 func (s *Section) declareKeys(b *Block, meteredCount int) {
-	keyCount, systemKeyCount := 0, meteredCount
+	keyCount, systemKeyCount := 0, 2*meteredCount
 	for index := range s.Transactions {
 		if t := &s.Transactions[index]; s.isPlanned(t) {
 			t.storedShards, t.checkedShards = 1<<t.getHomeShard(), 1<<t.getHomeShard()
@@ -106,6 +106,9 @@ func (s *Section) declareSystemKeys(b *Block, t *Transaction, meteredCount int) 
 	}
 	if s.IsCross && declaresDebt(t, meteredCount) {
 		t.DebtSlot = s.declareSystemKey(locateCrossDebt(t.Opened, b.ShardCount))
+		if !s.isFormat1 {
+			t.ChargeMarkerSlot = s.declareKey(t.BuildChargeMarkerKey(int(s.Keys[t.DebtSlot].Shard)))
+		}
 	}
 	if approval := t.Body.Approval; approval != nil && !s.isFormat1 {
 		digest := sha256.Sum256(approval.Source)

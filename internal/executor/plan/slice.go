@@ -69,6 +69,9 @@ func (b *Block) findExecutingShards(t *Transaction) ShardSet {
 	if t.RepeatSlot != NoSlot {
 		shards |= readers[t.RepeatSlot]
 	}
+	if t.ChargeMarkerSlot != NoSlot {
+		shards |= readers[t.ChargeMarkerSlot]
+	}
 	for _, slot := range t.OutcomeCopySlots {
 		shards |= 1<<keys[slot].Shard | readers[slot]
 	}
@@ -77,7 +80,7 @@ func (b *Block) findExecutingShards(t *Transaction) ShardSet {
 
 // visitSlots calls visit with every slot that t declares, those of system records first.
 func (b *Block) visitSlots(t *Transaction, visit func(slot int32, need Need)) {
-	for _, slot := range [...]int32{t.RepeatSlot, t.DebtSlot} {
+	for _, slot := range [...]int32{t.RepeatSlot, t.DebtSlot, t.ChargeMarkerSlot} {
 		if slot != NoSlot {
 			visit(slot, NeedData)
 		}

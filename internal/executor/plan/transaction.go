@@ -40,6 +40,8 @@ type Transaction struct {
 	RepeatSlot int32
 	// DebtSlot is its client's step debt. Only a transaction of a cross section may have one.
 	DebtSlot int32
+	// ChargeMarkerSlot accompanies DebtSlot from format 2, on the same shard.
+	ChargeMarkerSlot int32
 	// FirstMarkerSlot is the first of an approval's write markers, which have one consecutive slot per shard.
 	FirstMarkerSlot int32
 	// Steps is a metered transaction's share of the section's steps.
@@ -79,15 +81,16 @@ func admitTransactions(header *ledger.Header, submissions []Submission, position
 			isExcluded := isRevoked != nil && isRevoked(opened)
 			for index, body := range opened.Transactions {
 				t := Transaction{
-					Opened:          opened,
-					Index:           index,
-					Body:            body,
-					Position:        position + uint64(index),
-					Rejection:       opened.Admit(index, header),
-					RepeatSlot:      NoSlot,
-					DebtSlot:        NoSlot,
-					FirstMarkerSlot: NoSlot,
-					repeatKey:       &entry.repeatKeys[index],
+					Opened:           opened,
+					Index:            index,
+					Body:             body,
+					Position:         position + uint64(index),
+					Rejection:        opened.Admit(index, header),
+					RepeatSlot:       NoSlot,
+					DebtSlot:         NoSlot,
+					ChargeMarkerSlot: NoSlot,
+					FirstMarkerSlot:  NoSlot,
+					repeatKey:        &entry.repeatKeys[index],
 				}
 				if isExcluded && t.IsAdmitted() {
 					t.Rejection = wire.Reason_REASON_UNAUTHORIZED
