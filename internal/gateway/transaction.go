@@ -61,10 +61,7 @@ func (e *exchange) submitOperations(operations ...client.Operation) (err error) 
 		return err
 	}
 	var result client.Result
-	result.Receipt, result.Err = e.ledger.Submit(e.ctx, client.Transaction{
-		Collection: e.collection, Operations: operations, IdempotencyKey: e.idempotencyKey,
-		IsFirstAttempt: len(e.request.Header.Values("Idempotency-Key")) == 0,
-	})
+	result.Receipt, result.Err = e.ledger.Submit(e.ctx, client.Transaction{Collection: e.collection, Operations: operations, IdempotencyKey: e.idempotencyKey})
 	outcome := &transactionOutcome{Outcome: clientjson.ConvertResult(result, e.idempotencyKey)}
 	if disclosure != nil && result.Receipt != nil {
 		if outcome.Receipt, err = result.Receipt.BuildFile(*disclosure); err != nil {
