@@ -7,8 +7,9 @@
   between consecutive instructions.
 - **Fix:** Temporaries have no position, in both formats, since no message depends on it. That was not enough: the
   compiler itself returns to the `=` or `for` at each nested target, as in `([a[0]], [a[0]], ...) = a`. From format 2, a
-  source whose estimated table exceeds 131,072 extra entries is refused. Replaying such an approval from format 1, or
-  loading its version, still costs what it did, because error messages depend on those positions.
-- **Cost:** One more walk of the syntax tree.
+  source whose estimated table exceeds 131,072 extra entries is refused.
+  Format 1 accepted such a source, so there it is compiled with its distinct positions numbered in rows of 512. An instruction then
+  takes at most about 18 entries, and messages translate the positions back.
+- **Cost:** One more walk of the syntax tree. Such a source of format 1 is parsed twice.
 - **Tests:** `TestDistantAssignmentTargetsCostNoExtraMemory` (429 MB allocated before, against 21 MB without the gap),
-  `TestLineTableIsBounded`.
+  `TestLineTableIsBounded`, `TestLineTableOfFormat1IsBounded`, `TestCompactPositionsChangeNoMessage`.

@@ -19,7 +19,6 @@ throughput was not measured.
 | Keep the record on the shard of the idempotency key, which detects every reuse | Most single-shard transactions become cross-shard. With one of two clusters down, 10 of 16 writes to the running shard failed, against 0 of 16 |
 | Check every written shard | The replying shard then waits for a shard that it only overwrites, and `TestLaggingShardAgreesOnRetriesAtTheExpiry` fails |
 
-**Still open.** A key that is reused for records on other shards executes again. Detecting that without waiting for those shards
-would need every shard to receive and store every key. `TestReusedKeyIsRefusedWithoutCommonShard` is an expected failure.
+A key that is reused for records on other shards is [a separate bug](bug-reused-key-executes-on-other-shard.md).
 
 **Test.** `TestReusedKeyIsRefusedOnEveryWrittenShard`.
