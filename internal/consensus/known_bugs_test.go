@@ -40,3 +40,18 @@ func TestKnownBugVoterOnOldDiskReportsBelowItsFinalizeVote(t *testing.T) {
 	w.RunFor(time.Second)
 	require.ExpectFailure(t, violation)
 }
+
+func TestKnownBugVoterOnProvisionedDiskVotesTwiceForFirstBlock(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	leader, voter := w.committee.GetLeader(1), w.getLeader(3)
+	voter.HandleMessage(leader, w.buildProposal(w.buildBlock(1, w.getGenesis()), nil))
+	w.RunFor(time.Second)
+	voter = w.restartVoter(voter.Self, &wire.VotingRecord{Term: 1})
+	rounds := w.recordVotes(voter.Self)
+	voter.HandleMessage(leader, w.buildProposal(w.buildBlock(1, w.getGenesis(), w.buildBatch(1)), nil))
+	var violation error
+	if w.RunFor(time.Second); len(*rounds) > 0 {
+		violation = errors.New("the voter voted for two blocks of the first round")
+	}
+	require.ExpectFailure(t, violation)
+}
