@@ -19,5 +19,5 @@ which collections have started. Withdrawing an accepted collection was not attem
 **Cost.** 96 more bytes and one more verification per signature of such an orderer, until the seat change that ends the first epoch.
 A copy of the directory from between the proposal and the update can forge its seat's votes in that epoch.
 
-**Tests.** `TestAcceptedCollectionKeepsQuorumUntilItStarts`, `TestDelegationCoversOneKeyOfOneOrderer`.
+**Tests.** `TestAcceptedCollectionKeepsQuorumUntilItStarts`, `TestDelegationCoversOneKeyOfOneOrderer`, `TestQuorumOfDelegatedKeysCommits`.
 `TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting` is the expected failure.

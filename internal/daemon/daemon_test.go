@@ -41,6 +41,8 @@ const (
 	deletedBinaryFault = "deleted-binary"
 	// mountPointFault is a corruptReadFault in a data directory that is treated as a mount point.
 	mountPointFault = "mount-point"
+	// unprivilegedFault is a corruptReadFault in a process that does not run as root.
+	unprivilegedFault = "unprivileged"
 	// immediateScrub is no fault.
 	immediateScrub = "immediate-scrub"
 )
@@ -56,6 +58,11 @@ func TestMain(m *testing.M) {
 	if options.ConfigPath == "" {
 		m.Run()
 		return
+	}
+	if os.Getenv(faultVariable) == unprivilegedFault && os.Getuid() == 0 {
+		if err := syscall.Setuid(unprivilegedUserID); err != nil {
+			panic(err)
+		}
 	}
 	if os.Getenv(faultVariable) == immediateScrub {
 		daemon.ScrubImmediately()
@@ -76,7 +83,7 @@ func newFaultyMachine(env node.Env, nodeConfig *wire.NodeConfig, directory *ledg
 		case mountPointFault:
 			daemon.AssumeMountPoints()
 			fallthrough
-		case corruptReadFault:
+		case corruptReadFault, unprivilegedFault:
 			env.Fail(fmt.Errorf("read block: %w", kv.ErrCorrupt))
 		case fullDiskFault:
 			env.Fail(syscall.ENOSPC)

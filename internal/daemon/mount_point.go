@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"pinegate.example/cordon/internal/storage/durable"
 )
 
@@ -28,6 +30,11 @@ const (
 var isMountPoint = func(directory string) bool {
 	const absentName = ".cordon-absent"
 	return errors.Is(os.Rename(filepath.Join(directory, absentName), filepath.Join(filepath.Dir(directory), absentName)), syscall.EXDEV)
+}
+
+// isRenamable is false for a mount point, and for a directory whose parent is not writable, which is treated like one.
+func isRenamable(directory string) bool {
+	return !isMountPoint(directory) && unix.Access(filepath.Dir(directory), unix.W_OK) == nil
 }
 
 // listStoreEntries returns the names in directory that belong to its current store.

@@ -3,7 +3,9 @@ package daemon_test
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"pinegate.example/cordon/internal/require"
@@ -42,4 +44,24 @@ func TestStartFinishesInterruptedReplacementInMountPoint(t *testing.T) {
 		n.stopProcess(n.startProcess(noFault))
 		n.expectMarker("data", true)
 	}
+}
+
+const unprivilegedUserID = 65534
+
+func TestCorruptStoreStaysInsideDirectoryWithReadOnlyParent(t *testing.T) {
+	n := provisionNode(t, maker.Executor(0))
+	n.writeMarker()
+	parent, target := n.getPath("disk"), n.getPath("disk/cordon")
+	requireNoError(t, errors.Join(os.Mkdir(parent, 0o700), os.Rename(n.getPath("data"), target), os.Symlink(target, n.getPath("data"))))
+	if os.Getuid() == 0 {
+		owner := strconv.Itoa(unprivilegedUserID)
+		if err := exec.CommandContext(t.Context(), "chown", "-R", owner, filepath.Dir(n.directory)).Run(); err != nil {
+			t.Skipf("user %s is unavailable: %v", owner, err)
+		}
+	}
+	requireNoError(t, os.Chmod(parent, 0o500))
+	t.Cleanup(func() { requireNoError(t, os.Chmod(parent, 0o700)) })
+	n.stopProcess(n.startProcess(unprivilegedFault))
+	n.expectMarker("data/store.corrupt-*", true)
+	n.expectMarker("data", false)
 }

@@ -58,7 +58,7 @@ func Restore(configPath, archivePath string) error {
 
 // fillEmptyDirectory atomically gives directory, which is no symbolic link, the content that write creates.
 func fillEmptyDirectory(directory string, write func(stagingPath string) error) error {
-	if isMountPoint(directory) {
+	if !isRenamable(directory) {
 		if names, err := listStoreEntries(directory); err != nil || len(names) > 0 {
 			return cmp.Or(err, errors.New("the data directory must be empty; move its content aside first"))
 		}

@@ -172,7 +172,7 @@ func chooseQuarantinePath(dataDirectory string) (directory, destination string, 
 		return "", "", err
 	}
 	prefix := directory + quarantineInfix
-	if isMountPoint(directory) {
+	if !isRenamable(directory) {
 		prefix = filepath.Join(directory, innerQuarantinePrefix)
 	}
 	siblings, err := os.ReadDir(filepath.Dir(prefix))
@@ -215,7 +215,7 @@ func moveDirectoryAside(dataDirectory string, prepareSuccessor func(path string)
 	if err != nil {
 		return "", err
 	}
-	if isMountPoint(directory) {
+	if !isRenamable(directory) {
 		return destination, replaceMountedStore(directory, destination, prepareSuccessor)
 	}
 	if err := os.RemoveAll(durable.GetStagingPath(directory)); err != nil {

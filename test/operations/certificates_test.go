@@ -78,6 +78,25 @@ func TestOperationsRepeatedApplyResumesWaiting(t *testing.T) {
 	harness.RunCommand(t, "node", "apply", "--config", orderer.GetConfigPath(), updateDirectory)
 }
 
+func TestOperationsRepeatedApplyFinishesLoadedUpdate(t *testing.T) {
+	c := &consortium{Deployment: harness.Start(t, harness.NewWorkload(twoCompanies)), t: t}
+	executor := c.FindNode("maker-s0-executor0")
+	updateDirectory := filepath.Join(c.writeUpdates("maker"), executor.Name)
+	// Without the socket, apply fails after it has replaced the configuration.
+	require.NoError(t, os.Remove(executor.GetAdminSocketPath()))
+	expectFailure(t, "repeat this command", "node", "apply", "--config", executor.GetConfigPath(), updateDirectory)
+	c.KillNodes(executor)
+	c.StartNodes(executor)
+	harness.WaitUntil(t, func() error {
+		_, err := host.FetchStatus(t.Context(), executor.GetAdminSocketPath())
+		return err
+	})
+	harness.RunCommand(t, "node", "apply", "--config", executor.GetConfigPath(), updateDirectory)
+	if entries := require.Value(os.ReadDir(updateDirectory)); len(entries) > 0 {
+		t.Errorf("apply left %v", entries)
+	}
+}
+
 // With two shards, one cluster votes in the shared collection and the other follows it.
 func TestOperationsUpdateDuringPartnerOutage(t *testing.T) {
 	topology := twoCompanies

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
@@ -132,4 +133,19 @@ func TestRecoveryTakesCollectionThatOnlyExecutorsHave(t *testing.T) {
 	c.updateNodes("recovered", allExecutors...)
 	c.requireError(c.applyUpdate("recovered", firstOrderer), `collection "a+c" is in an earlier update`)
 	c.requireNoError(c.applyAfterLoss("recovered", firstOrderer))
+}
+
+func TestReplacementStartsOverAfterRecovery(t *testing.T) {
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	for _, output := range []string{"first", "second", "third"} {
+		options := BundleOptions{Inventory: &wiring.Inventory{}, NodeNames: allExecutors[2:], OutputDirectory: filepath.Join(c.root, output)}
+		c.runSteps("a", func(d *Directory) error { return d.ReplaceExecutors(options) })
+		_, err := update.AdvanceReshare(c.Context(), c.getConfigPath(firstExecutor), filepath.Join(options.OutputDirectory, TranscriptName))
+		c.requireNoError(err)
+		c.replaceTree(companyPath, backupPath)
+		c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+		c.updateNodes(output+"-updates", firstExecutor, firstOrderer, "a-s0-orderer1")
+	}
 }

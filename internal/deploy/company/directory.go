@@ -58,6 +58,8 @@ type state struct {
 	Collections map[string]*collectionState `json:"collections"`
 	// Revision is the number of the last update.
 	Revision uint64 `json:"revision"`
+	// RevisionGap is the number of revisions that the next update skips.
+	RevisionGap uint64 `json:"revision_gap,omitempty"`
 	// ReshareRequest is the encoded wire.ReshareRequest of the resharing in progress, if any.
 	ReshareRequest []byte `json:"reshare_request,omitempty"`
 	// ReshareSecret is the secret of that request's recovery key.

@@ -40,7 +40,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	if index < 0 {
 		return 0, fmt.Errorf("%s is not a configuration from this company directory", configPaths[0])
 	}
-	if source.Revision < d.state.Revision {
+	if source.Revision < d.state.Revision || source.Revision == d.state.Revision && d.state.RevisionGap > 0 {
 		return 0, fmt.Errorf("the orderers are at revision %d, and this directory at %d; if it has written updates since it was "+
 			"restored, restore it again", source.Revision, d.state.Revision)
 	}
@@ -48,7 +48,9 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 		return 0, err
 	}
 	d.adoptManifest(source.Directory.Companies[index])
-	d.state.Revision = source.Revision + skippedRevisionCount
+	d.state.Revision, d.state.RevisionGap = source.Revision, skippedRevisionCount
+	// Survivors may have seen the serial of an unfinished resharing. Each recovery from one backup skips more serials.
+	d.state.ReshareSerial = max(d.state.ReshareSerial, uint32(d.env.Now.Unix())) + uint32(d.state.Revision)
 	d.state.ReshareRequest, d.state.Inventory, d.state.ReshareInventory = nil, nil, nil
 	maps.DeleteFunc(d.state.ExecutorKeys, func(_ uint32, keys executorKeys) bool { return keys.IsFromUpdate })
 	if _, err := d.join(); err != nil {

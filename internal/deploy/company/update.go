@@ -80,7 +80,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	}
 	d.state.CertificateLifetime = cmp.Or(options.CertificateLifetime, d.state.CertificateLifetime)
 	member.TLSAuthority.Lifetime = d.state.CertificateLifetime
-	d.state.Revision++
+	d.advanceRevision()
 	return d.state.Revision, d.commitOutput(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, node := range nodes {
 			if node == options.replaced {
@@ -111,6 +111,10 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 		d.eraseCollectionSecrets()
 		return nil
 	})
+}
+
+func (d *Directory) advanceRevision() {
+	d.state.Revision, d.state.RevisionGap = d.state.Revision+d.state.RevisionGap+1, 0
 }
 
 func (d *Directory) hasKey(node ledger.NodeID) bool {

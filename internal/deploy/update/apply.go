@@ -72,6 +72,8 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		if err := incoming.writeCollections(newCollections); err != nil {
 			return "", errors.Join(err, incoming.removeCollections(newCollections))
 		}
+		// This file distinguishes a repetition from a copy of an update that was applied.
+		pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision}.saveFile(updateDirectory)
 		if err := config.RewriteNodeConfig(configPath, merged); err != nil {
 			return "", err
 		}
@@ -87,7 +89,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	}
 	pending := pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision, Before: before}
 	pending.NeedsExecutors = retiresInnerCertificates(stored, merged)
-	isLoaded := before != nil && merged == stored && before.Revision == stored.Revision
+	isLoaded := before != nil && merged == stored && before.Revision == stored.Revision && durable.IsAbsent(getPendingReloadPath(updateDirectory))
 	if before != nil && !isLoaded {
 		pending.saveFile(updateDirectory)
 	}
@@ -96,9 +98,9 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	}
 	switch {
 	case pid == 0:
-		return OutcomeStopped, nil
+		return OutcomeStopped, os.RemoveAll(getPendingReloadPath(updateDirectory))
 	case before == nil:
-		return OutcomeNeedsRestart, nil
+		return OutcomeNeedsRestart, os.RemoveAll(getPendingReloadPath(updateDirectory))
 	case isLoaded:
 		return "", fmt.Errorf("update %s: %w", updateDirectory, newRevisionError(update.Config, stored))
 	default:

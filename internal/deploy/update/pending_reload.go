@@ -18,7 +18,7 @@ import (
 type pendingReload struct {
 	Node     ledger.NodeID `json:"node"`
 	Revision uint64        `json:"revision"`
-	// Before is the node's status from before the reload.
+	// Before is the node's status from before the reload, or nil if no reload has started.
 	Before *host.Status `json:"before"`
 	// NeedsExecutors is set if the node cannot work until the other nodes have their updates too.
 	NeedsExecutors bool `json:"needs_executors"`
@@ -71,7 +71,7 @@ func resumeReload(ctx context.Context, configPath, updateDirectory string) (Outc
 	if err != nil {
 		return "", err
 	}
-	if pending.Before == nil || pending.Node != ledger.NodeID(nodeConfig.Node) || pending.Revision != nodeConfig.Revision {
+	if pending.Node != ledger.NodeID(nodeConfig.Node) || pending.Revision != nodeConfig.Revision {
 		return "", fmt.Errorf("update %s was applied and deleted, but %s is of another node or revision", updateDirectory, configPath)
 	}
 	pid, err := daemon.FindLockHolder(nodeConfig.DataDirectory)
@@ -80,6 +80,9 @@ func resumeReload(ctx context.Context, configPath, updateDirectory string) (Outc
 	}
 	if pid == 0 {
 		return OutcomeStopped, os.Remove(path)
+	}
+	if pending.Before == nil {
+		return OutcomeNeedsRestart, os.Remove(path)
 	}
 	return pending.awaitOutcome(ctx, nodeConfig.AdminSocket, updateDirectory)
 }

@@ -1,0 +1,45 @@
+package consensus_test
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func TestQuorumOfDelegatedKeysCommits(t *testing.T) {
+	suite := crypto.NewSuite()
+	member := provisiontest.NewConsortium(suite, provision.Spec{
+		ShardCount: 1, OrdererFaults: 1, CheckpointBytes: ledger.DefaultCheckpointBytes,
+		Companies: []string{"a"}, Collections: []provision.Collection{{Name: "a", Members: []string{"a"}}},
+	}).GetMember(1)
+	generateKey := func() (crypto.Signer, []byte) {
+		seed, publicKey, err := crypto.GenerateSigningKey(rand.Reader)
+		require.NoError(t, err)
+		return require.Value(suite.NewSigner(seed)), publicKey
+	}
+	encoded, descriptor := member.EncodeOrdererDirectory(), &wire.Descriptor{}
+	signed := encoded.Collections[0]
+	require.NoError(t, descriptor.UnmarshalVT(signed.EncodedDescriptor))
+	delegator, delegationKey := generateKey()
+	descriptor.Committee[0].DelegationKey = delegationKey
+	signed.EncodedDescriptor = wire.Encode(descriptor)
+	signed.Signatures[0] = require.Value(suite.NewSigner(member.AuthoritySeed)).Sign(member.Parameters.FrameDescriptor(signed.EncodedDescriptor))
+
+	f := &fixture{directory: require.Value(ledger.NewDirectory(encoded, suite)), signers: map[ledger.NodeID]crypto.Signer{}}
+	f.collection = f.directory.Collections[0]
+	f.committee = consensus.NewCommittee(f.directory.Parameters, f.collection)
+	for _, id := range f.committee.Voters {
+		signer, publicKey := generateKey()
+		f.signers[id] = signer
+		f.collection.Delegations = append(f.collection.Delegations, f.collection.SignDelegation(delegator, id, publicKey))
+	}
+	w := newWorld(t, f)
+	w.commitBatch(w.getLeader(1), w.buildBatch(1))
+}
