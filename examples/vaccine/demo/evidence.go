@@ -49,6 +49,7 @@ func (s *story) captureEvents(ctx context.Context) {
 	}
 	entries, err := view.Find(ctx, packLink)
 	if s.check(err) {
+		entries = eventstore.RemoveCopies(entries, "")
 		s.checkEqual("the latest event", len(entries) > 0 && entries[len(entries)-1].Original.Text == xmlText, true)
 		s.printClaim("distributor-a finds it by that link, and gets the XML back byte for byte.")
 	}
