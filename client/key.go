@@ -30,11 +30,10 @@ func WithKeyLease(lease time.Duration) Option {
 // collectionKey is the key that a collection's submissions are encrypted to.
 type collectionKey struct {
 	lease time.Duration
-	// No rotation had retired current at confirmedAtNs. That is wall time, since the
-	// monotonic clock stops while a machine sleeps. mutex serializes the writers of current.
-	current       atomic.Pointer[keyVersion]
-	confirmedAtNs atomic.Int64
-	mutex         sync.Mutex
+	// No rotation had retired current at confirmedAt. mutex serializes the writers of current.
+	current     atomic.Pointer[keyVersion]
+	confirmedAt atomic.Pointer[time.Time]
+	mutex       sync.Mutex
 }
 
 type keyVersion struct {
@@ -54,8 +53,9 @@ func (k *collectionKey) initialize(profile *wire.ClientProfile, collection *ledg
 	}
 	k.lease = lease
 	k.current.Store(&keyVersion{PublicKey: key})
-	if issuedAt := time.Unix(profile.IssuedAt, 0); issuedAt.Before(time.Now()) {
-		k.confirmedAtNs.Store(issuedAt.UnixNano())
+	k.confirmedAt.Store(&time.Time{})
+	if issuedAt, now := time.Unix(profile.IssuedAt, 0), time.Now(); issuedAt.Before(now) {
+		k.confirmedAt.Store(new(now.Add(issuedAt.Sub(now)))) // This gives issuedAt a monotonic reading.
 	}
 }
 
@@ -69,23 +69,30 @@ func (k *collectionKey) confirmKey(key submission.PublicKey, sealedAt time.Time)
 		}
 		k.mutex.Unlock()
 	}
-	for sealedAtNs := sealedAt.UnixNano(); ; {
-		if confirmedAtNs := k.confirmedAtNs.Load(); sealedAtNs <= confirmedAtNs || k.confirmedAtNs.CompareAndSwap(confirmedAtNs, sealedAtNs) {
+	for {
+		if confirmedAt := k.confirmedAt.Load(); !sealedAt.After(*confirmedAt) || k.confirmedAt.CompareAndSwap(confirmedAt, &sealedAt) {
 			return
 		}
 	}
 }
 
+// hasCallAfter reports whether r has a call that was submitted more than validity after instant. Either clock can show
+// that, since the wall clock may be set back, and the monotonic one stops while a machine sleeps.
+func (r *request) hasCallAfter(instant time.Time, validity time.Duration) bool {
+	elapsed := r.lastCallAt.Sub(instant)
+	return elapsed > 0 && max(elapsed, r.lastCallAt.Round(0).Sub(instant)) > validity
+}
+
 // hasExpiredLease reports whether r has a call that was submitted after the end of the key's lease.
 func (r *request) hasExpiredLease() bool {
 	key := &r.route.target.key
-	return time.Duration(r.lastCallAt.UnixNano()-key.confirmedAtNs.Load()) > key.lease
+	return r.hasCallAfter(*key.confirmedAt.Load(), key.lease)
 }
 
 // needsKeyProbe reports whether r has a call that neither a later reply covers, nor both the lease and the orderers' reports.
 func (r *request) needsKeyProbe() bool {
-	coveredThroughNs := max(r.route.target.key.confirmedAtNs.Load(), r.route.getKeyCheck().coveredThroughNs)
-	return r.sealed == nil && !r.isKeyProbe && (r.hasExpiredLease() || r.lastCallAt.UnixNano() > coveredThroughNs)
+	return r.sealed == nil && !r.isKeyProbe && r.hasCallAfter(*r.route.target.key.confirmedAt.Load(), 0) &&
+		(r.hasExpiredLease() || r.hasCallAfter(r.route.getKeyCheck().askedAt, keyCheckValidity))
 }
 
 // hasRetiredKey reports whether r is sealed with a key that the client has since replaced.

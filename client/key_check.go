@@ -16,22 +16,26 @@ const (
 	keyCheckInterval = keyCheckValidity / 2
 	// keyCheckTimeout is how long transactions wait for an orderer's report.
 	keyCheckTimeout = 3 * time.Second
+	// maxOpenKeyChecks is how many of its latest requests an orderer's report may answer.
+	maxOpenKeyChecks = 64
 )
 
 // keyCheck is what the orderers of one route have reported about its collection's key. The route's mutex guards it.
 type keyCheck struct {
 	// reports is indexed by orderer.
 	reports []keyReport
-	// coveredThroughNs is the wall time through which submitted transactions need no probe.
-	coveredThroughNs int64
+	// askedAt is the latest time at or after which 2f+1 orderers had no later key.
+	askedAt time.Time
 }
 
 type keyReport struct {
 	// requestedAt is the time of the last request, and awaitedSince is zero unless an answer is outstanding.
 	requestedAt, awaitedSince time.Time
-	// askedAtNs and keyEpoch are from the last answer.
-	askedAtNs int64
-	keyEpoch  uint32
+	// openRequests holds the times of the unanswered requests. An answer repeats only the wall time.
+	openRequests []time.Time
+	// askedAt and keyEpoch are from the last answer.
+	askedAt  time.Time
+	keyEpoch uint32
 }
 
 func (t *route) getKeyCheck() *keyCheck { return &t.target.keyChecks[t.cluster.id.Shard] }
@@ -48,6 +52,7 @@ func (t *route) requestKeyReports(now time.Time) {
 		}
 		if l.requestConnection(now).connection != nil {
 			report.requestedAt = now
+			report.openRequests = append(report.openRequests[max(len(report.openRequests)+1-maxOpenKeyChecks, 0):], now)
 			body := &wire.Message_KeyCheck{KeyCheck: &wire.KeyCheck{AskedAtNs: now.UnixNano()}}
 			_ = l.sendMessage(&wire.Message{Collection: uint64(t.target.ID), Body: body}, 0) // A lost request is repeated.
 		}
@@ -59,16 +64,21 @@ func (t *route) handleKeyReport(from *link, answer *wire.KeyCheck) {
 	defer t.mutex.Unlock()
 	check := t.getKeyCheck()
 	report := &check.reports[from.index]
-	report.awaitedSince, report.askedAtNs, report.keyEpoch = time.Time{}, answer.GetAskedAtNs(), answer.GetKeyEpoch()
-	var askedAtNs []int64
+	requestIndex := slices.IndexFunc(report.openRequests, func(askedAt time.Time) bool { return askedAt.UnixNano() == answer.GetAskedAtNs() })
+	if requestIndex < 0 {
+		return
+	}
+	report.askedAt, report.openRequests = report.openRequests[requestIndex], report.openRequests[requestIndex+1:]
+	report.awaitedSince, report.keyEpoch = time.Time{}, answer.GetKeyEpoch()
+	var requestTimes []time.Time
 	for _, report := range check.reports {
 		if report.keyEpoch <= t.target.key.current.Load().Epoch {
-			askedAtNs = append(askedAtNs, report.askedAtNs)
+			requestTimes = append(requestTimes, report.askedAt)
 		}
 	}
-	if index := len(askedAtNs) - (2*t.cluster.faultBound + 1); index >= 0 {
-		slices.Sort(askedAtNs)
-		check.coveredThroughNs = askedAtNs[index] + int64(keyCheckValidity)
+	if index := len(requestTimes) - (2*t.cluster.faultBound + 1); index >= 0 {
+		slices.SortFunc(requestTimes, time.Time.Compare)
+		check.askedAt = requestTimes[index]
 	}
 	// Further calls would keep the oldest request ahead of reports that take longer than keyCheckValidity.
 	if waiting := t.queue.waiting; len(waiting) > 0 && waiting[0].needsKeyProbe() {
