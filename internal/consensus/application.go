@@ -65,8 +65,9 @@ type Application interface {
 	FindBatch(digest ledger.Hash) *ledger.Batch
 	// FindUncheckedBatch also returns a batch that is still being checked.
 	FindUncheckedBatch(digest ledger.Hash) *ledger.Batch
-	// IsFetchingBatch reports whether a missing batch is already on its way from another source than the proposal.
-	IsFetchingBatch(digest ledger.Hash) bool
+	// FetchProposedBatches takes the digests that a large proposal lacks, and returns those
+	// that the replica must request from the leader. The others become results of FindBatch.
+	FetchProposedBatches(digests []byte) (remainingDigests []byte)
 	// HandleCommit receives each block once, in order, after Storage.SaveCommit.
 	// The replica does nothing more after a block that ends the epoch.
 	HandleCommit(block *Block)

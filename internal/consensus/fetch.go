@@ -17,7 +17,7 @@ const (
 	fetchDelay = 20 * time.Millisecond
 	// relayTimePerByte extends it for the bodies of a shared proposal, which pass through a relay.
 	relayTimePerByte = 80 * time.Nanosecond
-	// In a larger block than maxDuplicatedBytes, a voter does not ask the leader for bodies that it is already fetching.
+	// In a larger block than maxDuplicatedBytes, a voter does not ask the leader for bodies that its cluster is fetching.
 	maxDuplicatedBytes = 128 << 10
 	// A response to a BlockRequest ends at either limit.
 	maxFetchedBlocks = 64
@@ -111,9 +111,12 @@ func (r *Replica) handleFetchTimeout() {
 	} else if e := r.findIncompleteProposal(); e != nil && f.failureCount < maxVoteTimeouts {
 		request := &wire.BatchRequest{BlockHash: e.Header.Hash[:]}
 		for index, batch := range e.Batches {
-			if batch == nil && (e.Header.CountBytes() <= maxDuplicatedBytes || !r.application.IsFetchingBatch(e.proposal.digests[index])) {
+			if batch == nil {
 				request.BatchDigests = append(request.BatchDigests, e.proposal.digests[index][:]...)
 			}
+		}
+		if e.Header.CountBytes() > maxDuplicatedBytes {
+			request.BatchDigests = r.application.FetchProposedBatches(request.BatchDigests)
 		}
 		if len(request.BatchDigests) == 0 {
 			f.timer.Reset(r.timeouts.getRelayTimeout())

@@ -159,7 +159,7 @@ func (v *testVoter) FindBatch(ledger.Hash) *ledger.Batch                        
 func (v *testVoter) FindUncheckedBatch(ledger.Hash) *ledger.Batch {
 	return cmp.Or(v.unchecked, v.received)
 }
-func (v *testVoter) IsFetchingBatch(ledger.Hash) bool          { return false }
+func (v *testVoter) FetchProposedBatches(all []byte) []byte    { return all }
 func (v *testVoter) HandleNewTerm()                            {}
 func (v *testVoter) SaveCertificate(*consensus.Block)          {}
 func (v *testVoter) SaveCommit(*consensus.Block)               {}

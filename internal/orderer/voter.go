@@ -191,7 +191,9 @@ func (v *voter) FindUncheckedBatch(digest ledger.Hash) *ledger.Batch {
 	return v.log.mempool.FindUncheckedBatch(digest)
 }
 
-func (v *voter) IsFetchingBatch(digest ledger.Hash) bool { return v.log.mempool.IsFetching(digest) }
+func (v *voter) FetchProposedBatches(digests []byte) (remainingDigests []byte) {
+	return v.log.mempool.FetchProposedBatches(digests)
+}
 
 func (v *voter) HandleCommit(block *consensus.Block) {
 	v.log.prober.NoteCommit(v.log.collection.ID)

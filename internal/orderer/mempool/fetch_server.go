@@ -16,6 +16,9 @@ const maxReadBytesPerFetch = 4 * maxFetchedBytes
 // maxSharedBodyBytes bounds a body that shares the message of an answer with others.
 const maxSharedBodyBytes = 16 << 10
 
+// From maxWaitingDigestBytes, a throttled peer's further requests for offered bodies are dropped.
+const maxWaitingDigestBytes = 128 << 10
+
 func (m *Mempool) handleFetch(from ledger.NodeID, request *wire.BatchFetch) error {
 	digestBytes := len(request.OfferedDigests)
 	for _, block := range request.Blocks {
@@ -25,7 +28,13 @@ func (m *Mempool) handleFetch(from ledger.NodeID, request *wire.BatchFetch) erro
 		len(request.Blocks) > 0 && from.Cluster() != m.Self.Cluster() {
 		return errors.New("batch fetch is too large, or asks another cluster for committed batches")
 	}
+	// The throttle keeps only a peer's last request, but the peer sends one for each offer.
+	if waiting := m.waitingDigests[from]; len(waiting) < maxWaitingDigestBytes {
+		m.waitingDigests[from] = append(waiting, request.OfferedDigests...)
+	}
 	m.throttle.ServeAsync(from, func(finish func(int)) {
+		request.OfferedDigests = m.waitingDigests[from]
+		delete(m.waitingDigests, from)
 		m.serveFetch(from, request, func(costBytes int) { finish(digestBytes + costBytes) })
 	})
 	return nil

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -81,6 +82,8 @@ type Mempool struct {
 	fetcher   *fetcher
 	offered   *offeredBodies
 	throttle  *peers.Throttle
+	// waitingDigests holds the offered bodies that each peer has requested since it was last served.
+	waitingDigests map[ledger.NodeID][]byte
 	// pool and checker are set while this orderer is a voter.
 	pool    *pool
 	checker *blockChecker
@@ -93,7 +96,7 @@ func New(env node.Env, config Config, log Log, snapshot Snapshot) *Mempool {
 		m.ordered.addBlock(block)
 	}
 	m.shardPool, m.fetcher = newShardPool(m.member, snapshot.Unordered), newFetcher(m.member)
-	m.offered = newOfferedBodies(m.member)
+	m.offered, m.waitingDigests = newOfferedBodies(m.member), map[ledger.NodeID][]byte{}
 	m.outbox = newOutbox(m.member, m.offerBatches)
 	return m
 }
@@ -125,7 +128,27 @@ func (m *Mempool) RemoveReplica() {
 // SubmitBatch has verified submissions of one section ordered, and calls onDelivered with the height of their block.
 // The height is zero if all of them have expired first.
 func (m *Mempool) SubmitBatch(submissions []*ledger.Submission, onDelivered func(height uint64)) {
-	m.outbox.submitNew(submissions, onDelivered)
+	if batch := m.findUploadedBatch(submissions); batch != nil {
+		m.outbox.adoptBatch(batch, onDelivered)
+	} else {
+		m.outbox.submitNew(submissions, onDelivered)
+	}
+}
+
+// findUploadedBatch returns a large shared batch of this cluster with exactly these submissions, or nil. During an
+// outage a client sends its submission to each orderer in turn, and each new batch would cross the slowest links again.
+func (m *Mempool) findUploadedBatch(submissions []*ledger.Submission) *ledger.Batch {
+	if m.pool == nil || !m.isShared() {
+		return nil
+	}
+	isEqual := func(a, b *ledger.Submission) bool { return bytes.Equal(a.Encoded, b.Encoded) }
+	for _, e := range m.pool.queue {
+		if e.state == stateOrderable && e.body != nil && e.Origin.Cluster() == m.Self.Cluster() && m.isLarge(e.BatchSummary) &&
+			slices.EqualFunc(e.body.Submissions, submissions, isEqual) {
+			return e.body
+		}
+	}
+	return nil
 }
 
 // HasUnorderedBatch reports whether one of this orderer's batches is in no delivered block yet.

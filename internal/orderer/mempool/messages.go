@@ -58,11 +58,15 @@ func (m *Mempool) handleBatches(from ledger.NodeID, message *wire.Batches) (err 
 	if isFromOtherMember && m.pool != nil {
 		missingDigests = m.offered.selectDigests(from, missingDigests, m.pool.inlineLimit.hasCommitInTerm)
 	}
-	if len(missingDigests) > 0 {
-		request := &wire.BatchFetch{OfferedDigests: missingDigests, Overdue: message.Overdue}
-		m.send(&wire.Message{Body: &wire.Message_BatchFetch{BatchFetch: request}}, from)
-	}
+	m.requestBodies(from, missingDigests, message.Overdue)
 	return nil
+}
+
+func (m *Mempool) requestBodies(holder ledger.NodeID, digests []byte, isOverdue bool) {
+	if len(digests) > 0 {
+		request := &wire.BatchFetch{OfferedDigests: digests, Overdue: isOverdue}
+		m.send(&wire.Message{Body: &wire.Message_BatchFetch{BatchFetch: request}}, holder)
+	}
 }
 
 func (m *Mempool) addOffer(received offer) (missingDigests []byte) {

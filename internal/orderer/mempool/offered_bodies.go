@@ -14,7 +14,7 @@ const (
 	// with each attempt. A faulty peer can supply other bodies, so every attempt ends after maxAttemptTimeout.
 	minAttemptTimeout = time.Second
 	maxAttemptTimeout = 16 * time.Second
-	// backlogPeriod follows the reconnection of a member. A faulty offerer can delay the attempts, so
+	// backlogPeriod follows the reconnection of a member. A faulty fetcher can delay an attempt, so
 	// at all other times each voter asks each offerer.
 	backlogPeriod = 90 * time.Second
 	// maxOfferedBodies bounds the memory. Any further body is fetched from every offerer.
@@ -27,7 +27,9 @@ type offeredBody struct {
 	fetcherIndex, attemptCount int
 	attemptedAt, offeredAt     time.Time
 	// requested holds the offerers that this voter has asked in the current attempt.
-	requested    []ledger.NodeID
+	requested             []ledger.NodeID
+	isRequestedFromLeader bool
+	// wasRequested covers all attempts.
 	wasRequested bool
 }
 
@@ -78,30 +80,59 @@ func (o *offeredBodies) selectDigests(offerer ledger.NodeID, missingDigests []by
 		return missingDigests
 	}
 	for digest := range ledger.SplitDigests(missingDigests) {
-		body, isKnown := o.byDigest[digest]
-		if !isKnown {
-			body = &offeredBody{fetcherIndex: leader.Index()}
-		}
-		isNewAttempt := !isKnown || o.hasTimedOut(body, now)
-		if body.offeredAt = now; isNewAttempt {
-			o.startAttempt(body, now)
-		}
+		body, isNewAttempt := o.noteOffer(digest)
 		requestLimit := 0
 		switch {
-		case leader == o.Self && hasCommitInTerm:
+		case leader == o.Self && hasCommitInTerm, o.isFetcher(body) && body.attemptCount > 1:
 			requestLimit = o.Directory.OrdererFaults + 1
-		case leader == o.Self && isNewAttempt, body.fetcherIndex == o.Self.Index(), len(o.byDigest) >= maxOfferedBodies:
+		case leader == o.Self && isNewAttempt, o.isFetcher(body):
 			requestLimit = 1
 		}
 		if len(body.requested) < requestLimit && !slices.Contains(body.requested, offerer) {
 			body.requested, selected = append(body.requested, offerer), append(selected, digest[:]...)
 			body.wasRequested = true
 		}
-		if len(o.byDigest) < maxOfferedBodies {
-			o.byDigest[digest] = body
-		}
 	}
 	return selected
+}
+
+// selectProposed returns those of a proposal's missingDigests that this voter is to request now from the leader, and
+// from each voter of its cluster. The fetcher asks one leader in each attempt, whichever offerers it has asked, so that
+// no offerer can delay a block. The other voters ask the fetcher, to which alone a faulty origin may have sent the body.
+func (o *offeredBodies) selectProposed(missingDigests []byte) (selected []byte, selectedByFetcher [][]byte) {
+	leader := o.log.GetLeader()
+	selectedByFetcher = make([][]byte, o.Directory.OrdererCount())
+	for digest := range ledger.SplitDigests(missingDigests) {
+		body, _ := o.noteOffer(digest)
+		if !o.isFetcher(body) {
+			selectedByFetcher[body.fetcherIndex] = append(selectedByFetcher[body.fetcherIndex], digest[:]...)
+		} else if !body.isRequestedFromLeader && !slices.Contains(body.requested, leader) {
+			body.requested, selected = append(body.requested, leader), append(selected, digest[:]...)
+			body.wasRequested, body.isRequestedFromLeader = true, true
+		}
+	}
+	return selected, selectedByFetcher
+}
+
+// noteOffer returns the state of the body with digest, and starts an attempt unless one is running.
+func (o *offeredBodies) noteOffer(digest ledger.Hash) (body *offeredBody, isNewAttempt bool) {
+	now := o.env.Now()
+	body, isKnown := o.byDigest[digest]
+	if !isKnown {
+		body = &offeredBody{fetcherIndex: o.log.GetLeader().Index()}
+	}
+	isNewAttempt = !isKnown || o.hasTimedOut(body, now)
+	if body.offeredAt = now; isNewAttempt {
+		o.startAttempt(body, now)
+	}
+	if len(o.byDigest) < maxOfferedBodies {
+		o.byDigest[digest] = body
+	}
+	return body, isNewAttempt
+}
+
+func (o *offeredBodies) isFetcher(body *offeredBody) bool {
+	return body.fetcherIndex == o.Self.Index() || len(o.byDigest) >= maxOfferedBodies
 }
 
 func (o *offeredBodies) hasTimedOut(body *offeredBody, now time.Time) bool {
@@ -112,6 +143,7 @@ func (o *offeredBodies) hasTimedOut(body *offeredBody, now time.Time) bool {
 
 func (o *offeredBodies) startAttempt(body *offeredBody, now time.Time) {
 	body.attemptCount, body.attemptedAt, body.requested = body.attemptCount+1, now, nil
+	body.isRequestedFromLeader = false
 	for {
 		body.fetcherIndex = (body.fetcherIndex + 1) % o.Directory.OrdererCount()
 		if !o.env.IsLinkDown(o.Self.Cluster().Orderer(body.fetcherIndex)) {
@@ -131,8 +163,17 @@ func (o *offeredBodies) removeArrived(batches []*ledger.Batch) (isRequested bool
 	return isRequested
 }
 
-// IsFetching reports whether this cluster is getting the body with digest from another member.
-func (m *Mempool) IsFetching(digest ledger.Hash) bool {
-	body := m.offered.byDigest[digest]
-	return body != nil && m.offered.mayHaveBacklog() && !m.offered.hasTimedOut(body, m.env.Now())
+// FetchProposedBatches takes the digests that a proposal lacks, and returns those that this voter must request itself.
+// While this cluster has a backlog, it gets one copy of each body from another member's leader instead of one per voter.
+func (m *Mempool) FetchProposedBatches(digests []byte) (remainingDigests []byte) {
+	leader := m.log.GetLeader()
+	if leader.Cluster() == m.Self.Cluster() || !m.offered.mayHaveBacklog() || len(m.offered.byDigest) == 0 {
+		return digests
+	}
+	selected, selectedByFetcher := m.offered.selectProposed(digests)
+	m.requestBodies(leader, selected, false)
+	for index, requested := range selectedByFetcher {
+		m.requestBodies(m.Self.Cluster().Orderer(index), requested, false)
+	}
+	return nil
 }

@@ -38,6 +38,8 @@ type sentBatch struct {
 	overdueCount      int
 	// isUploading precedes the first offer.
 	isUploading bool
+	// isAdopted means that another origin made the first offer, before sentAt.
+	isAdopted bool
 }
 
 // outbox offers this orderer's batches until it has delivered them.
@@ -96,14 +98,33 @@ func (o *outbox) submitNew(submissions []*ledger.Submission, callbacks ...func(h
 	o.submit(batch, callbacks...)
 }
 
-func (o *outbox) submit(batch *ledger.Batch, callbacks ...func(height uint64)) {
+// addBatch returns nil if the outbox already holds batch.
+func (o *outbox) addBatch(batch *ledger.Batch, callbacks ...func(height uint64)) *sentBatch {
 	// A client's retry can form the same batch again.
 	if sent := o.sentByDigest[batch.Digest]; sent != nil {
 		sent.callbacks = append(sent.callbacks, callbacks...)
+		return nil
+	}
+	now := o.env.Now()
+	sent := &sentBatch{Batch: batch, callbacks: callbacks, sentAt: now, timedFrom: now}
+	o.queue, o.sentByDigest[batch.Digest], o.usage = append(o.queue, sent), sent, o.usage.add(&batch.BatchSummary)
+	return sent
+}
+
+// adoptBatch takes another origin's batch, which this orderer offers only by digest.
+func (o *outbox) adoptBatch(batch *ledger.Batch, callback func(height uint64)) {
+	if sent := o.addBatch(batch, callback); sent != nil {
+		sent.isAdopted = true
+		node.StartTimer(o.timer, o.getTimeout())
+	}
+}
+
+func (o *outbox) submit(batch *ledger.Batch, callbacks ...func(height uint64)) {
+	sent := o.addBatch(batch, callbacks...)
+	if sent == nil {
 		return
 	}
-	sent := &sentBatch{Batch: batch, callbacks: callbacks, sentAt: o.env.Now(), isUploading: true}
-	o.queue, o.sentByDigest[batch.Digest], o.usage = append(o.queue, sent), sent, o.usage.add(&batch.BatchSummary)
+	sent.isUploading = true
 	if o.isShared() && o.isLarge(&batch.BatchSummary) {
 		o.uploader.uploadBatch(batch, func() { o.offerFirst(sent) })
 	} else {
@@ -189,7 +210,9 @@ func (o *outbox) noteDelivered(header *ledger.Header, batches []*ledger.Batch) {
 	for _, batch := range batches {
 		if sent := o.sentByDigest[batch.Digest]; sent != nil {
 			delete(o.sentByDigest, batch.Digest)
-			o.addLatencySample(max(o.env.Now().Sub(sent.sentAt), 0))
+			if !sent.isAdopted {
+				o.addLatencySample(max(o.env.Now().Sub(sent.sentAt), 0))
+			}
 			for _, callback := range sent.callbacks {
 				callback(header.Height)
 			}

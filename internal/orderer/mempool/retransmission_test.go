@@ -1,7 +1,9 @@
 package mempool_test
 
 import (
+	"bytes"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/mempool"
@@ -68,5 +70,45 @@ func TestOneFaultyOffererCannotDelayFetchesByReconnecting(t *testing.T) {
 		if requestCount != expectedRequestCount || v.IsFetching(batch.Digest) != (reconnectedCount > 1) {
 			t.Errorf("%d reconnected: %d requests, and IsFetching is %t", reconnectedCount, requestCount, v.IsFetching(batch.Digest))
 		}
+	}
+}
+
+func TestRetryAtAnotherOrdererUploadsNoSecondCopy(t *testing.T) {
+	v := newTestVoter("all")
+	v.ciphertextBytes = 256 << 10
+	batch := v.buildBatch(v.Self.Cluster(), 0)
+	v.receiveBatches(t, batch.Origin, wire.Fanout_FANOUT_FROM_RELAY, batch)
+	bodyCount, offerCount := 0, 0
+	v.network.OnSend = func(_ *simnet.Host, _ ledger.NodeID, message *wire.Message) {
+		bodyCount += len(message.GetBatches().GetBatches())
+		offerCount += bytes.Count(message.GetBatches().GetDigests(), batch.Digest[:])
+	}
+	var deliveredHeight uint64
+	v.SubmitBatch(batch.Submissions, func(height uint64) { deliveredHeight = height })
+	v.network.RunFor(5 * time.Second)
+	v.NoteDelivered(v.buildBlock(v.tip, nil, batch).Header, []*ledger.Batch{batch})
+	if bodyCount > 0 || offerCount == 0 || deliveredHeight != 1 {
+		t.Errorf("%d bodies and %d offers were sent, and the retry was delivered at height %d", bodyCount, offerCount, deliveredHeight)
+	}
+}
+
+func TestThrottledRequestsForOfferedBodiesAreAllAnswered(t *testing.T) {
+	const batchCount = 4
+	v := newTestVoter("all")
+	var batches []*ledger.Batch
+	for range batchCount {
+		batches = append(batches, v.buildBatch(v.remote, 0))
+	}
+	v.receiveBatches(t, batches[0].Origin, wire.Fanout_FANOUT_UNSPECIFIED, batches...)
+	requester, bodyCount := v.Collection.Committee[1].Orderer(0), 0
+	v.network.OnSend = func(_ *simnet.Host, _ ledger.NodeID, message *wire.Message) {
+		bodyCount += len(message.GetBatches().GetBatches())
+	}
+	for _, batch := range batches {
+		request := &wire.Message_BatchFetch{BatchFetch: &wire.BatchFetch{OfferedDigests: batch.Digest[:]}}
+		require.NoError(t, v.HandleMessage(requester, &wire.Message{Body: request}))
+	}
+	if v.network.RunFor(100 * time.Millisecond); bodyCount != batchCount {
+		t.Errorf("%d bodies were sent, expected %d", bodyCount, batchCount)
 	}
 }

@@ -38,8 +38,7 @@ func checkHonestOffererIsAsked(t *testing.T, hasReconnected bool) error {
 			offer := &wire.Message_Batches{Batches: &wire.Batches{Digests: batch.Digest[:]}}
 			require.NoError(t, v.HandleMessage(peer, &wire.Message{Body: offer}))
 		}
-		// While IsFetching holds, the voter does not request the body of a large block from the leader either.
-		if honestRequestCount > 0 || !v.IsFetching(batch.Digest) {
+		if honestRequestCount > 0 {
 			return nil
 		}
 		v.network.RunFor(time.Second)
@@ -47,7 +46,35 @@ func checkHonestOffererIsAsked(t *testing.T, hasReconnected bool) error {
 	return fmt.Errorf("in %d s, the faulty offerer got %d requests and the honest ones none", durationSeconds, faultyRequestCount)
 }
 
-func TestKnownBugSilentOffererDelaysBodyAfterReconnection(t *testing.T) {
+func TestHonestOffererIsAskedAfterSilentOne(t *testing.T) {
 	require.NoError(t, checkHonestOffererIsAsked(t, false))
-	require.ExpectFailure(t, checkHonestOffererIsAsked(t, true))
+	require.NoError(t, checkHonestOffererIsAsked(t, true))
+}
+
+// Another member's leader proposes a body for which the cluster's fetcher has just asked a silent offerer.
+func TestSilentOffererDelaysNoProposalAfterReconnection(t *testing.T) {
+	for leaderIndex := range 4 {
+		v := newTestVoter("all")
+		v.leader = v.Collection.Committee[2].Orderer(leaderIndex)
+		offerers, batch := v.Directory.ListOrderers(v.Collection.Committee[1]), v.buildBatch(v.remote, 0)
+		for _, peer := range offerers {
+			v.HandleLinkUp(peer)
+		}
+		offer := &wire.Message_Batches{Batches: &wire.Batches{Digests: batch.Digest[:]}}
+		require.NoError(t, v.HandleMessage(offerers[0], &wire.Message{Body: offer}))
+		var holders []ledger.NodeID
+		v.network.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {
+			if slices.Equal(message.GetBatchFetch().GetOfferedDigests(), batch.Digest[:]) {
+				holders = append(holders, to)
+			}
+		}
+		remaining := slices.Concat(v.FetchProposedBatches(batch.Digest[:]), v.FetchProposedBatches(batch.Digest[:]))
+		expected := []ledger.NodeID{v.leader}
+		if fetcher := v.Self.Cluster().Orderer((leaderIndex + 1) % len(offerers)); fetcher != v.Self {
+			expected = []ledger.NodeID{fetcher, fetcher}
+		}
+		if !slices.Equal(holders, expected) || len(remaining) > 0 {
+			t.Errorf("the voter asked %v, expected %v, and %d bytes of digests remain", holders, expected, len(remaining))
+		}
+	}
 }

@@ -36,3 +36,41 @@ func TestBacklogOfPartitionCommitsOverSlowLinks(t *testing.T) {
 		})
 	}
 }
+
+// Company 1 puts 256 KiB 1.2 times a second, and company 2 submits small transactions, during and after a partition of 20 s.
+func TestBacklogOfPartitionCrossesSlowLinksWithFewCopies(t *testing.T) {
+	require.SkipIfShort(t)
+	for _, absentCompany := range []ledger.CompanyID{1, 2, 3} {
+		t.Run(fmt.Sprint("without company ", absentCompany), func(t *testing.T) {
+			runSeed(t, 0, newBandwidthTopology("a+b+c"), func(s *scenario) {
+				collection := s.FindCollection("a+b+c")
+				s.startNodes()
+				s.awaitReceipt(s.submitAdd(1, collection, 0))
+				s.runFor(100 * time.Second) // The start counts as a reconnection.
+				countBytes, load := s.limitUplinks(collection, 20), s.newLargeValueLoad(collection)
+				submitLoad := func() {
+					load.sendPuts(1, 4)
+					s.submitAdd(2, collection, 0)
+					s.runFor(400 * time.Millisecond)
+					s.submitAdd(2, collection, 0)
+					s.runFor(180 * time.Millisecond)
+				}
+				absent, present := s.splitOrderers(absentCompany)
+				s.Network.Partition(absent, present, simnet.PartitionNoticed)
+				for range 24 {
+					submitLoad()
+				}
+				s.Network.Heal()
+				healedAt := s.Network.GetElapsed()
+				for len(load.sentAtByID) > 0 && s.Network.GetElapsed() < healedAt+time.Minute {
+					submitLoad()
+				}
+				neededBytes := 2 * load.sentCount * ledger.MaxValueBytes
+				s.t.Logf("%v, %d bytes of %d needed", s.Network.GetElapsed()-healedAt, countBytes(), neededBytes)
+				s.requireTrue(len(load.sentAtByID) == 0 && load.rejectionCount == 0 && countBytes() < neededBytes*7/2,
+					"%d puts are unanswered, %d were rejected, and the uplinks carried %d bytes",
+					len(load.sentAtByID), load.rejectionCount, countBytes())
+			})
+		})
+	}
+}
