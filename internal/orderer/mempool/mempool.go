@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -82,6 +81,8 @@ type Mempool struct {
 	fetcher   *fetcher
 	offered   *offeredBodies
 	throttle  *peers.Throttle
+	// peerBatches is filled only while this orderer is no voter.
+	peerBatches *peerBatches
 	// waitingDigests holds the offered bodies that each peer has requested since it was last served.
 	waitingDigests map[ledger.NodeID][]byte
 	// pool and checker are set while this orderer is a voter.
@@ -97,7 +98,7 @@ func New(env node.Env, config Config, log Log, snapshot Snapshot) *Mempool {
 	}
 	m.shardPool, m.fetcher = newShardPool(m.member, snapshot.Unordered), newFetcher(m.member)
 	m.offered, m.waitingDigests = newOfferedBodies(m.member), map[ledger.NodeID][]byte{}
-	m.outbox = newOutbox(m.member, m.offerBatches)
+	m.outbox, m.peerBatches = newOutbox(m.member, m.offerBatches), newPeerBatches(m.member)
 	return m
 }
 
@@ -133,22 +134,6 @@ func (m *Mempool) SubmitBatch(submissions []*ledger.Submission, onDelivered func
 	} else {
 		m.outbox.submitNew(submissions, onDelivered)
 	}
-}
-
-// findUploadedBatch returns a large shared batch of this cluster with exactly these submissions, or nil. During an
-// outage a client sends its submission to each orderer in turn, and each new batch would cross the slowest links again.
-func (m *Mempool) findUploadedBatch(submissions []*ledger.Submission) *ledger.Batch {
-	if m.pool == nil || !m.isShared() {
-		return nil
-	}
-	isEqual := func(a, b *ledger.Submission) bool { return bytes.Equal(a.Encoded, b.Encoded) }
-	for _, e := range m.pool.queue {
-		if e.state == stateOrderable && e.body != nil && e.Origin.Cluster() == m.Self.Cluster() && m.isLarge(e.BatchSummary) &&
-			slices.EqualFunc(e.body.Submissions, submissions, isEqual) {
-			return e.body
-		}
-	}
-	return nil
 }
 
 // HasUnorderedBatch reports whether one of this orderer's batches is in no delivered block yet.
@@ -213,6 +198,7 @@ func (m *Mempool) NoteCommitted(block *consensus.Block) {
 
 // NoteDelivered takes each delivered block, with the batches that this orderer holds of it.
 func (m *Mempool) NoteDelivered(header *ledger.Header, batches []*ledger.Batch) {
+	m.peerBatches.noteDelivered(header, batches)
 	m.outbox.noteDelivered(header, batches)
 }
 

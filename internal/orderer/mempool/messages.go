@@ -73,6 +73,9 @@ func (m *Mempool) addOffer(received offer) (missingDigests []byte) {
 	switch {
 	case m.pool != nil:
 		return m.pool.addOffer(received)
+	case m.isShared():
+		m.peerBatches.addOffer(received)
+		return nil
 	case received.sender.Cluster() == m.Self.Cluster() && m.isRemoteCluster(m.Self.Cluster()):
 		return m.shardPool.addOffer(received)
 	default:
@@ -103,6 +106,9 @@ func (m *Mempool) offerBatches(batches []*ledger.Batch, attempt offerAttempt) {
 	case m.isShared() && isLarge:
 		own.fanout = wire.Fanout_FANOUT_TO_RELAY
 		m.sendToOwnSeat(batches) // The outbox has uploaded them to the other members.
+		if m.pool == nil && m.peerBatches.isEligible(batches[0]) {
+			m.sendBatches(&wire.Batches{Batches: ledger.EncodeBatches(batches)}, m.clusterPeers...)
+		}
 	default:
 		if isLarge {
 			own.fanout = wire.Fanout_FANOUT_TO_ALL

@@ -112,3 +112,35 @@ func TestThrottledRequestsForOfferedBodiesAreAllAnswered(t *testing.T) {
 		t.Errorf("%d bodies were sent, expected %d", bodyCount, batchCount)
 	}
 }
+
+func TestRetryOutsideTheSeatAdoptsOnlyAnOrderableBatch(t *testing.T) {
+	for name, test := range map[string]struct {
+		baseHeight                          uint64
+		isDelivered, isRestarted, isAdopted bool
+	}{
+		"unordered":                  {isAdopted: true},
+		"future base height":         {baseHeight: 5},
+		"delivered":                  {isDelivered: true},
+		"delivered before a restart": {isDelivered: true, isRestarted: true},
+	} {
+		v := newTestVoter("all")
+		v.RemoveReplica()
+		v.ciphertextBytes = 256 << 10
+		batch := v.buildBatch(v.Self.Cluster(), test.baseHeight)
+		if test.isDelivered {
+			v.commitBlock(v.buildBlock(v.tip, nil, batch))
+			v.NoteDelivered(v.tip, []*ledger.Batch{batch})
+		}
+		if test.isRestarted {
+			v.Mempool = mempool.New(v.network.FindHost(v.Self).GetEnv(), v.Config, v, mempool.Snapshot{})
+		}
+		v.receiveBatches(t, batch.Origin, wire.Fanout_FANOUT_UNSPECIFIED, batch)
+		bodyCount := 0
+		v.network.OnSend = func(_ *simnet.Host, _ ledger.NodeID, message *wire.Message) {
+			bodyCount += len(message.GetBatches().GetBatches())
+		}
+		if v.SubmitBatch(batch.Submissions, func(uint64) {}); (bodyCount == 0) != test.isAdopted {
+			t.Errorf("%s: %d bodies were sent", name, bodyCount)
+		}
+	}
+}
