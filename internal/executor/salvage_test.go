@@ -102,3 +102,25 @@ func TestChunkWithDifferentDamageOnEveryExecutorIsRecovered(t *testing.T) {
 		})
 	}
 }
+
+func TestSalvageShrinksWhileItsBlocksAreFetched(t *testing.T) {
+	w, id := newWorld(t, getCheckpointFixture(), 1, maker), getExecutorID(0, 0)
+	countFiles := func(kind string) int {
+		return len(require.Value(w.stores[id].GetFiles().List(fmt.Sprintf("%s-%016x", kind, uint64(w.all.collection.ID)))))
+	}
+	const minSegmentCount = 6
+	for countFiles("values") < minSegmentCount {
+		w.commitRandomBlocks(120)
+		w.waitUntilIdle()
+	}
+	segmentCount := countFiles("values")
+	w.damageAndRepair(id, "values", 0)
+	w.network.FindHost(id).Restart()
+	w.runUntil("the log is fetched", func() bool {
+		if fileCount := countFiles("values") + countFiles("salvagedvalues"); fileCount > segmentCount+3 {
+			t.Fatalf("a log of %d segments takes %d files", segmentCount, fileCount)
+		}
+		return countFiles("values") >= segmentCount-1
+	})
+	w.checkRecoveryOfFirstShard()
+}

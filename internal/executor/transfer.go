@@ -76,13 +76,16 @@ func (s *recordSink) StoreRecord(encoded []byte, digest ledger.Hash) (parent *wi
 	parent = &wire.ChainPoint{Height: header.Height - 1, Position: header.FirstPosition - 1, Digest: bytes.Clone(record.PreviousDigest)}
 	// An earlier transfer may have stored the record, and the value log would keep both copies.
 	_, isStored, err := w.store.GetBlockWithoutWrites(uint64(w.collection.ID), header.Height)
-	if isStored || err != nil && !errors.Is(err, records.ErrHistoryMissing) {
+	if !isStored && (err == nil || errors.Is(err, records.ErrHistoryMissing)) {
+		err = w.store.Update(uint64(w.collection.ID), func(batch *records.Batch) {
+			w.addVersions(batch, header, records.GetEncodedWrites(encoded))
+			w.addRecord(batch, record)
+		})
+	}
+	if err != nil {
 		return parent, err
 	}
-	return parent, w.store.Update(uint64(w.collection.ID), func(batch *records.Batch) {
-		w.addVersions(batch, header, records.GetEncodedWrites(encoded))
-		w.addRecord(batch, record)
-	})
+	return parent, w.store.DropRefetchedSalvage(uint64(w.collection.ID), header.Height)
 }
 
 func (s *recordSink) CommitRecords() error {

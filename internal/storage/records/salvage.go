@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -33,8 +35,8 @@ type salvage struct {
 type salvagedSegment struct {
 	file files.File
 	// frameOffsets has the frame of each intact block, by height.
-	frameOffsets map[uint64]int64
-	maxHeight    uint64
+	frameOffsets         map[uint64]int64
+	minHeight, maxHeight uint64
 }
 
 // salvageSegments adds the named segments of a value log in source to the collection's salvage in destination.
@@ -81,7 +83,7 @@ func readDamagedRange(file files.File, offset, length int64) []byte {
 // scanSalvagedSegment finds every intact frame of file, also after a damaged one whose length is unknown.
 func scanSalvagedSegment(file files.File) *salvagedSegment {
 	content := readDamagedRange(file, 0, file.GetSize())
-	scanned := &salvagedSegment{file: file, frameOffsets: map[uint64]int64{}}
+	scanned := &salvagedSegment{file: file, minHeight: math.MaxUint64, frameOffsets: map[uint64]int64{}}
 	for offset := 0; offset+files.FrameHeaderBytes < len(content); offset++ {
 		start := offset + files.FrameHeaderBytes
 		end := start + int(binary.LittleEndian.Uint32(content[offset:]))
@@ -95,7 +97,7 @@ func scanSalvagedSegment(file files.File) *salvagedSegment {
 		}
 		if _, err := files.DecodeFrame(file, content[offset:end], int64(offset)); err == nil {
 			scanned.frameOffsets[height], scanned.maxHeight = int64(offset), max(scanned.maxHeight, height)
-			offset = end - 1
+			scanned.minHeight, offset = min(scanned.minHeight, height), end-1
 		}
 	}
 	return scanned
@@ -157,10 +159,7 @@ func (s *Store) DropSalvagedSegment(collection, height uint64) (isUnfinished boo
 	var removalError error
 	err = s.visitSalvage(collection, func(segment *salvagedSegment) bool {
 		if isUnfinished = segment.maxHeight <= height; isUnfinished {
-			c, name := s.findCollection(collection), segment.file.GetName()
-			c.salvage.names = slices.DeleteFunc(c.salvage.names, func(other string) bool { return other == name })
-			delete(c.salvage.segments, name)
-			removalError = c.directory.Remove(name)
+			removalError = s.findCollection(collection).removeSalvagedSegment(segment)
 		}
 		return !isUnfinished
 	})
@@ -168,6 +167,42 @@ func (s *Store) DropSalvagedSegment(collection, height uint64) (isUnfinished boo
 		return true, nil
 	}
 	return isUnfinished, errors.Join(err, removalError)
+}
+
+// removeSalvagedSegment runs within visitSalvage, whose visit must then return false.
+func (c *collection) removeSalvagedSegment(segment *salvagedSegment) error {
+	name := segment.file.GetName()
+	c.salvage.names = slices.DeleteFunc(c.salvage.names, func(other string) bool { return other == name })
+	delete(c.salvage.segments, name)
+	// An open file would keep its disk space.
+	return errors.Join(segment.file.Close(), c.directory.Remove(name))
+}
+
+// DropRefetchedSalvage follows the storing of the verified block at height, in descending order. It deletes a salvaged
+// segment that starts with that block once all of its blocks are synced, so that the disk need not hold the log twice.
+func (s *Store) DropRefetchedSalvage(collection, height uint64) error {
+	var dropError error
+	err := s.visitSalvage(collection, func(segment *salvagedSegment) bool {
+		if segment.minHeight != height || !s.hasBlocksOf(collection, segment) {
+			return true
+		}
+		if dropError = s.Sync(collection); dropError == nil {
+			dropError = s.findCollection(collection).removeSalvagedSegment(segment)
+		}
+		return false
+	})
+	if errors.Is(err, ErrSalvageUnscanned) {
+		return nil // The scan advances by one segment per block, and so keeps ahead of them.
+	}
+	return errors.Join(err, dropError)
+}
+
+// hasBlocksOf returns false if a block of segment is missing or unreadable.
+func (s *Store) hasBlocksOf(collection uint64, segment *salvagedSegment) bool {
+	return !slices.ContainsFunc(slices.Sorted(maps.Keys(segment.frameOffsets)), func(height uint64) bool {
+		_, isStored, err := s.GetBlockWithoutWrites(collection, height)
+		return !isStored || err != nil
+	})
 }
 
 // Salvage adds to an empty store what the files of a corrupt one, in source, hold of a collection: the block records as
