@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -38,10 +40,14 @@ type fetchingState struct {
 	// requestedAt holds the peers that owe a response. One that is late still counts if it is the first with progress.
 	requestedAt map[ledger.NodeID]time.Time
 	timeout     timing.TransferTimeout
+	// waitedFor holds the time that this fetch has spent on each peer. Peers get equal times, and not equal numbers
+	// of requests, so that f slow or silent ones take about a third of it.
+	waitedFor map[ledger.NodeID]time.Duration
 }
 
 func (r *Replica) initializeFetching() {
 	r.fetching.timer, r.fetching.requestedAt = r.newTimer(r.handleFetchTimeout), map[ledger.NodeID]time.Time{}
+	r.fetching.waitedFor = map[ledger.NodeID]time.Duration{}
 }
 
 // findMissingCertificate returns the certificate of a block that the replica needs and has not linked.
@@ -88,6 +94,7 @@ func (r *Replica) scheduleFetch() {
 		f.timer.Stop()
 		f.source, f.nextHeight, f.failureCount, f.timeout = 0, 0, 0, timing.TransferTimeout{}
 		clear(f.requestedAt)
+		clear(f.waitedFor)
 		return
 	}
 	// The delay starts again if what it waited for has arrived.
@@ -99,7 +106,8 @@ func (r *Replica) scheduleFetch() {
 
 func (r *Replica) handleFetchTimeout() {
 	f := &r.fetching
-	if _, isRequested := f.requestedAt[f.source]; isRequested {
+	if requestedAt, isRequested := f.requestedAt[f.source]; isRequested {
+		f.waitedFor[f.source] += r.measureWait(requestedAt)
 		f.timeout.NoteExpiry()
 	}
 	if f.source != 0 {
@@ -135,9 +143,14 @@ func (r *Replica) requestBlocks(target *wire.Votes) {
 	if clusterPeerCount := r.committee.getClusterSize() - 1; f.failureCount <= r.committee.faults && clusterPeerCount > 0 {
 		candidates = r.peers[:clusterPeerCount]
 	}
-	f.source = f.rotation.SelectNext(candidates, func(peer ledger.NodeID) bool {
+	isSkipped := func(peer ledger.NodeID) bool {
 		// A slow peer may be the only holder, so it is skipped only until the others have failed.
 		return r.env.IsLinkDown(peer) || f.failureCount == 0 && r.Speeds.IsSlow(peer)
+	}
+	f.source = f.rotation.SelectNext(candidates, func(peer ledger.NodeID) bool {
+		return isSkipped(peer) || slices.ContainsFunc(candidates, func(other ledger.NodeID) bool {
+			return !isSkipped(other) && f.waitedFor[other]+fetchDelay < f.waitedFor[peer]
+		})
 	})
 	if f.source != 0 {
 		request := &wire.BlockRequest{FirstHeight: max(f.nextHeight, r.committed.Height+1), TipHash: target.BlockHash}
@@ -145,6 +158,11 @@ func (r *Replica) requestBlocks(target *wire.Votes) {
 		f.requestedAt[f.source] = r.env.Now()
 		f.timer.Reset(f.timeout.GetTimeout(r.timeouts.getLeaderTimeout()))
 	}
+}
+
+// measureWait bounds its result, since the clock may jump.
+func (r *Replica) measureWait(since time.Time) time.Duration {
+	return min(max(r.env.Now().Sub(since), 0), r.fetching.timeout.GetTimeout(r.timeouts.getLeaderTimeout()))
 }
 
 // resumeFetch runs when the link to peer breaks or comes up. A request to peer is then lost, and not just slow.
@@ -197,6 +215,9 @@ func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
 	}
 	requestedAt, isRequested := f.requestedAt[from]
 	delete(f.requestedAt, from)
+	if isRequested && from == f.source {
+		f.waitedFor[from] += r.measureWait(requestedAt)
+	}
 	if isRequested && lastHeight >= firstHeight {
 		f.timeout.NoteResponse(r.env.Now().Sub(requestedAt))
 	} else if from != f.source {
@@ -207,7 +228,10 @@ func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
 	if lastHeight < firstHeight {
 		f.nextHeight = 0
 		f.failureCount++
-		f.timer.Reset(fetchDelay * time.Duration(min(f.failureCount, 50)))
+		delay := fetchDelay * time.Duration(min(f.failureCount, 50))
+		// A peer without the blocks is not asked again before a slow one that has them.
+		f.waitedFor[from] = slices.Max(slices.AppendSeq([]time.Duration{0}, maps.Values(f.waitedFor))) + delay
+		f.timer.Reset(delay)
 	} else if f.nextHeight = lastHeight + 1; certificate != nil {
 		r.requestBlocks(certificate)
 	}
