@@ -56,3 +56,12 @@ func (senders Senders) HandleLinkUp(peer ledger.NodeID) {
 		}
 	}
 }
+
+// SendProbe announces the range of the sender for receiver, if there is one.
+func (senders Senders) SendProbe(receiver ledger.NodeID) {
+	for _, s := range senders {
+		if s.receiver == receiver {
+			s.sendProbe()
+		}
+	}
+}

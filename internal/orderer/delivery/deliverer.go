@@ -189,6 +189,7 @@ func (d *Deliverer) HandleMessage(from ledger.NodeID, message *wire.Message) err
 		return d.handleAttestations(from, body.Attestations)
 	case *wire.Message_Ack:
 		d.senders.HandleAck(from, body.Ack)
+		d.probeLaggingFollower(from, body.Ack)
 		return nil
 	default:
 		return d.follower.handleMessage(from, message)

@@ -62,6 +62,8 @@ type follower struct {
 	// it has yet to send timedHeight, which another source has sent or attested.
 	primaryHeight, timedHeight uint64
 	lagTimer                   node.Timer
+	// progressSamples is by source index.
+	progressSamples []progressSample
 }
 
 func newFollower(m *member, deliverBlock func(*ledger.Header, []*wire.Signature)) *follower {
@@ -88,6 +90,7 @@ func (f *follower) selectSource() bool {
 	f.backups.setSources(f.sources)
 	f.receiver = stream.NewReceiver(f.env, f.Collection.ID, f.sources, f.buildAck)
 	f.received, f.unattested = newReceivedAttestations(f.member), make([]blockQueue, len(f.sources))
+	f.progressSamples = make([]progressSample, len(f.sources))
 	return true
 }
 
@@ -208,6 +211,7 @@ func (f *follower) handleMessage(from ledger.NodeID, message *wire.Message) erro
 	case *wire.Message_Probe:
 		if isSource && body.Probe.End > f.getLastAttested().Height+1 {
 			f.demandNextBlock()
+			f.checkProgress(from, body.Probe.End-1)
 		}
 		f.receiver.AnswerProbe(from, nil)
 		return nil
@@ -256,6 +260,7 @@ func (f *follower) handleAttestations(from ledger.NodeID, message *wire.Attestat
 		f.backups.noteAttestations(from, message)
 		if nextHeight := f.getLastAttested().Height + 1; message.FirstHeight >= nextHeight && len(message.Signatures) > 0 {
 			f.expectFromPrimary(nextHeight)
+			f.checkProgress(from, message.FirstHeight)
 		}
 		f.advance()
 	}
