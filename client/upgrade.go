@@ -31,7 +31,11 @@ const (
 // latestPosition selects the installed versions.
 const latestPosition = math.MaxUint64
 
-var errProgramNotCached = errors.New("the contract's code is not cached")
+var (
+	errProgramNotCached = errors.New("the contract's code is not cached")
+	errProfileOutdated  = errors.New("the idempotency key may have executed under a replaced contract version, " +
+		"which reads a collection that this profile does not know; retry with a reissued profile")
+)
 
 func listCalls(body *wire.Transaction) func(yield func(*wire.Call) bool) {
 	return func(yield func(*wire.Call) bool) {
@@ -249,7 +253,9 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 		if receipt, err := f.findEarlierReceipt(body, snapshot, current); receipt != nil || err != nil {
 			return receipt, err
 		}
-		if invalid != nil && f.wasValid || invalid == nil && f.isFenced(current) {
+		// A newer profile may know the collection, and its call would then be valid.
+		isRejected := invalid != nil && !errors.Is(invalid, ErrNotADependency)
+		if isRejected && f.wasValid || invalid == nil && f.isFenced(current) {
 			// The refusal makes the replying shard wait for all others. These queries wait instead while a shard is down.
 			_, err := c.owner.GetOutcome(c.ctx, c.target.Name, string(body.IdempotencyKey))
 			if err != nil && getQueryReason(err) != ReasonUnauthorized {
@@ -316,6 +322,14 @@ func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 			return nil, err
 		}
 		earlier, invalid := c.target.bindCalls(body, snapshot, position)
+		if errors.Is(invalid, ErrNotADependency) {
+			// A newer profile may have sent an encoding that this one cannot build, to any shard.
+			if mayHaveOutcome, err := f.mayHaveOutcome(^checkedShards, position, outcomePositions); err != nil {
+				return nil, err
+			} else if mayHaveOutcome {
+				unresolved = c.buildUnknownError(ReasonContractUpgraded, errProfileOutdated, cmp.Or(f.sentAt, time.Now()))
+			}
+		}
 		if invalid != nil || earlier.IsReadOnly() {
 			continue
 		}
