@@ -35,7 +35,7 @@ const (
 	// reservedResponseBytes is the size of each of the two further budgets of a collection in querySlots.
 	reservedResponseBytes = 16 << 20
 	// maxPageCount bounds the pages of one collection that are being read or sent, and those of all collections that
-	// are being sent. maxStreamCount bounds the open streams of one collection.
+	// are being sent. maxStreamCount bounds the open streams of one collection. Each shard has as many more of both.
 	maxPageCount, maxStreamCount = 64, 256
 	// ballastBytes count as live heap, and are never touched. They make collections, which
 	// scan every connection's stack, less frequent; see journal/gateway.md.
@@ -156,7 +156,7 @@ func openGateway(stopping context.Context, options Options) (*gateway, error) {
 		return nil, fmt.Errorf("profile %s: %w", options.ProfilePath, err)
 	}
 	for _, collection := range g.directory.Collections {
-		g.slotsByCollection[collection.Name] = newQuerySlots()
+		g.slotsByCollection[collection.Name] = newCollectionSlots(g.directory.ShardCount)
 	}
 	if g.tokenDigest, err = loadOrCreateToken(options.TokenPath); err != nil {
 		return nil, fmt.Errorf("--token-file: %w", err)

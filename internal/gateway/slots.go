@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
 	"pinegate.example/cordon/internal/clientjson"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/query"
 )
 
 // querySlots bounds the queries that one collection orders, so that its outage delays those of no other.
@@ -15,6 +18,8 @@ type querySlots struct {
 	valueBytes, outcomeBytes *semaphore.Weighted
 	// bodyReserve is used once gateway.bodyBytes is exhausted. It holds the largest body.
 	bodyReserve *semaphore.Weighted
+	// byShard has the pages and streams of the queries that read only one shard. It is empty if there is only one.
+	byShard []querySlots
 }
 
 func newQuerySlots() querySlots {
@@ -25,8 +30,32 @@ func newQuerySlots() querySlots {
 	}
 }
 
+func newCollectionSlots(shardCount int) querySlots {
+	slots := newQuerySlots()
+	for shardCount > 1 && len(slots.byShard) < shardCount {
+		slots.byShard = append(slots.byShard, newQuerySlots())
+	}
+	return slots
+}
+
+// findSingleShard returns the shard of the request's keys or prefix, if they have exactly one.
+func (e *exchange) findSingleShard(shardCount int) (shard int, isSingle bool) {
+	keys := e.parameters["key"]
+	if prefix := e.parameters.Get("prefix"); query.HasWholeTag([]byte(prefix)) {
+		keys = []string{prefix}
+	}
+	if len(keys) == 0 || shardCount == 0 {
+		return 0, false
+	}
+	shard = ledger.ComputeShard([]byte(keys[0]), shardCount)
+	return shard, !slices.ContainsFunc(keys[1:], func(key string) bool { return ledger.ComputeShard([]byte(key), shardCount) != shard })
+}
+
 func (e *exchange) getQuerySlots() querySlots {
 	if slots, isKnown := e.slotsByCollection[cmp.Or(e.parameters.Get("via"), e.collection)]; isKnown {
+		if shard, isSingle := e.findSingleShard(len(slots.byShard)); isSingle {
+			slots.pages, slots.streams = slots.byShard[shard].pages, slots.byShard[shard].streams
+		}
 		return slots
 	}
 	// The SDK rejects an unknown collection without waiting. Its body is read first, and so gets no reserve.

@@ -78,9 +78,15 @@ func checkPosition(position, horizon uint64) error {
 	return nil
 }
 
+// HasWholeTag reports whether all keys with prefix lie on the shard of prefix itself.
+func HasWholeTag(prefix []byte) bool {
+	_, rest, isOpened := bytes.Cut(prefix, []byte("{"))
+	return isOpened && bytes.IndexByte(rest, '}') > 0
+}
+
 // listPrefixShards returns the shards that can hold a key with prefix.
 func listPrefixShards(prefix []byte, shardCount int) (shards []int) {
-	if _, rest, isOpened := bytes.Cut(prefix, []byte("{")); isOpened && bytes.IndexByte(rest, '}') > 0 {
+	if HasWholeTag(prefix) {
 		return []int{ledger.ComputeShard(prefix, shardCount)}
 	}
 	for shard := range shardCount {
