@@ -20,6 +20,7 @@ const (
 type latencyMeasurement struct {
 	pageLatency, lifetime time.Duration
 	measuredAt            time.Time
+	isFailure             bool
 }
 
 // pageLatencies compares the peers' times from a request to its page, since a
@@ -31,24 +32,37 @@ type pageLatencies struct {
 	pageCount    int
 }
 
-// addSample takes the wait for one page of the current peer, which a jump of the clock can make arbitrary.
+// addSample takes the wait for one page of the current peer.
 func (l *pageLatencies) addSample(latency time.Duration) {
-	l.totalLatency += min(max(latency, 0), maxTransferTimeout)
+	l.totalLatency += latency
 	l.pageCount++
 }
 
 // closeWindow attributes the samples to peer, and returns their average. There must be at least one.
 func (l *pageLatencies) closeWindow(peer ledger.NodeID, now time.Time) time.Duration {
 	average := l.totalLatency / time.Duration(l.pageCount)
-	l.byPeer[peer] = latencyMeasurement{average, lifetimeFactor * l.totalLatency, now}
-	l.totalLatency, l.pageCount = 0, 0
+	l.byPeer[peer] = latencyMeasurement{average, lifetimeFactor * l.totalLatency, now, false}
+	l.discardSamples()
 	return average
 }
 
+func (l *pageLatencies) discardSamples() { l.totalLatency, l.pageCount = 0, 0 }
+
 // recordFailure replaces the samples with one of timeout, and attributes that to peer.
 func (l *pageLatencies) recordFailure(peer ledger.NodeID, timeout time.Duration, now time.Time) {
-	l.totalLatency, l.pageCount = timeout, 1
-	l.closeWindow(peer, now)
+	l.discardSamples()
+	l.penalizePeer(peer, timeout, now)
+}
+
+// penalizePeer records a wait for peer that yielded no verified data as one page. It never improves a measurement.
+func (l *pageLatencies) penalizePeer(peer ledger.NodeID, waited time.Duration, now time.Time) {
+	earlier := l.byPeer[peer]
+	lifetime := max(lifetimeFactor*waited, timing.GetRemaining(earlier.lifetime, earlier.measuredAt, now))
+	l.byPeer[peer] = latencyMeasurement{max(waited, l.getLatency(peer, now)), lifetime, now, true}
+}
+
+func (l *pageLatencies) hasFailed(peer ledger.NodeID, now time.Time) bool {
+	return l.byPeer[peer].isFailure && l.getLatency(peer, now) > 0
 }
 
 // getLatency returns zero for a peer without a current measurement.

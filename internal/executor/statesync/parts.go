@@ -3,6 +3,7 @@ package statesync
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/records"
@@ -41,6 +42,10 @@ type partTransfer struct {
 	openCounts map[ledger.NodeID]int
 	// hasFailedPart restricts the requests to the source's current peer.
 	hasFailedPart bool
+	// slowPeer is the peer that the current one replaced for being slow, or 0.
+	slowPeer ledger.NodeID
+	// waitStartedAt is when the current peer was selected or last answered.
+	waitStartedAt time.Time
 	// attemptCount counts the calls of repeatRequests since the last valid part.
 	attemptCount, maxAttemptCount int
 }
@@ -66,12 +71,45 @@ func (r *Replica) fetchParts(
 }
 
 func (t *partTransfer) repeatRequests() {
-	for _, request := range slices.Backward(t.requested) {
-		t.unrequested = slices.Insert(t.unrequested, 0, request.part)
-		t.closePart(request.peer)
-	}
-	t.requested = nil
+	t.cancelRequests(func(ledger.NodeID) bool { return true })
 	t.attemptCount++
+	t.advance()
+}
+
+func (t *partTransfer) cancelRequests(isCanceled func(ledger.NodeID) bool) {
+	for index, request := range slices.Backward(t.requested) {
+		if isCanceled(request.peer) {
+			t.unrequested, t.requested = slices.Insert(t.unrequested, 0, request.part), slices.Delete(t.requested, index, index+1)
+			t.closePart(request.peer)
+		}
+	}
+	t.slowPeer, t.waitStartedAt = 0, t.env.Now()
+}
+
+// replaceSlowPeer takes an answer of the only peer that gets requests. Its outstanding requests stay valid.
+func (t *partTransfer) replaceSlowPeer() {
+	source, peer := t.source, t.source.current
+	source.latencies.addSample(source.measureWait(t.waitStartedAt))
+	t.waitStartedAt = t.env.Now()
+	if source.replaceSlowPeer(); source.current != peer {
+		t.slowPeer = peer
+	}
+}
+
+// handleFailedPart follows an invalid or unavailable part. Unless the transfer relied on peer, it repeats only that
+// peer's requests, so that trying another peer makes no chunk cross a slow link twice.
+func (t *partTransfer) handleFailedPart(peer ledger.NodeID) {
+	source := t.source
+	if !t.hasFailedPart || peer == source.current && t.slowPeer == 0 {
+		t.hasFailedPart = true
+		source.skipPeer(peer)
+		return
+	}
+	source.latencies.penalizePeer(peer, maxTransferTimeout, t.env.Now())
+	if peer == source.current {
+		source.selectPeer(func(other ledger.NodeID) bool { return other == t.slowPeer })
+	}
+	t.cancelRequests(func(other ledger.NodeID) bool { return other == peer })
 	t.advance()
 }
 
@@ -113,9 +151,11 @@ func (t *partTransfer) handlePart(from ledger.NodeID, part *wire.StatePart) {
 		return
 	}
 	if part.Unavailable && t.height != genesisHeight {
-		t.hasFailedPart = true
-		t.source.skipPeer(from)
+		t.handleFailedPart(from)
 		return
+	}
+	if t.hasFailedPart && from == t.source.current && from != 0 {
+		t.replaceSlowPeer()
 	}
 	t.requested = slices.Delete(t.requested, index, index+1)
 	t.source.noteAnswer(from, len(t.requested) > 0)
@@ -134,8 +174,9 @@ func (t *partTransfer) handlePart(from ledger.NodeID, part *wire.StatePart) {
 	}, func() {
 		t.closePart(from)
 		if peerError != nil {
-			t.unrequested, t.hasFailedPart = slices.Insert(t.unrequested, 0, part.Part), true
-			t.source.rejectPeer(from, peerError)
+			t.unrequested = slices.Insert(t.unrequested, 0, part.Part)
+			t.env.ReportMisbehavior(from, peerError)
+			t.handleFailedPart(from)
 			return
 		}
 		if t.receiver == nil {

@@ -62,11 +62,12 @@ type recordTransfer struct {
 	done       func()
 	verified   chainCursor
 
-	// requestHeight is the first record that is not completely received, and partial its prefix.
+	// requestHeight is the first record that is not completely received.
 	requestHeight uint64
-	partial       []byte
 	isRequested   bool
 	requestedAt   time.Time
+	// One peer supplies all of a record, so that an invalid one names its sender.
+	partials []*partialRecord
 	// The first of pages is being stored.
 	pages []receivedPage
 }
@@ -78,15 +79,15 @@ func startRecordTransfer(source *source, span recordSpan, sink RecordSink, runPa
 		verified: chainCursor{height: span.lastHeight}, requestHeight: span.lastHeight,
 	}
 	source.startTransfer(func() {
-		// One peer supplies all of a record, so that an invalid one names its sender.
-		t.partial, t.isRequested = nil, false
+		t.isRequested = false
 		t.requestPage()
 	})
 	return t
 }
 
 func (t *recordTransfer) buildRequest() *wire.RecordRequest {
-	return &wire.RecordRequest{Height: t.requestHeight, Offset: uint64(len(t.partial)), LowestHeight: t.span.baseHeight + 1}
+	offset := uint64(len(t.getPartial(t.source.current).prefix))
+	return &wire.RecordRequest{Height: t.requestHeight, Offset: offset, LowestHeight: t.span.baseHeight + 1}
 }
 
 func (t *recordTransfer) requestPage() {
@@ -103,22 +104,27 @@ func (t *recordTransfer) handlePage(from ledger.NodeID, page *wire.RecordPage) {
 		source.extension.noteLateAnswer()
 		return
 	}
-	isShort, err := t.checkPage(page)
+	partial, latency := t.getPartial(from), source.measureWait(t.requestedAt)
+	partial.waited += latency
+	isShort, err := t.checkPage(page, len(partial.prefix))
 	if err != nil {
+		partial.prefix = nil
 		source.rejectPeer(from, err)
 		return
 	}
 	var complete [][]byte
+	prefix := partial.prefix
 	for index, fragment := range page.Fragments {
-		t.partial = append(t.partial, fragment...)
+		prefix = append(prefix, fragment...)
 		if index < len(page.Fragments)-1 || !page.Truncated {
-			complete, t.partial = append(complete, t.partial), nil
+			complete, prefix = append(complete, prefix), nil
 		}
 	}
 	t.requestHeight -= uint64(len(complete))
-	t.isRequested = false
+	partial.prefix, t.isRequested = nil, false
+	t.getPartial(from).prefix = prefix
 	source.noteAnswer(from, false)
-	source.latencies.addSample(source.env.Now().Sub(t.requestedAt))
+	source.latencies.addSample(latency)
 	if len(complete) > 0 {
 		if t.pages = append(t.pages, receivedPage{from, complete}); len(t.pages) == 1 {
 			t.storeFirstPage()
@@ -126,16 +132,17 @@ func (t *recordTransfer) handlePage(from ledger.NodeID, page *wire.RecordPage) {
 		if isShort {
 			source.skipPeer(from)
 		} else {
-			// A change discards partial, which is now at most one page.
 			source.replaceSlowPeer()
 		}
+	} else {
+		t.balanceWaits()
 	}
 	t.requestPage()
 }
 
 // checkPage requires full pages, so that a peer cannot avoid the timeout by sending a few bytes at a time. Only a
 // peer that lacks the next record sends a short page, which ends its turn.
-func (t *recordTransfer) checkPage(page *wire.RecordPage) (isShort bool, err error) {
+func (t *recordTransfer) checkPage(page *wire.RecordPage, offset int) (isShort bool, err error) {
 	byteCount := 0
 	for _, fragment := range page.Fragments {
 		byteCount += len(fragment)
@@ -146,8 +153,8 @@ func (t *recordTransfer) checkPage(page *wire.RecordPage) (isShort bool, err err
 	// A record of format 1 includes its bundle.
 	maxRecordBytes := apply.MaxRecordBytes + t.source.collection.ComputeMaxVectorBytes()
 	if fragmentCount > remainingCount || byteCount > pageBytes || isShort && (page.Truncated || fragmentCount == 0) ||
-		len(t.partial) > maxRecordBytes {
-		return false, fmt.Errorf("page at block %d, offset %d has %d fragments of %d bytes", t.requestHeight, len(t.partial), fragmentCount, byteCount)
+		offset > maxRecordBytes {
+		return false, fmt.Errorf("page at block %d, offset %d has %d fragments of %d bytes", t.requestHeight, offset, fragmentCount, byteCount)
 	}
 	return isShort, nil
 }
@@ -161,9 +168,11 @@ func (t *recordTransfer) storeFirstPage() {
 	}, func() {
 		t.pages[0] = receivedPage{}
 		t.pages, t.verified = t.pages[1:], cursor
+		t.removeVerifiedPartials(page.peer)
 		switch {
 		case !isValid:
 			t.pages, t.requestHeight = nil, cursor.height
+			t.removeInvalidPartials(page.peer)
 			t.source.rejectPeer(page.peer, fmt.Errorf("record of block %d does not match the checkpoint at block %d", cursor.height, t.span.lastHeight))
 		case cursor.height == t.span.baseHeight:
 			t.source.finishTransfer()

@@ -161,20 +161,30 @@ func (s *source) handleLinkDown(peer ledger.NodeID) {
 	}
 }
 
-// replaceSlowPeer changes to a peer that may be twice as fast as a slow current one. No request may be outstanding.
+// replaceSlowPeer changes to a peer that may be twice as fast as a slow current one. It repeats no request.
 func (s *source) replaceSlowPeer() {
 	if s.latencies.totalLatency < latencyWindow {
 		return
 	}
 	now := s.env.Now()
 	latency := s.latencies.closeWindow(s.current, now)
-	isFaster := func(peer ledger.NodeID) bool {
-		return !s.env.IsLinkDown(peer) && s.latencies.getLatency(peer, now) < latency/2
+	if latency > slowPageLatency {
+		s.selectPeer(func(peer ledger.NodeID) bool { return s.latencies.getLatency(peer, now) < latency/2 })
 	}
-	if latency > slowPageLatency && slices.ContainsFunc(s.peers, isFaster) {
-		s.current = s.rotation.SelectNext(s.peers, func(peer ledger.NodeID) bool { return !isFaster(peer) })
-		s.repeatRequests()
+}
+
+// selectPeer directs further requests to the next connected peer for which isEligible holds, if there is one.
+func (s *source) selectPeer(isEligible func(ledger.NodeID) bool) {
+	isSkipped := func(peer ledger.NodeID) bool { return s.env.IsLinkDown(peer) || !isEligible(peer) }
+	if slices.ContainsFunc(s.peers, func(peer ledger.NodeID) bool { return !isSkipped(peer) }) {
+		s.current = s.rotation.SelectNext(s.peers, isSkipped)
+		s.latencies.discardSamples()
 	}
+}
+
+// measureWait returns the time since start, which a jump of the clock can make arbitrary, within the running timeout.
+func (s *source) measureWait(start time.Time) time.Duration {
+	return min(max(s.env.Now().Sub(start), 0), s.waited+s.getTimeout())
 }
 
 // changePeer follows a failure, which counts as one page that took the whole timeout.

@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -25,11 +26,19 @@ type tableRecovery struct {
 	copies       [][]byte
 	awaitedPeers map[ledger.NodeID]bool
 	isStopped    bool
+	// cutoff ends the fetching after the first peer has finished, since a faulty one could prolong it with every page.
+	// Its delay doubles with cutoffCount, so that a slow honest peer finishes in a later attempt.
+	cutoff      node.Timer
+	cutoffCount int
 }
 
 func startTableRecovery(transfer *partTransfer) *tableRecovery {
 	r := &tableRecovery{scope: transfer.scope, transfer: transfer}
 	r.timer = r.env.NewTimer(r.handleTimeout)
+	r.cutoff = r.env.NewTimer(func() {
+		r.cutoffCount++
+		r.combineCopies()
+	})
 	r.timer.Reset(tableRecoveryInterval)
 	return r
 }
@@ -40,6 +49,7 @@ func (r *tableRecovery) stopRecovery() {
 	}
 	r.isStopped = true
 	r.timer.Stop()
+	r.cutoff.Stop()
 }
 
 func (r *tableRecovery) handleTimeout() {
@@ -75,10 +85,14 @@ func (r *tableRecovery) handlePage(peerIndex int, page *wire.StatePart) {
 	r.timer.Reset(tableRecoveryInterval)
 	delete(r.awaitedPeers, r.peers[peerIndex])
 	r.copies[peerIndex] = append(r.copies[peerIndex], page.Data...)
-	if len(page.Data) == records.TablePageBytes && len(r.copies[peerIndex]) < records.MaxTableBytes {
+	switch {
+	case len(page.Data) == records.TablePageBytes && len(r.copies[peerIndex]) < records.MaxTableBytes:
 		r.requestPage(peerIndex)
-	} else if len(r.awaitedPeers) == 0 {
+	case len(r.awaitedPeers) == 0:
 		r.combineCopies()
+	case !r.cutoff.IsRunning():
+		const maxDelay = (records.MaxTableBytes/records.TablePageBytes + 1) * tableRecoveryInterval
+		r.cutoff.Reset(timing.ComputeBackoff(tableRecoveryInterval, maxDelay, r.cutoffCount))
 	}
 }
 
@@ -86,6 +100,7 @@ func (r *tableRecovery) combineCopies() {
 	copies, chunkIndex := r.copies, int(r.part)-1
 	r.copies, r.awaitedPeers = nil, nil
 	r.timer.Stop()
+	r.cutoff.Stop()
 	var chunks map[int][]byte
 	r.runJob(func() (err error) {
 		chunks, err = r.store.CombineTableCopies(r.getID(), chunkIndex, copies, len(r.peers)/2)

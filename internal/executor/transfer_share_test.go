@@ -1,0 +1,109 @@
+package executor
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func (w *world) setLinkDelay(from, to ledger.NodeID, delay time.Duration) {
+	w.network.SetConditions(w.network.FindHost(from), w.network.FindHost(to), simnet.Conditions{MinDelay: delay, MaxDelay: delay})
+}
+
+// requireWithin advances virtual time until isReached, for at most timeout.
+func (w *world) requireWithin(timeout time.Duration, isReached func() bool) {
+	w.t.Helper()
+	if !w.network.RunUntil(timeout, isReached) {
+		w.t.Fatalf("the transfer is unfinished after %v; failures: %v", timeout, w.network.CheckFailures())
+	}
+}
+
+// The slow honest peer needs more than one turn for each record.
+func TestEndlessRecordGetsBoundedShareOfTransfer(t *testing.T) {
+	require.SkipIfShort(t)
+	for honestDelay, timeout := range map[time.Duration]time.Duration{time.Millisecond: 15 * time.Second, 900 * time.Millisecond: 2 * time.Minute} {
+		t.Run(honestDelay.String(), func(t *testing.T) {
+			w, zeros, forgedCount := newRejoinWorld(t, 0), make([]byte, 1<<20), 0
+			w.network.FindHost(w.emptied).Crash()
+			w.commitLargeBlocks(6)
+			w.waitUntilIdle()
+			// The server would ignore an offset beyond the real record.
+			offsetsByHeight := map[uint64]uint64{}
+			w.network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
+				if request := message.GetExecutor().GetRecordRequest(); request != nil && to.GetID() == w.firstPeer {
+					offsetsByHeight[request.Height], request.Offset = request.Offset, 0
+				}
+				if page := message.GetExecutor().GetRecordPage(); page != nil && from.GetID() == w.firstPeer {
+					page.Request.Offset, page.Fragments, page.Truncated = offsetsByHeight[page.Request.Height], [][]byte{zeros}, true
+					forgedCount++
+					w.setLinkDelay(w.firstPeer, w.emptied, 700*time.Millisecond)
+					w.setLinkDelay(w.secondPeer, w.emptied, honestDelay)
+				}
+				return true
+			}
+			w.network.FindHost(w.emptied).Restart()
+			p := w.findPipeline(w.emptied, w.all)
+			w.requireWithin(timeout, func() bool { return p.progress.height == w.all.header.Height && p.hasWholeHistory() })
+			t.Logf("the transfer ended at %v, after %d forged pages", w.network.GetElapsed(), forgedCount)
+			if forgedCount == 0 || w.hasReported(w.secondPeer) {
+				t.Errorf("got %d forged pages and the reports %v, expected some pages and no honest peer", forgedCount, w.network.Misbehaviors)
+			}
+		})
+	}
+}
+
+// One invalid chunk restricts the requests to the other peer, which then answers just before each timeout.
+func TestChunkTransferLeavesSlowPeerAfterFailedPart(t *testing.T) {
+	require.SkipIfShort(t)
+	w := newWorld(t, getLargeFixture(), 1, maker)
+	emptied, slowPeer, fastPeer := getExecutorID(0, 0), getExecutorID(0, 1), getExecutorID(0, 2)
+	partCounts := map[ledger.NodeID]int{}
+	w.network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+		if part := message.GetExecutor().GetStatePart(); part.GetPart() > 0 && message.Collection == uint64(w.all.collection.ID) {
+			if partCounts[from.GetID()]++; from.GetID() == fastPeer && partCounts[fastPeer] == 1 {
+				part.Data[0] ^= 1
+			}
+		}
+		return true
+	}
+	w.network.LimitBandwidth([]*simnet.Host{w.network.FindHost(slowPeer)}, []*simnet.Host{w.network.FindHost(emptied)}, 2<<20)
+	w.stores[emptied] = memorykv.New()
+	w.network.FindHost(emptied).Restart()
+	w.waitUntilIdle()
+	require.NoError(t, records.NewStore(w.stores[emptied]).VerifyGenesis(uint64(w.all.collection.ID)))
+	t.Logf("the peers sent %v parts", partCounts)
+	if partCounts[fastPeer] < 16 {
+		t.Errorf("the fast peer sent %d parts, expected at least 16", partCounts[fastPeer])
+	}
+}
+
+func TestEndlessTableCopyDoesNotDelayGenesisRecovery(t *testing.T) {
+	w, zeros := newWorld(t, getCheckpointFixture(), 1, maker), make([]byte, records.TablePageBytes)
+	damaged, faultyPeer := []ledger.NodeID{getExecutorID(0, 0), getExecutorID(0, 1)}, getExecutorID(0, 2)
+	w.waitUntilIdle()
+	for index, id := range damaged {
+		w.damageAndRepair(id, "genesis", 15*index)
+	}
+	w.network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
+		part := message.GetExecutor().GetStatePart()
+		if part == nil || from.GetID() != faultyPeer {
+			return true
+		}
+		part.Data = zeros
+		w.setLinkDelay(faultyPeer, to.GetID(), 5*time.Second)
+		return part.TablePage > 0
+	}
+	for _, id := range damaged {
+		w.network.FindHost(id).Restart()
+	}
+	w.requireWithin(time.Minute, func() bool {
+		_, isComplete, err := records.NewStore(w.stores[damaged[0]]).GetGenesisRoot(uint64(w.all.collection.ID))
+		return err == nil && isComplete
+	})
+}
