@@ -52,6 +52,28 @@ func TestStepShortagesLeaveRetriesForOtherReasons(t *testing.T) {
 	})
 }
 
+func TestBudgetShortageIsRetriedUntilTheContextEnds(t *testing.T) {
+	for _, reason := range []wire.Reason{wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED, wire.Reason_REASON_RESULT_TOO_LARGE} {
+		t.Run(reason.String(), func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+				shortageEnd := time.Now().Add(5 * time.Minute)
+				c.Intercept = func(*submission.Opened) wire.Reason {
+					if time.Now().Before(shortageEnd) {
+						return reason
+					}
+					return wire.Reason_REASON_UNSPECIFIED
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+				defer cancel()
+				withTimeout, withoutTimeout := submitAsync(ctx, c.client, increment), submitAsync(t.Context(), c.client, increment)
+				time.Sleep(time.Until(shortageEnd))
+				requireStatus(t, withoutTimeout, StatusApplied)
+				require.ErrorIs(t, requireStatus(t, withTimeout, StatusUnknown).Err, context.DeadlineExceeded)
+			})
+		})
+	}
+}
+
 func TestCallsOfStalledCollectionFillOnlyItsQueue(t *testing.T) {
 	cluster := submissiontest.StartCluster(t)
 	cluster.SetBehavior(func(*submissiontest.Orderer, *ledger.Submission) *wire.Message { return nil })

@@ -159,27 +159,21 @@ func (r *queryRun) fetchAnswer(ctx context.Context, request *wire.Query) (query.
 func (r *queryRun) fetchShardAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for {
-		pending, isStarted := r.prefetcher.takePage(request)
-		if !isStarted {
-			var err error
-			if pending, err = r.startPage(ctx, request); err != nil {
-				return query.Answer{}, err
-			}
-		}
-		receipt, err := r.waitForPage(ctx, pending)
-		if notSent, isNotSent := errors.AsType[*NotSentError](err); isNotSent {
-			return query.Answer{}, &QueryError{Cause: notSent.Cause}
-		}
-		unknown, isUnknown := errors.AsType[*UnknownError](err)
-		if !isUnknown {
-			return r.parseAnswer(receipt)
-		}
-		// This reason means that other queries used up the work of every block that held this one.
-		if unknown.Reason != ReasonResultTooLarge || unknown.Cause != nil {
-			return query.Answer{}, &QueryError{Reason: unknown.Reason, Cause: unknown.Cause}
+	pending, isStarted := r.prefetcher.takePage(request)
+	if !isStarted {
+		var err error
+		if pending, err = r.startPage(ctx, request); err != nil {
+			return query.Answer{}, err
 		}
 	}
+	receipt, err := r.waitForPage(ctx, pending)
+	if notSent, isNotSent := errors.AsType[*NotSentError](err); isNotSent {
+		return query.Answer{}, &QueryError{Cause: notSent.Cause}
+	}
+	if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
+		return query.Answer{}, &QueryError{Reason: unknown.Reason, Cause: unknown.Cause}
+	}
+	return r.parseAnswer(receipt)
 }
 
 // waitForPage abandons pending after r.pageTimeout. While the page only waits for its share of a block's work, the

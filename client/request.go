@@ -17,9 +17,6 @@ const (
 	maxResendAge = submissionLifetime / 2
 	// maxNotExecutedCount bounds the retries after "expired", a pending dependency or a rotation.
 	maxNotExecutedCount = 12
-	// maxBudgetShortageCount bounds those after a budget of a block was exhausted. That is about 90 s, in
-	// which a backlog of expensive calls drains at the client's rate of steps.
-	maxBudgetShortageCount = 64
 	// maxImmediateRetryCount bounds the retries after "reservation_exceeded" or "replayed".
 	maxImmediateRetryCount = 16
 )
@@ -206,7 +203,7 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 		switch {
 		case isTransient && r.notExecutedCount < maxNotExecutedCount:
 			retries, counts.notExecutedCount = append(retries, pending), r.notExecutedCount+1
-		case lacksBudget && r.budgetShortageCount < maxBudgetShortageCount:
+		case lacksBudget: // Only the context and RetryWindow bound these retries.
 			retries, counts.budgetShortageCount = append(retries, pending), r.budgetShortageCount+1
 		default:
 			pending.abandon(nil)
