@@ -13,3 +13,21 @@ nonce and no reference into a reused buffer.
 
 The changed tests of the filters and the SDK are as strict as before, given the new rules. `countShifts` counts a run of equally
 moved releases twice, where the old test counted each release. That is looser in form, and bounds the same information.
+
+## Encryption to a release share, and the update secrets
+
+A second independent model-written review, of `internal/crypto/share_encryption.go`, its two callers and the
+[update keys](../docs/keys.md#update-keys). It rests on reading them and circl 1.6.5, and is no proof. It found no way to decrypt
+without a documented secret.
+
+| Question | Result |
+|---|---|
+| The constant nonce | Safe: each encryption draws a new scalar from 64 random bytes, and the key depends on its public key |
+| Invalid points | circl checks the curve and the subgroup, and the code refuses the identity. The multiplication uses fixed windows and conditional moves |
+| Malleability | The key derivation covers the ephemeral key as sent. It omits the recipient's key, which HPKE includes; the shared point still depends on it |
+| One share both signs and decrypts | Signatures are in G1 and the shared point in G2, so neither operation computes the other. A signature share does let a pairing recognize the shared point, so secrecy needs the gap Diffie-Hellman assumption, with HKDF as a random oracle |
+| Who else decrypts | Any g+1 release shares of that generation, and a directory from before the bundling. `saveIssuedKeys` therefore passes only whole keys of format 1 to this scheme, and no update secret |
+| The sender | Neither this scheme nor HPKE's base mode authenticates it, or binds a revision. An update is trusted as a whole. An issued key never replaces one that the executor holds |
+| Forward secrecy | None within a share generation, by design. `keys.md` said that a resharing generates the update key, which a survivor derives, and did not say what an old `config.json` yields. It now does |
+| The chain of update secrets | **One bug**, of availability: [a failed update hid the later keys](bug-failed-update-hides-issued-keys.md) |
+| Tests | The scheme had no test of its own. It now has `TestOnlyItsShareDecryptsAnUnchangedCiphertext` and `TestShareCipherRefusesIdentityAndPointsOutsideG2` |

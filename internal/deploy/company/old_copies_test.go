@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 )
 
@@ -89,6 +90,28 @@ func TestRestoredDirectoryKeepsKeysOfRefusedUpdate(t *testing.T) {
 	c.requireError(c.applyUpdate("refused", firstExecutor), "already at revision 2")
 	c.updateNodes("later", firstExecutor)
 	c.requireKeysOf("refused")
+}
+
+// The failed command leaves issued keys with an update secret to which the directory encrypts nothing.
+func TestUpdateSecretOfFailedUpdateHidesNoLaterKey(t *testing.T) {
+	c := startBundledCeremony(t)
+	c.runSteps("a", removeExecutorKeys)
+	c.updateNodes("first", firstExecutor)
+	c.requireError(c.runStep("a", func(d *Directory) error {
+		_, err := d.WriteUpdates(UpdateOptions{
+			OutputDirectory: filepath.Join(c.root, "failed"), replaced: ledger.NodeID(c.readConfig("a-s0-executor2").Node),
+			writeBundle: func(string) error { return errors.New("the output disk is full") },
+		})
+		return err
+	}), "the output disk is full")
+	// The resharing of another shard takes the failed update's revision, so no later update overwrites its file.
+	c.runSteps("a", func(d *Directory) error {
+		d.advanceRevision()
+		return d.saveState()
+	})
+	c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("lost")))
+	c.updateNodes("later", firstExecutor)
+	c.requireKeysOf("lost")
 }
 
 func TestNewCollectionNeedsUpdateKeys(t *testing.T) {

@@ -88,7 +88,8 @@ func addIssuedKeys(changes *wire.NodeConfig, ciphertexts [][]byte, nodeConfig *w
 			continue
 		}
 		if len(issued.UpdateSecret) > 0 {
-			updateSecrets[0] = issued.UpdateSecret
+			// The earlier secrets stay, since the directory encrypts nothing to that of an update that it failed to write.
+			updateSecrets = slices.Insert(updateSecrets, 0, issued.UpdateSecret)
 		}
 		for _, secret := range issued.Secrets {
 			if named := keyring.FindSecret(changes.CollectionSecrets, secret.Collection, secret.KeyEpoch); named == nil && secret.KeyEpoch == 0 {
