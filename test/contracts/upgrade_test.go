@@ -45,8 +45,12 @@ func (c consortium) testUpgradeDuringSearch(t *testing.T) {
 	require.NoError(t, result.Err)
 	requireSameReceipt(t, result.Receipt, direct)
 	if direct.Status != client.StatusApplied {
+		// The searcher's fence came first. It refuses only its own idempotency key.
 		requireEqual(t, direct.Reason, client.ReasonContractUpgraded)
+		transaction.IdempotencyKey = "restored2"
+		requireEqual(t, require.Value(admin.Submit(newContext(t), transaction)).Status, client.StatusApplied)
 	}
+	requireEqual(t, string(submitOperations(t, admin, "b", "", client.Get("restored/total")).Values[0].Data), "1")
 }
 
 func requireSameReceipt(t *testing.T, actual, expected *client.Receipt) {

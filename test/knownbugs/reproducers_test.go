@@ -61,7 +61,7 @@ func findViolation(t *testing.T, script string) error {
 		case exitBug:
 			return errors.New(output[strings.LastIndexByte(output, '\n')+1:])
 		default:
-			t.Skipf("the reproducer has no verdict, and exits with %d:\n%s", exitCode, output)
+			t.Fatalf("the reproducer has no verdict, and exits with %d:\n%s", exitCode, output)
 		}
 	}
 	return nil

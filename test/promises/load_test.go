@@ -151,11 +151,11 @@ func (ld *load) addWorker(f flow, seed uint64) *worker {
 			rowKeys: rowKeys,
 		},
 		recorder: &ld.recorder, name: fmt.Sprint("worker", len(ld.workers)), flow: f,
-		maxPause: 80 * time.Millisecond,
+		maxPause: 80 * time.Millisecond, feedPause: 80 * time.Millisecond,
 	}
 	if runtime.NumCPU() < 4 {
 		// A saturated machine takes several times as long to restart nodes.
-		w.maxPause = 1500 * time.Millisecond
+		w.maxPause, w.feedPause = 1500*time.Millisecond, 12*time.Second
 	}
 	if f.collection != f.company {
 		w.foreignCollection = f.company

@@ -10,12 +10,8 @@ import (
 	"pinegate.example/cordon/client"
 )
 
-const (
-	// maxFeedDuration bounds one connection to a feed.
-	maxFeedDuration = 2 * time.Second
-	// feedPauseFactor is the time between two connections, in units of worker.maxPause.
-	feedPauseFactor = 8
-)
+// maxFeedDuration bounds one connection to a feed.
+const maxFeedDuration = 2 * time.Second
 
 var prefixes = []string{"", "", "item/", "counter/", "stock/1", "blob", "row/1", "row/37", "absent"}
 
@@ -228,7 +224,7 @@ func (f *follower) followFeed(ctx context.Context) {
 		if f.recorder.recordQuery(s, s, q, 0, time.Duration(f.Int64N(int64(maxFeedDuration)))); len(q.Positions) > 0 {
 			f.after = q.Positions[0]
 		}
-		sleepUntilCanceled(ctx, feedPauseFactor*w.maxPause)
+		sleepUntilCanceled(ctx, w.feedPause)
 	}
 }
 

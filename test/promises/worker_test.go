@@ -36,6 +36,8 @@ type worker struct {
 	// foreignCollection is a collection of the company that the flow's cannot read, or "".
 	foreignCollection string
 	maxPause          time.Duration
+	// feedPause is the time between two connections to a feed.
+	feedPause time.Duration
 	// bulkWriteCount is the number of transactions of maxKeyCount rows that the worker sends before its first step.
 	bulkWriteCount int
 
