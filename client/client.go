@@ -151,7 +151,8 @@ func (c *Client) findCollection(name string) (*collectionState, error) {
 
 // Submit sends transaction and retries until it has a receipt, ctx ends or
 // RetryWindow passes. A refusal is a receipt, not an error: check Receipt.Status.
-// The error is a *NotSentError or an *UnknownError.
+// The error is a *NotSentError or an *UnknownError. Submit returns earlier only for
+// a Reason that retries have not removed or cannot, such as ReasonUnauthorized.
 func (c *Client) Submit(ctx context.Context, transaction Transaction) (*Receipt, error) {
 	pending, err := c.newCall(ctx, transaction)
 	if err != nil {
@@ -176,7 +177,8 @@ func (c *Client) SubmitAsync(ctx context.Context, transaction Transaction, done 
 
 // Resolve submits an unknown transaction of c again. It returns the original receipt
 // if a copy executed, and otherwise executes it now. The error for a transaction
-// that is still unresolved is an *UnknownError.
+// that is still unresolved is an *UnknownError. A revoked client gets ReasonUnauthorized,
+// and a new profile with the same client name gets the receipt.
 func (c *Client) Resolve(ctx context.Context, unknown *UnknownError) (*Receipt, error) {
 	if unknown == nil || unknown.owner != c {
 		return nil, errors.New("resolve: the UnknownError is not from this client")

@@ -44,7 +44,9 @@ const (
 )
 
 // The reasons for an unknown outcome. All but ReasonNoReply are what executors
-// or orderers last said about one copy of the transaction.
+// or orderers last said about one copy of the transaction. ReasonResultTooLarge is also
+// one, for a copy that exceeded a budget of its block. So is ReasonIdempotencyKeyReused, for
+// a call whose key has an outcome from before the format change. Only Status tells them apart.
 const (
 	ReasonNoReply           Reason = "no_reply"
 	ReasonMalformed         Reason = "malformed"
@@ -185,9 +187,10 @@ func convertVerdict(verdict wire.Verdict) Status {
 }
 
 // Disclosure selects what a proof shows besides the collection, the replying
-// cluster, the block height and the log position of the reply.
+// cluster, the block height, the log position and padded size of the reply, and the
+// cluster's counts of releases and of replies in that block.
 type Disclosure struct {
-	// Request is the client's public key and the operations.
+	// Request is the client's public key, the idempotency key and the operations.
 	Request bool
 	// Result is the status, the reason, the message, the values and the events.
 	Result   bool
