@@ -13,27 +13,20 @@ import (
 	"pinegate.example/cordon/internal/sim/simnet"
 )
 
-func TestKnownBugFutureTimestampPausesRepayment(t *testing.T) {
+func TestKnownBugFaultyLeaderPausesRepayment(t *testing.T) {
 	require.SkipIfShort(t)
 	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
-		const repaymentDuration = 2 * apply.MaxDebtSteps * apply.StepDuration
-		for _, clockError := range []time.Duration{0, ledger.MaxClockError - time.Second} {
-			client, now := w.issueClient(), simnet.StartTime.Add(w.private.elapsedTime)
-			w.private.elapsedTime += clockError
-			w.exhaustSteps(client)
-			// An honest leader stamps the next block.
-			timestamp := time.Unix(0, ledger.ChooseTimestampNs(w.private.header, now.Add(repaymentDuration)))
-			w.private.elapsedTime = timestamp.Sub(simnet.StartTime)
-			var violation error
-			if reason := w.commitCalls(w.newCall(client, mediumLoopCount, true))[0]; reason != reasonApplied {
-				violation = fmt.Errorf("a call %v after the client's last one ends with %v", repaymentDuration, reason)
-			}
-			if clockError == 0 {
-				require.NoError(t, violation)
-			} else {
-				require.ExpectFailure(t, violation)
-			}
+		const pause = ledger.MaxClockError - time.Second
+		client := w.issueClient()
+		w.exhaustSteps(client)
+		// After pause, the leader advances the timestamp by 1 ns.
+		parent, now := w.private.header, simnet.StartTime.Add(w.private.elapsedTime+pause)
+		reason := w.commitCalls(w.newCall(client, mediumLoopCount, true))[0]
+		var violation error
+		if reason != reasonApplied && ledger.CheckTimestamp(w.private.header, parent, now) == nil {
+			violation = fmt.Errorf("a call %v after the client's last one ends with %v", pause, reason)
 		}
+		require.ExpectFailure(t, violation)
 	})
 }
 

@@ -35,6 +35,8 @@ type testLog struct {
 	keyCount   int
 	// elapsedTime is added to the timestamps of the following blocks.
 	elapsedTime time.Duration
+	// timestampLeadMs goes into the following blocks.
+	timestampLeadMs uint32
 	// change goes into the next block.
 	change *wire.Change
 
@@ -135,7 +137,7 @@ func (l *testLog) appendBlock(requests []*request) (batches []*ledger.Batch) {
 	for _, r := range requests {
 		batches = append(batches, l.buildBatch(r))
 	}
-	fields := &wire.Header{TimestampNs: simnet.StartTime.Add(l.elapsedTime).UnixNano() + int64(l.header.Height)}
+	fields := &wire.Header{TimestampNs: simnet.StartTime.Add(l.elapsedTime).UnixNano() + int64(l.header.Height), TimestampLeadMs: l.timestampLeadMs}
 	for section := range l.Parameters.ShardCount + 1 {
 		fields.Sections = append(fields.Sections, ledger.SummarizeSection(ledger.SelectSection(batches, section)))
 	}

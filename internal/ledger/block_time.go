@@ -57,6 +57,23 @@ func ChooseTimestampNs(parent *Header, now time.Time) int64 {
 	return max(now.UnixNano(), parent.TimestampNs+1)
 }
 
+// ComputeTimestampLeadMs returns how far the result of ChooseTimestampNs is ahead of now, or zero in format 1.
+func ComputeTimestampLeadMs(parent *Header, now time.Time) uint32 {
+	if parent.GetFormat() == Format1 {
+		return 0
+	}
+	return uint32(time.Duration(ChooseTimestampNs(parent, now) - now.UnixNano()).Milliseconds())
+}
+
+// GetLeaderTimeNs returns the log time that the leader's own clock would give the block. It advances while the
+// timestamp waits for that clock, and it may step back. A faulty leader can make it any time up to the log time.
+func (h *Header) GetLeaderTimeNs() int64 {
+	if h.GetFormat() == Format1 {
+		return h.GetLogTimeNs()
+	}
+	return h.GetLogTimeNs() - int64(h.TimestampLeadMs)*int64(time.Millisecond)
+}
+
 // CheckTimestamp decides whether a voter whose clock showed now may vote for header, a child of parent.
 func CheckTimestamp(header, parent *Header, now time.Time) error {
 	offset, maxOffset := header.GetClockOffset(now), MaxClockError

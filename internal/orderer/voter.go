@@ -142,6 +142,7 @@ func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempoo
 		fields.SignedChange = v.changes.buildSignedChange(change)
 	}
 	v.log.frontiers.ChooseVector(fields, parent, change)
+	fields.TimestampLeadMs = ledger.ComputeTimestampLeadMs(parent, now)
 	fields.PeriodMs = v.log.schedule.NoteProposal()
 	content.Block.Header = v.log.directory.NewHeader(parent, fields)
 	return &content.Block

@@ -406,9 +406,11 @@ type Header struct {
 	ClockEra        uint32 `protobuf:"varint,24,opt,name=clock_era,json=clockEra,proto3" json:"clock_era,omitempty"`
 	LogTimeOffsetNs int64  `protobuf:"zigzag64,25,opt,name=log_time_offset_ns,json=logTimeOffsetNs,proto3" json:"log_time_offset_ns,omitempty"`
 	// The time between the leader's proposals in a private collection, or zero. It is only a hint for the origins.
-	PeriodMs      uint32 `protobuf:"varint,26,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeriodMs uint32 `protobuf:"varint,26,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	// Since format 2: how far the timestamp is ahead of the leader's clock. It is unverified, and only repays step debt.
+	TimestampLeadMs uint32 `protobuf:"varint,27,opt,name=timestamp_lead_ms,json=timestampLeadMs,proto3" json:"timestamp_lead_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -563,6 +565,13 @@ func (x *Header) GetLogTimeOffsetNs() int64 {
 func (x *Header) GetPeriodMs() uint32 {
 	if x != nil {
 		return x.PeriodMs
+	}
+	return 0
+}
+
+func (x *Header) GetTimestampLeadMs() uint32 {
+	if x != nil {
+		return x.TimestampLeadMs
 	}
 	return 0
 }
@@ -1376,7 +1385,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x04 \x01(\fR\rrecoveryNonce\x12\x1f\n" +
 	"\vbase_height\x18\x05 \x01(\x04R\n" +
 	"baseHeight\x12-\n" +
-	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignature\"\xca\x05\n" +
+	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignature\"\xf6\x05\n" +
 	"\x06Header\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1399,7 +1408,8 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
 	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
-	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\"I\n" +
+	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\x12*\n" +
+	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMs\"I\n" +
 	"\vSeatVersion\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x1e\n" +
 	"\n" +

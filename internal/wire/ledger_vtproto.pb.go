@@ -338,6 +338,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimestampLeadMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampLeadMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.PeriodMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeriodMs))
 		i--
@@ -1340,6 +1347,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.PeriodMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeriodMs))
+	}
+	if m.TimestampLeadMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampLeadMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2966,6 +2976,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeriodMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampLeadMs", wireType)
+			}
+			m.TimestampLeadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampLeadMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6030,6 +6059,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeriodMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampLeadMs", wireType)
+			}
+			m.TimestampLeadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampLeadMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

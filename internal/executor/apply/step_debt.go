@@ -28,9 +28,14 @@ const (
 	// sourceByteDebtSteps is added for each byte of an approved source. Dense code takes several times longer to compile
 	// than its steps suggest, but a higher charge against script.MaxSteps would refuse large sources.
 	sourceByteDebtSteps = 24
+	// maxLeaderDebt exceeds every debt in leader time, unless that time has stepped back.
+	maxLeaderDebt = (MaxDebtSteps + 4*script.MaxSteps) * StepDuration
+	// maxLogDebt bounds the steps that leader time, which no voter checks, can grant beyond the log time's rate.
+	maxLogDebt = MaxDebtSteps*StepDuration + ledger.MaxClockError
 )
 
 // debtValueBytes is the size of a debt record: the log time at which the debt reaches zero, in big-endian nanoseconds.
+// The leader time at which it reaches zero follows, if that differs.
 const debtValueBytes = 8
 
 // executeWithinRate runs an admitted transaction with the steps that both the block and its client's debt allow.
@@ -50,13 +55,17 @@ func (r *Run) executeWithinRate(s *sectionRun, t *plan.Transaction) (contract.Ef
 	}
 	nowNs := r.Block.Header.GetLogTimeNs()
 	repaidAtNs := nowNs
+	var leaderDebt time.Duration
 	if debt.Exists {
-		if len(debt.Data) != debtValueBytes {
+		if len(debt.Data) != debtValueBytes && len(debt.Data) != 2*debtValueBytes {
 			return contract.Effect{}, fmt.Errorf("%w: step debt of %d bytes", kv.ErrCorrupt, len(debt.Data))
 		}
 		repaidAtNs = max(nowNs, int64(binary.BigEndian.Uint64(debt.Data)))
+		leaderDebt = min(r.computeLeaderDebt(debt.Data), time.Duration(repaidAtNs-nowNs))
 	}
-	if time.Duration(repaidAtNs-nowNs) >= MaxDebtSteps*StepDuration {
+	// After a timestamp from the future, the log time stands still and only the leader time advances.
+	isRepaidInLeaderTime := leaderDebt < MaxDebtSteps*StepDuration && time.Duration(repaidAtNs-nowNs) < maxLogDebt
+	if time.Duration(repaidAtNs-nowNs) >= MaxDebtSteps*StepDuration && !isRepaidInLeaderTime {
 		return r.executeBody(s, t, FreeSteps)
 	}
 	// Any orderer can replay a copy that did not complete, so a client pays for each only once.
@@ -72,9 +81,19 @@ func (r *Run) executeWithinRate(s *sectionRun, t *plan.Transaction) (contract.Ef
 			chargedSteps += min(sourceByteDebtSteps*len(t.Body.Approval.GetSource()), 3*chargedSteps)
 			r.storeChargeMarker(s, t)
 		}
-		r.storeDebt(s, t, repaidAtNs+int64(chargedSteps)*int64(StepDuration))
+		charge := time.Duration(chargedSteps) * StepDuration
+		r.storeDebt(s, t, repaidAtNs+int64(charge), r.Block.Header.GetLeaderTimeNs()+int64(leaderDebt+charge))
 	}
 	return effect, err
+}
+
+// computeLeaderDebt returns zero if the record was written before a large step back of the leader time.
+func (r *Run) computeLeaderDebt(record []byte) time.Duration {
+	repaidAtNs := int64(binary.BigEndian.Uint64(record[len(record)-debtValueBytes:]))
+	if debt := time.Duration(repaidAtNs - r.Block.Header.GetLeaderTimeNs()); debt > 0 && debt <= maxLeaderDebt {
+		return debt
+	}
+	return 0
 }
 
 // findChargeMarker returns the record that exists if this copy of t was charged, or nil if the load budget excluded it.
@@ -121,8 +140,11 @@ func (r *Run) loadShardDebt(s *sectionRun, t *plan.Transaction) (*wire.Value, er
 
 // storeDebt is outside the write budget, which a client could exhaust to avoid the charge.
 // The steps of a block bound these writes to a few megabytes.
-func (r *Run) storeDebt(s *sectionRun, t *plan.Transaction, repaidAtNs int64) {
+func (r *Run) storeDebt(s *sectionRun, t *plan.Transaction, repaidAtNs, leaderRepaidAtNs int64) {
 	debt := &wire.Value{Exists: true, Data: binary.BigEndian.AppendUint64(nil, uint64(repaidAtNs)), Position: t.Position}
+	if leaderRepaidAtNs != repaidAtNs {
+		debt.Data = binary.BigEndian.AppendUint64(debt.Data, uint64(leaderRepaidAtNs))
+	}
 	if s.IsCross {
 		r.setValue(s, t.DebtSlot, debt)
 		return
