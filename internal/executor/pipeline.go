@@ -72,6 +72,8 @@ type pipeline struct {
 	// progress is the last stored block, and executed the last executed one.
 	progress progress
 	executed executedPoint
+	// replayHeight is the height from before "cordon node replay", or zero.
+	replayHeight uint64
 	// storedCheckpointHeight is the last stable checkpoint that dropReleasedBundles found stored.
 	storedCheckpointHeight uint64
 	// The last checkpoints that verifyCheckpoint and dropSalvage have handled.
@@ -106,6 +108,9 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 	}
 	p.hasGenesis = hasGenesis
 	if p.progress, err = w.loadProgress(root); err != nil {
+		return nil, err
+	}
+	if p.replayHeight, err = w.store.GetReplayHeight(uint64(w.collection.ID)); err != nil {
 		return nil, err
 	}
 	if err := w.checkStoreOrigin(p.progress); err != nil {
@@ -362,7 +367,7 @@ func (p *pipeline) publishProgress(reached progress) {
 
 func (p *pipeline) isReady() bool {
 	return p.hasWholeHistory() && !p.replica.IsFetching() && p.readiness.IsReady() && p.inbox.isCaughtUp(p.progress.height) &&
-		p.readiness.GetHolders().IsConfirmed()
+		p.readiness.GetHolders().IsConfirmed() && p.progress.height >= p.replayHeight
 }
 
 // describeWait returns CollectionStatus.WaitingFor.
@@ -393,7 +398,7 @@ func (p *pipeline) describeWait() string {
 		return fmt.Sprintf("the update with key epoch %d", p.inbox.checkpoint.KeyEpoch)
 	case p.inbox.unsupportedHeight > p.progress.height:
 		return fmt.Sprintf("the update that block %d needs, according to a filter", p.inbox.unsupportedHeight)
-	case !p.inbox.isCaughtUp(p.progress.height):
+	case !p.inbox.isCaughtUp(p.progress.height), p.progress.height < p.replayHeight:
 		return fmt.Sprintf("a filter to deliver or rule out block %d", p.progress.height+1)
 	case !p.readiness.IsReady():
 		return "the heights of the cluster's other executors"

@@ -77,7 +77,8 @@ func (l *collectionLog) loadCheckpoints() error {
 	if l.checkpoints, err = checkpoint.NewVoter(l.env, config, logAdapter{l}, stored); err != nil {
 		return fmt.Errorf("stored checkpoint: %w; the configuration lacks an update, or the store is another cluster's", err)
 	}
-	return nil
+	l.store.replayHeight, err = l.store.readLastHeight(keyReplayHeight)
+	return err
 }
 
 // startCheckpoints applies the stored checkpoint, and repeats the stored vote.
@@ -104,6 +105,16 @@ func (l *collectionLog) handleStableCheckpoint(stable ledger.Checkpoint) {
 // its blocks into the firewall from height 1, unless a peer or a filter still has a checkpoint.
 func DiscardCheckpoints(store kv.Store) error {
 	var batch kv.Batch
+	if err := store.Scan([]byte{keyCheckpoint}, kv.GetPrefixEnd([]byte{keyCheckpoint}), func(entry kv.Entry) bool {
+		var stable wire.StableCheckpoint
+		var statement wire.Statement
+		if stable.UnmarshalVT(entry.Value) == nil && statement.UnmarshalVT(stable.Statement) == nil {
+			batch.Set(append([]byte{keyReplayHeight}, entry.Key[1:]...), statement.Height, nil)
+		}
+		return true
+	}); err != nil {
+		return err
+	}
 	for _, kind := range [...]byte{keyCheckpoint, keyCheckpointVote} {
 		batch.DeleteRange([]byte{kind}, kv.GetPrefixEnd([]byte{kind}))
 	}

@@ -39,7 +39,9 @@ const (
 	keyCheckpointVote = 'q'
 	// keyCheckpointRecovery is empty. It is present from a start without a voting record until catchUp has the checkpoint.
 	keyCheckpointRecovery = 'r'
-	keyVotingRecord       = 'v'
+	// keyReplayHeight is empty. Its highest version is the height of the stable checkpoint that DiscardCheckpoints deleted.
+	keyReplayHeight = 't'
+	keyVotingRecord = 'v'
 )
 
 const (
@@ -77,6 +79,8 @@ type logStore struct {
 	deliveredHeight, flushedHeight uint64
 	// unorderedLocations holds the bodies that saveUnordered wrote, for their blocks to refer to.
 	unorderedLocations map[ledger.Hash]*wire.BatchLocation
+	// replayHeight is the highest version of keyReplayHeight.
+	replayHeight uint64
 }
 
 func newLogStore(o *Orderer, collection *ledger.Collection) *logStore {
@@ -132,7 +136,7 @@ func (r recordReader) readVersion(key []byte, version uint64, message unmarshale
 	return true, markCorrupt(message.UnmarshalVTUnsafe(value))
 }
 
-// readLastHeight returns the highest version of keyCommit or keyAttestations, or zero. It runs at the start.
+// readLastHeight returns the highest version of the key of kind, or zero. It runs at the start.
 func (s *logStore) readLastHeight(kind byte) (uint64, error) {
 	entry, _, err := s.records.Get(s.buildKey(kind), kv.LatestVersion)
 	return entry.Version, err

@@ -46,3 +46,38 @@ func TestClusterComputesLostStateAgainFromTheLog(t *testing.T) {
 	require.NoError(t, w.runLoad(MinTransactionCount))
 	require.NoError(t, w.Finish())
 }
+
+func TestReplayingClusterIsNotReadyBeforeItsEarlierHeight(t *testing.T) {
+	require.SkipIfShort(t)
+	w := startWorld(t, NewTopology(1, 1, 1, 1, "a"))
+	require.NoError(t, w.runLoad(4*MinTransactionCount))
+	require.NoError(t, w.AwaitConvergence())
+	getHeight := func(n *Node) uint64 {
+		if n.ID.Role() == ledger.RoleOrderer {
+			return n.GetStatus().Collections[0].CheckpointHeight
+		}
+		return n.GetStatus().Collections[0].Height
+	}
+	nodes := w.ListNodes(func(n *Node) bool { return n.ID.Role() != ledger.RoleFilter })
+	earlierHeights := map[*Node]uint64{}
+	for _, n := range nodes {
+		earlierHeights[n] = getHeight(n)
+	}
+	for _, n := range w.Nodes {
+		n.Crash(KillProcess)
+	}
+	for _, n := range slices.Repeat(nodes, 2) {
+		require.NoError(t, daemon.RewindStore(n.Store, n.ID.Role(), n.Directory))
+	}
+	w.restartNodes()
+	require.NoError(t, w.RunUntil(time.Minute, "readiness", func() bool {
+		nodes = slices.DeleteFunc(nodes, func(n *Node) bool {
+			if n.GetStatus().Ready && getHeight(n) < earlierHeights[n] {
+				t.Errorf("%s is ready at height %d of %d", n.ID, getHeight(n), earlierHeights[n])
+			}
+			return n.GetStatus().Ready
+		})
+		return len(nodes) == 0
+	}))
+	require.NoError(t, w.Finish())
+}

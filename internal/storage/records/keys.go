@@ -72,6 +72,8 @@ const (
 	metadataHistory = 'H'
 	// metadataRecovering is present from a start with an empty disk until the recovery ends.
 	metadataRecovering = 'e'
+	// metadataReplayHeight is empty. Its highest version is the height that the collection had before DiscardBlocks.
+	metadataReplayHeight = 'Y'
 )
 
 func buildMetadataKey(kind byte, collection uint64) []byte {
