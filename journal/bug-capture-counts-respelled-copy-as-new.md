@@ -15,7 +15,7 @@ It counts, and `events` prints, what `RemoveCopies` leaves. The demo uses the li
 A declaration without attributes also chose between two conflicting events of one transaction by their hashes, and so
 could retract the correction. It now retracts neither.
 
-**Cost.** One or two more keys per captured event, and two queries for each identifier with a possible copy.
+**Cost.** One or two more keys per captured event, and one scan for each identifier with a possible copy.
 
 **Tests.** `TestCaptureAndQuery`, `TestRemoveCopiesKeepsFirstTextsAndCorrections` and
 `TestDeclarationRetractsNoConflictingEventsOfOneTransaction`.

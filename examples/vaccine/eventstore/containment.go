@@ -65,7 +65,7 @@ func (t *tracer) extendContainment(child string, period *containment, periods []
 		}
 		// The event shows nothing about the meantime if child's last parent has brought it back into period.parent.
 		last := periods[sort.Search(len(periods), func(index int) bool { return !periods[index].start.Before(entry.Time) })-1]
-		if isNested, err := t.isContained(last.parent, period.parent, entry.Time); err != nil || isNested && last.parent != period.parent {
+		if isAddedBack, err := t.isAddedBack(last, *period, entry.Time); err != nil || isAddedBack {
 			return err
 		}
 		removals := listRemovals(selectEntries(childEntries, entry.Time, entry.Time), period.parent, child)
@@ -75,6 +75,24 @@ func (t *tracer) extendContainment(child string, period *containment, periods []
 		break
 	}
 	return err
+}
+
+// isAddedBack reports whether current.parent is in earlier.parent at instant, through an ADD after the end of earlier.
+func (t *tracer) isAddedBack(current, earlier containment, instant time.Time) (bool, error) {
+	hasLaterAddition := false
+	for visited := map[string]bool{}; !visited[current.parent]; {
+		hasLaterAddition = hasLaterAddition || current.wasAdded && current.start.After(earlier.end)
+		if current.parent == earlier.parent {
+			return hasLaterAddition, nil
+		}
+		visited[current.parent] = true
+		periods, err := t.findContainments(current.parent, instant, instant)
+		if err != nil || len(periods) == 0 {
+			return false, err
+		}
+		current = periods[len(periods)-1]
+	}
+	return false, nil
 }
 
 // findContainmentEntries returns the events that put child into a container or may remove it, in order of time.

@@ -93,3 +93,12 @@ func TestRepeatedScansAreOneContainment(t *testing.T) {
 	}
 	checkTrace(t, entries, strings.TrimSpace(strings.Repeat("scan ", scanCount)))
 }
+
+func TestScanOfPackAndItsCaseConfirmsThePallet(t *testing.T) {
+	checkTrace(t, []Entry{
+		newAggregation(t, 1, "loaded", "ADD", "urn:pallet", "PACK"),
+		newAggregation(t, 2, "case_scan", "OBSERVE", "urn:case", "PACK"),
+		newObjectEntry(t, 3, "damaged", "OBSERVE", "urn:pallet"),
+		newAggregation(t, 4, "pallet_scan", "OBSERVE", "urn:pallet", "PACK','urn:case"),
+	}, "loaded case_scan damaged pallet_scan")
+}

@@ -2,8 +2,10 @@ package eventstore
 
 import (
 	"context"
+	"maps"
 	"slices"
-	"sync/atomic"
+	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,27 +55,46 @@ func RemoveCopies(entries []Entry, format epcis.Format) (distinct []Entry) {
 // that it stored there earlier.
 func countDistinctEvents(ctx context.Context, ledger *client.Client, collection string, events []epcis.Event) (int, error) {
 	// Copies have the same identifiers. The empty one, for an event without any, selects all entries.
-	identifiersByName, identifiers := map[string]string{}, map[string]bool{}
+	names, identifiers := map[string]bool{}, map[string]bool{}
 	for _, event := range events {
-		identifier := append(event.ListIdentifiers(), "")[0]
-		identifiersByName[ledger.GetCompany()+"/"+event.ID], identifiers[identifier] = identifier, true
+		names[ledger.GetCompany()+"/"+event.ID], identifiers[append(event.ListIdentifiers(), "")[0]] = true, true
 	}
 	view, query := &View{ledger: ledger}, client.Query{Collection: collection, PageTimeout: requestTimeout}
-	var distinctCount atomic.Int64
+	records, err := mergeScans(ctx, identifiers, ledger.GetCompany(), func(ctx context.Context, identifier string) ([]client.Record, error) {
+		return view.scanRecords(ctx, query, identifier)
+	})
+	if err == nil {
+		err = view.loadValues(ctx, query, records)
+	}
+	if err != nil {
+		return 0, err
+	}
+	entries, err := view.decodeEntries(ctx, query, "", records)
+	return len(slices.DeleteFunc(RemoveCopies(entries, ""), func(entry Entry) bool { return !names[entry.name] })), err
+}
+
+// mergeScans returns each record of company that scan finds for any of identifiers once, since one large event may
+// name them all.
+func mergeScans(
+	ctx context.Context, identifiers map[string]bool, company string, scan func(context.Context, string) ([]client.Record, error),
+) ([]client.Record, error) {
+	var mutex sync.Mutex
+	recordsByKey := map[string]client.Record{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
 	for identifier := range identifiers {
 		group.Go(func() error {
-			entries, err := view.findInCollection(ctx, query, identifier)
-			entries = slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Company != ledger.GetCompany() })
-			for _, entry := range RemoveCopies(entries, "") {
-				if entryIdentifier, exists := identifiersByName[entry.name]; exists && entryIdentifier == identifier {
-					distinctCount.Add(1)
+			records, err := scan(ctx, identifier)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, stored := range records {
+				if strings.HasPrefix(stored.Key, eventPrefix+company+"/") {
+					recordsByKey[stored.Key] = stored
 				}
 			}
 			return err
 		})
 	}
 	err := group.Wait()
-	return int(distinctCount.Load()), err
+	return slices.Collect(maps.Values(recordsByKey)), err
 }

@@ -129,6 +129,11 @@ func (v *View) findInCollection(ctx context.Context, query client.Query, identif
 	if err != nil {
 		return nil, err
 	}
+	return v.decodeEntries(ctx, query, identifier, records)
+}
+
+// decodeEntries skips the records that are invalid or, unless identifier is empty, do not name it.
+func (v *View) decodeEntries(ctx context.Context, query client.Query, identifier string, records []client.Record) (entries []Entry, err error) {
 	for _, stored := range records {
 		company, id, _ := strings.Cut(strings.TrimPrefix(stored.Key, eventPrefix), "/")
 		event, err := v.decodeRecord(ctx, query, stored.Data)
@@ -157,28 +162,41 @@ func hasID(event *epcis.Event, id string) bool {
 }
 
 // listRecords returns the event records that the index lists for identifier, or all if it is empty.
-func (v *View) listRecords(ctx context.Context, query client.Query, identifier string) (records []client.Record, err error) {
+func (v *View) listRecords(ctx context.Context, query client.Query, identifier string) ([]client.Record, error) {
+	records, err := v.scanRecords(ctx, query, identifier)
+	if err != nil || identifier == "" {
+		return records, err
+	}
+	return records, v.loadValues(ctx, query, records)
+}
+
+// scanRecords is listRecords, but the records of an identifier lack their values.
+func (v *View) scanRecords(ctx context.Context, query client.Query, identifier string) (records []client.Record, err error) {
 	prefix := eventPrefix
 	if identifier != "" {
 		// The braces keep an identifier's index on one shard.
 		prefix = indexPrefix + "{" + computeDigest(identifier) + "}/"
 	}
-	var keys []string
 	for stored, err := range v.ledger.Scan(ctx, query, prefix) {
 		if err != nil {
 			return nil, err
 		}
 		stored.Key = eventPrefix + strings.TrimPrefix(stored.Key, prefix)
-		records, keys = append(records, stored), append(keys, stored.Key)
+		records = append(records, stored)
 	}
-	if identifier == "" {
-		return records, nil
+	return records, nil
+}
+
+func (v *View) loadValues(ctx context.Context, query client.Query, records []client.Record) error {
+	var keys []string
+	for _, stored := range records {
+		keys = append(keys, stored.Key)
 	}
 	values, err := v.getValues(ctx, query, keys)
 	for index, value := range values {
 		records[index].Value = value
 	}
-	return records, err
+	return err
 }
 
 func (v *View) getValues(ctx context.Context, query client.Query, keys []string) (values []client.Value, err error) {
