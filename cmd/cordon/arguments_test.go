@@ -28,6 +28,7 @@ func TestArgumentsAreParsedExactlyOrRejected(t *testing.T) {
 		{"add maker a 1 --profile=", "", 1, "the value is empty"},
 		{"get maker a --at=", "", 1, "the value is empty"},
 		{"scan maker --via= --timeout 1ms", "", 1, "the value is empty"},
+		{"tx maker --file -", `[{"op":"require-absent","key":"k","from":""}]`, 1, "from is empty"},
 		{"tx maker get a from=", "", 1, "from is empty"},
 		{"tx maker transfer a 1 site=basel b,c", "", 0, "107\n1\n1\n"},
 	})

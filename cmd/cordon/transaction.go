@@ -65,7 +65,7 @@ func newGetCommand() *cobra.Command {
 	}
 	source := command.Flags().String("from", "", "read from `collection`, which COLLECTION depends on")
 	options := configureTransactionCommand(command, func(keys []string) ([]clientjson.Operation, error) {
-		return parseOperationPerKey(clientjson.Operation{Name: "get", From: *source}, keys)
+		return parseOperationPerKey(clientjson.Operation{Name: "get", From: clientjson.SourceName(*source)}, keys)
 	})
 	addAtFlag(command, &options.At)
 	command.Flags().BoolVar(&options.IsRaw, "raw", false, "write exactly the bytes of one record")
@@ -130,7 +130,7 @@ func newCopyCommand() *cobra.Command {
 	source := command.Flags().String("from", "", "read SOURCE from `collection`, which COLLECTION depends on")
 	addAfterFlag(command, configureTransactionCommand(command, func(operands []string) ([]clientjson.Operation, error) {
 		operations, err := parseOneOperation(command, operands)
-		operations[0].From = *source
+		operations[0].From = clientjson.SourceName(*source)
 		return operations, err
 	}))
 	return command

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -19,5 +20,12 @@ func TestCheck(t *testing.T) {
 	expectedStderr := invalidPath + ": line 2: ObjectEvent has no eventTime\n" + missingPath + ": no such file or directory\n"
 	if stdout, stderr, err := runVaccine("check", invalidPath, xmlPath, missingPath, jsonPath); stdout != expectedStdout || stderr != expectedStderr || err == nil {
 		t.Errorf("invalid files: stdout %q, stderr %q, error %v", stdout, stderr, err)
+	}
+}
+
+func TestEmptyCompanySelectsNoOtherProfile(t *testing.T) {
+	t.Setenv("CORDON_PROFILE", "other.json")
+	if _, _, err := runVaccine("events", "--as="); err == nil || !strings.Contains(err.Error(), "no identity") {
+		t.Errorf("the error is %v, expected one about the identity", err)
 	}
 }

@@ -20,7 +20,7 @@ func runWithClient(command *cobra.Command, run func(ledger *client.Client, argum
 		if *company != "" {
 			*profilePath = filepath.Join(*directory, "clients", *company, "0.json")
 		}
-		if *profilePath == "" {
+		if *profilePath == "" || *company == "" && command.Flags().Changed("as") {
 			return errors.New("no identity: pass --as COMPANY or --profile FILE")
 		}
 		ledger, err := client.Open(*profilePath)

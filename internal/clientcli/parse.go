@@ -86,9 +86,7 @@ func ParseOperation(name string, operands []string) (clientjson.Operation, error
 func setField(o *clientjson.Operation, field, text string) (err error) {
 	switch field {
 	case "from":
-		if o.From = text; text == "" {
-			return errors.New("from is empty")
-		}
+		return o.From.UnmarshalText([]byte(text))
 	case "value":
 		o.Value = &text
 	case "to":

@@ -84,7 +84,7 @@ func runGetQuery(ctx context.Context, stdout, stderr io.Writer, options Options,
 	for index, operation := range operations {
 		keys[index] = operation.Key
 	}
-	return RunQuery(stdout, stderr, QueryOptions{Options: options, Via: collection}, cmp.Or(operations[0].From, collection),
+	return RunQuery(stdout, stderr, QueryOptions{Options: options, Via: collection}, cmp.Or(string(operations[0].From), collection),
 		func(q *QueryCommand) error { return q.printRecords(ctx, keys) })
 }
 

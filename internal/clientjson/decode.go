@@ -25,6 +25,19 @@ const (
 
 var decodeOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true))
 
+var errEmptySource = errors.New("from is empty; name a collection, or omit it")
+
+// SourceName is the collection that an operation reads, or empty for the transaction's own.
+type SourceName string
+
+// UnmarshalText rejects an empty text, as from an unset variable, which would make a condition check the wrong collection.
+func (n *SourceName) UnmarshalText(text []byte) error {
+	if *n = SourceName(text); *n == "" {
+		return errEmptySource
+	}
+	return nil
+}
+
 // DecodeOperations decodes a JSON array of operations. It rejects what it could not
 // keep intact: an unknown or repeated field, invalid UTF-8 and an unpaired surrogate.
 func DecodeOperations(text []byte) (operations []Operation, err error) {
@@ -69,6 +82,8 @@ func explainDecodeError(err error) error {
 	}
 	semantic, isSemantic := errors.AsType[*json.SemanticError](err)
 	switch {
+	case errors.Is(err, errEmptySource):
+		return errEmptySource
 	case !isSemantic:
 		return errors.New("invalid or incomplete JSON")
 	case errors.Is(err, json.ErrUnknownName):

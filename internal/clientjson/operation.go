@@ -14,16 +14,16 @@ import (
 
 // Operation is the command-line and JSON form of a client.Operation.
 type Operation struct {
-	Name         string   `json:"op"`
-	Key          string   `json:"key"`
-	From         string   `json:"from"`
-	Value        *string  `json:"value"`
-	ValueBase64  *string  `json:"value_base64"`
-	Amount       *int64   `json:"amount"`
-	Minimum      *int64   `json:"min"`
-	Maximum      *int64   `json:"max"`
-	Position     *uint64  `json:"position"`
-	Destinations []string `json:"to"`
+	Name         string     `json:"op"`
+	Key          string     `json:"key"`
+	From         SourceName `json:"from"`
+	Value        *string    `json:"value"`
+	ValueBase64  *string    `json:"value_base64"`
+	Amount       *int64     `json:"amount"`
+	Minimum      *int64     `json:"min"`
+	Maximum      *int64     `json:"max"`
+	Position     *uint64    `json:"position"`
+	Destinations []string   `json:"to"`
 	// A call has its contract in Key.
 	Function  string          `json:"function"`
 	Arguments json.RawMessage `json:"arguments"`
@@ -43,7 +43,7 @@ var operationSyntaxes = map[string]operationSyntax{
 		return client.Transfer(o.Key, *o.Amount, o.Destinations...)
 	}},
 	"copy": {[]string{"to"}, []string{"from"}, func(o *Operation, _ []byte) client.Operation {
-		return client.Copy(o.From, o.Key, o.Destinations...)
+		return client.Copy(string(o.From), o.Key, o.Destinations...)
 	}},
 	"call": {[]string{"function", "arguments"}, nil, func(o *Operation, _ []byte) client.Operation {
 		return client.Call(o.Key, o.Function, o.Arguments)
@@ -108,7 +108,7 @@ func (o *Operation) convert() (client.Operation, error) {
 	if err != nil {
 		return client.Operation{}, err
 	}
-	operation := syntax.build(o, value).From(o.From)
+	operation := syntax.build(o, value).From(string(o.From))
 	if o.Minimum != nil {
 		operation = operation.WithMinimum(*o.Minimum)
 	}
