@@ -31,6 +31,8 @@ type voter struct {
 	hasDeferredBlock bool
 	// proposalClockOffset is how far the last proposal's timestamp was ahead of this orderer's clock.
 	proposalClockOffset time.Duration
+	// lateSince is when the current run of proposals that were over ledger.MaxClockError old began, or zero.
+	lateSince time.Time
 }
 
 func newVoter(log *collectionLog) *voter {
@@ -133,7 +135,7 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 
 func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempool.Content, change *ledger.Change) *consensus.Block {
 	now := v.log.env.Now()
-	v.proposalClockOffset = 0
+	v.observeClockOffset(0, now)
 	fields := &wire.Header{Term: term, TimestampNs: ledger.ChooseTimestampNs(parent, now), Sections: content.Sections}
 	if fields.Sections == nil {
 		fields.Sections, _ = v.log.directory.SummarizeSections(nil)
@@ -150,7 +152,7 @@ func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempoo
 
 func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receivedAt time.Time) error {
 	header := block.Header
-	v.proposalClockOffset = header.GetClockOffset(receivedAt)
+	v.observeClockOffset(header.GetClockOffset(receivedAt), receivedAt)
 	if err := ledger.CheckTimestamp(header, parent, receivedAt); err != nil {
 		return err
 	}

@@ -79,3 +79,26 @@ func TestClockErrorIsReportedAndPaysAtMostOnce(t *testing.T) {
 		s.requireTrue(s.getStatus(orderer, collection).ClockSkewSeconds == 0, "the status still has a skew")
 	})
 }
+
+func TestOnlyRepeatedlyLateProposalsAreReportedAsClockSkew(t *testing.T) {
+	runScenario(t, newTopology(1, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		s.startNodes()
+		s.awaitReceipt(s.submitAdd(1, collection, 0))
+		n := s.GetNode(s.GetCommittee(collection).GetLeader(3))
+		n.Host.Pause()
+		s.awaitReceipt(s.submitAdd(1, collection, 0))
+		s.runFor(40 * time.Second)
+		n.Host.Resume()
+		s.runFor(15 * time.Second)
+		s.requireTrue(s.getStatus(n.ID, collection).ClockSkewSeconds == 0, "a pause is reported as clock skew")
+
+		n.Host.SetClockOffset(40 * time.Second)
+		for range 2 {
+			s.awaitReceipt(s.submitAdd(1, collection, 0))
+			s.runFor(10 * time.Second)
+		}
+		s.requireTrue(s.getStatus(n.ID, collection).ClockSkewSeconds < -30, "a clock that is 40 s ahead is not reported")
+		n.Host.SetClockOffset(0)
+	})
+}
