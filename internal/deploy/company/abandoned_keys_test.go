@@ -149,3 +149,30 @@ func TestReplacementStartsOverAfterRecovery(t *testing.T) {
 		c.updateNodes(output+"-updates", firstExecutor, firstOrderer, "a-s0-orderer1")
 	}
 }
+
+func TestExecutorRefusesUpdateThatOnlyNamesAnotherKey(t *testing.T) {
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.runSteps("a", removeExecutorKeys)
+	c.replaceTree(backupPath, companyPath)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.updateNodes("first", firstExecutor)
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("same-revision"), c.writeUpdates("stale")))
+	c.requireError(c.applyUpdate("stale", firstExecutor), "another key in key epoch 1")
+	c.requireNoError(c.recoverFromNodes(allOrderers...))
+	c.requireRotationAndResharing()
+}
+
+func TestSecondRecoveryFromOneBackupSkipsMoreKeyEpochs(t *testing.T) {
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	for _, output := range []string{"first", "second"} {
+		c.replaceTree(companyPath, backupPath)
+		c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+		c.updateNodes(output, allOrderers[:2]...)
+		c.requireNoError(c.rotateKeys("a", "a"))
+		c.updateNodes(output+"-rotation", firstExecutor)
+	}
+}

@@ -15,6 +15,9 @@ import (
 // The lost directory may have issued revisions and key epochs that no orderer has. A recovery skips this many of each.
 const skippedRevisionCount, skippedKeyEpochCount = 100, 16
 
+// maxRecoveryCount keeps the skipped key epochs well within the step that partners accept.
+const maxRecoveryCount = 16
+
 // RecoverState brings a directory that was restored from an old backup to the revision of the orderers with the
 // configurations at configPaths, and returns that. It takes their collections, approvals and public keys.
 // If configPaths also has those of filters with a later revision, it takes that revision and its public keys instead.
@@ -44,7 +47,9 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 		return 0, fmt.Errorf("the orderers are at revision %d, and this directory at %d; if it has written updates since it was "+
 			"restored, restore it again", source.Revision, d.state.Revision)
 	}
-	if err := d.adoptCollections(directory, source.Directory); err != nil {
+	// The revision bounds the number of earlier recoveries, each of which has skipped key epochs too.
+	recoveryCount := min(source.Revision/skippedRevisionCount+1, maxRecoveryCount)
+	if err := d.adoptCollections(directory, source.Directory, uint32(recoveryCount)*skippedKeyEpochCount); err != nil {
 		return 0, err
 	}
 	d.adoptManifest(source.Directory.Companies[index])
@@ -84,7 +89,7 @@ func (d *Directory) adoptManifest(manifest *wire.Company) {
 
 // adoptCollections makes the collections of directory, which was decoded from encoded, accepted and issued.
 // Every other collection is dropped, and must be proposed again.
-func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.Directory) error {
+func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.Directory, keyEpochGap uint32) error {
 	for _, name := range slices.Sorted(maps.Keys(d.state.Collections)) {
 		if d.state.Collections[name].IsAccepted && directory.FindCollection(directory.ComputeCollectionID(name)) == nil {
 			return fmt.Errorf("this directory has accepted collection %q, which the orderers lack; restore it again", name)
@@ -116,7 +121,7 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 		if c := earlier[descriptor.Name]; c.isSigned() && bytes.Equal(c.Agreement.Descriptor.EncodedDescriptor, signed.EncodedDescriptor) {
 			adopted.Offer.GenesisRoots, lastKeyEpoch = c.Offer.GenesisRoots, max(lastKeyEpoch, c.getLastKeyEpoch())
 		}
-		adopted.ReservedKeyEpoch = lastKeyEpoch + skippedKeyEpochCount
+		adopted.ReservedKeyEpoch = lastKeyEpoch + keyEpochGap
 		d.state.Collections[descriptor.Name] = adopted
 	}
 	return nil

@@ -152,6 +152,7 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 	}
 	update := &wire.NodeUpdate{Config: nodeConfig}
 	if err == nil && node.Role() == ledger.RoleExecutor {
+		nodeConfig.Directory.Approvals = member.EncodeOrdererDirectory().Approvals
 		update.RecoverySalt, nodeConfig.RecoveryTimeNs = d.getExecutorKeys(node).RecoverySalt, d.state.RecoveryTimeNs
 		if update.ReshareTranscript, err = d.encodeLastTranscript(node.Cluster().Shard); err == nil {
 			update.IssuedKeys, err = d.loadIssuedKeys(node)

@@ -59,10 +59,13 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	if err != nil {
 		return "", err
 	}
-	merged := stored
+	merged, approvals := stored, extractExecutorApprovals(update)
 	if !isMerged(stored, update.Config) {
 		var newCollections []uint64
 		if merged, err = mergeConfig(stored, update); err == nil {
+			err = checkApprovedKeys(merged, approvals)
+		}
+		if err == nil {
 			newCollections, err = listNewCollections(stored, update, paths.DataDirectory, isAfterLoss)
 		}
 		if err != nil {

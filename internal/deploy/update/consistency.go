@@ -140,3 +140,26 @@ func checkSecretsKept(current, changes *wire.NodeConfig, directory *ledger.Direc
 	}
 	return nil
 }
+
+// extractExecutorApprovals removes and returns the approvals of an executor's update, which its configuration does not store.
+func extractExecutorApprovals(update *wire.NodeUpdate) (approvals []*wire.ChangeApproval) {
+	if directory := update.Config.GetDirectory(); directory != nil && ledger.NodeID(update.Config.Node).Role() == ledger.RoleExecutor {
+		approvals, directory.Approvals = directory.Approvals, nil
+	}
+	return approvals
+}
+
+// checkApprovedKeys compares an executor's shares with approvals, since an update may name a key epoch without its key.
+func checkApprovedKeys(nodeConfig *wire.NodeConfig, approvals []*wire.ChangeApproval) error {
+	for _, approval := range approvals {
+		change, err := ledger.ParseChange(approval.GetChange())
+		if err != nil {
+			return err
+		}
+		share := keyring.FindSecret(nodeConfig.CollectionSecrets, change.Collection, change.KeyEpoch).GetShare()
+		if change.KeyEpoch != 0 && share != nil && !bytes.Equal(share.PublicKey, change.PublicKey) {
+			return explainOldCopy(fmt.Errorf("it approves another key in key epoch %d than the node has", change.KeyEpoch))
+		}
+	}
+	return nil
+}
