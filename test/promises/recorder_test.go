@@ -36,6 +36,8 @@ type recorder struct {
 	history
 	// receiptFiles holds the first and the latest saved receipt of each company and interface.
 	receiptFiles map[receiptSource][]receiptFile
+	// submittedRequests is the set of each *request that submitRequest has received.
+	submittedRequests sync.Map
 }
 
 // attempt is a recorded call, with what Resolve needs.
@@ -50,6 +52,7 @@ type attempt struct {
 func (r *recorder) getTime() time.Duration { return time.Since(r.startTime) }
 
 func (r *recorder) submitRequest(s *session, submitted *request, timeout time.Duration) attempt {
+	_, isRepeat := r.submittedRequests.LoadOrStore(submitted, true)
 	return r.recordCall(s, submitted, timeout, func(ctx context.Context, a *attempt) {
 		switch {
 		case s.gateway != nil:
@@ -57,7 +60,10 @@ func (r *recorder) submitRequest(s *session, submitted *request, timeout time.Du
 		case submitted.hasOperation("approve"):
 			a.setOutcome(approveGeneration(ctx, s, submitted))
 		default:
-			a.setOutcome(s.Submit(ctx, buildTransaction(submitted)))
+			transaction := buildTransaction(submitted)
+			// A first attempt skips the search for an earlier use of its key, so that the faults affect the write.
+			transaction.IsFirstAttempt = !isRepeat && !submitted.ReusesKey && !submitted.hasOperation("call")
+			a.setOutcome(s.Submit(ctx, transaction))
 		}
 	})
 }
@@ -161,8 +167,6 @@ func convertValues(returned []client.Value) (values []value) {
 
 func buildTransaction(r *request) client.Transaction {
 	transaction := client.Transaction{Collection: r.Collection, IdempotencyKey: r.IdempotencyKey}
-	// A search for an earlier use of the key would meet the faults in the place of the write.
-	transaction.IsFirstAttempt = !r.ReusesKey && !r.hasOperation("call")
 	for _, o := range r.Operations {
 		if o.Kind == "call" {
 			transaction.Operations = append(transaction.Operations, client.Call(contractName, o.Function, buildArguments(r, o)))
