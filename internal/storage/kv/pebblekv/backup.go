@@ -31,8 +31,8 @@ func (s *Store) WriteBackup(directory string) error {
 
 // OpenBackup turns a directory from WriteBackup into a store, and opens it.
 func OpenBackup(directory string, options Options) (*Store, error) {
+	options.isBackup = true
 	for _, marker := range []string{formatMarker, format1Marker} {
-		// A backup has no synced prefixes. Open records them for a store without a marker.
 		if err := os.Remove(filepath.Join(directory, marker+backupSuffix)); err == nil {
 			return Open(directory, options)
 		} else if !errors.Is(err, os.ErrNotExist) {

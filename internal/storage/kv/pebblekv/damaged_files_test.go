@@ -178,3 +178,23 @@ func TestPowerLossIsNeverReportedAsCorruption(t *testing.T) {
 		}
 	}
 }
+
+func TestLossOfFormatMarkerHidesNoOtherLoss(t *testing.T) {
+	for _, patterns := range [][]string{{}, {"*.log"}, {"*.log", syncedPrefixesName}, {"marker.manifest.*"}} {
+		directory := t.TempDir()
+		w := writeEveryKindOfFile(t, directory, LogOptions())
+		for _, pattern := range append(patterns, formatMarker) {
+			for _, path := range require.Value(filepath.Glob(filepath.Join(directory, pattern))) {
+				require.NoError(t, os.Remove(path))
+			}
+		}
+		// A refusal must not remove the evidence.
+		for range 2 {
+			if err := runOnStore(directory, LogOptions(), w.checkStore); len(patterns) == 0 {
+				require.NoError(t, err)
+			} else if !errors.Is(err, kv.ErrCorrupt) {
+				t.Errorf("without the marker and %v, the error is %v, expected kv.ErrCorrupt", patterns, err)
+			}
+		}
+	}
+}

@@ -28,12 +28,16 @@ var ErrUnknownFormat = errors.New("unknown storage format")
 
 // Open opens the store in directory, creating both if necessary.
 func Open(directory string, options Options) (*Store, error) {
+	return openStore(directory, options, (*Store).openDirectory)
+}
+
+func openStore(directory string, options Options, open func(*Store, string, Options) error) (*Store, error) {
 	store := &Store{
 		fileSystem:      cmp.Or(options.FileSystem, vfs.Default),
 		files:           files.NewDiskDirectory(directory),
 		fileMemoryBytes: options.FileMemoryBytes,
 	}
-	if err := store.openDirectory(filepath.Clean(directory), options); err != nil {
+	if err := open(store, filepath.Clean(directory), options); err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", directory, errors.Join(err, store.Close()))
 	}
 	return store, nil
@@ -54,7 +58,13 @@ func (s *Store) openDirectory(directory string, options Options) (err error) {
 	if options.IsReadOnly && marker != formatMarker {
 		return fmt.Errorf("%w: the file %s is missing", ErrUnknownFormat, formatMarker)
 	}
-	if s.prefixes, err = openSyncedPrefixes(s.fileSystem, directory, names, marker == formatMarker); err != nil {
+	hasLostMarker := marker == "" && !options.isBackup && s.hasWrittenFiles(directory, names)
+	if marker != "" || hasLostMarker {
+		if err := checkPebbleMarkers(names); err != nil {
+			return err
+		}
+	}
+	if s.prefixes, err = openSyncedPrefixes(s.fileSystem, directory, names, marker == formatMarker || hasLostMarker); err != nil {
 		return err
 	}
 	// Pebble writes its options without a checksum, needs nothing from them, and fails if it cannot parse them.
@@ -114,8 +124,7 @@ func (s *Store) openDatabase(directory string, options Options) (err error) {
 	return convertError(err)
 }
 
-// findFormatMarker returns the name of the format marker, or "" if the store's creation has not finished.
-// It returns kv.ErrCorrupt if one of Pebble's markers is missing, without which the store would pass for a new one.
+// findFormatMarker returns the name of the format marker, or "" if there is none.
 func findFormatMarker(names []string) (marker string, err error) {
 	for _, name := range names {
 		if version, isMarker := strings.CutPrefix(name, formatMarkerPrefix); name == formatMarker || name == format1Marker {
@@ -127,12 +136,28 @@ func findFormatMarker(names []string) (marker string, err error) {
 			return "", fmt.Errorf("%w: found version %q, this program reads versions up to %q", ErrUnknownFormat, version, formatVersion)
 		}
 	}
+	return marker, nil
+}
+
+// hasWrittenFiles reports whether there is a table or a nonempty write-ahead log, which an unfinished creation never leaves.
+func (s *Store) hasWrittenFiles(directory string, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		if id, isLog := parseLogName(name); isLog && !id.IsManifest {
+			info, err := s.fileSystem.Stat(s.fileSystem.PathJoin(directory, name))
+			return err != nil || info.Size() > 0
+		}
+		return strings.HasSuffix(name, ".sst")
+	})
+}
+
+// checkPebbleMarkers returns kv.ErrCorrupt if one of Pebble's markers is missing, without which the store would pass for a new one.
+func checkPebbleMarkers(names []string) error {
 	for _, prefix := range []string{"marker.manifest.", "marker.format-version."} {
-		if marker != "" && !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) }) {
-			return "", fmt.Errorf("%w: the file %s* is missing", kv.ErrCorrupt, prefix)
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) }) {
+			return fmt.Errorf("%w: the file %s* is missing", kv.ErrCorrupt, prefix)
 		}
 	}
-	return marker, nil
+	return nil
 }
 
 func (s *Store) createFormatMarker(directory string) error {

@@ -42,6 +42,8 @@ type Options struct {
 	// fails unless the store exists in the current format, which shows the loss of a synced write.
 	IsReadOnly bool
 
+	// isBackup makes Open accept entries without a format marker and synced prefixes.
+	isBackup   bool
 	blockBytes int
 	// levelZeroDepth is how many overlapping flushes accumulate before they are compacted.
 	// Each adds a bloom filter to a read, and divides the rewriting of the next level.
