@@ -12,6 +12,9 @@ func (d *daemon) salvageVotes(path string) error {
 	options := pebblekv.LogOptions()
 	options.Logger, options.IsReadOnly = d.logger, true
 	damaged, err := pebblekv.Open(d.config.DataDirectory, options)
+	if isDiskFull(err) {
+		return err
+	}
 	if err != nil {
 		d.logger.Warn("the corrupt store's voting records are unreadable", "cause", err)
 		return nil

@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/votelog"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -46,4 +49,24 @@ func TestFirstDamageToEachSegmentKeepsVotes(t *testing.T) {
 		repairSegment(index+1, true)
 	}
 	repairSegment(1, false) // Repeated damage must not cause a loop of repairs.
+}
+
+func TestFullDiskDuringRepairKeepsStore(t *testing.T) {
+	config := &wire.NodeConfig{Node: uint32(ledger.ClusterID{Company: 1}.Orderer(0)), DataDirectory: filepath.Join(t.TempDir(), "data")}
+	d := &daemon{configuration: configuration{config, &ledger.Directory{}}, logger: slog.New(slog.DiscardHandler)}
+	var batch kv.Batch
+	batch.Set([]byte("vote"), 0, nil)
+	store := require.Value(d.openStore())
+	require.NoError(t, errors.Join(store.Apply(&batch), store.Sync(), store.Close()))
+	// A supervisor restarts the node until space is free.
+	for range maxQuarantineCount + 1 {
+		require.ErrorIs(t, d.discardOrQuarantine(kv.ErrCorrupt, func(kv.Store) error { return syscall.ENOSPC }, true), syscall.ENOSPC)
+	}
+	require.NoError(t, d.discardOrQuarantine(kv.ErrCorrupt, func(store kv.Store) error {
+		_, found, err := store.Get([]byte("vote"), 0)
+		if !found {
+			t.Error("the vote is lost")
+		}
+		return err
+	}, true))
 }

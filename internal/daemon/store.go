@@ -128,8 +128,21 @@ func (d *daemon) repairStore(cause error) error {
 		return d.quarantineStore(cause)
 	}
 	// An exempt file keeps its intact parts, and a copy for each one would soon reach maxQuarantineCount.
-	destination, err := d.discardFile(discard, !followsRepair)
+	return d.discardOrQuarantine(cause, discard, !followsRepair)
+}
+
+// isDiskFull reports whether err says nothing about the store's content, so that a later start can repeat the step.
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func (d *daemon) discardOrQuarantine(cause error, discard func(kv.Store) error, keepsCopy bool) error {
+	destination, err := d.discardFile(discard, keepsCopy)
 	d.repairedAt = time.Now()
+	if isDiskFull(err) {
+		// A quarantine would free no space, and cost an orderer its votes.
+		return fmt.Errorf("%w; free disk space for the repair, and start the node again: %w", cause, err)
+	}
 	if err != nil {
 		return d.quarantineStore(errors.Join(cause, err))
 	}
@@ -153,7 +166,11 @@ func (d *daemon) discardFile(discard func(kv.Store) error, keepsCopy bool) (dest
 	if err := errors.Join(store.WriteBackup(destination), durable.SyncTree(destination)); err != nil {
 		return "", errors.Join(err, os.RemoveAll(destination))
 	}
-	return destination, discard(store)
+	if err = discard(store); isDiskFull(err) {
+		// The next start makes another copy.
+		return "", errors.Join(err, os.RemoveAll(destination))
+	}
+	return destination, err
 }
 
 // quarantineStore replaces the data directory, which is corrupt because of cause, with an empty one.

@@ -47,8 +47,9 @@ func (r *SegmentRepair) KeepBody(location Location) (isKept bool, err error) {
 
 // WriteSegment writes each kept body at its old offset, and frames of zeros in between, so that the scrub accepts the
 // segment. The owner must first have durably recorded that it may not read the lost bodies.
+// The damaged file has the only copy of the intact bodies, so it stays until its replacement is complete.
 func (r *SegmentRepair) WriteSegment() error {
-	flush, end := &Flush{writer: &segmentWriter{directory: r.log.directory}}, uint32(0)
+	flush, end := &Flush{writer: &segmentWriter{directory: stagingDirectory{r.log.directory}}}, uint32(0)
 	fillUpTo := func(offset uint32) {
 		if offset > end {
 			byteCount := offset - end - files.FrameHeaderBytes
@@ -64,5 +65,17 @@ func (r *SegmentRepair) WriteSegment() error {
 	if file := flush.writer.file; file != nil {
 		err = errors.Join(err, file.Close())
 	}
-	return err
+	if err != nil {
+		return errors.Join(err, r.log.directory.Remove(stagedSegmentName))
+	}
+	return r.log.directory.Rename(stagedSegmentName, formatSegmentName(r.segment))
+}
+
+const stagedSegmentName = "staged-batches"
+
+// stagingDirectory creates every file as stagedSegmentName.
+type stagingDirectory struct{ files.Directory }
+
+func (d stagingDirectory) Create(string) (files.File, error) {
+	return d.Directory.Create(stagedSegmentName)
 }

@@ -77,6 +77,17 @@ func (d *DiskDirectory) Remove(name string) error {
 	return durable.SyncPath(d.path)
 }
 
+// Rename implements Directory.
+func (d *DiskDirectory) Rename(oldName, newName string) error {
+	d.namesLock.RLock()
+	err := os.Rename(d.getPath(oldName), d.getPath(newName))
+	d.namesLock.RUnlock()
+	if err != nil {
+		return err
+	}
+	return durable.SyncPath(d.path)
+}
+
 func (d *DiskDirectory) unlinkFile(name string) error {
 	if _, err := os.Lstat(d.getPath(name)); errors.Is(err, fs.ErrNotExist) {
 		return nil

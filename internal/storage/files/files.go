@@ -17,6 +17,8 @@ type Directory interface {
 	Open(name string) (File, error)
 	// Remove deletes a file if it exists. An open File remains readable.
 	Remove(name string) error
+	// Rename atomically and durably replaces newName with the synced and closed file oldName.
+	Rename(oldName, newName string) error
 	// List returns the names that start with prefix, in ascending order.
 	List(prefix string) ([]string, error)
 }

@@ -59,6 +59,22 @@ func (d *MemoryDirectory) Remove(name string) error {
 	return nil
 }
 
+// Rename implements Directory.
+func (d *MemoryDirectory) Rename(oldName, newName string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err := cmp.Or(d.writeError, d.syncError); err != nil {
+		return err
+	}
+	file := d.files[oldName]
+	if file == nil {
+		return newMissingFileError(oldName)
+	}
+	delete(d.files, oldName)
+	file.name, d.files[newName] = newName, file
+	return nil
+}
+
 // List implements Directory.
 func (d *MemoryDirectory) List(prefix string) ([]string, error) {
 	d.mutex.RLock()

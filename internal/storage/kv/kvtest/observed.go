@@ -56,6 +56,11 @@ func (d observedDirectory) Remove(name string) error {
 	return d.Directory.Remove(name)
 }
 
+func (d observedDirectory) Rename(oldName, newName string) error {
+	d.store.observeWrite()
+	return d.Directory.Rename(oldName, newName)
+}
+
 type observedFile struct {
 	files.File
 	store *ObservedStore
