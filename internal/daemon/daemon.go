@@ -130,6 +130,9 @@ func (d *daemon) runWithRecovery(ctx context.Context) error {
 }
 
 func (d *daemon) runWithStore(ctx context.Context) error {
+	if err := d.checkFormat1Owner(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
 	backups := &backupServer{directory: filepath.Join(d.config.DataDirectory, "backup"), owner: d.describeOwner()}
 	err := os.RemoveAll(backups.directory)
 	if err == nil && ledger.NodeID(d.config.Node).Role() == ledger.RoleExecutor {

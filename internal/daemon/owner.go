@@ -1,12 +1,15 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/migrate"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -40,6 +43,26 @@ func (c configuration) checkStoreOwner(store kv.Store) error {
 		err = orderer.CheckStoreOrigin(store, c.directory)
 	}
 	return err
+}
+
+// checkFormat1Owner refuses a foreign store of format 1 before it is converted, after which v0.1.0 could not open it.
+// It leaves every other error to the ordinary start, which meets it again and can repair it.
+func (d *daemon) checkFormat1Owner(ctx context.Context) error {
+	options := selectStoreOptions(d.config)
+	options.Logger, options.OnFatal = d.logger, d.handleFatalStorageError
+	store, err := pebblekv.InspectFormat1(d.config.DataDirectory, options)
+	if err == nil {
+		if id := ledger.NodeID(d.config.Node); id.Role() == ledger.RoleExecutor {
+			err = migrate.CheckRecordOrigin(ctx, store, d.directory, id.Cluster())
+		} else {
+			err = errors.Join(d.checkStoreOwner(store), orderer.CheckStoredCollections(store, d.directory))
+		}
+		err = errors.Join(err, store.Close())
+	}
+	if errors.Is(err, kv.ErrForeignStore) {
+		return fmt.Errorf("%s: %w", d.config.DataDirectory, err)
+	}
+	return nil
 }
 
 // RecordStoreOwner durably binds store to the node with nodeConfig, unless it has an owner.

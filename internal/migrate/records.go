@@ -39,14 +39,7 @@ type Options struct {
 // ConvertRecords moves an executor's format-1 records out of backend, into the files of package records.
 // It takes one read if there are none.
 func ConvertRecords(ctx context.Context, backend kv.Store, options Options) error {
-	// A collection's first write was its chunk list.
-	var collections []uint64
-	err := backend.Scan([]byte{format1ChunkList}, []byte{format1ChunkList + 1}, func(entry kv.Entry) bool {
-		if len(entry.Key) == 9 {
-			collections = append(collections, binary.BigEndian.Uint64(entry.Key[1:]))
-		}
-		return true
-	})
+	collections, err := listCollections(backend)
 	if err != nil {
 		return err
 	}
@@ -59,6 +52,18 @@ func ConvertRecords(ctx context.Context, backend kv.Store, options Options) erro
 		}
 	}
 	return nil
+}
+
+func listCollections(backend kv.Store) ([]uint64, error) {
+	// A collection's first write was its chunk list.
+	var collections []uint64
+	err := backend.Scan([]byte{format1ChunkList}, []byte{format1ChunkList + 1}, func(entry kv.Entry) bool {
+		if len(entry.Key) == 9 {
+			collections = append(collections, binary.BigEndian.Uint64(entry.Key[1:]))
+		}
+		return true
+	})
+	return collections, err
 }
 
 // conversion is that of one collection.

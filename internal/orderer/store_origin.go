@@ -26,3 +26,23 @@ func CheckStoreOrigin(store kv.Store, directory *ledger.Directory) error {
 	}
 	return nil
 }
+
+// CheckStoredCollections returns kv.ErrForeignStore if store has blocks, but no state of a collection in directory.
+func CheckStoredCollections(store kv.Store, directory *ledger.Directory) error {
+	for _, collection := range directory.Collections {
+		for _, kind := range []byte{keyCommit, keyVotingRecord} {
+			if _, found, err := store.Get(buildKey(kind, collection.ID), kv.LatestVersion); err != nil || found {
+				return err
+			}
+		}
+	}
+	hasBlocks := false
+	err := store.Scan([]byte{keyCommit}, []byte{keyCommit + 1}, func(kv.Entry) bool {
+		hasBlocks = true
+		return false
+	})
+	if hasBlocks {
+		return fmt.Errorf("%w: it has only other collections", kv.ErrForeignStore)
+	}
+	return err
+}

@@ -18,6 +18,21 @@ const (
 	format1WatermarkName = "SYNCED"
 )
 
+// InspectFormat1 opens a store of format 1 for reading, and changes none of its files. It fails for any other directory.
+// It does not detect the loss of synced writes.
+func InspectFormat1(directory string, options Options) (*Store, error) {
+	options.IsReadOnly = true
+	return openStore(directory, options, func(s *Store, directory string, options Options) error {
+		if _, err := s.fileSystem.Stat(s.fileSystem.PathJoin(directory, format1Marker)); err != nil {
+			return err
+		}
+		if err := s.lockDirectory(directory); err != nil {
+			return err
+		}
+		return s.openDatabase(directory, options)
+	})
+}
+
 // probeNextSequence returns Pebble's next sequence number, which a log-only batch is assigned but does not consume.
 func (s *Store) probeNextSequence() (uint64, error) {
 	probe := s.database.NewBatch()
