@@ -2069,10 +2069,12 @@ type ClientProfile struct {
 	SigningSeed []byte              `protobuf:"bytes,6,opt,name=signing_seed,json=signingSeed,proto3" json:"signing_seed,omitempty"`
 	Credentials []*SignedCredential `protobuf:"bytes,7,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	// The last key rotation of each collection that the company had approved at issued_at, in Unix seconds.
-	KeyRotations  []*Change `protobuf:"bytes,12,rep,name=key_rotations,json=keyRotations,proto3" json:"key_rotations,omitempty"`
-	IssuedAt      int64     `protobuf:"varint,13,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyRotations []*Change `protobuf:"bytes,12,rep,name=key_rotations,json=keyRotations,proto3" json:"key_rotations,omitempty"`
+	IssuedAt     int64     `protobuf:"varint,13,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
+	// Makes a client of v0.1.0, which rejects unknown fields, refuse a profile whose key no later profile has room to list.
+	NeedsUpgradedClient bool `protobuf:"varint,14,opt,name=needs_upgraded_client,json=needsUpgradedClient,proto3" json:"needs_upgraded_client,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClientProfile) Reset() {
@@ -2166,6 +2168,13 @@ func (x *ClientProfile) GetIssuedAt() int64 {
 		return x.IssuedAt
 	}
 	return 0
+}
+
+func (x *ClientProfile) GetNeedsUpgradedClient() bool {
+	if x != nil {
+		return x.NeedsUpgradedClient
+	}
+	return false
 }
 
 var File_cordon_v1_config_proto protoreflect.FileDescriptor
@@ -2367,7 +2376,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +
 	"credential\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x96\x03\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xca\x03\n" +
 	"\rClientProfile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x122\n" +
@@ -2377,7 +2386,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\fsigning_seed\x18\x06 \x01(\fR\vsigningSeed\x12=\n" +
 	"\vcredentials\x18\a \x03(\v2\x1b.cordon.v1.SignedCredentialR\vcredentials\x126\n" +
 	"\rkey_rotations\x18\f \x03(\v2\x11.cordon.v1.ChangeR\fkeyRotations\x12\x1b\n" +
-	"\tissued_at\x18\r \x01(\x03R\bissuedAtB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\tissued_at\x18\r \x01(\x03R\bissuedAt\x122\n" +
+	"\x15needs_upgraded_client\x18\x0e \x01(\bR\x13needsUpgradedClientB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_config_proto_rawDescOnce sync.Once

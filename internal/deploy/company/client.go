@@ -79,6 +79,7 @@ func (d *Directory) listFormat1Keys(member *provision.Member, name string) (publ
 	isLongPast := func(end time.Time) bool { return !end.IsZero() && d.env.Now.Sub(end) > format1KeyRetention }
 	for _, client := range clients {
 		// The earliest profiles of this program may have been used before the format change too.
+		// The later ones have NeedsUpgradedClient, which prevents that.
 		isSurplus := client.HasNamedOutcomes && len(publicKeys) >= submission.MaxFormat1ClientIDs
 		if client.Name != name || isSurplus || isLongPast(client.ExpiresAt) || isLongPast(client.RevokedAt) {
 			continue

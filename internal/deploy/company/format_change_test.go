@@ -1,6 +1,7 @@
 package company
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -31,6 +32,27 @@ func TestReissuedProfileListsKeysThatThisProgramIssued(t *testing.T) {
 			t.Errorf("the keys are %x, expected the first %d", keys, submission.MaxFormat1ClientIDs)
 		}
 		return err
+	}))
+}
+
+// Only a client of v0.1.0 submits in format 1, so every profile that it can read must be listed by the later ones.
+func TestProfileIsListedUnlessFormat1ClientRefusesIt(t *testing.T) {
+	c := startBundledCeremony(t)
+	c.requireNoError(c.runStep("a", func(d *Directory) error {
+		member := require.Value(d.join())
+		member.Directory.Collections[0].Format = ledger.Format1
+		spec := provision.ClientSpec{Name: "app", Lifetime: time.Hour}
+		for index := range submission.MaxFormat1ClientIDs + 2 {
+			d.env.Now = d.env.Now.Add(time.Second)
+			profile := require.Value(member.BuildClientProfile(d.env, spec, d.findOrdererAddress))
+			require.NoError(t, d.recordClient(spec, profile))
+			spec.Format1Keys = require.Value(d.listFormat1Keys(member, spec.Name))
+			isListed := bytes.Equal(spec.Format1Keys[len(spec.Format1Keys)-1], require.Value(crypto.DerivePublicKey(profile.SigningSeed)))
+			if isListed == profile.NeedsUpgradedClient {
+				t.Errorf("profile %d: isListed and NeedsUpgradedClient are both %t", index, isListed)
+			}
+		}
+		return nil
 	}))
 }
 

@@ -82,6 +82,8 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 		Tls:           identity,
 		SigningSeed:   seed,
 		IssuedAt:      env.Now.Unix(),
+		// Later profiles have no room for this key, so it must store no outcome in format 1.
+		NeedsUpgradedClient: len(client.Format1Keys) >= submission.MaxFormat1ClientIDs,
 	}
 	for _, collection := range collections {
 		if rotation := findLastRotation(collection); rotation != nil {
