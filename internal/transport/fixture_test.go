@@ -163,11 +163,16 @@ func buildFrame(message *wire.Message) []byte {
 // dialRaw presents identity at address, greets with sequence, and returns the acceptor's verdict.
 func dialRaw(t *testing.T, address string, identity *wire.TlsIdentity, sequence byte) (conn *tls.Conn, verdict byte, err error) {
 	t.Helper()
+	return dialWithProtocol(t, address, identity, sequence, "cordon/2")
+}
+
+func dialWithProtocol(t *testing.T, address string, identity *wire.TlsIdentity, sequence byte, protocol string) (conn *tls.Conn, verdict byte, err error) {
+	t.Helper()
 	key, err := x509.ParsePKCS8PrivateKey(identity.PrivateKey)
 	requireNoError(t, err)
 	dialer := tls.Dialer{Config: &tls.Config{
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{identity.Certificate}, PrivateKey: key}},
-		NextProtos:         []string{"cordon/1"},
+		NextProtos:         []string{protocol},
 		InsecureSkipVerify: true, //nolint:gosec // The acceptor is under test.
 	}}
 	dialed, err := dialer.DialContext(t.Context(), "tcp", address)
