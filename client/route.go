@@ -303,7 +303,10 @@ func (t *route) scanWindow(now time.Time) {
 		switch {
 		case r.windowShare == 0:
 		case t.stopCalls(r, now) == len(r.calls):
-			t.removeAbandoned(r, now)
+			// A connection cannot take back a queued submission, so its bytes occupy the window until they have left.
+			if r.link == nil || !t.window.large.isInTransit(r, now) {
+				t.removeAbandoned(r, now)
+			}
 		case r.link == nil:
 			t.resendRequest(r, now)
 		case r.answeredBy&r.link.bit != 0, t.window.large.isInTransit(r, now):

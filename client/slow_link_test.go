@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -78,6 +79,18 @@ func (c *slowConnection) Receive() (*wire.Message, error) {
 	return message, err
 }
 
+func openSlowClient(t *testing.T, cluster *simulatedCluster, link *slowLink) *Client {
+	return openClient(t, cluster.Cluster, func(o *options) {
+		o.dial = func(ctx context.Context, _ *wire.ClientProfile, _ *ledger.Directory, id ledger.NodeID) (connection, error) {
+			dialed, err := cluster.dial(ctx, nil, nil, id)
+			c := &slowConnection{simulatedConnection: dialed.(*simulatedConnection), link: link}
+			c.uploads = make(chan *wire.Message, 1<<12)
+			go c.uploadMessages()
+			return c, err
+		}
+	})
+}
+
 // The values need 67 s on the link, which exceeds the lifetime of a submission.
 func TestLargeValuesCrossSlowLinkOnce(t *testing.T) {
 	const valueCount = 64
@@ -86,15 +99,7 @@ func TestLargeValuesCrossSlowLinkOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
 				var link slowLink
-				slowClient := openClient(t, cluster.Cluster, func(o *options) {
-					o.dial = func(ctx context.Context, _ *wire.ClientProfile, _ *ledger.Directory, id ledger.NodeID) (connection, error) {
-						dialed, err := cluster.dial(ctx, nil, nil, id)
-						c := &slowConnection{simulatedConnection: dialed.(*simulatedConnection), link: &link}
-						c.uploads = make(chan *wire.Message, 1<<12)
-						go c.uploadMessages()
-						return c, err
-					}
-				})
+				slowClient := openSlowClient(t, cluster, &link)
 				submitAll := func(client *Client, buildOperation func(string) Operation) {
 					ctx, pending := newTimeoutContext(t, 5*time.Minute), make([]<-chan Result, valueCount)
 					for index := range pending {
@@ -199,4 +204,30 @@ func TestSilentOrdererIsAvoidedAlthoughEveryDeadlinePrecedesTheTimeout(t *testin
 		}
 		t.Run(deadline.String(), func(t *testing.T) { runSimulated(t, submitUntilAnswered) })
 	}
+}
+
+// The caller offers four times what the link carries, so most of its deadlines pass.
+func TestAbandonedUploadsDoNotAccumulateOnSlowLink(t *testing.T) {
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		const putCount, putTimeout = 240, 10 * time.Second
+		var link slowLink
+		slowClient := openSlowClient(t, cluster, &link)
+		put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}large", make([]byte, ledger.MaxValueBytes))}}
+		for range putCount {
+			submitAsync(newTimeoutContext(t, putTimeout), slowClient, put)
+			time.Sleep(250 * time.Millisecond)
+		}
+		time.Sleep(putTimeout)
+		getByteCount := func() int {
+			link.mutex.Lock()
+			defer link.mutex.Unlock()
+			return link.byteCount
+		}
+		byteCountAtLastDeadline := getByteCount()
+		time.Sleep(5 * time.Minute)
+		if lateBytes := getByteCount() - byteCountAtLastDeadline; lateBytes > minLargeWindowBytes+submission.MaxPayloadBytes {
+			t.Errorf("the link carried %d bytes after the last deadline, expected at most the window and one submission", lateBytes)
+		}
+		requireStatus(t, submitAsync(newTimeoutContext(t, putTimeout), slowClient, increment), StatusApplied)
+	})
 }
