@@ -17,7 +17,7 @@ func CheckCreatable(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), os.Remove(file.Name()))
+	return errors.Join(os.Remove(file.Name()), file.Close())
 }
 
 // CreateFileWith durably creates path with mode 0600 and the output of write. The file has that name only once it is

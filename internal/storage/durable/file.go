@@ -58,20 +58,17 @@ func replaceFile(path string, prepare func(*os.File) error) error {
 	return installFile(path, prepare, os.Rename)
 }
 
-func createTemporaryFile(path string) (*os.File, error) {
-	return os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-}
-
 func installFile(path string, prepare func(*os.File) error, rename func(oldPath, newPath string) error) error {
 	file, err := createTemporaryFile(path)
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(prepare(file), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(prepare(file), file.Sync()); err == nil {
 		err = rename(file.Name(), path)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		err = errors.Join(err, os.Remove(file.Name()))
 	}
-	return nil
+	// Close releases the lock, which must outlast the temporary name.
+	return errors.Join(err, file.Close())
 }

@@ -19,7 +19,7 @@ func ReservePath(path string) (release func(), err error) {
 			return nil, err
 		}
 		// Any other error means that the file system has no locks, which must not prevent the creation of path.
-		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		if err := tryLockFile(file); errors.Is(err, syscall.EWOULDBLOCK) {
 			return nil, errors.Join(fmt.Errorf("another process is creating %s", path), file.Close())
 		}
 		// The previous holder may have removed the file between OpenFile and Flock.
