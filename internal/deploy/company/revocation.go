@@ -165,6 +165,9 @@ func (d *Directory) selectClients(names, keys []string) ([]IssuedClient, error) 
 	}
 	for _, key := range keys {
 		if key = strings.ToLower(key); !isKeyFound[key] {
+			if index := slices.IndexFunc(clients, func(client IssuedClient) bool { return client.hasSimilarKey(key) }); index >= 0 {
+				return nil, fmt.Errorf("no client has the key %.80q, which resembles the key %s of %q", key, clients[index].Key, clients[index].Name)
+			}
 			selected, isKeyFound[key] = append(selected, IssuedClient{Key: key}), true
 		}
 	}
@@ -172,6 +175,17 @@ func (d *Directory) selectClients(names, keys []string) ([]IssuedClient, error) 
 		return nil, errors.New("no name or key was given")
 	}
 	return selected, nil
+}
+
+// hasSimilarKey reports whether the directory issued c, and its key contains a quarter of key, as no independent key does.
+func (c IssuedClient) hasSimilarKey(key string) bool {
+	const digitCount = crypto.PublicKeySize / 2
+	for ; c.Name != "" && len(key) >= digitCount; key = key[digitCount:] {
+		if strings.Contains(c.Key, key[:digitCount]) {
+			return true
+		}
+	}
+	return false
 }
 
 // addRevokedCertificates lists the revoked clients in an orderer's configuration. Without a recorded fingerprint, a

@@ -101,3 +101,18 @@ func TestRevocationFileNamesNoCollection(t *testing.T) {
 		t.Errorf("a profile with a later collection finds %q, complete: %t", names, isComplete)
 	}
 }
+
+func TestRevocationRefusesMistypedKey(t *testing.T) {
+	c, d := foundCompany(t)
+	c.issueIdentity(d, "orders")
+	key, path := require.Value(d.ListClients())[0].Key, filepath.Join(t.TempDir(), "revocation.json")
+	for _, mistyped := range []string{"0" + key[1:], "1" + key[1:], key[:63] + "0", key[1:] + "0"} {
+		if mistyped != key {
+			_, err := d.RevokeClients(nil, []string{mistyped}, path)
+			c.requireError(err, "resembles")
+		}
+	}
+	if clients := require.Value(d.ListClients()); len(clients) != 1 || !clients[0].RevokedAt.IsZero() {
+		t.Errorf("the directory lists %+v, expected one valid client", clients)
+	}
+}
