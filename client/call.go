@@ -24,7 +24,9 @@ type call struct {
 	isFirstAttempt             bool
 	// mayReuseKey is set if the caller may have used the idempotency key for another transaction.
 	mayReuseKey bool
-	shape       resultShape
+	// isExempt is set if the queue limit does not apply.
+	isExempt bool
+	shape    resultShape
 	// dependencies are the collections whose minimum positions the transaction needs, and claims raise those.
 	dependencies []*collectionState
 	claims       []*positionClaim
@@ -54,7 +56,10 @@ func (c *call) start() {
 	}
 	shard, isCrossShard := c.transaction.Locate(len(c.target.routes))
 	c.route, c.shape = c.target.routes[shard], getResultShape(c.transaction)
-	isWithinLimits := c.route.size.addCall(len(c.transaction.Encoded), c.owner.engine.queueLimit)
+	if c.isExempt = c.ctx.Value(reuseSearchKey{}) != nil; c.isExempt {
+		c.route.size.exemptCount.Add(1)
+	}
+	isWithinLimits := c.isExempt || c.route.size.addCall(len(c.transaction.Encoded), c.owner.engine.queueLimit)
 	switch {
 	case c.owner.isClosed.Load() && c.ctx.Value(acceptedKey{}) == nil, c.owner.engine.ctx.Err() != nil:
 		c.abandon(ErrClosed)
@@ -158,7 +163,9 @@ func (c *call) claimCompletion() (sentAt time.Time, reason Reason, isClaimed boo
 	sentAt, reason, isClaimed = c.sentAt, c.reason, !c.isDone
 	c.isDone = true
 	c.mutex.Unlock()
-	if isClaimed {
+	if isClaimed && c.isExempt {
+		c.route.size.exemptCount.Add(-1)
+	} else if isClaimed {
 		c.route.size.removeCall(len(c.transaction.Encoded))
 	}
 	return sentAt, reason, isClaimed

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math/bits"
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
@@ -13,15 +12,25 @@ import (
 // Executors look for an earlier use of an idempotency key only on the transaction's own shards, so that no shard waits
 // for another. The client asks the other shards first, and has the replying one fence a key that they know.
 
+// busyShardTimeout is the silence after which a shard that was answering during a search counts as stopped.
+const busyShardTimeout = 10 * time.Second
+
+// reuseSearchKey marks the context of a search. Its calls are exempt from the queue limit, which has admitted its transaction.
+type reuseSearchKey struct{}
+
 // reuseSearch is the outcome queries of one idempotency key at the shards that a transaction does not check.
 type reuseSearch struct {
-	answers      chan reuseAnswer
-	pendingCount int
+	answers chan reuseAnswer
+	// pendingShards has a bit for each shard whose query is running.
+	pendingShards uint64
+	// answerCounts holds each route's reuseAnswerCount at the last hasBusyShard.
+	answerCounts []int64
 	// isUsed is set once a shard has an outcome, and hasFailure once a query has failed.
 	isUsed, hasFailure bool
 }
 
 type reuseAnswer struct {
+	shard  int
 	isUsed bool
 	err    error
 }
@@ -31,9 +40,10 @@ func (s *reuseSearch) waitForAnswers(ctx context.Context, timeout time.Duration)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline)/2)
 	}
-	for expired := time.After(timeout); s.pendingCount > 0 && !s.isUsed; s.pendingCount-- {
+	for expired := time.After(timeout); s.pendingShards != 0 && !s.isUsed; {
 		select {
 		case answer := <-s.answers:
+			s.pendingShards &^= 1 << answer.shard
 			s.isUsed, s.hasFailure = answer.isUsed, s.hasFailure || answer.err != nil
 		case <-expired:
 			return
@@ -41,13 +51,32 @@ func (s *reuseSearch) waitForAnswers(ctx context.Context, timeout time.Duration)
 	}
 }
 
+// hasBusyShard reports whether a pending shard has answered any search since the previous call.
+func (s *reuseSearch) hasBusyShard(routes []*route) (isBusy bool) {
+	for shard, current := range routes {
+		count := current.size.reuseAnswerCount.Load()
+		isBusy = isBusy || s.pendingShards>>shard&1 != 0 && count != s.answerCounts[shard]
+		s.answerCounts[shard] = count
+	}
+	return isBusy
+}
+
+// waitForBusyShards waits for queries that are queued behind others. It starts no wait after half of the time that ctx had at startedAt.
+func (s *reuseSearch) waitForBusyShards(ctx context.Context, routes []*route, startedAt time.Time) {
+	deadline, hasDeadline := ctx.Deadline()
+	for !s.isUsed && s.hasBusyShard(routes) && (!hasDeadline || time.Since(startedAt) < time.Until(deadline)) {
+		s.waitForAnswers(ctx, busyShardTimeout)
+	}
+}
+
 // queryKeyUse counts an outcome that the profile may not read as a use.
 func (c *call) queryKeyUse(ctx context.Context, shard int) reuseAnswer {
 	outcome, err := c.owner.queryOutcome(ctx, c.target.Name, c.transaction.IdempotencyKey, []int{shard})
-	if getQueryReason(err) == ReasonUnauthorized {
-		return reuseAnswer{isUsed: true}
+	if err != nil && getQueryReason(err) != ReasonUnauthorized {
+		return reuseAnswer{shard: shard, err: err}
 	}
-	return reuseAnswer{err == nil && len(outcome.Executions) > 0, err}
+	c.target.routes[shard].size.reuseAnswerCount.Add(1)
+	return reuseAnswer{shard: shard, isUsed: err != nil || len(outcome.Executions) > 0}
 }
 
 // findUncheckedShards returns, with one bit per shard, where an earlier use of the key would not stop encoding.
@@ -73,28 +102,28 @@ func (f *follower) fenceReusedKey(encoding *contract.Transaction) error {
 	if !size.addCall(len(encoding.Encoded), c.owner.engine.queueLimit) {
 		return f.convertError(ErrQueueFull)
 	}
-	ctx, cancel := context.WithCancel(c.ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(c.ctx, reuseSearchKey{}, true))
 	defer cancel()
-	search := reuseSearch{answers: make(chan reuseAnswer, len(c.target.routes)), pendingCount: bits.OnesCount64(shards)}
+	routes := c.target.routes
+	search := reuseSearch{answers: make(chan reuseAnswer, len(routes)), pendingShards: shards, answerCounts: make([]int64, len(routes))}
+	search.hasBusyShard(routes) // It initializes answerCounts.
 	for shard := range c.target.routes {
 		if shards>>shard&1 != 0 {
 			go func() { search.answers <- c.queryKeyUse(ctx, shard) }()
 		}
 	}
 	startedAt := time.Now()
-	if search.waitForAnswers(ctx, initialTimeout); search.pendingCount == 0 && !search.isUsed && !search.hasFailure {
+	if search.waitForAnswers(ctx, initialTimeout); search.pendingShards == 0 && !search.isUsed && !search.hasFailure {
 		return nil
 	}
-	// The next query and the fence count in the transaction's place.
-	size.pendingCount.Add(-1)
-	defer size.pendingCount.Add(1)
 	// The replying shard's latency tells a stopped shard from a slow collection.
 	askedAt := time.Now()
 	home := c.queryKeyUse(ctx, homeShard)
 	if home.isUsed || home.err != nil {
 		return f.convertSearchError(home.err, startedAt)
 	}
-	if search.waitForAnswers(ctx, 2*time.Since(askedAt)); !search.isUsed {
+	search.waitForAnswers(ctx, 2*time.Since(askedAt))
+	if search.waitForBusyShards(ctx, routes, startedAt); !search.isUsed {
 		return nil
 	}
 	_, err := c.owner.submitBody(ctx, c.target, &wire.Transaction{IdempotencyKey: encoding.IdempotencyKey, FenceShard: new(uint32(homeShard))})

@@ -146,7 +146,7 @@ func (l *link) waitForRedial(ctx context.Context, delay time.Duration) {
 		case <-time.After(min(delay, maxBusyRedialDelay)):
 		}
 		for _, target := range l.engine.collections {
-			if target.routes[l.cluster.id.Shard].size.pendingCount.Load() > 0 {
+			if size := &target.routes[l.cluster.id.Shard].size; size.pendingCount.Load()+size.exemptCount.Load() > 0 {
 				return
 			}
 		}

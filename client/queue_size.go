@@ -7,7 +7,12 @@ const maxPendingBytes = 128 << 20
 
 // queueSize counts the transactions that are pending in one route, or that wait for one collection's contracts.
 // Each is bounded separately, so that a stalled one does not block others.
-type queueSize struct{ pendingCount, pendingBytes atomic.Int64 }
+type queueSize struct {
+	pendingCount, pendingBytes atomic.Int64
+	// exemptCount counts the pending calls of searches for reused idempotency keys, which the fields above omit.
+	// reuseAnswerCount counts their answered queries.
+	exemptCount, reuseAnswerCount atomic.Int64
+}
 
 // addCall counts a transaction, and reports whether the queue is still within its limits.
 func (s *queueSize) addCall(byteCount int, countLimit int64) bool {

@@ -73,3 +73,23 @@ func (c consortium) testKeyReuseDuringOutage(t *testing.T) {
 	requireReason(t, submitter, "refused earlier", client.ReasonIdempotencyKeyReused, payment)
 	c.ResumeNodes(executors...)
 }
+
+// The two reuses fill the queues that each other's queries need.
+func (c consortium) testKeyReusedWithFullQueuesIsNotApplied(t *testing.T) {
+	submitter := require.Value(client.Open(c.GetClientProfilePath("a", 0), client.WithQueueLimit(1)))
+	defer submitter.Close()
+	for shard := range 2 {
+		requireReason(t, submitter, fmt.Sprint("full", shard), "", client.Add(findPaymentKey(shard), 1))
+	}
+	results := make(chan client.Result, 2)
+	for shard := range 2 {
+		reuse := buildTransaction(client.Add(findPaymentKey(1-shard), 1))
+		reuse.IdempotencyKey = fmt.Sprint("full", shard)
+		submitter.SubmitAsync(newContext(t), reuse, func(result client.Result) { results <- result })
+	}
+	for range 2 {
+		if result := <-results; result.GetStatus() != client.StatusRefused {
+			t.Errorf("a reuse is %s with the error %v, expected refused", result.GetStatus(), result.Err)
+		}
+	}
+}
