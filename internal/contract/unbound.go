@@ -35,6 +35,19 @@ func (t *Transaction) HasVersionsOf(registry *Registry, position uint64) bool {
 	})
 }
 
+// HasSettledVersions reports whether every call names the installed version, which is the contract's first or older than
+// VersionRetention at logTimeNs. No other encoding of t can then have applied within the retry period.
+func (t *Transaction) HasSettledVersions(registry *Registry, logTimeNs int64) bool {
+	return !slices.ContainsFunc(t.operations, func(operation *wire.Operation) bool {
+		call := operation.GetCall()
+		return call != nil && !slices.ContainsFunc(registry.manifest.Contracts, func(entry *wire.ContractEntry) bool {
+			version := GetInstalledVersion(entry)
+			return entry.Name == call.Contract && version != nil && version.Number == call.Version &&
+				(version.Number == 1 || logTimeNs-getLogTimeNs(version) > int64(VersionRetention))
+		})
+	})
+}
+
 // excludesOtherVersions reports whether entry shows that no version except number could execute at position.
 func excludesOtherVersions(entry *wire.ContractEntry, number, position uint64) bool {
 	for _, version := range slices.Backward(entry.Versions) {

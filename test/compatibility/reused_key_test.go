@@ -30,6 +30,12 @@ func TestCallThatReusesKeyOfFormat1IsRefused(t *testing.T) {
 			t.Errorf("Submit = %+v, %v; expected the reason %q", receipt, err, expected)
 		}
 	}
+	t.Run("counters on every shard", func(t *testing.T) {
+		for _, name := range []string{"a", "b", "c", "d"} {
+			call := client.Call("counter", "increment", map[string]string{"name": name})
+			requireReason(t, "all", incrementKey, call, client.ReasonIdempotencyKeyReused)
+		}
+	})
 	for _, upgrade := range []struct{ name, source string }{
 		{"upgraded function", counterSource + "# version 2\n"}, {"removed function", "# version 3\n"},
 	} {

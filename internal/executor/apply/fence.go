@@ -2,6 +2,7 @@ package apply
 
 import (
 	"bytes"
+	"slices"
 
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/wire"
@@ -23,14 +24,19 @@ func (r *Run) writeFences(s *sectionRun, t *plan.Transaction, result *wire.Resul
 }
 
 // answerFencedCall answers a transaction with calls that has found only fences. An unbound one has those of all shards.
-func answerFencedCall(t *plan.Transaction, fences []*wire.Outcome) Answer {
+func (r *Run) answerFencedCall(t *plan.Transaction, fences []*wire.Outcome) Answer {
+	reuse := Answer{t, buildRefusal(wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED), t.Position}
 	if !t.Body.HasUnboundCall() {
+		// A fence without calls stands for an outcome on another shard, which only another version could have given t.
+		hasNoCalls := func(fence *wire.Outcome) bool { return len(fence.UnboundDigest) == 0 }
+		if slices.ContainsFunc(fences, hasNoCalls) && t.Body.HasSettledVersions(r.environment.Registry, r.Block.Header.GetLogTimeNs()) {
+			return reuse
+		}
 		// The client then sends the unbound encoding.
 		refusal := buildRefusal(wire.Reason_REASON_CONTRACT_UPGRADED)
 		refusal.Provisional = true
 		return Answer{t, refusal, t.Position}
 	}
-	reuse := Answer{t, buildRefusal(wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED), t.Position}
 	answer := reuse
 	for _, fence := range fences {
 		if !bytes.Equal(fence.UnboundDigest, t.Body.UnboundDigest) {

@@ -186,7 +186,7 @@ func (r *Run) answerRepetition(t *plan.Transaction, stored []repeatRecord) (Answ
 		refusal.Provisional = refusal.Provisional || hasSameCalls || mayHaveSameCalls
 	}
 	if len(fences) == len(stored) && t.Body.HasCall() {
-		return answerFencedCall(t, fences), nil
+		return r.answerFencedCall(t, fences), nil
 	}
 	return Answer{t, refusal, t.Position}, nil
 }
