@@ -230,3 +230,50 @@ author wrote none of them. The verdicts rest on reading. None is less strict tha
 | `TestAddedDependencyMatchesSerialModel` first writes the source of its copy | The test was wrong, since its random blocks may delete the source. No assertion or seed changed |
 | `TestTransferStartsAfterExecutedBlocksAreStored` has 17 requests in place of a removed constant | The same workload, and it still fails unless a block is unstored |
 | The mutation "Wait until a dependency is stored" replaces that of a feed's wait | It covers more: every read of a dependency now passes the mutated condition |
+
+# Review of the loosened tests, and of the changes after b3c7aec
+
+An independent model-written review. Its author wrote none of the reviewed changes, and wrote the repairs named below. A verdict
+rests on reading, except where it names a run.
+
+## Tests that were loosened before v0.1.0
+
+| Change | Verdict |
+|---|---|
+| The fault budget of an executor's old disk (c33661c) | Restored up to the promise, with [its fix](bug-known-j2-old-executor-disk-loses-state.md): the next disk may go once the whole tier is ready. The original form needed only that executor to be ready. A temporary build with it passed seeds 66,100,000 to 66,100,299, with 193 old executor disks. It is not kept, since `TestLastExecutorWithCheckpointIsNotReady` has a state in which it would allow a replacement that the manual forbids |
+| Old disks in the check for double votes | Restored with [its fix](bug-old-disk-votes-twice.md). The exemptions that remain, of the first two blocks and of a forgotten finalize vote, are known issues. The first covers every old disk, although only one from before the first vote needs it |
+| Restarting the forgers of acknowledgements (f47a3de) | The test had been right, and the first review was wrong. Restored with [its fix](bug-acknowledgement-too-high.md). The promise check still restarts its Byzantine nodes, so only `TestConsortiumToleratesEveryVariant` checks this on real processes |
+| Withdrawn height reports (b13da59) | Justified: an empty disk and a lying peer exceed g. Receipts and equal positions are required while the lie stands, and only readiness is excused |
+| The shorter promise check (37ec822) | No check changed, but feeds paused 8 times as long between connections. Restored for 4 or more cores. The default run and `-all-rounds` each passed once |
+| The memory bound (d34bc0e) | **Not restored, and the looser form fails too**; see below. Its allowance of 512 MiB was for Pebble's compactions of records, which no longer occur |
+
+`BenchmarkMemory` ran for its default 8 minutes without a fault and with paused nodes, on 32 cores with a load average of 100 to 230.
+Both failed the limit of 1.1. The executor's live heap grew 1.22 and 1.18 times, to 50 MiB, and the orderer's 1.21 and 1.24 times, to 28 and 29 MiB.
+Other ratios failed as well, and the original bound on the executor's peak would have, at 1.18 and 1.16. The fault added almost nothing: the executor's peaks were 139 and 140 MiB.
+Two heap profiles attribute most of an executor's growth to the cache of 16,384 sessions and the memtables, which are bounded.
+An orderer's growth was in parsed batches, and the profiles do not show what holds those.
+
+## Less strict than before
+
+| Change | Verdict | Repair |
+|---|---|---|
+| The promise check sets `IsFirstAttempt` | It did so for repeats too, against that field's contract, so the SDK workers' repeats skipped the default search | Only a request's first submission sets it. `-all-rounds` passed, with 43,347 calls |
+| The upgrade during a search accepts a final `contract_upgraded` | The test was wrong, since the fence may come first, and equal receipts are stricter. But nothing had to apply any more | After a refusal, a new key must apply. The counter must be 1 in both cases |
+| A reproducer without a verdict was skipped | A broken script would have passed CI | It fails |
+
+## As strict as before, or following a documented change
+
+| Change | Verdict |
+|---|---|
+| `TestExecutorCannotSkipUpdateWithKey` removes the issued keys | Skipping is now allowed when the next update carries the key. The same refusal is required when it does not |
+| The promise checker accepts `idempotency_key_reused` for an owner on another shard | The model required the bug. Another request must still own the key. It does not require the new refusal, which depends on that shard's answer; `TestSDK` does |
+| `TestCallHasOneFinalOutcomeAcrossUpgrades` | The call still never executes, and the final refusal is still required, of the unbound encoding |
+| `TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys` | Stricter for secrecy. It no longer requires that a lost first update's key survives, which is that fix's [recorded cost](bug-rotation-undone-by-two-directory-backups.md) |
+| The two tests of seats with retired keys, and `TestCompanyApprovesOneKeyPerEpoch` | The setup bypasses a new mechanism to reach the same refusal |
+| `TestAcceptedCollectionKeepsQuorumUntilItStarts` | It checks the quorum itself instead of a precondition, in one more case |
+| `TestBrokenChainBecomesSalvage` | The test required the bug. The broken chain is still not installed, and every other block is compared |
+| The dropped finalize votes of a seat move; the rotating origin of recovery batches | The same assertions. One origin's limit has its own test |
+| `TestExhaustedLimitsRejectAndRecover` | It exhausts the new reserve too, and expects the same statuses |
+| The vaccine contracts' tests | They supply the new digest and receivers. The half of the double stock that remains is still an expected failure |
+| Expected failures that became plain tests: votes, line tables, salvage, replays, the load budget, uploads, the silent offerer, pacing, restored orderers, certificates and future timestamps | Each keeps its trigger and asserts the correct result. The certificate of generation 0 is now tested through the upgrade, which retires it |
+| Mutation patterns, signatures of functions, and the protocol's name in TLS | The same checks |
