@@ -81,8 +81,9 @@ func (d *Directory) Propose(exchangeDirectory string) error {
 	}
 	collections := maps.Clone(d.state.Collections)
 	maps.DeleteFunc(collections, func(_ string, c *collectionState) bool { return !c.isSigned() })
+	earlierOffers := d.readOwnOffers(exchangeDirectory)
 	for _, collection := range pending {
-		if collections[collection.Name], err = d.buildOffer(collection, seats[collection.Name]); err != nil {
+		if collections[collection.Name], err = d.buildOffer(collection, seats[collection.Name], earlierOffers[collection.Name]); err != nil {
 			return err
 		}
 	}
@@ -93,7 +94,7 @@ func (d *Directory) Propose(exchangeDirectory string) error {
 	return d.sendOffers(exchangeDirectory)
 }
 
-func (d *Directory) buildOffer(collection provision.Collection, seat int) (_ *collectionState, err error) {
+func (d *Directory) buildOffer(collection provision.Collection, seat int, earlier ownOffer) (_ *collectionState, err error) {
 	spec := d.state.Spec
 	members := slices.SortedFunc(slices.Values(collection.Members), func(a, b string) int { return cmp.Compare(spec.GetCompanyID(a), spec.GetCompanyID(b)) })
 	for _, member := range members {
@@ -105,7 +106,10 @@ func (d *Directory) buildOffer(collection provision.Collection, seat int) (_ *co
 	if c.isSigned() {
 		return c, nil
 	}
-	if c == nil || !slices.Equal(c.Offer.Members, members) {
+	if c == nil {
+		c = &collectionState{Offer: earlier.Offer, DelegationSeed: earlier.DelegationSeed}
+	}
+	if !slices.Equal(c.Offer.Members, members) {
 		c = &collectionState{Offer: offer{Members: members, Seat: ledger.BuildSeat(d.company.Manifest, seat)}}
 		// No orderer can be replaced during the founding.
 		if d.isFounded() {

@@ -52,6 +52,9 @@ type state struct {
 	Clusters      []provision.ClusterSecrets `json:"clusters"`
 	// Accept replaces MessageSecret, after which nobody can decrypt the earlier messages to this company.
 	MessageSecret []byte `json:"message_secret"`
+	// BackupMessageSecret is the MessageSecret that RecoverState replaced, if the lost directory had written no update.
+	// It decrypts an agreement that partners may have accepted, and is erased with MessageSecret.
+	BackupMessageSecret []byte `json:"backup_message_secret,omitempty"`
 	// PreviousOrderers has, by peer, the addresses from before the manifests that BuildPlan has not yet found usable.
 	PreviousOrderers map[string][]*wire.Endpoint `json:"previous_orderers,omitempty"`
 	// Collections has the proposed and the accepted collections.
@@ -158,6 +161,7 @@ func (d *Directory) setCompany(company *provision.Company, spec provision.Spec) 
 }
 
 func (d *Directory) generateMessageKey() (err error) {
+	d.state.BackupMessageSecret = nil
 	if d.state.MessageSecret, err = seal.GenerateCollectionSecret(d.env.Random); err != nil {
 		return err
 	}

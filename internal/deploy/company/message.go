@@ -88,7 +88,15 @@ func (d *Directory) sendOffers(exchangeDirectory string) error {
 			return err
 		}
 	}
-	return nil
+	return d.writeOwnOffers(exchangeDirectory)
+}
+
+// getManifest returns the manifest of this company or of a peer.
+func (d *Directory) getManifest(name string) Manifest {
+	if name == d.getName() {
+		return d.state.Manifest
+	}
+	return d.state.Peers[name]
 }
 
 // sendSignatures writes to each peer this company's signatures on all collections that they share, since the peer may
@@ -137,7 +145,7 @@ func (d *Directory) buildMessage(name, peer string, entries any) (m message, _ e
 	}
 	plaintext = append(plaintext, bytes.Repeat([]byte(" "), paddingUnitBytes-len(plaintext)%paddingUnitBytes)...)
 	context := d.buildContext(name)
-	session, err := seal.NewSession(d.env.Random, d.state.Peers[peer].MessageEncryptionKey, context)
+	session, err := seal.NewSession(d.env.Random, d.getManifest(peer).MessageEncryptionKey, context)
 	if err != nil {
 		return m, fmt.Errorf("encrypt to %q: %w", peer, err)
 	}
@@ -200,18 +208,13 @@ func (d *Directory) readMessage(path, sender string, entries any) error {
 		return err
 	}
 	context := d.buildContext(filepath.Base(path))
-	if !d.isSignedBy(d.state.Peers[sender].Company, frameMessage(context, m), m.Signature) {
+	if !d.isSignedBy(d.getManifest(sender).Company, frameMessage(context, m), m.Signature) {
 		return fmt.Errorf("%s was altered, renamed, or not signed by %q with this version of the program", path, sender)
 	}
-	key, err := seal.NewCollectionKey(d.state.MessageSecret)
-	if err != nil {
-		return err
+	plaintext, err := decryptMessage(m, d.state.MessageSecret, context)
+	if err != nil && d.state.BackupMessageSecret != nil && !strings.HasSuffix(path, "."+keyRound+".json") {
+		plaintext, err = decryptMessage(m, d.state.BackupMessageSecret, context)
 	}
-	session, err := key.OpenSession(m.Encapsulation, context)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	plaintext, err := session.OpenRequest(0, m.Ciphertext, nil)
 	if err != nil {
 		return fmt.Errorf("%s is from an earlier agreement, or %q lacks this company's latest manifest; send it that, and wait for a new file", path, sender)
 	}
@@ -219,4 +222,16 @@ func (d *Directory) readMessage(path, sender string, entries any) error {
 		return fmt.Errorf("%s has malformed content", path)
 	}
 	return nil
+}
+
+func decryptMessage(m message, secret, context []byte) ([]byte, error) {
+	key, err := seal.NewCollectionKey(secret)
+	if err != nil {
+		return nil, err
+	}
+	session, err := key.OpenSession(m.Encapsulation, context)
+	if err != nil {
+		return nil, err
+	}
+	return session.OpenRequest(0, m.Ciphertext, nil)
 }

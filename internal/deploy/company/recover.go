@@ -53,6 +53,10 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 		return 0, err
 	}
 	d.adoptManifest(source.Directory.Companies[index])
+	var backupMessageSecret []byte
+	if source.Revision == d.state.Revision {
+		backupMessageSecret = d.state.MessageSecret
+	}
 	d.state.Revision, d.state.RevisionGap = source.Revision, skippedRevisionCount
 	// Survivors may have seen the serial of an unfinished resharing. Each recovery from one backup skips more serials.
 	d.state.ReshareSerial = max(d.state.ReshareSerial, uint32(d.env.Now.Unix())) + uint32(d.state.Revision)
@@ -64,6 +68,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	if err := errors.Join(d.generateMessageKey(), d.signManifest(), d.removeAllIssuedKeys()); err != nil {
 		return 0, err
 	}
+	d.state.BackupMessageSecret = backupMessageSecret
 	// The backup's imported records were issued, or were replaced before the collection was signed.
 	if err := d.removeIssuedRecords(); err != nil {
 		return 0, err
