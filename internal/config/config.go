@@ -16,7 +16,11 @@ const FormatVersion = 1
 // ReadNodeConfig reads a node's configuration as it is stored.
 func ReadNodeConfig(path string) (*wire.NodeConfig, error) {
 	config := &wire.NodeConfig{}
-	if err := readFile(path, config); err != nil {
+	err := readFile(path, config)
+	if err == nil {
+		err = verifyAndClearChecksum(config)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("load node configuration %s: %w", path, err)
 	}
 	return config, nil
@@ -44,9 +48,12 @@ func LoadNodeConfig(path string) (*wire.NodeConfig, error) {
 // SaveNodeConfig writes config to path with the current format version,
 // creating parent directories. It does not modify config.
 func SaveNodeConfig(path string, config *wire.NodeConfig) error {
-	versioned := proto.CloneOf(config)
-	versioned.FormatVersion = FormatVersion
-	if err := writeFile(path, versioned); err != nil {
+	stored, err := addChecksum(config)
+	if err == nil {
+		stored.FormatVersion = FormatVersion
+		err = writeFile(path, stored)
+	}
+	if err != nil {
 		return fmt.Errorf("save node configuration %s: %w", path, err)
 	}
 	return nil
@@ -54,7 +61,11 @@ func SaveNodeConfig(path string, config *wire.NodeConfig) error {
 
 // RewriteNodeConfig durably replaces the configuration at path, and keeps the file's owner and mode.
 func RewriteNodeConfig(path string, config *wire.NodeConfig) error {
-	content, err := encodeMessage(config)
+	var content []byte
+	stored, err := addChecksum(config)
+	if err == nil {
+		content, err = encodeMessage(stored)
+	}
 	if err == nil {
 		err = durable.RewriteFile(path, content)
 	}

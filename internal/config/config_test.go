@@ -74,3 +74,23 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestDamagedNodeConfigIsRefusedOrUnchanged(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "config.json")
+	saved := &wire.NodeConfig{
+		FormatVersion: FormatVersion, SigningSeed: []byte("seed"), ReleaseShare: []byte("share"), UpdateSecret: []byte("secret"),
+		Directory: &wire.Directory{Parameters: &wire.Parameters{ExecutorFaults: 1}},
+	}
+	for _, writeConfig := range []func(string, *wire.NodeConfig) error{SaveNodeConfig, RewriteNodeConfig} {
+		require.NoError(t, writeConfig(path, saved))
+		content := require.Value(os.ReadFile(path))
+		for offset := range content {
+			content[offset] ^= 1
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			if loaded, err := ReadNodeConfig(path); err == nil && !proto.Equal(loaded, saved) {
+				t.Fatalf("a flipped bit at offset %d gives %v without an error", offset, loaded)
+			}
+			content[offset] ^= 1
+		}
+	}
+}

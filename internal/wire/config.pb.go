@@ -1220,8 +1220,10 @@ type NodeConfig struct {
 	RevokedCertificates []byte `protobuf:"bytes,40,opt,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
 	// Executors only. The time of the company directory's last recovery before that update, or zero.
 	RecoveryTimeNs int64 `protobuf:"varint,32,opt,name=recovery_time_ns,json=recoveryTimeNs,proto3" json:"recovery_time_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in the file: the SHA-256 of a NodeConfig with just directory, signing_seed, release_share and update_secret.
+	Checksum      []byte `protobuf:"bytes,50,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeConfig) Reset() {
@@ -1392,6 +1394,13 @@ func (x *NodeConfig) GetRecoveryTimeNs() int64 {
 		return x.RecoveryTimeNs
 	}
 	return 0
+}
+
+func (x *NodeConfig) GetChecksum() []byte {
+	if x != nil {
+		return x.Checksum
+	}
+	return nil
 }
 
 // ReshareState is what an executor keeps from its first step in a resharing to the update that ends it.
@@ -2288,7 +2297,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
 	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
-	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xdc\x06\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xf8\x06\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -2311,7 +2320,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x10operator_address\x18\x0f \x01(\tR\x0foperatorAddress\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\x04R\brevision\x121\n" +
 	"\x14revoked_certificates\x18( \x01(\fR\x13revokedCertificates\x12(\n" +
-	"\x10recovery_time_ns\x18  \x01(\x03R\x0erecoveryTimeNs\"\xcf\x02\n" +
+	"\x10recovery_time_ns\x18  \x01(\x03R\x0erecoveryTimeNs\x12\x1a\n" +
+	"\bchecksum\x182 \x01(\fR\bchecksum\"\xcf\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +
 	"\x10replacement_seed\x18\x02 \x01(\fR\x0freplacementSeed\x12+\n" +
