@@ -43,6 +43,7 @@ func (d *Directory) selectRecoverySource(files []configFile) (*wire.NodeConfig, 
 	if err != nil {
 		return nil, err
 	}
+	d.adoptExecutorManifest(source, selectRole(files, ledger.RoleExecutor))
 	directory := source.Directory
 	for _, file := range files {
 		for _, signed := range file.Directory.Collections {
@@ -72,14 +73,41 @@ func (d *Directory) selectAgreedSource(files []configFile) (*wire.NodeConfig, er
 	if err != nil || filter.Revision <= source.Revision {
 		return source, err
 	}
-	sourceIndex := slices.IndexFunc(source.Directory.GetCompanies(), d.isOwnManifest)
-	filterIndex := slices.IndexFunc(filter.Directory.GetCompanies(), d.isOwnManifest)
-	manifest := filter.Directory.Companies[filterIndex]
+	d.replaceOwnManifest(source, filter)
+	return source, nil
+}
+
+// adoptExecutorManifest gives source a later revision with another manifest, if g+1 executors of one cluster agree on both.
+// Executors apply a replacement first, and then refuse every update that lacks it.
+func (d *Directory) adoptExecutorManifest(source *wire.NodeConfig, executors []configFile) {
+	for _, candidate := range executors {
+		manifest, agreeing := d.copyOwnManifest(candidate.NodeConfig), map[uint32]bool{}
+		for _, other := range executors {
+			if ledger.NodeID(other.Node).Cluster() == ledger.NodeID(candidate.Node).Cluster() && other.Revision == candidate.Revision &&
+				proto.Equal(d.copyOwnManifest(other.NodeConfig), manifest) {
+				agreeing[other.Node] = true
+			}
+		}
+		isNewer := candidate.Revision > source.Revision && !proto.Equal(manifest, d.copyOwnManifest(source))
+		if isNewer && len(agreeing) > d.company.Parameters.ExecutorFaults {
+			d.replaceOwnManifest(source, candidate.NodeConfig)
+		}
+	}
+}
+
+// copyOwnManifest omits the share keys from before a resharing.
+func (d *Directory) copyOwnManifest(nodeConfig *wire.NodeConfig) *wire.Company {
+	companies := nodeConfig.Directory.Companies
+	manifest := proto.CloneOf(companies[slices.IndexFunc(companies, d.isOwnManifest)])
 	for _, keys := range manifest.Clusters {
 		keys.PreviousShareKeys = nil
 	}
-	source.Revision, source.Directory.Companies[sourceIndex] = filter.Revision, manifest
-	return source, nil
+	return manifest
+}
+
+func (d *Directory) replaceOwnManifest(source, later *wire.NodeConfig) {
+	index := slices.IndexFunc(source.Directory.Companies, d.isOwnManifest)
+	source.Revision, source.Directory.Companies[index] = later.Revision, d.copyOwnManifest(later)
 }
 
 func (d *Directory) isOwnManifest(manifest *wire.Company) bool {
