@@ -111,3 +111,20 @@ func TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting(t *testing
 	c.replaceOrderers(allOrderers[:2]...)
 	require.ExpectFailure(t, c.checkFirstEpochHasQuorum())
 }
+
+func TestRecoveryKeepsDelegationsThatOnlyExecutorsHave(t *testing.T) {
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign)
+	c.replaceOrderers(allOrderers[:2]...)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	c.runSteps("ca", c.accept)
+	c.updateNodes("lost", allExecutors...)
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(c.recoverFromNodes(allOrderers[2], allOrderers[3], firstExecutor))
+	c.requireNoError(c.writeUpdates("recovered"))
+	for _, node := range allOrderers {
+		c.requireNoError(c.applyAfterLoss("recovered", node))
+	}
+	c.requireNoError(c.checkFirstEpochHasQuorum())
+}

@@ -51,6 +51,12 @@ func (d *Directory) selectRecoverySource(files []configFile) (*wire.NodeConfig, 
 				directory.Collections = append(directory.Collections, signed)
 			}
 		}
+		// Those of the orderers come first, and so take precedence.
+		for _, delegation := range file.Directory.Delegations {
+			if !slices.ContainsFunc(directory.Delegations, func(held *wire.KeyDelegation) bool { return proto.Equal(held, delegation) }) {
+				directory.Delegations = append(directory.Delegations, delegation)
+			}
+		}
 		// RecoverState verifies the descriptors again, with the peers' own manifests.
 		for _, manifest := range file.Directory.Companies {
 			if !slices.ContainsFunc(directory.Companies, func(held *wire.Company) bool { return held.Id == manifest.Id }) {

@@ -110,6 +110,7 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 // client of v0.1.0, which rejects that field, must read a profile that is issued while an upgrade is prepared.
 func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.Directory {
 	directory := proto.CloneOf(m.encodeDirectory(collections, false))
+	directory.Delegations = nil
 	for _, company := range directory.Companies {
 		company.CertificateGenerations = slices.DeleteFunc(company.CertificateGenerations, func(entry *wire.CertificateGeneration) bool {
 			return ledger.NodeID(entry.Node).Role() != ledger.RoleOrderer || entry.Generation == 1

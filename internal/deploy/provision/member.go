@@ -88,8 +88,9 @@ func (m *Member) encodeDirectory(collections []*ledger.Collection, isForOrderer 
 		directory.Collections = append(directory.Collections, m.agreements[collection.ID].Descriptor)
 		if isForOrderer {
 			directory.Approvals = append(directory.Approvals, m.agreements[collection.ID].Approvals...)
-			directory.Delegations = append(directory.Delegations, collection.Delegations...)
 		}
+		// Only orderers use these, but a lost company directory may have to recover them from an executor.
+		directory.Delegations = append(directory.Delegations, collection.Delegations...)
 	}
 	for _, company := range m.Directory.Companies {
 		manifest := m.manifests[company.ID]
