@@ -59,6 +59,7 @@ func (c ceremony) requireRotationAndResharing() {
 }
 
 func TestRecoveryAbandonsRotationThatOnlyExecutorsHave(t *testing.T) {
+	t.Parallel()
 	for _, holders := range [][]string{allExecutors, allExecutors[:1], allExecutors[1:]} {
 		c := startBundledCeremony(t)
 		companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
@@ -76,6 +77,7 @@ func TestRecoveryAbandonsRotationThatOnlyExecutorsHave(t *testing.T) {
 }
 
 func TestOldCopyOfRecoveredDirectoryAbandonsNoKey(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
@@ -88,6 +90,7 @@ func TestOldCopyOfRecoveredDirectoryAbandonsNoKey(t *testing.T) {
 }
 
 func TestRecoveredDirectoryAcceptsNoKeyInReservedEpoch(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
 	c.runSteps("a", func(d *Directory) error { return d.PublishManifest(c.exchange) })
@@ -97,6 +100,7 @@ func TestRecoveredDirectoryAcceptsNoKeyInReservedEpoch(t *testing.T) {
 }
 
 func TestRotationInLostFirstUpdateIsWithdrawn(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("a", removeExecutorKeys)
 	c.requireNoError(c.rotateKeys("a", "a"))
@@ -112,6 +116,7 @@ func TestRotationInLostFirstUpdateIsWithdrawn(t *testing.T) {
 }
 
 func TestKnownBugLostFirstUpdateBlocksExecutorsAfterOrderer(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("a", removeExecutorKeys)
 	c.requireNoError(c.rotateKeys("a", "a"))
@@ -122,6 +127,7 @@ func TestKnownBugLostFirstUpdateBlocksExecutorsAfterOrderer(t *testing.T) {
 }
 
 func TestRecoveryTakesCollectionThatOnlyExecutorsHave(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	c.replaceTree(backupPath, companyPath)
@@ -136,6 +142,7 @@ func TestRecoveryTakesCollectionThatOnlyExecutorsHave(t *testing.T) {
 }
 
 func TestReplacementStartsOverAfterRecovery(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	c.replaceTree(backupPath, companyPath)
@@ -151,6 +158,7 @@ func TestReplacementStartsOverAfterRecovery(t *testing.T) {
 }
 
 func TestExecutorRefusesUpdateThatOnlyNamesAnotherKey(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	c.runSteps("a", removeExecutorKeys)
@@ -165,6 +173,7 @@ func TestExecutorRefusesUpdateThatOnlyNamesAnotherKey(t *testing.T) {
 }
 
 func TestSecondRecoveryFromOneBackupSkipsMoreKeyEpochs(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	c.replaceTree(backupPath, companyPath)

@@ -51,6 +51,7 @@ func startPrivateCeremony(t *testing.T) ceremony {
 }
 
 func TestOmittedSignedCollectionCanBeAcceptedLater(t *testing.T) {
+	t.Parallel()
 	const otherPair = "{members: [a, c]}"
 	c := startPrivateCeremony(t)
 	c.runSteps("ab", c.buildProposeStep(pairCollection), c.sign)
@@ -63,6 +64,7 @@ func TestOmittedSignedCollectionCanBeAcceptedLater(t *testing.T) {
 }
 
 func TestLostSignatureIsResent(t *testing.T) {
+	t.Parallel()
 	c := startPrivateCeremony(t)
 	c.runSteps("ab", c.buildProposeStep(pairCollection), c.sign)
 	for _, name := range []string{"a.to.b.signatures.json", "b.to.a.signatures.json"} {
@@ -75,6 +77,7 @@ func TestLostSignatureIsResent(t *testing.T) {
 }
 
 func TestCollectionOverDependencyLimitIsNotProposed(t *testing.T) {
+	t.Parallel()
 	const partners = "bcdefghi"
 	c := ceremony{T: t, root: t.TempDir(), exchange: t.TempDir()}
 	content := "companies: [a, b, c, d, e, f, g, h, i]\n"
@@ -99,6 +102,7 @@ func TestCollectionOverDependencyLimitIsNotProposed(t *testing.T) {
 }
 
 func TestPartnerRefusesSeatWithTooManyRetiredKeys(t *testing.T) {
+	t.Parallel()
 	for _, isSigned := range []bool{false, true} {
 		c := startBundledCeremony(t)
 		c.runSteps("ac", c.proposePairWithoutDelegationKey)
@@ -114,6 +118,7 @@ func TestPartnerRefusesSeatWithTooManyRetiredKeys(t *testing.T) {
 }
 
 func TestBundleApprovesLaterSupersets(t *testing.T) {
+	t.Parallel()
 	c := startPrivateCeremony(t)
 	c.runSteps("ab", c.buildProposeStep(pairCollection), c.sign, c.accept)
 	c.runSteps("a", c.writeAllBundles)

@@ -13,6 +13,7 @@ import (
 
 // The company directory must keep a collection's secret until every executor has been given it.
 func TestBundlingLosesNoSecretOfLaterCollection(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	executors := []string{"a-s0-executor0", "a-s0-executor1", "a-s0-executor2"}
 	orderers := []string{"a-s0-orderer0", "a-s0-orderer1", "a-s0-orderer2", "a-s0-orderer3"}
@@ -51,6 +52,7 @@ func TestBundlingLosesNoSecretOfLaterCollection(t *testing.T) {
 }
 
 func TestBundlingLosesNoRotatedSecret(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.rotateKeys("a", "a"))
 	c.requireError(c.runStep("a", func(d *Directory) error {

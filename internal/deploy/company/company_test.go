@@ -88,6 +88,7 @@ func startCeremony(t *testing.T) ceremony {
 }
 
 func TestPeerNeedsFingerprintAndSameConsortium(t *testing.T) {
+	t.Parallel()
 	c := startCeremony(t)
 	addPeer := func(d *Directory) error {
 		_, err := d.AddPeer(c.getManifestPath("b"), c.fingerprints["b"])
@@ -110,6 +111,7 @@ func TestPeerNeedsFingerprintAndSameConsortium(t *testing.T) {
 }
 
 func TestDisagreementIsNamedAndCorrectable(t *testing.T) {
+	t.Parallel()
 	c := startCeremony(t)
 	proposeCollections := func(collections string) func(*Directory) error {
 		return func(d *Directory) error {
@@ -132,6 +134,7 @@ func TestDisagreementIsNamedAndCorrectable(t *testing.T) {
 }
 
 func TestAlteredOrMisdirectedMessageIsRefused(t *testing.T) {
+	t.Parallel()
 	c := startCeremony(t)
 	c.requireNoError(c.runStep("abc", c.propose))
 	path := filepath.Join(c.exchange, formatMessageName(proposalRound, "a", "b"))
@@ -146,6 +149,7 @@ func TestAlteredOrMisdirectedMessageIsRefused(t *testing.T) {
 }
 
 func TestMembersWithDifferentSecretsAcceptNothing(t *testing.T) {
+	t.Parallel()
 	c := startCeremony(t)
 	c.requireNoError(c.runStep("abc", c.propose))
 	c.requireNoError(c.runStep("b", c.sign))
@@ -161,6 +165,7 @@ func TestMembersWithDifferentSecretsAcceptNothing(t *testing.T) {
 }
 
 func TestInitialVotingStateIsHandedOutOnce(t *testing.T) {
+	t.Parallel()
 	c := startCeremony(t)
 	bundle := func(output string, options BundleOptions) error {
 		options.Inventory, options.OutputDirectory = &wiring.Inventory{}, filepath.Join(c.root, output)

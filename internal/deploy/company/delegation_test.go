@@ -68,6 +68,7 @@ func (c ceremony) checkFirstEpochHasQuorum() error {
 }
 
 func TestAcceptedCollectionKeepsQuorumUntilItStarts(t *testing.T) {
+	t.Parallel()
 	for _, replacedEarly := range [][]string{allOrderers[1:2], allOrderers[:2]} {
 		c := startBundledCeremony(t)
 		c.runSteps("ac", c.proposePair, c.sign)
@@ -80,6 +81,7 @@ func TestAcceptedCollectionKeepsQuorumUntilItStarts(t *testing.T) {
 }
 
 func TestDelegationCoversOneKeyOfOneOrderer(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign)
 	c.replaceOrderers(firstOrderer)
@@ -105,6 +107,7 @@ func TestDelegationCoversOneKeyOfOneOrderer(t *testing.T) {
 
 // Both replaced orderers had the collection, and may have voted in it.
 func TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign, c.accept)
 	c.updateNodes("updates", allOrderers...)
@@ -113,6 +116,7 @@ func TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting(t *testing
 }
 
 func TestRecoveryKeepsDelegationsThatOnlyExecutorsHave(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign)
 	c.replaceOrderers(allOrderers[:2]...)

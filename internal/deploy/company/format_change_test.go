@@ -18,6 +18,7 @@ import (
 
 // This program can issue a profile while the nodes still run v0.1.0, which stores outcomes under the profile's key.
 func TestReissuedProfileListsKeysThatThisProgramIssued(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.runStep("a", func(d *Directory) error {
 		for index := range submission.MaxFormat1ClientIDs + 1 {
@@ -37,6 +38,7 @@ func TestReissuedProfileListsKeysThatThisProgramIssued(t *testing.T) {
 
 // Only a client of v0.1.0 submits in format 1, so every profile that it can read must be listed by the later ones.
 func TestProfileIsListedUnlessFormat1ClientRefusesIt(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.runStep("a", func(d *Directory) error {
 		member := require.Value(d.join())
@@ -57,6 +59,7 @@ func TestProfileIsListedUnlessFormat1ClientRefusesIt(t *testing.T) {
 }
 
 func TestOnlyKeyMessagesDifferFromThoseOfFormat1(t *testing.T) {
+	t.Parallel()
 	c := startCeremony(t)
 	c.requireNoError(c.runStep("a", func(d *Directory) error {
 		for _, round := range []string{proposalRound, signatureRound, keyRound} {
@@ -82,6 +85,7 @@ func (c ceremony) signPairInFormat1(d *Directory) error {
 }
 
 func TestUpgradeRetiresEarlierExecutorCertificates(t *testing.T) {
+	t.Parallel()
 	const node = "a-s0-executor1"
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
@@ -120,6 +124,7 @@ func TestUpgradeRetiresEarlierExecutorCertificates(t *testing.T) {
 }
 
 func TestUpgradeRetiresReplacedCertificateOfGeneration0(t *testing.T) {
+	t.Parallel()
 	for _, node := range []string{"a-s0-orderer1", "a-s0-row0-filter0"} {
 		c := startBundledCeremony(t)
 		replaced := c.readConfig(node)
@@ -140,6 +145,7 @@ func TestUpgradeRetiresReplacedCertificateOfGeneration0(t *testing.T) {
 }
 
 func TestAcceptChangesFormatOfCollectionSignedInFormat1(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
 	c.runSteps("a", c.accept)

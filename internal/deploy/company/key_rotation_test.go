@@ -45,6 +45,7 @@ func startBundledCeremony(t *testing.T) ceremony {
 }
 
 func TestCompanyApprovesOneKeyPerEpoch(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireError(c.rotateKeys("c", "a+b"), "has no collection")
 	c.requireNoError(c.rotateKeys("a", "a+b"))
@@ -80,6 +81,7 @@ func TestCompanyApprovesOneKeyPerEpoch(t *testing.T) {
 }
 
 func TestExecutorCannotSkipUpdateWithKey(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.rotateKeys("a", "a"))
 	configPath := filepath.Join(c.root, "bundles/a/a-s0-executor0/config.json")
@@ -107,6 +109,7 @@ func TestExecutorCannotSkipUpdateWithKey(t *testing.T) {
 }
 
 func TestRepeatedUpgradeWritesMessageOfInterruptedRotation(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("a", func(d *Directory) error { return errors.Join(d.refreshPeers(c.exchange), d.saveState()) })
 	// In this directory, the path of a manifest is within PATH_MAX, and that of a message's temporary file is not.
@@ -126,6 +129,7 @@ func TestRepeatedUpgradeWritesMessageOfInterruptedRotation(t *testing.T) {
 }
 
 func TestRepeatedAcceptKeysDeletesAcceptedMessage(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.rotateKeys("a", "a+b"))
 	c.replaceTree(filepath.Join(c.root, "before"), c.exchange)

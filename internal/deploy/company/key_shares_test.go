@@ -14,6 +14,7 @@ import (
 )
 
 func TestSeparatelyBundledExecutorsHaveOneSharing(t *testing.T) {
+	t.Parallel()
 	c, d := foundCompany(t)
 	holderCounts := map[thresholddh.SharingID]int{}
 	for _, name := range []string{"a-s0-executor0", "a-s0-executor1", "a-s0-executor2"} {
@@ -31,6 +32,7 @@ func TestSeparatelyBundledExecutorsHaveOneSharing(t *testing.T) {
 }
 
 func TestRotatedKeyExistsOnlyInSharesAfterUpdate(t *testing.T) {
+	t.Parallel()
 	const executor = "a-s0-executor0"
 	c := startBundledCeremony(t)
 	c.requireNoError(c.rotateKeys("a", "a"))

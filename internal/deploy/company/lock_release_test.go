@@ -8,6 +8,7 @@ import (
 )
 
 func TestCloseReleasesLockDespiteInheritedDescriptor(t *testing.T) {
+	t.Parallel()
 	path := t.TempDir()
 	directory := require.Value(lockDirectory(path))
 	inherited := require.Value(syscall.Dup(int(directory.lockFile.Fd())))

@@ -70,6 +70,7 @@ func (c ceremony) requireKeysOf(output string) {
 }
 
 func TestLaterUpdateHasKeysOfLostOne(t *testing.T) {
+	t.Parallel()
 	for _, isReshared := range []bool{false, true} {
 		c := startBundledCeremony(t)
 		if isReshared {
@@ -89,6 +90,7 @@ func TestLaterUpdateHasKeysOfLostOne(t *testing.T) {
 }
 
 func TestUpdateWithNewCollectionIsSkippedOnlyAfterLoss(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.acceptImportedPair()
 	c.requireNoError(c.writeUpdates("lost"))
@@ -113,6 +115,7 @@ func TestUpdateWithNewCollectionIsSkippedOnlyAfterLoss(t *testing.T) {
 }
 
 func TestUpdateWithoutInventoryHasNewPartner(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	c := startCeremony(t)
 	agreeOnCollections := func(collections string) {
@@ -138,6 +141,7 @@ func TestUpdateWithoutInventoryHasNewPartner(t *testing.T) {
 }
 
 func TestUpdateNeedsItsImportedRecordsAndRoomForThem(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.acceptImportedPair()
 	c.requireNoError(c.writeUpdates("updates"))
@@ -161,6 +165,7 @@ func TestUpdateNeedsItsImportedRecordsAndRoomForThem(t *testing.T) {
 }
 
 func TestRenamedCollectionNeedsItsImportAgain(t *testing.T) {
+	t.Parallel()
 	c := startCeremony(t)
 	c.requireNoError(c.importRecord("a", "a+b", "100"))
 	rename := func(d *Directory) error {
@@ -176,6 +181,7 @@ func TestRenamedCollectionNeedsItsImportAgain(t *testing.T) {
 }
 
 func TestRepeatedApplyFinishesInterruptedOne(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.acceptImportedPair()
 	c.requireNoError(c.writeUpdates("updates"))
@@ -189,6 +195,7 @@ func TestRepeatedApplyFinishesInterruptedOne(t *testing.T) {
 }
 
 func TestInterruptedOutputIsCompletedOrDeleted(t *testing.T) {
+	t.Parallel()
 	for _, isStateSaved := range []bool{false, true} {
 		c := startBundledCeremony(t)
 		output := filepath.Join(c.root, "updates")

@@ -15,6 +15,7 @@ import (
 )
 
 func TestRetiredConfigAndTranscriptYieldNoShare(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	retired := c.readConfig(firstExecutor)
 	c.replaceMachine("a-s0-executor1", &wiring.Inventory{})
@@ -51,11 +52,13 @@ func (c ceremony) applyRotationToCopy() error {
 }
 
 func TestDirectoryCopyDecryptsNoRotatedKey(t *testing.T) {
+	t.Parallel()
 	c := startCopiedCeremony(t)
 	c.requireError(c.applyRotationToCopy(), `key epoch 1 of collection "a" is in an earlier update`)
 }
 
 func TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys(t *testing.T) {
+	t.Parallel()
 	t.Run("key in the first update", func(t *testing.T) {
 		c := startCopiedCeremony(t)
 		c.runSteps("a", removeExecutorKeys)
@@ -79,6 +82,7 @@ func TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys(t *testing.T) {
 
 // The restored directory encrypts to an update secret that the executor's last update has superseded.
 func TestRestoredDirectoryKeepsKeysOfRefusedUpdate(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	c.runSteps("a", removeExecutorKeys)
@@ -94,6 +98,7 @@ func TestRestoredDirectoryKeepsKeysOfRefusedUpdate(t *testing.T) {
 
 // The failed command leaves issued keys with an update secret to which the directory encrypts nothing.
 func TestUpdateSecretOfFailedUpdateHidesNoLaterKey(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("a", removeExecutorKeys)
 	c.updateNodes("first", firstExecutor)
@@ -115,6 +120,7 @@ func TestUpdateSecretOfFailedUpdateHidesNoLaterKey(t *testing.T) {
 }
 
 func TestNewCollectionNeedsUpdateKeys(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("a", removeExecutorKeys)
 	c.runSteps("ac", c.proposePair, c.sign)
@@ -132,6 +138,7 @@ func removeExecutorKeys(d *Directory) error {
 }
 
 func TestReshareGivesEveryExecutorAnUpdateKey(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("a", removeExecutorKeys)
 	c.replaceMachine("a-s0-executor1", &wiring.Inventory{})

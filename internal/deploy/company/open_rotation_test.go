@@ -10,6 +10,7 @@ import (
 )
 
 func TestStaleKeyDoesNotBlockOtherKeysOfMessage(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.rotateKeys("b", "a+b"))
 	c.requireNoError(c.rotateKeys("a", "a+b", "all"))
@@ -28,6 +29,7 @@ func TestStaleKeyDoesNotBlockOtherKeysOfMessage(t *testing.T) {
 }
 
 func TestRotationOverwritesKeyMessageOfFormat1(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.rotateKeys("b", "a+b"))
 	c.runSteps("b", func(d *Directory) error {
@@ -43,6 +45,7 @@ func TestRotationOverwritesKeyMessageOfFormat1(t *testing.T) {
 }
 
 func TestFormatCheckFailsUntilRotation(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("a", func(d *Directory) error {
 		collection := d.state.Collections["a"]

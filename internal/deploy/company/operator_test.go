@@ -8,6 +8,7 @@ import (
 )
 
 func TestRevocationOfOperatorsReachesNodesAndIsPermanent(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	c.replaceTree(backupPath, companyPath)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestRestoredDirectoryFinishesAgreementThatPartnerAccepted(t *testing.T) {
+	t.Parallel()
 	for _, restored := range []string{"a", "c"} {
 		c := startBundledCeremony(t)
 		path, backup := filepath.Join(c.root, restored), filepath.Join(c.root, "backup")
@@ -25,6 +26,7 @@ func TestRestoredDirectoryFinishesAgreementThatPartnerAccepted(t *testing.T) {
 
 // Company c abandons the agreement after its signature, so the collection can never start.
 func TestKnownBugAcceptedCollectionCannotBeWithdrawn(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign)
 	c.runSteps("a", c.accept)

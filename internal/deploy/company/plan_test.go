@@ -35,6 +35,7 @@ func (c ceremony) requireUpdateWithAddress(address string) {
 }
 
 func TestUnusablePartnerAddressBlocksNoUpdate(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.publishAddress("b", "10.0.2.200:7400")
 	c.requireUpdateWithAddress("10.0.2.200:7400")
@@ -49,6 +50,7 @@ func TestUnusablePartnerAddressBlocksNoUpdate(t *testing.T) {
 }
 
 func TestUnusableAddressOfNonPartnerBlocksOnlyItsAgreement(t *testing.T) {
+	t.Parallel()
 	c := startPrivateCeremony(t)
 	c.runSteps("a", c.writeAllBundles)
 	c.publishAddress("b", "10.0.1.1:7400")

@@ -61,6 +61,7 @@ func (c ceremony) importTwice(companies, collection string) (earlierTable []byte
 }
 
 func TestImportedRecordsAreVerifiedAtEveryHandOver(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.runStep("ac", c.proposePair))
 	earlierTable := c.importTwice("ac", "a+c")
@@ -72,6 +73,7 @@ func TestImportedRecordsAreVerifiedAtEveryHandOver(t *testing.T) {
 }
 
 func TestImportedRecordsAreVerifiedInFirstBundles(t *testing.T) {
+	t.Parallel()
 	c := startCeremony(t)
 	earlierTable := c.importTwice("a", "a")
 	for _, step := range []func(*Directory) error{c.propose, c.sign, c.accept} {
@@ -87,6 +89,7 @@ func TestImportedRecordsAreVerifiedInFirstBundles(t *testing.T) {
 
 // The earlier import is intact, with its own manifest, so only the agreed digest shows that it is wrong.
 func TestWholeEarlierImportIsRefused(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	c := startBundledCeremony(t)
 	c.requireNoError(c.runStep("ac", c.proposePair))

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOldCompanyDirectoryRecoversFromOrderers(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	updateNodes := func(output string) {
@@ -43,6 +44,7 @@ func TestOldCompanyDirectoryRecoversFromOrderers(t *testing.T) {
 }
 
 func TestRecoveredDirectorySuppliesImportedRecordsAgain(t *testing.T) {
+	t.Parallel()
 	for _, isInBackup := range []bool{true, false} {
 		c := startBundledCeremony(t)
 		companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
@@ -77,6 +79,7 @@ func TestRecoveredDirectorySuppliesImportedRecordsAgain(t *testing.T) {
 }
 
 func TestOldCompanyDirectoryRecoversResharingFromFilters(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	filters := []string{"a-s0-row1-filter0", "a-s0-row1-filter1"}

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOldCompanyDirectoryRecoversReplacementFromExecutors(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	recoverFrom := func(output string, executors ...string) {

@@ -51,6 +51,7 @@ func (c ceremony) replaceMachine(node string, inventory *wiring.Inventory) {
 }
 
 func TestRestoredSurvivorRecoversItsNewShares(t *testing.T) {
+	t.Parallel()
 	const survivor = "a-s0-executor0"
 	for _, outputs := range [][]string{{"last"}, {"replacement", "last"}} {
 		c := startBundledCeremony(t)
@@ -75,6 +76,7 @@ func TestRestoredSurvivorRecoversItsNewShares(t *testing.T) {
 }
 
 func TestReplacementRetiresCertificateInPeerConfiguration(t *testing.T) {
+	t.Parallel()
 	for node, peers := range map[string][]string{
 		"a-s0-executor1":    {"a-s0-executor0", "a-s0-row1-filter0"},
 		"a-s0-row1-filter0": {"a-s0-executor0", "a-s0-row0-filter0"},
@@ -112,6 +114,7 @@ func (c ceremony) requirePeerAddress(nodeConfig *wire.NodeConfig, address string
 }
 
 func TestReplacementAnnouncesItsNewAddress(t *testing.T) {
+	t.Parallel()
 	for node, neighbor := range map[string]string{"a-s0-executor1": "a-s0-row1-filter0", "a-s0-row1-filter0": "a-s0-row0-filter0"} {
 		c := startBundledCeremony(t)
 		c.replaceMachine(node, parseInventory(fmt.Sprintf("nodes: {%s: {port: 7777}}", node)))
@@ -121,6 +124,7 @@ func TestReplacementAnnouncesItsNewAddress(t *testing.T) {
 }
 
 func TestUpdateTakesNewAddressOfPartner(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	var address string
 	c.requireNoError(c.runStep("b", func(d *Directory) error {
@@ -134,6 +138,7 @@ func TestUpdateTakesNewAddressOfPartner(t *testing.T) {
 }
 
 func TestUpdateTakesNewAddressFromLastExchangeDirectory(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	publishPort := func(port int) (address string) {
 		c.runSteps("b", func(d *Directory) error {
@@ -158,6 +163,7 @@ func TestUpdateTakesNewAddressFromLastExchangeDirectory(t *testing.T) {
 }
 
 func TestReplacementKeepsCertificateLifetime(t *testing.T) {
+	t.Parallel()
 	const lifetime = 2400 * time.Hour
 	isShortLived := func(identity *wire.TlsIdentity) bool {
 		return time.Until(require.Value(x509.ParseCertificate(identity.Certificate)).NotAfter) <= lifetime

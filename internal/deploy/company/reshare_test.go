@@ -13,6 +13,7 @@ import (
 )
 
 func TestExecutorsAreReplacedInTurn(t *testing.T) {
+	t.Parallel()
 	c, d := foundCompany(t)
 	getPath := func(format string, arguments ...any) string {
 		return filepath.Join(c.root, fmt.Sprintf(format, arguments...))

@@ -37,6 +37,7 @@ func (c ceremony) issueIdentity(d *Directory, name string) *submission.Identity 
 
 // A later collection's log has no earlier revocation, so it must accept no earlier client.
 func TestIssuedClientHasNoCredentialForLaterCollection(t *testing.T) {
+	t.Parallel()
 	c, d := foundCompany(t)
 	identity := c.issueIdentity(d, "orders")
 	for _, collection := range require.Value(d.join()).Directory.Collections {
@@ -50,6 +51,7 @@ func TestIssuedClientHasNoCredentialForLaterCollection(t *testing.T) {
 }
 
 func TestRevocationSelectsByNameOrKey(t *testing.T) {
+	t.Parallel()
 	c, d := foundCompany(t)
 	identities := []*submission.Identity{c.issueIdentity(d, "orders"), c.issueIdentity(d, "orders"), c.issueIdentity(d, "sales")}
 	salesKey, unrecordedKey := require.Value(d.ListClients())[2].Key, strings.Repeat("ab", crypto.PublicKeySize)
@@ -86,6 +88,7 @@ func TestRevocationSelectsByNameOrKey(t *testing.T) {
 }
 
 func TestRevocationFileNamesNoCollection(t *testing.T) {
+	t.Parallel()
 	c, d := foundCompany(t)
 	c.issueIdentity(d, "orders")
 	path := filepath.Join(t.TempDir(), "revocation.json")
@@ -103,6 +106,7 @@ func TestRevocationFileNamesNoCollection(t *testing.T) {
 }
 
 func TestRevocationRefusesMistypedKey(t *testing.T) {
+	t.Parallel()
 	c, d := foundCompany(t)
 	c.issueIdentity(d, "orders")
 	key, path := require.Value(d.ListClients())[0].Key, filepath.Join(t.TempDir(), "revocation.json")

@@ -16,6 +16,7 @@ import (
 
 // A collection that was proposed before the replacement starts with the old key, and one proposed after it with the new key.
 func TestReplacementReachesEveryCollection(t *testing.T) {
+	t.Parallel()
 	c := startCeremony(t)
 	agree := func(names string, steps ...func(*Directory) error) {
 		for _, step := range steps {

@@ -36,6 +36,7 @@ func (c ceremony) replaceTree(destination, source string) {
 }
 
 func TestUpdateFromOldCompanyDirectoryIsRefused(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	const executor, filter, orderer = "a-s0-executor0", "a-s0-row0-filter0", "a-s0-orderer0"
 	rotateKey := func(c ceremony, output string) {
@@ -89,6 +90,7 @@ func TestUpdateFromOldCompanyDirectoryIsRefused(t *testing.T) {
 
 // The service unit protects the configuration by its owner and mode, so an update must keep both.
 func TestUpdateKeepsProtectionOfConfiguration(t *testing.T) {
+	t.Parallel()
 	const node = "a-s0-executor0"
 	c := startBundledCeremony(t)
 	unit := string(require.Value(os.ReadFile(filepath.Join(c.root, "bundles/a", node, "etc/systemd/system/cordon.service"))))

@@ -10,6 +10,7 @@ import (
 
 // An update asserts that an orderer has not voted in its new collections, which is false for one that the node has.
 func TestUpdateThatIntroducesAHeldCollectionIsRefused(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	const orderer = "a-s0-orderer0"
 	c := startBundledCeremony(t)

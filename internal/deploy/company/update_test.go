@@ -18,6 +18,7 @@ func (c ceremony) proposePair(d *Directory) error {
 // Only the first update with a collection asserts that the orderer has not voted in it. If
 // over f orderers skipped that one, they would wait forever for a quorum to recover from.
 func TestOrdererRefusesToSkipUpdateWithNewCollection(t *testing.T) {
+	t.Parallel()
 	c := startBundledCeremony(t)
 	for _, step := range []func(*Directory) error{c.proposePair, c.sign, c.accept} {
 		c.requireNoError(c.runStep("ac", step))
@@ -45,6 +46,7 @@ func TestOrdererRefusesToSkipUpdateWithNewCollection(t *testing.T) {
 
 // The proposed seat would have too few current keys to commit the change that renews it.
 func TestProposalWithTooManyRetiredKeysIsRefused(t *testing.T) {
+	t.Parallel()
 	require.SkipIfShort(t)
 	for _, isSigned := range []bool{false, true} {
 		c := startBundledCeremony(t)
