@@ -48,6 +48,9 @@ func (t *Tracker) RecordAnswer(source ledger.NodeID, answer Answer) {
 	}
 }
 
+// DeleteAnswer discards the answer of source.
+func (t *Tracker) DeleteAnswer(source ledger.NodeID) { delete(t.answers, source) }
+
 // RecordProvedHeight notes a height that a certificate or a checkpoint proves. One source suffices for that.
 func (t *Tracker) RecordProvedHeight(height uint64) { t.provedHeight = max(t.provedHeight, height) }
 

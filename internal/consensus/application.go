@@ -73,6 +73,8 @@ type Application interface {
 	HandleCommit(block *Block)
 	// HandleNewTerm reports a change of leader.
 	HandleNewTerm()
+	// HandleRecoveryStart reports that the replica has found its voting record superseded, and needs a recovery batch ordered.
+	HandleRecoveryStart()
 }
 
 // Storage persists a replica. Writes become durable in order; a failure stops the node.

@@ -160,6 +160,7 @@ func (v *testVoter) FindUncheckedBatch(ledger.Hash) *ledger.Batch {
 	return cmp.Or(v.unchecked, v.received)
 }
 func (v *testVoter) FetchProposedBatches(all []byte) []byte    { return all }
+func (v *testVoter) HandleRecoveryStart()                      {}
 func (v *testVoter) HandleNewTerm()                            {}
 func (v *testVoter) SaveCertificate(*consensus.Block)          {}
 func (v *testVoter) SaveCommit(*consensus.Block)               {}

@@ -84,7 +84,7 @@ func (r *Replica) handleGossipTimeout() {
 	if r.joining.isRecovering {
 		r.recoverFromWitnesses()
 	}
-	if r.joining.needsAnswers() {
+	if r.needsAnswers() {
 		r.requestJoinStatus(r.peers...)
 		r.scheduleGossip()
 	}
@@ -131,31 +131,44 @@ func (r *Replica) selectCertificates(peer progress) []*wire.Votes {
 	return certificates
 }
 
+func getStatedProgress(status *wire.Status) progress {
+	return progress{status.Term, status.CommittedHeight, Round{status.NotarizedTerm, status.NotarizedHeight}}
+}
+
+func (r *Replica) answerStatus(from ledger.NodeID, status *wire.Status) {
+	answer := r.buildStatus()
+	answer.AnswerTo, answer.Certificates = status.Request, r.selectCertificates(getStatedProgress(status))
+	answer.RejoinTerm = r.joining.rejoinTerm
+	if hasNonce := status.Request > 1; hasNonce {
+		answer.Incarnations = r.incarnations.synced
+	}
+	r.send(&wire.Message{Body: &wire.Message_Status{Status: answer}}, from)
+	if n := r.findNeighbor(from); n != nil {
+		n.sent = r.getProgress()
+	}
+}
+
 func (r *Replica) handleStatus(from ledger.NodeID, status *wire.Status) error {
 	if len(status.Certificates) > 3 {
 		return fmt.Errorf("status with %d certificates", len(status.Certificates))
+	}
+	if err := r.noteIncarnations(from, status); err != nil {
+		return err
 	}
 	for _, certificate := range status.Certificates {
 		if err := r.handleCertificate(certificate); err != nil {
 			return err
 		}
 	}
-	stated := progress{status.Term, status.CommittedHeight, Round{status.NotarizedTerm, status.NotarizedHeight}}
-	n := r.findNeighbor(from)
-	if n != nil {
+	if n := r.findNeighbor(from); n != nil {
+		stated := getStatedProgress(status)
 		n.known, n.silentPeriods = stated, 0
 		if stated.isBehind(r.getProgress()) {
 			r.scheduleGossip()
 		}
 	}
 	if status.Request != 0 {
-		answer := r.buildStatus()
-		answer.AnswerTo, answer.Certificates = status.Request, r.selectCertificates(stated)
-		answer.RejoinTerm = r.joining.rejoinTerm
-		r.send(&wire.Message{Body: &wire.Message_Status{Status: answer}}, from)
-		if n != nil {
-			n.sent = r.getProgress()
-		}
+		r.answerStatus(from, status)
 	}
 	r.noteJoinStatus(from, status)
 	r.noteRecoveryStatus(from, status)

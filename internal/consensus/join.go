@@ -62,7 +62,11 @@ type joiningState struct {
 	endedTerms map[ledger.NodeID][]uint64
 }
 
-func (j *joiningState) needsAnswers() bool { return !j.hasQuorum || j.isRecovering }
+func (r *Replica) needsAnswers() bool { return !r.joining.hasQuorum || r.needsWitnesses() }
+
+func (r *Replica) needsWitnesses() bool {
+	return r.joining.isRecovering || r.incarnations.announced != nil
+}
 
 // IsVoting reports whether the replica has joined the committee since it started.
 func (r *Replica) IsVoting() bool { return r.joining.isVoting }
@@ -88,15 +92,15 @@ func (r *Replica) recordOwnAnswer() {
 }
 
 func (r *Replica) requestJoinStatus(peers ...ledger.NodeID) {
-	if !r.joining.needsAnswers() {
+	if !r.needsAnswers() {
 		return
 	}
 	status := r.buildStatus()
-	status.Request = r.joining.nonce
+	status.Request, status.Incarnations = r.joining.nonce, r.incarnations.synced
 	pending := peers
 	if r.joining.isRecovering {
 		status.RejoinTerm = r.quorumLoss.rejoinTerm
-	} else {
+	} else if !r.needsWitnesses() {
 		pending = slices.DeleteFunc(r.joining.answers.ListPending(r.finalization.GetHeight()), func(voter ledger.NodeID) bool {
 			return !slices.Contains(peers, voter)
 		})
@@ -109,6 +113,7 @@ func (r *Replica) requestJoinStatus(peers ...ledger.NodeID) {
 func (r *Replica) noteJoinStatus(from ledger.NodeID, status *wire.Status) {
 	if status.AnswerTo == r.joining.nonce {
 		answer := catchup.Answer{Height: r.finalization.GetHeight(), IsRecovering: status.Recovering || status.Ended}
+		answer.IsRecovering = answer.IsRecovering || r.isSuperseded(from, status)
 		r.joining.answers.RecordAnswer(from, answer)
 	}
 }
@@ -125,16 +130,26 @@ func (r *Replica) advanceJoining() {
 	if !j.isCaughtUp && j.answers.IsCaughtUp(r.committed.Height) {
 		j.isCaughtUp, j.catchUpHeight = true, r.committed.Height
 	}
-	if j.isRecovering && j.rejoinTerm != 0 &&
+	canRejoin := j.isRecovering && j.rejoinTerm != 0
+	if canRejoin && j.hasKey {
+		r.announceIncarnation()
+	}
+	if canRejoin && (!j.hasKey || r.isIncarnationWitnessed()) &&
 		(r.rules.Term >= j.rejoinTerm || timing.GetRemaining(rejoinTimeout, j.batchCommittedAt, r.env.Now()) <= 0) {
 		j.isRecovering, j.isSalvaged, j.isRejoinUnsynced = false, false, true
+		if !j.hasKey {
+			r.incarnations.setLatest(SignDeferredIncarnation(r.Config, r.committee.Epoch))
+		}
 		r.saveRecord(func() {
 			j.isRejoinUnsynced = false
 			r.recordOwnAnswer()
 			r.Advance()
 		})
 	}
-	if j.isVoting = j.hasKey && j.isCaughtUp && !j.isRecovering && !j.isRejoinUnsynced; !j.isVoting {
+	if !j.isRecovering && r.incarnations.announced != nil && r.isIncarnationWitnessed() {
+		r.incarnations.announced = nil
+	}
+	if j.isVoting = j.hasKey && j.isCaughtUp && !r.needsWitnesses() && !j.isRejoinUnsynced; !j.isVoting {
 		return
 	}
 	r.sendReport()

@@ -12,9 +12,18 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// crashVoter also stops a host that restartVoter has added, which FindHost does not return.
+func (w *world) crashVoter(id ledger.NodeID) {
+	for _, host := range w.ListHosts() {
+		if host.GetID() == id {
+			host.Crash()
+		}
+	}
+}
+
 // restartVoter replaces a voter with one that starts from record and holds no block.
 func (w *world) restartVoter(id ledger.NodeID, record *wire.VotingRecord) *testVoter {
-	w.FindHost(id).Crash()
+	w.crashVoter(id)
 	w.AddHost(id, func(env node.Env) (node.Machine, error) {
 		w.voters[id] = w.newVoter(env, id, consensus.Snapshot{Record: record})
 		return w.voters[id], nil

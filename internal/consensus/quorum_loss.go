@@ -30,25 +30,50 @@ type witnessAnswer struct {
 	isWitness        bool
 	term, syncedTerm uint64
 	notarized        Round
+	incarnations     incarnationList
 }
 
 func newWitnessAnswer(status *wire.Status) witnessAnswer {
 	return witnessAnswer{
 		isWitness: !status.Recovering || status.Salvaged, syncedTerm: status.SyncedTerm,
 		// A voter that has recovered before its RejoinTerm may have been in that term earlier.
-		term:      max(status.Term, status.RejoinTerm),
-		notarized: Round{status.NotarizedTerm, status.NotarizedHeight},
+		term:         max(status.Term, status.RejoinTerm),
+		notarized:    Round{status.NotarizedTerm, status.NotarizedHeight},
+		incarnations: status.Incarnations,
 	}
 }
 
-func (r *Replica) isQuorumLost() bool {
-	now := r.env.Now()
-	return !r.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(r.committee.Voters), func(voter ledger.NodeID) bool {
-		if voter == r.Self {
-			return r.joining.isRecovering
-		}
-		return timing.GetRemaining(recoveryClaimLifetime, r.quorumLoss.claimedAt[voter], now) > 0
+func (r *Replica) buildOwnWitnessAnswer() witnessAnswer {
+	answer := newWitnessAnswer(r.buildStatus())
+	answer.incarnations = r.incarnations.synced
+	return answer
+}
+
+func (r *Replica) claimsRecovery(voter ledger.NodeID) bool {
+	if voter == r.Self {
+		return r.joining.isRecovering
+	}
+	return timing.GetRemaining(recoveryClaimLifetime, r.quorumLoss.claimedAt[voter], r.env.Now()) > 0
+}
+
+// countRecoveryClaims returns the highest number of voters of one cluster that claim to be recovering.
+func (r *Replica) countRecoveryClaims() (claimCount int) {
+	for cluster := range slices.Chunk(r.committee.Voters, r.committee.getClusterSize()) {
+		claimCount = max(claimCount, len(cluster)-len(slices.DeleteFunc(slices.Clone(cluster), r.claimsRecovery)))
+	}
+	return claimCount
+}
+
+// IsRecoveryBlocked reports whether a voter is recovering, and the other connected ones are no quorum for its recovery batch.
+func (r *Replica) IsRecoveryBlocked() bool {
+	return r.countRecoveryClaims() > 0 && !r.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(r.committee.Voters), func(voter ledger.NodeID) bool {
+		return r.claimsRecovery(voter) || voter != r.Self && r.env.IsLinkDown(voter)
 	}))
+}
+
+// isQuorumLost needs more than f claims in one cluster, so that an outage and false claims alone end no term.
+func (r *Replica) isQuorumLost() bool {
+	return r.countRecoveryClaims() > r.committee.faults && r.IsRecoveryBlocked()
 }
 
 func (r *Replica) noteRecoveryStatus(from ledger.NodeID, status *wire.Status) {
@@ -56,7 +81,7 @@ func (r *Replica) noteRecoveryStatus(from ledger.NodeID, status *wire.Status) {
 	if delete(q.claimedAt, from); status.Recovering {
 		q.claimedAt[from] = r.env.Now()
 	}
-	if r.joining.isRecovering && status.AnswerTo == r.joining.nonce && !status.Ended {
+	if r.needsWitnesses() && status.AnswerTo == r.joining.nonce && !status.Ended && !r.isSuperseded(from, status) {
 		q.answers[from] = newWitnessAnswer(status)
 	}
 	if status.Request == 0 || status.RejoinTerm <= r.syncedTerm {
@@ -84,14 +109,14 @@ func (r *Replica) requestTerm(term uint64) {
 // recoverFromWitnesses runs once per gossip period while the replica recovers.
 func (r *Replica) recoverFromWitnesses() {
 	q := &r.quorumLoss
-	if !r.isQuorumLost() {
+	if !r.isQuorumLost() || r.incarnations.announced != nil {
 		return
 	}
-	q.answers[r.Self] = newWitnessAnswer(r.buildStatus())
+	q.answers[r.Self] = r.buildOwnWitnessAnswer()
 	// The lowest sufficient term counts, so a faulty voter outside the witnesses cannot raise it.
 	for _, voter := range r.committee.Voters {
 		term := q.answers[voter].term + 1
-		if (q.rejoinTerm == 0 || term < q.rejoinTerm) && r.hasWitnesses(func(a witnessAnswer) bool { return a.term < term }) {
+		if (q.rejoinTerm == 0 || term < q.rejoinTerm) && r.hasWitnesses(q.answers, func(a witnessAnswer) bool { return a.term < term }) {
 			q.rejoinTerm = term
 		}
 	}
@@ -102,7 +127,7 @@ func (r *Replica) recoverFromWitnesses() {
 	isCovered := func(a witnessAnswer) bool {
 		return a.syncedTerm >= q.rejoinTerm && !a.notarized.IsAfter(r.rules.Notarized)
 	}
-	if r.rules.Term >= q.rejoinTerm && r.findMissingCertificate() == nil && r.hasWitnesses(isCovered) {
+	if r.rules.Term >= q.rejoinTerm && r.findMissingCertificate() == nil && r.hasWitnesses(q.answers, isCovered) {
 		r.env.Logger().Warn("recovered without a quorum of voting records", "collection", r.Collection.Name)
 		r.joining.rejoinTerm = q.rejoinTerm
 		r.abstainInTerm(q.rejoinTerm - 1)
@@ -112,12 +137,12 @@ func (r *Replica) recoverFromWitnesses() {
 
 // hasWitnesses reports whether every quorum includes a witness whose answer satisfies isAccepted. The witnesses of
 // a cluster count if they are 2f+1, or if each of its other voters has answered that it is no witness.
-func (r *Replica) hasWitnesses(isAccepted func(witnessAnswer) bool) bool {
+func (r *Replica) hasWitnesses(answers map[ledger.NodeID]witnessAnswer, isAccepted func(witnessAnswer) bool) bool {
 	var answered, others []ledger.NodeID
 	for cluster := range slices.Chunk(r.committee.Voters, r.committee.getClusterSize()) {
 		isComplete := true
 		remaining := slices.DeleteFunc(slices.Clone(cluster), func(voter ledger.NodeID) bool {
-			answer, hasAnswered := r.quorumLoss.answers[voter]
+			answer, hasAnswered := answers[voter]
 			isComplete = isComplete && hasAnswered && (!answer.isWitness || isAccepted(answer))
 			return answer.isWitness && isAccepted(answer)
 		})

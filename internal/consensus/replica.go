@@ -37,7 +37,8 @@ type Replica struct {
 	timeouts timeouts
 	speed    leaderSpeedState
 
-	quorumLoss quorumLossState
+	quorumLoss   quorumLossState
+	incarnations incarnationState
 
 	progressTimer node.Timer
 	// complainedAt is zero until the replica complains in this term.
@@ -83,6 +84,11 @@ func (r *Replica) restore(snapshot Snapshot) {
 	r.joining.isRecovering = record == nil || record.Recovering
 	r.joining.hasQuorum, r.joining.isCaughtUp = snapshot.IsCaughtUp, snapshot.IsCaughtUp
 	r.joining.hasKey = r.holdsCommitteeKey()
+	r.restoreIncarnations(record)
+	// A record of an earlier epoch counts too, since a syncedTerm of zero identifies version 0.1.0.
+	if GetEpoch(record.GetTerm()) <= r.committee.Epoch {
+		r.syncedTerm = record.GetTerm()
+	}
 	if GetEpoch(record.GetTerm()) != r.committee.Epoch {
 		record = nil // The orderer has signed nothing in this epoch.
 	}
@@ -95,7 +101,6 @@ func (r *Replica) restore(snapshot Snapshot) {
 	r.votedHash, _ = ledger.ParseHash(record.GetVotedHash())
 	// A record that names no voter may be a peer's, whose vote must not be repeated.
 	r.isVoteUnchecked = record.GetVoteUnchecked() || record.GetVoter() == 0
-	r.syncedTerm = record.GetTerm()
 	if !r.joining.isRecovering {
 		r.joining.rejoinTerm = record.GetRejoinTerm()
 	}
@@ -250,6 +255,8 @@ func (r *Replica) DescribeWait() string {
 		return fmt.Sprintf("blocks %d to %d from a peer", r.committed.Height+1, r.rules.Notarized.Height)
 	case !r.joining.hasKey:
 		return "the change that gives the committee this orderer's key"
+	case r.incarnations.announced != nil && !r.isIncarnationWitnessed():
+		return "the other voters to record that this disk supersedes the orderer's earlier ones"
 	case r.joining.isRecovering:
 		return "a new term after its recovery batch, since this orderer lost its votes"
 	case r.isAwaitingCommit():
@@ -297,10 +304,11 @@ func (r *Replica) saveRecord(then func()) {
 		Voter:         uint32(r.Self),
 		RejoinTerm:    r.joining.rejoinTerm,
 		Salvaged:      r.joining.isSalvaged,
+		Incarnations:  r.incarnations.latest,
 	})
-	startedAt, term := r.env.Now(), r.rules.Term
+	startedAt, term, incarnations := r.env.Now(), r.rules.Term, r.incarnations.latest
 	r.storage.Sync(func() {
-		r.syncedTerm = term
+		r.syncedTerm, r.incarnations.synced = term, incarnations
 		r.timeouts.syncLatencies.AddSample(r.env.Now().Sub(startedAt))
 	})
 	r.storage.Sync(r.skipAfterEnd(then))

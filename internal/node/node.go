@@ -93,7 +93,8 @@ type CollectionStatus struct {
 	// PendingWork names what the oldest unanswered transactions at an orderer or a filter need from another cluster
 	// or tier, and changes when that arrives. Unlike WaitingFor, it says nothing about the health of this node.
 	PendingWork string `json:"pending_work,omitempty"`
-	// LacksPartners is set by an orderer whose company's voters reach too few of the other members' for a quorum.
+	// LacksPartners is set by an orderer whose company's voters reach too few of the other members' for a quorum,
+	// or too few with a voting record while a voter is recovering.
 	LacksPartners bool `json:"lacks_partners,omitempty"`
 }
 

@@ -154,14 +154,14 @@ func (v *voter) listCompaniesBlockingQuorum() (companies []string) {
 	return slices.Compact(companies)
 }
 
-// lacksPartners reports whether the connected voters are no quorum even with all of this company's.
+// lacksPartners reports whether the connected voters are no quorum even with all of this company's, or are none for a recovery.
 // A follower has no links to them, so it relies on the reports of f+1 of this company's voters while it catches up.
 func (l *collectionLog) lacksPartners() bool {
 	if l.voter == nil {
 		reporters := slices.DeleteFunc(slices.Clone(l.committee.Voters), func(id ledger.NodeID) bool { return !l.catchUp.lacksPartners[id] })
 		return l.catchUp.needsHeights() && len(reporters) > l.directory.OrdererFaults
 	}
-	return !l.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(l.committee.Voters), func(id ledger.NodeID) bool {
+	return l.voter.replica.IsRecoveryBlocked() || !l.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(l.committee.Voters), func(id ledger.NodeID) bool {
 		return id.Cluster().Company != l.self.Cluster().Company && l.env.IsLinkDown(id)
 	}))
 }

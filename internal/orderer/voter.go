@@ -65,9 +65,11 @@ func (v *voter) loadReplica() error {
 func (v *voter) start() {
 	v.replica.Start()
 	if v.replica.IsRecovering() {
-		v.recoveryTimer.Reset(recoveryPeriod / 10)
+		v.HandleRecoveryStart()
 	}
 }
+
+func (v *voter) HandleRecoveryStart() { v.recoveryTimer.Reset(recoveryPeriod / 10) }
 
 // stop runs when the cluster loses the seat. The origins offer their batches to the next committee.
 func (v *voter) stop() {

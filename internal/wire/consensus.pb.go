@@ -582,7 +582,9 @@ type Status struct {
 	// In an answer, it is VotingRecord.rejoin_term.
 	RejoinTerm uint64 `protobuf:"varint,11,opt,name=rejoin_term,json=rejoinTerm,proto3" json:"rejoin_term,omitempty"`
 	// See VotingRecord.salvaged.
-	Salvaged      bool `protobuf:"varint,12,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged bool `protobuf:"varint,12,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// The durable VotingRecord.incarnations, in a request with a nonce and in its answer.
+	Incarnations  []*Incarnation `protobuf:"bytes,13,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +703,74 @@ func (x *Status) GetSalvaged() bool {
 	return false
 }
 
+func (x *Status) GetIncarnations() []*Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+// Incarnation identifies the disk of its signer's recovery. One with a higher epoch, or else number, supersedes it.
+type Incarnation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Signature     *Signature             `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Incarnation) Reset() {
+	*x = Incarnation{}
+	mi := &file_cordon_v1_consensus_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Incarnation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Incarnation) ProtoMessage() {}
+
+func (x *Incarnation) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_consensus_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
+func (*Incarnation) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Incarnation) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Incarnation) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Incarnation) GetSignature() *Signature {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // BatchRequest asks a leader to repeat its proposal with the named batches.
 type BatchRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -713,7 +783,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_cordon_v1_consensus_proto_msgTypes[8]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +795,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_consensus_proto_msgTypes[8]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +808,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BatchRequest) GetBlockHash() []byte {
@@ -768,7 +838,7 @@ type Attestations struct {
 
 func (x *Attestations) Reset() {
 	*x = Attestations{}
-	mi := &file_cordon_v1_consensus_proto_msgTypes[9]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +850,7 @@ func (x *Attestations) String() string {
 func (*Attestations) ProtoMessage() {}
 
 func (x *Attestations) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_consensus_proto_msgTypes[9]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +863,7 @@ func (x *Attestations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestations.ProtoReflect.Descriptor instead.
 func (*Attestations) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Attestations) GetFirstHeight() uint64 {
@@ -838,14 +908,16 @@ type VotingRecord struct {
 	// The orderer has recovered, and signs only complaints in earlier terms than this one.
 	RejoinTerm uint64 `protobuf:"varint,14,opt,name=rejoin_term,json=rejoinTerm,proto3" json:"rejoin_term,omitempty"`
 	// The orderer is recovering because it lost the rest of its store. This record has all of its votes.
-	Salvaged      bool `protobuf:"varint,15,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged bool `protobuf:"varint,15,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// The latest known incarnation of each voter that has recovered. Unless this orderer is recovering, its own is this disk's.
+	Incarnations  []*Incarnation `protobuf:"bytes,16,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VotingRecord) Reset() {
 	*x = VotingRecord{}
-	mi := &file_cordon_v1_consensus_proto_msgTypes[10]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +929,7 @@ func (x *VotingRecord) String() string {
 func (*VotingRecord) ProtoMessage() {}
 
 func (x *VotingRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_consensus_proto_msgTypes[10]
+	mi := &file_cordon_v1_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +942,7 @@ func (x *VotingRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VotingRecord.ProtoReflect.Descriptor instead.
 func (*VotingRecord) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VotingRecord) GetTerm() uint64 {
@@ -950,6 +1022,13 @@ func (x *VotingRecord) GetSalvaged() bool {
 	return false
 }
 
+func (x *VotingRecord) GetIncarnations() []*Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 var File_cordon_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_consensus_proto_rawDesc = "" +
@@ -991,7 +1070,7 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x19\n" +
 	"\btip_hash\x18\x02 \x01(\fR\atipHash\"2\n" +
 	"\x06Blocks\x12(\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x10.cordon.v1.BlockR\x06blocks\"\x9a\x03\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x10.cordon.v1.BlockR\x06blocks\"\xd6\x03\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10committed_height\x18\x02 \x01(\x04R\x0fcommittedHeight\x12%\n" +
@@ -1009,7 +1088,12 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"syncedTerm\x12\x1f\n" +
 	"\vrejoin_term\x18\v \x01(\x04R\n" +
 	"rejoinTerm\x12\x1a\n" +
-	"\bsalvaged\x18\f \x01(\bR\bsalvaged\"R\n" +
+	"\bsalvaged\x18\f \x01(\bR\bsalvaged\x12:\n" +
+	"\fincarnations\x18\r \x03(\v2\x16.cordon.v1.IncarnationR\fincarnations\"o\n" +
+	"\vIncarnation\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x122\n" +
+	"\tsignature\x18\x03 \x01(\v2\x14.cordon.v1.SignatureR\tsignature\"R\n" +
 	"\fBatchRequest\x12\x1d\n" +
 	"\n" +
 	"block_hash\x18\x01 \x01(\fR\tblockHash\x12#\n" +
@@ -1019,7 +1103,7 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
 	"signatures\x12\x18\n" +
-	"\arequest\x18\x03 \x01(\bR\arequest\"\x83\x03\n" +
+	"\arequest\x18\x03 \x01(\bR\arequest\"\xbf\x03\n" +
 	"\fVotingRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -1036,7 +1120,8 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\x05voter\x18\r \x01(\rR\x05voter\x12\x1f\n" +
 	"\vrejoin_term\x18\x0e \x01(\x04R\n" +
 	"rejoinTerm\x12\x1a\n" +
-	"\bsalvaged\x18\x0f \x01(\bR\bsalvaged*m\n" +
+	"\bsalvaged\x18\x0f \x01(\bR\bsalvaged\x12:\n" +
+	"\fincarnations\x18\x10 \x03(\v2\x16.cordon.v1.IncarnationR\fincarnations*m\n" +
 	"\bVoteKind\x12\x19\n" +
 	"\x15VOTE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12VOTE_KIND_NOTARIZE\x10\x01\x12\x16\n" +
@@ -1056,7 +1141,7 @@ func file_cordon_v1_consensus_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cordon_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cordon_v1_consensus_proto_goTypes = []any{
 	(VoteKind)(0),        // 0: cordon.v1.VoteKind
 	(*Votes)(nil),        // 1: cordon.v1.Votes
@@ -1067,15 +1152,16 @@ var file_cordon_v1_consensus_proto_goTypes = []any{
 	(*BlockRequest)(nil), // 6: cordon.v1.BlockRequest
 	(*Blocks)(nil),       // 7: cordon.v1.Blocks
 	(*Status)(nil),       // 8: cordon.v1.Status
-	(*BatchRequest)(nil), // 9: cordon.v1.BatchRequest
-	(*Attestations)(nil), // 10: cordon.v1.Attestations
-	(*VotingRecord)(nil), // 11: cordon.v1.VotingRecord
-	(*Signature)(nil),    // 12: cordon.v1.Signature
+	(*Incarnation)(nil),  // 9: cordon.v1.Incarnation
+	(*BatchRequest)(nil), // 10: cordon.v1.BatchRequest
+	(*Attestations)(nil), // 11: cordon.v1.Attestations
+	(*VotingRecord)(nil), // 12: cordon.v1.VotingRecord
+	(*Signature)(nil),    // 13: cordon.v1.Signature
 }
 var file_cordon_v1_consensus_proto_depIdxs = []int32{
 	0,  // 0: cordon.v1.Votes.kind:type_name -> cordon.v1.VoteKind
-	12, // 1: cordon.v1.Votes.signatures:type_name -> cordon.v1.Signature
-	12, // 2: cordon.v1.Report.signature:type_name -> cordon.v1.Signature
+	13, // 1: cordon.v1.Votes.signatures:type_name -> cordon.v1.Signature
+	13, // 2: cordon.v1.Report.signature:type_name -> cordon.v1.Signature
 	2,  // 3: cordon.v1.TermStart.report:type_name -> cordon.v1.Report
 	1,  // 4: cordon.v1.TermStart.certificate:type_name -> cordon.v1.Votes
 	1,  // 5: cordon.v1.Proposal.parent_certificate:type_name -> cordon.v1.Votes
@@ -1083,13 +1169,16 @@ var file_cordon_v1_consensus_proto_depIdxs = []int32{
 	1,  // 7: cordon.v1.Block.certificate:type_name -> cordon.v1.Votes
 	5,  // 8: cordon.v1.Blocks.blocks:type_name -> cordon.v1.Block
 	1,  // 9: cordon.v1.Status.certificates:type_name -> cordon.v1.Votes
-	1,  // 10: cordon.v1.VotingRecord.notarization:type_name -> cordon.v1.Votes
-	1,  // 11: cordon.v1.VotingRecord.complaint:type_name -> cordon.v1.Votes
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 10: cordon.v1.Status.incarnations:type_name -> cordon.v1.Incarnation
+	13, // 11: cordon.v1.Incarnation.signature:type_name -> cordon.v1.Signature
+	1,  // 12: cordon.v1.VotingRecord.notarization:type_name -> cordon.v1.Votes
+	1,  // 13: cordon.v1.VotingRecord.complaint:type_name -> cordon.v1.Votes
+	9,  // 14: cordon.v1.VotingRecord.incarnations:type_name -> cordon.v1.Incarnation
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_consensus_proto_init() }
@@ -1104,7 +1193,7 @@ func file_cordon_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_consensus_proto_rawDesc), len(file_cordon_v1_consensus_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

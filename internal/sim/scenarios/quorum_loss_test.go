@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
@@ -60,4 +61,47 @@ func TestClusterRecoversFromLossOfMoreThanFVotingRecords(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoredOrderersRecoverWithoutFourthMember(t *testing.T) {
+	runScenario(t, newTopology(1, "a+b+c+d"), func(s *scenario) {
+		shared := s.FindCollection("a+b+c+d")
+		s.startNodes()
+		for _, id := range s.Parameters.ListOrderers(ledger.ClusterID{Company: 4}) {
+			s.GetNode(id).Crash(sim.KillProcess)
+		}
+		s.awaitReceipt(s.submitAdd(2, shared, 0))
+		for index := range 2 {
+			n := s.GetNode(firstCluster.Orderer(index))
+			n.Crash(sim.KillProcess)
+			n.Store = buildRestoredStore(s, n)
+			n.Restart()
+		}
+		s.awaitReceipt(s.submitAdd(2, shared, 0))
+		s.restartNodes()
+	})
+}
+
+// `cordon node apply` does not wait for such a collection, since the replacement of the stopped orderer starts after the updates.
+func TestOrderersReportRecoveryThatNeedsStoppedPeer(t *testing.T) {
+	runScenario(t, newTopology(1, "a"), func(s *scenario) {
+		private := s.FindCollection("a")
+		s.startNodes()
+		s.awaitReceipt(s.submitAdd(1, private, 0))
+		requireReports := func(expected bool) {
+			s.runFor(5 * time.Second)
+			for _, id := range s.Parameters.ListOrderers(firstCluster)[1:] {
+				s.requireTrue(s.getStatus(id, private).LacksPartners == expected, "LacksPartners of %s is not %t", id, expected)
+			}
+		}
+		s.GetNode(firstCluster.Orderer(0)).Crash(sim.KillProcess)
+		requireReports(false)
+		emptied := s.GetNode(firstCluster.Orderer(1))
+		emptied.Crash(sim.KillProcess)
+		emptied.Store = memorykv.New()
+		emptied.Restart()
+		requireReports(true)
+		s.restartNodes()
+		s.awaitReceipt(s.submitAdd(1, private, 0))
+	})
 }

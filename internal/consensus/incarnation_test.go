@@ -1,0 +1,119 @@
+package consensus_test
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// Voters 2 and 3 recover on other disks, and commit a block with voter 1. Their original disks then form a quorum with voter 0.
+func TestSupersededDisksDoNotForkLog(t *testing.T) {
+	for name, recoverVoters := range map[string]func(*world, []ledger.NodeID){
+		"from witnesses": func(w *world, ids []ledger.NodeID) {
+			w.restartVoter(ids[2], nil)
+			w.restartVoter(ids[3], nil)
+		},
+		"after a halt that a third original disk ends": func(w *world, ids []ledger.NodeID) {
+			original := w.voters[ids[1]].durableRecord
+			for _, id := range ids[1:] {
+				w.crashVoter(id)
+			}
+			for _, id := range ids[1:] {
+				w.restartVoter(id, nil)
+			}
+			w.restartVoter(ids[1], original)
+		},
+		"in turn, before the witnesses' own recoveries": func(w *world, ids []ledger.NodeID) {
+			for _, index := range []int{2, 3, 0, 1} {
+				w.orderRecoveryBatch(w.restartVoter(ids[index], nil))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newFixture(1))
+			var ids []ledger.NodeID
+			for term := range uint64(4) {
+				ids = append(ids, w.committee.GetLeader(term+1))
+			}
+			w.commitBatch(w.getLeader(1), w.buildBatch(1))
+			originals := []*wire.VotingRecord{w.voters[ids[2]].durableRecord, w.voters[ids[3]].durableRecord}
+			recoverVoters(w, ids)
+			w.RunFor(20 * time.Second)
+			isolateVoter := func(id ledger.NodeID) {
+				w.OnDeliver = func(from, to *simnet.Host, _ *wire.Message) bool { return from.GetID() != id && to.GetID() != id }
+			}
+			// Each term begins with a block.
+			endTerm := func() {
+				for _, id := range ids {
+					w.voters[id].Complain()
+				}
+				w.RunFor(20 * time.Second)
+			}
+			isolateVoter(ids[0])
+			for index, id := range ids[1:] {
+				w.voters[id].pending = []*ledger.Batch{w.buildBatch(2 + index)}
+			}
+			endTerm()
+			expected := w.voters[ids[1]].committed
+			if len(expected) <= len(w.voters[ids[0]].committed) {
+				t.Fatal("the recovered voters committed no block without voter 0")
+			}
+			w.crashVoter(ids[2])
+			w.crashVoter(ids[3])
+			isolateVoter(ids[1])
+			w.restartVoter(ids[2], originals[0])
+			w.restartVoter(ids[3], originals[1])
+			endTerm()
+			w.OnDeliver = nil
+			endTerm()
+			for _, id := range ids {
+				v, last := w.voters[id], len(expected)-1
+				if len(v.committed) <= len(expected) || v.committed[last].Header.Hash != expected[last].Header.Hash {
+					t.Errorf("the %d blocks of %s do not extend the %d committed ones", len(v.committed), id, len(expected))
+				}
+			}
+		})
+	}
+}
+
+func TestRecoveryWaitsUntilWitnessesHaveSyncedIncarnation(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	v, witness := w.restartVoter(w.committee.GetLeader(3), nil), w.getLeader(4)
+	w.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
+		if to.GetID() == witness.Self && len(message.GetStatus().GetIncarnations()) > 0 {
+			witness.syncDelay = 20 * time.Second
+		}
+		return true
+	}
+	w.orderRecoveryBatch(v)
+	if w.RunUntil(time.Minute, v.IsVoting); !v.IsVoting() || len(witness.durableRecord.Incarnations) != 1 {
+		t.Errorf("IsVoting is %t, and the witness has synced %v", v.IsVoting(), witness.durableRecord.Incarnations)
+	}
+}
+
+func TestForgedIncarnationStartsNoRecovery(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	v := w.restartVoter(w.committee.GetLeader(3), nil)
+	w.orderRecoveryBatch(v)
+	own := v.durableRecord.Incarnations[0]
+	forged := &wire.Incarnation{Number: own.Number + 1, Signature: own.Signature}
+	status := &wire.Status{Term: 1, Incarnations: []*wire.Incarnation{own, forged, {Number: 1}}}
+	if v.HandleMessage(w.committee.GetLeader(1), &wire.Message{Body: &wire.Message_Status{Status: status}}); !v.IsVoting() {
+		t.Error("the voter has stopped voting")
+	}
+}
+
+// The replacement cannot adopt its predecessor's incarnation, and the recovery needs its answer.
+func TestRecoveryCountsAnswerOfReplacementOfRecoveredVoter(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	replaced, emptied := w.committee.GetLeader(3), w.committee.GetLeader(4)
+	w.orderRecoveryBatch(w.restartVoter(replaced, nil))
+	w.signers[replaced] = w.signers[emptied]
+	w.restartVoter(replaced, nil)
+	if v := w.restartVoter(emptied, nil); !w.RunUntil(time.Minute, v.IsVoting) {
+		t.Errorf("the voter waits for %s", v.DescribeWait())
+	}
+}
