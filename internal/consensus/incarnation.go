@@ -19,6 +19,9 @@ import (
 // incarnationNonceBits are the random low bits of Incarnation.Number. They separate recoveries that start from the same number.
 const incarnationNonceBits = 32
 
+// deferredIncarnationNumber is above a provisioned disk's number, and below that of any recovery as a voter.
+const deferredIncarnationNumber = 1
+
 // incarnationList has at most one incarnation per voter. Records and messages share it, so it is immutable.
 type incarnationList []*wire.Incarnation
 
@@ -32,7 +35,7 @@ type incarnationState struct {
 // SignDeferredIncarnation returns the incarnation of config.Self after its recovery in an epoch whose
 // committee lacks its key. The witnesses get it in the first epoch that has the key.
 func SignDeferredIncarnation(config Config, epoch uint32) *wire.Incarnation {
-	return signIncarnation(config, epoch, 0)
+	return signIncarnation(config, epoch, deferredIncarnationNumber)
 }
 
 func signIncarnation(config Config, epoch uint32, number uint64) *wire.Incarnation {
@@ -94,7 +97,8 @@ func (r *Replica) restoreIncarnations(record *wire.VotingRecord) {
 	}
 	r.incarnations.synced = r.incarnations.latest
 	// A deferred incarnation may have no witnesses yet.
-	if own := r.incarnations.latest.findIncarnation(r.Self); own.GetNumber() == 0 && r.joining.hasKey && !r.joining.isRecovering {
+	own := r.incarnations.latest.findIncarnation(r.Self)
+	if own.GetNumber() == deferredIncarnationNumber && r.joining.hasKey && !r.joining.isRecovering {
 		r.incarnations.announced = own
 	}
 }

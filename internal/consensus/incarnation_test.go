@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
@@ -115,5 +116,17 @@ func TestRecoveryCountsAnswerOfReplacementOfRecoveredVoter(t *testing.T) {
 	w.restartVoter(replaced, nil)
 	if v := w.restartVoter(emptied, nil); !w.RunUntil(time.Minute, v.IsVoting) {
 		t.Errorf("the voter waits for %s", v.DescribeWait())
+	}
+}
+
+func TestDeferredIncarnationSupersedesProvisionedDisk(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	v := w.getLeader(3)
+	deferred := consensus.SignDeferredIncarnation(v.Config, 0)
+	if v = w.restartVoter(v.Self, &wire.VotingRecord{Term: 1, Incarnations: []*wire.Incarnation{deferred}}); !v.IsVoting() {
+		t.Fatalf("the voter waits for %s", v.DescribeWait())
+	}
+	if v = w.restartVoter(v.Self, &wire.VotingRecord{Term: 1}); !v.IsRecovering() {
+		t.Error("the voter does not recover on its provisioned disk")
 	}
 }
