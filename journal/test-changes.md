@@ -231,7 +231,7 @@ author wrote none of them. The verdicts rest on reading. None is less strict tha
 | `TestTransferStartsAfterExecutedBlocksAreStored` has 17 requests in place of a removed constant | The same workload, and it still fails unless a block is unstored |
 | The mutation "Wait until a dependency is stored" replaces that of a feed's wait | It covers more: every read of a dependency now passes the mutated condition |
 
-# Review of the loosened tests, and of the changes after b3c7aec
+# Review of the loosened tests, and of the changes from b3c7aec to 630d327
 
 An independent model-written review. Its author wrote none of the reviewed changes, and wrote the repairs named below. A verdict
 rests on reading, except where it names a run.
@@ -251,7 +251,9 @@ rests on reading, except where it names a run.
 Both failed the limit of 1.1. The executor's live heap grew 1.22 and 1.18 times, to 50 MiB, and the orderer's 1.21 and 1.24 times, to 28 and 29 MiB.
 Other ratios failed as well, and the original bound on the executor's peak would have, at 1.18 and 1.16. The fault added almost nothing: the executor's peaks were 139 and 140 MiB.
 Two heap profiles attribute most of an executor's growth to the cache of 16,384 sessions and the memtables, which are bounded.
-An orderer's growth was in parsed batches, and the profiles do not show what holds those.
+
+A fault-free run of 16 minutes followed. Orderers and filters passed, and the orderer's heap fell back to 23 MiB. **The executor failed again:**
+its live heap rose steadily to 75 MiB, by 6 MiB in the last 2 minutes. That run was not profiled. No run has shown a plateau, so a leak is not excluded.
 
 ## Less strict than before
 
