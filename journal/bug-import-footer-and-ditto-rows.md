@@ -8,5 +8,6 @@
 - **Fix:** A *note* is a row that starts with a label, or has only a first cell of several words. A total above final notes
   is an error, as is a note above a repeated header. So is a quoted cell that starts and ends with a delimiter, if each
   of its row's lines has all columns.
-- **Cost:** Records of these forms are refused too. A last row such as `Page 2 of 2,` is still a record, since a key may have spaces.
+- **Cost:** Records of these forms are refused too. For a footer without a total, see
+  [the later rules](bug-import-refuses-record-that-names-columns.md).
 - **Test:** `TestExportsThatDifferAreRefused`.

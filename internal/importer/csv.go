@@ -4,30 +4,37 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-const totalRemedy = "looks like a spreadsheet's total; delete it or, if it is a record, move it up"
+const (
+	// recordRemedy resolves every ambiguity, because JSON Lines has no titles, headers or footers.
+	recordRemedy = "if it is a record, move it to a JSON Lines file"
+	footerRemedy = "delete it and any other footer or, if it is a record, move it up or to a JSON Lines file"
+)
+
+var footerPattern = regexp.MustCompile(`(?i)^(page \d+( ?(of|/) ?\d+)?$|(printed|exported|generated) (on|at|by)\b|end of report$)`)
 
 var totalLabels = bytes.Split([]byte("total,totals,grand total,sum"), []byte(","))
 
 // rowFilter separates records from the other rows of a file, which may be several concatenated exports.
 type rowFilter struct {
 	*table
-	// totalLine is the line of the previous record if its key is the label of a total, and otherwise 0. It ignores
-	// rows that could be a footer.
-	totalLine int
+	sample recordSample
+	// footerLine is the line of a total or a page footer that only possible footers have followed, and otherwise 0.
+	footerLine int
+	footerKind string
 	// possibleTitleLine is the line of the last record that has one cell or resembles a title. It could be a title of the next
 	// export if that export's header is among the next titleRowCount rows.
 	possibleTitleLine, titleRowCount int
 	// titleLine is the line of a repeated title that no header has followed yet, and otherwise 0.
 	titleLine int
-	// lastCellCount is the number of nonempty cells of the last record, or 0 before the first.
-	lastCellCount   int
-	followsEmptyRow bool
+	// followsSingleCell means that the last record has only a key, in another format than the record before it.
+	followsSingleCell, followsEmptyRow, hasRecord bool
 }
 
 func (o Options) readCSV(text *textReader, visit visitFunc) error {
@@ -51,10 +58,11 @@ func (o Options) readCSV(text *textReader, visit visitFunc) error {
 	switch {
 	case err != nil:
 		return err
-	case filter.totalLine > 0:
-		return fmt.Errorf("line %d: the last row %s", filter.totalLine, totalRemedy)
+	case filter.footerLine > 0:
+		return fmt.Errorf("line %d: the last row looks like %s (notes below it do not count); %s",
+			filter.footerLine, filter.footerKind, footerRemedy)
 	case filter.titleLine > 0:
-		return fmt.Errorf("line %d: it repeats a title, but no header follows", filter.titleLine)
+		return fmt.Errorf("line %d: it repeats a title, but no header follows; delete it or, %s", filter.titleLine, recordRemedy)
 	}
 	return nil
 }
@@ -64,16 +72,19 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	cellCount, isHeader := countNonemptyCells(cells), slices.EqualFunc(cells, f.columns, matchesName)
 	followsEmptyRow := f.followsEmptyRow
 	f.followsEmptyRow = cellCount == 0
-	isHeaderLikely := followsEmptyRow || f.lastCellCount == 0 && matchesName(cells[0], f.columns[f.keyIndexes[0]])
-	// Without Options.HeaderLine, a later export may have a title although the first has none.
-	acceptsNewTitle := f.HeaderLine == 0 && len(f.otherColumns) > 0
+	isHeaderLikely := followsEmptyRow || !f.hasRecord && matchesName(cells[0], f.columns[f.keyIndexes[0]])
+	var key []byte
+	if index := f.keyIndexes[0]; index < len(cells) {
+		key = bytes.TrimSpace(cells[index])
+	}
 	switch {
 	case cellCount == 0:
 	case f.parser.hasDittoMarks(row):
-		return false, errors.New(`a cell that is only " starts a quoted cell with the next rows; replace such ditto marks with their values`)
-	case isHeader && f.totalLine > 0:
-		return false, fmt.Errorf("line %d, above this repeated header, %s", f.totalLine, totalRemedy)
-	case isHeader && (f.titleRowCount > 0 || acceptsNewTitle && followsEmptyRow && f.lastCellCount == 1 && len(f.titles) == 0):
+		return false, errors.New(`a cell that is only " starts a quoted cell with the next rows; ` +
+			"replace such ditto marks with their values or, " + recordRemedy)
+	case isHeader && f.footerLine > 0:
+		return false, fmt.Errorf("line %d, above this repeated header, looks like %s; %s", f.footerLine, f.footerKind, footerRemedy)
+	case isHeader && (f.titleRowCount > 0 || f.acceptsNewTitle() && followsEmptyRow && f.followsSingleCell && len(f.titles) == 0):
 		return false, fmt.Errorf("line %d, above this repeated header, looks like a title; "+
 			"delete it or, if it is a record, delete this header", f.possibleTitleLine)
 	case isHeader:
@@ -81,28 +92,52 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	case f.titles[string(trimLine(row))]:
 		f.titleLine, f.titleRowCount = line, max(f.titleRowCount-1, 0)
 	case f.titleLine > 0:
-		return false, fmt.Errorf("expected the header, because line %d repeats a title", f.titleLine)
-	case f.resemblesHeader(cells, line, isHeaderLikely), bytes.HasPrefix(row, byteOrderMark) && hasAnyName(cells, f.columns):
+		return false, fmt.Errorf("expected the header, because line %d repeats a title; delete that line or, %s",
+			f.titleLine, recordRemedy)
+	case f.resemblesHeader(cells, line, isHeaderLikely) && !f.continuesSeries(key),
+		bytes.HasPrefix(row, byteOrderMark) && hasAnyName(cells, f.columns):
 		return false, f.newAmbiguousHeaderError(line)
 	default:
-		f.lastCellCount, f.titleRowCount = cellCount, max(f.titleRowCount-1, 0)
-		isNote := len(f.otherColumns) > 0 && (cellCount == 1 && len(bytes.Fields(cells[0])) > 1 || isLabel(cells[0]))
-		if !isNote {
-			f.totalLine = 0
-		}
-		if index := f.keyIndexes[0]; index < len(cells) && findColumn(totalLabels, bytes.Trim(cells[index], " :")) >= 0 {
-			f.totalLine = line
-		}
-		if cellCount == 1 || f.resemblesTitle(cells) {
-			f.possibleTitleLine, f.titleRowCount = line, len(f.titles)
-		}
-		if isNote && acceptsNewTitle {
-			f.possibleTitleLine, f.titleRowCount = line, max(len(f.titles), 1)
-		}
+		f.observeRecord(line, key, cells, cellCount)
 		return true, nil
 	}
 	return false, nil
 }
+
+// continuesSeries reports whether key shows that its row is a record, even if other cells are column names.
+func (f *rowFilter) continuesSeries(key []byte) bool {
+	return f.sample.isInSeries(key) && findColumn(f.columns, key) < 0 && !slices.ContainsFunc(f.columns, isLabel)
+}
+
+// observeRecord notes whether a row could be a title, a total or a footer, which only the rows below it decide.
+func (f *rowFilter) observeRecord(line int, key []byte, cells [][]byte, cellCount int) {
+	isNote := len(f.otherColumns) > 0 && (cellCount == 1 && f.sample.hasMoreWords(cells[0]) || isLabel(cells[0]))
+	isSparse := cellCount == 1 || cellCount < f.sample.cellCount
+	f.hasRecord, f.titleRowCount = true, max(f.titleRowCount-1, 0)
+	f.followsSingleCell = cellCount == 1 && len(f.otherColumns) > 0 && !f.sample.hasKeyFormat(key)
+	if cellCount == 1 || f.resemblesTitle(cells) {
+		f.possibleTitleLine, f.titleRowCount = line, len(f.titles)
+	}
+	if isNote && f.acceptsNewTitle() {
+		f.possibleTitleLine, f.titleRowCount = line, max(len(f.titles), 1)
+	}
+	switch {
+	case findColumn(totalLabels, bytes.Trim(key, " :")) >= 0:
+		f.footerLine, f.footerKind = line, "a spreadsheet's total"
+	case f.footerLine > 0 && (isLabel(cells[0]) || footerPattern.Match(key)):
+	case f.footerLine > 0 && f.sample.cellCount > 0 && (isNote || isSparse && !f.sample.hasKeyFormat(key)):
+		// These rows continue the footer. The weaker signs count only if a record precedes it.
+	case isSparse && footerPattern.Match(key) && !f.sample.isInSeries(key):
+		f.footerLine, f.footerKind = line, "a page footer"
+	default:
+		if f.footerLine = 0; !isNote {
+			f.sample.setRecord(key, cells[0], cellCount)
+		}
+	}
+}
+
+// acceptsNewTitle reports whether a later export may have a title although the first has none.
+func (t *table) acceptsNewTitle() bool { return t.HeaderLine == 0 && len(t.otherColumns) > 0 }
 
 // resemblesTitle reports whether a row starts with the first cell or two words of a title, or is incomplete in the same way as one.
 func (t *table) resemblesTitle(cells [][]byte) bool {

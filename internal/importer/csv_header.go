@@ -227,7 +227,8 @@ func isLabel(cell []byte) bool { return bytes.HasSuffix(bytes.TrimSpace(cell), [
 
 func (t *table) newAmbiguousHeaderError(line int) error {
 	if t.HeaderLine != 0 {
-		return errors.New("it repeats the header with other columns or in another order; put each table in its own file")
+		return errors.New("it repeats the header with other columns or in another order; " +
+			"put each table in its own file or, " + recordRemedy)
 	}
 	return fmt.Errorf("both this line and line %d could be the header; select one with --header-line %[1]d or "+
 		"--header-line %d, or put each table in its own file", t.headerLine, line)

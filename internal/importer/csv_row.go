@@ -10,6 +10,9 @@ import (
 // maxColumnCount is the limit of a spreadsheet.
 const maxColumnCount = 16384
 
+// doubledLineEnding is a CRLF that was written in text mode on Windows. It contains no empty row.
+const doubledLineEnding = "\r\r\n"
+
 var errInvalidQuote = errors.New(`extraneous or missing " in a quoted cell; write a quote inside such a cell as ""`)
 
 var errInnerMark = errors.New("an unquoted cell has a byte-order mark; add a line ending before it if another export " +
@@ -39,8 +42,8 @@ func (p *rowParser) splitRow(data []byte, atEOF bool) (length int, row []byte, e
 		var isClosed bool
 		rest, isClosed = p.appendCell(rest)
 		switch {
-		case len(rest) <= 1 && !atEOF:
-			// The next byte may continue the cell, an escaped quote or a CRLF.
+		case len(rest) < len(doubledLineEnding) && !atEOF:
+			// The next bytes may continue the cell, an escaped quote or a line ending.
 			return 0, nil, nil
 		case len(p.cells) > maxColumnCount:
 			return 0, nil, fmt.Errorf("the row has more than %d columns", maxColumnCount)
@@ -50,6 +53,9 @@ func (p *rowParser) splitRow(data []byte, atEOF bool) (length int, row []byte, e
 			return 0, nil, errInvalidQuote
 		case len(rest) == 0 || rest[0] != p.separator:
 			endingLength, _, _ := splitLine(rest, true)
+			if bytes.HasPrefix(rest, []byte(doubledLineEnding)) {
+				endingLength = len(doubledLineEnding)
+			}
 			length = len(data) - len(rest) + endingLength
 			return length, data[:length], nil
 		case len(rest) > 1 && rest[1] == ' ':
@@ -101,6 +107,7 @@ func (p *rowParser) appendQuotedCell(text []byte) (rest []byte, isClosed bool) {
 // only a quote.
 func (p *rowParser) hasDittoMarks(row []byte) bool {
 	isBetweenMarks := func(cell []byte) bool {
+		cell = bytes.Trim(cell, " ")
 		return len(cell) > 1 && p.isDelimiter(cell[0]) && p.isDelimiter(cell[len(cell)-1]) && bytes.ContainsAny(cell, "\r\n")
 	}
 	isIncomplete := func(line []byte) bool { return bytes.Count(line, []byte{p.separator}) < max(len(p.cells)-1, 1) }

@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"pinegate.example/cordon/internal/require"
+)
+
+var idKey = Options{KeyColumns: []string{"id"}}
+
+func TestRecordsThatResembleEarlierOnesAreImported(t *testing.T) {
+	for content, expectedCount := range map[string]int{
+		"id,state,city,type\n99,OR,Bend,Town\n100,ID,Boise,City\n":   2,
+		"ID,State,City,Type\nS-9,OR,Bend,Town\nS-10,ID,Boise,City\n": 2,
+		"id,state,city\n1,OR,Bend\n\n2,ID,Boise\n":                   2,
+		"id,state,city\r\r\n1,ID,Boise\r\r\nx2,ID,Nampa\r\r\n":       2,
+		"id,phone\nAda King,1\nBob Ray,\nid,phone\nCy Lo,3\n":        3,
+		"id,value\na,1\nb,\n\nid,value\nc,3\n":                       3,
+		"id,value\nsum,1\nlast name,\n":                              2,
+		"id,value\na,1\nsum,2\nb,\n":                                 3,
+		"id,value,note\nmean,1,\nsum,2,\nvariance,3,\n":              3,
+		"id,value\nPage 9,x\nPage 10,\n":                             2,
+		"id,value\nname,x\nprinted by,ann\n":                         2,
+	} {
+		records, err := readRecords(writeFiles(t, idKey, "a.csv", content))
+		if err != nil || strings.Count(records, "\n") != expectedCount {
+			t.Errorf("%q gives the records %q and the error %v, expected %d records", content, records, err, expectedCount)
+		}
+	}
+}
+
+func TestRowsThatDifferFromEarlierRecordsAreRefused(t *testing.T) {
+	for _, test := range []struct{ content, expected string }{
+		{"id,qty,site\nA,1,x\nTotal,1,\nConfidential,,\n", "line 3: the last row looks like a spreadsheet's total"},
+		{"id,qty,site\nA,1,x\nTotal,1,\nPrinted by,ann,\n", "line 3: the last row looks like a spreadsheet's total"},
+		{"id,qty\nA,1\nTotal,1\nPrinted by,ann\n", "line 3: the last row looks like a spreadsheet's total"},
+		{"id,qty\nAda King,1\nTotal,1\nStrictly confidential,\n", "line 3: the last row looks like a spreadsheet's total"},
+		{"id,qty\nTotal,0\n", "line 2: the last row looks like a spreadsheet's total"},
+		{"id,qty\nA,1\nPage 2 of 2,\n", "line 3: the last row looks like a page footer"},
+		{"id,qty,site\nA,1,x\n\nExported on,2027-01-07,\nConfidential,,\n", "line 4: the last row looks like a page footer"},
+		{"id\nA\nPage 1/2\nid\nB\n", "line 3, above this repeated header, looks like a page footer"},
+		{"id,qty\nAda King,1\nStock in Lyon,\nid,qty\nB,2\n", "line 3, above this repeated header, looks like a title"},
+		{"id,site,qty\nA,x,1\nB,\" ,2\nC,\",3\n", "line 3: a cell that is only"},
+		{"id,2026,site\n1,5,x\n2027,id,site\n6,2,y\n", "line 3: both this line"},
+		{"id,qty,site\nA1,5,x\nQ1,id,site\n6,A2,y\n", "line 3: both this line"},
+		{"id,1,2\n7,5,5\n2,1,id\n6,6,8\n", "line 3: both this line"},
+		{"Sorted by:,id\nWeek,5\nid,6\nA,1\n", "line 3: both this line"},
+	} {
+		records, err := readRecords(writeFiles(t, idKey, "a.csv", test.content))
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%q gives the records %q and the error %v, expected %q", test.content, records, err, test.expected)
+		}
+	}
+}
+
+// Every row below the first header, except a repeated one, is a record.
+func TestRefusalOfAmbiguousRecordNamesWorkingRemedy(t *testing.T) {
+	for _, test := range []struct {
+		content, remedy, correctedContent string
+		headerLine, correctedHeaderLine   int
+	}{
+		{"id,a,b\nx,ID,B\n", "--header-line 1", "id,a,b\nx,ID,B\n", 0, 1},
+		{"id,a\nx,1\nsum,2\n", "move it up", "id,a\nsum,2\nx,1\n", 0, 0},
+		{"id,a\nx,1\nPage 2,\n", "move it up", "id,a\nPage 2,\nx,1\n", 0, 0},
+		{"id,a\nx,1\nBob Ray,\nid,a\ny,2\n", "delete this header", "id,a\nx,1\nBob Ray,\ny,2\n", 0, 0},
+		{"id,a\nsum,2\n", "JSON Lines", "id,a\n", 0, 0},
+		{"id,a,b\nx,1,2\nid,b,3\n", "JSON Lines", "id,a,b\nx,1,2\n", 1, 1},
+		{"x,\nid,a\ny,1\nx,\n", "JSON Lines", "x,\nid,a\ny,1\n", 0, 0},
+		{"x,\nid,a\nx,\ny,1\n", "JSON Lines", "x,\nid,a\ny,1\n", 0, 0},
+		{"id,a\nx,1\ny,\"\nz,\"\n", "JSON Lines", "id,a\nx,1\n", 0, 0},
+	} {
+		options := idKey
+		options.HeaderLine = test.headerLine
+		_, err := readRecords(writeFiles(t, options, "a.csv", test.content))
+		if err == nil || !strings.Contains(err.Error(), test.remedy) {
+			t.Errorf("%q gives the error %v, expected the remedy %q", test.content, err, test.remedy)
+		}
+		options.HeaderLine = test.correctedHeaderLine
+		if _, err := readRecords(writeFiles(t, options, "a.csv", test.correctedContent)); err != nil {
+			t.Errorf("%q is refused after the remedy %q: %v", test.content, test.remedy, err)
+		}
+	}
+}
+
+func TestKnownBugUnrecognizedFooterBecomesRecord(t *testing.T) {
+	var violation error
+	records, err := readRecords(writeFiles(t, idKey, "a.csv", "id,value\nA,1\nConfidential,\n"))
+	if err == nil && records != "A=1\n" {
+		violation = fmt.Errorf("the records %q include the footer", records)
+	}
+	require.ExpectFailure(t, violation)
+}
