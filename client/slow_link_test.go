@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/wire"
@@ -229,5 +231,31 @@ func TestAbandonedUploadsDoNotAccumulateOnSlowLink(t *testing.T) {
 			t.Errorf("the link carried %d bytes after the last deadline, expected at most the window and one submission", lateBytes)
 		}
 		requireStatus(t, submitAsync(newTimeoutContext(t, putTimeout), slowClient, increment), StatusApplied)
+	})
+}
+
+// The caller offers four times what the link carries. The puts that do not fit should end as not sent.
+func TestKnownBugOverloadedUplinkLeavesMostSentPutsUnknown(t *testing.T) {
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		slowClient := openSlowClient(t, cluster, &slowLink{})
+		put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}large", make([]byte, ledger.MaxValueBytes))}}
+		pending := make([]<-chan Result, 240)
+		for index := range pending {
+			pending[index] = submitAsync(newTimeoutContext(t, 10*time.Second), slowClient, put)
+			time.Sleep(250 * time.Millisecond)
+		}
+		receiptCount, unknownCount := 0, 0
+		for _, results := range pending {
+			if err := (<-results).Err; err == nil {
+				receiptCount++
+			} else if _, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
+				unknownCount++
+			}
+		}
+		var violation error
+		if unknownCount > receiptCount {
+			violation = fmt.Errorf("of %d puts, %d are unknown and %d have receipts", len(pending), unknownCount, receiptCount)
+		}
+		require.ExpectFailure(t, violation)
 	})
 }

@@ -15,6 +15,7 @@ next small put took 0.5 s instead of 8.1 s. With deadlines of 30 s it took 12.8 
 **Cost.** An orderer that feigns a transfer holds the window as long for an abandoned request as for a live one.
 
 **Not covered.** The share of receipts did not improve (8 of 240 before and after with deadlines of 10 s; 31 and 27 with 30
-s). The queue is first in, first out, so under lasting overload a put is sent just before its deadline, and ends as unknown.
+s). The queue is first in, first out, so under lasting overload a put is sent just before its deadline, and ends as unknown:
+about 61 of the 240 in `TestKnownBugOverloadedUplinkLeavesMostSentPutsUnknown`.
 
 **Tests.** `TestAbandonedUploadsDoNotAccumulateOnSlowLink`.

@@ -11,6 +11,7 @@ three wrong digits.
 
 **Cost.** None.
 
-**Not covered.** A mistyped key that has no record still gets only the warning.
+**Not covered.** A mistyped key that has no record still gets only the warning
+(`TestKnownBugMistypedKeyOfUnrecordedClientIsAccepted`).
 
 **Tests.** `TestRevocationRefusesMistypedKey`.

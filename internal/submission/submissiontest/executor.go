@@ -36,6 +36,8 @@ type Executor struct {
 	keyEpochs map[ledger.CollectionID]uint32
 	records   map[recordKey]*wire.Value
 	outcomes  map[recordKey]*wire.Outcome
+
+	answerQuery func(*wire.Query) *wire.QueryPage
 }
 
 type recordKey struct {
@@ -80,6 +82,13 @@ func (e *Executor) RotateKey(name string, keyEpoch uint32) *submission.Opener {
 	e.Openers[collection.ID] = submission.NewOpener(e.Directory, collection, key, keyEpoch)
 	e.keyEpochs[collection.ID] = keyEpoch
 	return e.Openers[collection.ID]
+}
+
+// SetQueryHandler makes answerQuery build the page of every query.
+func (e *Executor) SetQueryHandler(answerQuery func(*wire.Query) *wire.QueryPage) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.answerQuery = answerQuery
 }
 
 // AnswerKeyCheck returns an honest orderer's answer to request.
@@ -149,6 +158,10 @@ func (e *Executor) executeTransaction(collection *ledger.Collection, header *led
 }
 
 func (e *Executor) applyTransaction(collection *ledger.Collection, transaction *contract.Transaction) *wire.Result {
+	if transaction.Query != nil && e.answerQuery != nil {
+		page := &wire.Value{Exists: true, Data: wire.Encode(e.answerQuery(transaction.Query))}
+		return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{page}}
+	}
 	values := make([]*wire.Value, len(transaction.Keys))
 	for index, key := range transaction.Keys {
 		if key.Collection == 0 {
