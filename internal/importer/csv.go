@@ -125,7 +125,7 @@ func (f *rowFilter) observeRecord(line int, key []byte, cells [][]byte, cellCoun
 	case findColumn(totalLabels, bytes.Trim(key, " :")) >= 0:
 		f.footerLine, f.footerKind = line, "a spreadsheet's total"
 	case f.footerLine > 0 && (isLabel(cells[0]) || footerPattern.Match(key)):
-	case f.footerLine > 0 && f.sample.cellCount > 0 && (isNote || isSparse && !f.sample.hasKeyFormat(key)):
+	case f.footerLine > 0 && f.sample.cellCount > 0 && (isNote || cellCount < f.sample.cellCount && !f.sample.hasKeyFormat(key)):
 		// These rows continue the footer. The weaker signs count only if a record precedes it.
 	case isSparse && footerPattern.Match(key) && !f.sample.isInSeries(key):
 		f.footerLine, f.footerKind = line, "a page footer"

@@ -22,6 +22,7 @@ func TestRecordsThatResembleEarlierOnesAreImported(t *testing.T) {
 		"id,value\na,1\nsum,2\nb,\n":                                 3,
 		"id,value,note\nmean,1,\nsum,2,\nvariance,3,\n":              3,
 		"id,value\nPage 9,x\nPage 10,\n":                             2,
+		"id\nmean\nsum\nvariance\n":                                  3,
 		"id,value\nname,x\nprinted by,ann\n":                         2,
 	} {
 		records, err := readRecords(writeFiles(t, idKey, "a.csv", content))
