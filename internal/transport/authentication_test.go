@@ -118,10 +118,15 @@ func TestReplacedCertificateIsRefused(t *testing.T) {
 	target.expectEvent(linkDownEvent)
 
 	// The target redials, and reaches the replaced machine at the node's address.
-	startConfiguredNode(t, replaced, consortium.GetDirectory(maker.Orderer(1))).expectEvent(linkUpEvent)
+	replacedNode := startConfiguredNode(t, replaced, consortium.GetDirectory(maker.Orderer(1)))
+	replacedNode.expectEvent(linkUpEvent)
+	replacedNode.expectEvent(linkDownEvent)
 	transporttest.WaitUntil(t, "the target has closed its connection", func() bool { return target.getStatistics().ConnectionCount == 0 })
-	if len(target.events) > 0 {
-		t.Errorf("the target reported %+v, expected its link to stay down", target.receiveEvent())
+	for range len(target.events) {
+		// The target also dials its filters, whose failures may be reported this late.
+		if next := <-target.events; next.peer.Role() != ledger.RoleFilter {
+			t.Errorf("the target reported %+v, expected its link to stay down", next)
+		}
 	}
 }
 
