@@ -9,10 +9,13 @@ new agreement was refused, so the partner kept a collection that could not start
 the key that decrypts the partner's messages.
 
 **Fix.** `propose` also writes its offers as a message to its own company, and reuses them. `recover` keeps the backup's message key
-for agreements until the next `accept`, if no update was written since the backup.
+for agreements until the next `accept`, unless the nodes have a collection or approval that the backup lacks.
 
 **Failed attempt.** The first version passed its Go test, which did not run `recover`, and failed the reproducer. Deriving the secret
 from the message key would need no file, but a backup alone would then reveal the collection's key.
+
+An independent model-run test broke the second version twice: the next `propose` overwrote the file, and one routine update since
+the backup made `recover` drop the key. The file is now named after its message key.
 
 **Cost.** The backup and the company's own proposal file together reveal that key, as a partner's backup and file already do.
 
@@ -20,4 +23,4 @@ from the message key would need no file, but a backup alone would then reveal th
 withdrawn (`TestKnownBugAcceptedCollectionCannotBeWithdrawn`). The partner's smaller collections may have adopted it as a dependency, which
 their logs cannot undo. No withdrawal was attempted.
 
-**Test.** `TestRestoredDirectoryFinishesAgreementThatPartnerAccepted`.
+**Test.** `TestRestoredDirectoryFinishesAgreementThatPartnerAccepted` and `TestOlderBackupFinishesAgreementAfterAnotherProposal`.

@@ -52,7 +52,7 @@ type state struct {
 	Clusters      []provision.ClusterSecrets `json:"clusters"`
 	// Accept replaces MessageSecret, after which nobody can decrypt the earlier messages to this company.
 	MessageSecret []byte `json:"message_secret"`
-	// BackupMessageSecret is the MessageSecret that RecoverState replaced, if the lost directory had written no update.
+	// BackupMessageSecret is the MessageSecret that RecoverState replaced, unless it could decrypt an issued key.
 	// It decrypts an agreement that partners may have accepted, and is erased with MessageSecret.
 	BackupMessageSecret []byte `json:"backup_message_secret,omitempty"`
 	// PreviousOrderers has, by peer, the addresses from before the manifests that BuildPlan has not yet found usable.

@@ -1,6 +1,12 @@
 package company
 
-import "path/filepath"
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+
+	"pinegate.example/cordon/internal/crypto/seal"
+)
 
 // ownOffer holds the random parts of a proposal. Partners sign only one descriptor of a collection, so a
 // directory that is restored from a backup must offer the same ones again.
@@ -21,14 +27,31 @@ func (d *Directory) writeOwnOffers(exchangeDirectory string) error {
 		c := d.state.Collections[collection.Name]
 		offers[collection.Name] = ownOffer{c.Offer, c.DelegationSeed}
 	}
-	return d.writeMessage(exchangeDirectory, proposalRound, d.getName(), offers)
+	round, err := formatOwnRound(d.state.MessageSecret)
+	if err != nil {
+		return err
+	}
+	return d.writeMessage(exchangeDirectory, round, d.getName(), offers)
+}
+
+// formatOwnRound names the message after its key, so that the next agreement does not overwrite it.
+func formatOwnRound(messageSecret []byte) (string, error) {
+	key, err := seal.NewCollectionKey(messageSecret)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s-%.4x", proposalRound, key.GetPublicKey()), nil
 }
 
 // readOwnOffers returns none if the message is absent or belongs to an earlier agreement.
 func (d *Directory) readOwnOffers(exchangeDirectory string) map[string]ownOffer {
 	offers, name := map[string]ownOffer{}, d.getName()
-	if d.readMessage(filepath.Join(exchangeDirectory, formatMessageName(proposalRound, name, name)), name, &offers) != nil {
-		clear(offers)
+	for _, secret := range [][]byte{d.state.BackupMessageSecret, d.state.MessageSecret} {
+		var read map[string]ownOffer
+		round, err := formatOwnRound(secret)
+		if err == nil && d.readMessage(filepath.Join(exchangeDirectory, formatMessageName(round, name, name)), name, &read) == nil {
+			maps.Copy(offers, read)
+		}
 	}
 	return offers
 }

@@ -24,6 +24,20 @@ func TestRestoredDirectoryFinishesAgreementThatPartnerAccepted(t *testing.T) {
 	}
 }
 
+func TestOlderBackupFinishesAgreementAfterAnotherProposal(t *testing.T) {
+	t.Parallel()
+	c := startPrivateCeremony(t)
+	c.runSteps("abc", c.writeAllBundles)
+	path, backup := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backup, path)
+	c.updateNodes("routine", allOrderers...)
+	c.runSteps("ab", c.buildProposeStep(pairCollection), c.sign, c.accept)
+	c.runSteps("a", c.buildProposeStep(pairCollection+", {members: [a, c]}"))
+	c.replaceTree(path, backup)
+	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+	c.runSteps("a", c.buildProposeStep(pairCollection), c.sign, c.accept)
+}
+
 // Company c abandons the agreement after its signature, so the collection can never start.
 func TestKnownBugAcceptedCollectionCannotBeWithdrawn(t *testing.T) {
 	t.Parallel()

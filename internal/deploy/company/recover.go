@@ -47,16 +47,16 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 		return 0, fmt.Errorf("the orderers are at revision %d, and this directory at %d; if it has written updates since it was "+
 			"restored, restore it again", source.Revision, d.state.Revision)
 	}
+	var backupMessageSecret []byte
+	if d.knowsAllKeys(source.Directory) {
+		backupMessageSecret = d.state.MessageSecret
+	}
 	// The revision bounds the number of earlier recoveries, each of which has skipped key epochs too.
 	recoveryCount := min(source.Revision/skippedRevisionCount+1, maxRecoveryCount)
 	if err := d.adoptCollections(directory, source.Directory, uint32(recoveryCount)*skippedKeyEpochCount); err != nil {
 		return 0, err
 	}
 	d.adoptManifest(source.Directory.Companies[index])
-	var backupMessageSecret []byte
-	if source.Revision == d.state.Revision {
-		backupMessageSecret = d.state.MessageSecret
-	}
 	d.state.Revision, d.state.RevisionGap = source.Revision, skippedRevisionCount
 	// Survivors may have seen the serial of an unfinished resharing. Each recovery from one backup skips more serials.
 	d.state.ReshareSerial = max(d.state.ReshareSerial, uint32(d.env.Now.Unix())) + uint32(d.state.Revision)
@@ -74,6 +74,17 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 		return 0, err
 	}
 	return source.Revision, d.saveState()
+}
+
+// knowsAllKeys reports whether issued has no further collection or approval, whose key the message key could decrypt.
+func (d *Directory) knowsAllKeys(issued *wire.Directory) bool {
+	collectionCount, approvalCount := 0, 0
+	for _, c := range d.state.Collections {
+		if c.IsAccepted {
+			collectionCount, approvalCount = collectionCount+1, approvalCount+len(c.Agreement.Approvals)
+		}
+	}
+	return len(issued.Collections) == collectionCount && len(issued.Approvals) == approvalCount
 }
 
 // adoptManifest takes the company's public keys from manifest, and erases the nodes' keys.
