@@ -38,6 +38,9 @@ func (n *Network) LimitBandwidth(sources, targets []*Host, bytesPerSecond int) *
 	return b
 }
 
+// SetBandwidth changes the limit from the next segment on.
+func (b *Bottleneck) SetBandwidth(bytesPerSecond int) { b.bytesPerSecond = bytesPerSecond }
+
 func (d *direction) discardQueue() {
 	if d.queue != nil {
 		d.queue.DiscardQueue()
