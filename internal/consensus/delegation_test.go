@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"crypto/rand"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/crypto"
@@ -13,7 +14,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-func TestQuorumOfDelegatedKeysCommits(t *testing.T) {
+// newDelegatedWorld returns a cluster whose voters all have delegated keys.
+func newDelegatedWorld(t *testing.T) *world {
 	suite := crypto.NewSuite()
 	member := provisiontest.NewConsortium(suite, provision.Spec{
 		ShardCount: 1, OrdererFaults: 1, CheckpointBytes: ledger.DefaultCheckpointBytes,
@@ -40,6 +42,19 @@ func TestQuorumOfDelegatedKeysCommits(t *testing.T) {
 		f.signers[id] = signer
 		f.collection.Delegations = append(f.collection.Delegations, f.collection.SignDelegation(delegator, id, publicKey))
 	}
-	w := newWorld(t, f)
+	return newWorld(t, f)
+}
+
+func TestVoterWithDelegatedKeyRecovers(t *testing.T) {
+	w := newDelegatedWorld(t)
+	v := w.restartVoter(w.committee.GetLeader(3), nil)
+	w.restartVoter(w.committee.GetLeader(4), nil)
+	if !w.RunUntil(time.Minute, v.IsVoting) {
+		t.Error("the voter with an empty disk does not vote after a minute")
+	}
+}
+
+func TestQuorumOfDelegatedKeysCommits(t *testing.T) {
+	w := newDelegatedWorld(t)
 	w.commitBatch(w.getLeader(1), w.buildBatch(1))
 }

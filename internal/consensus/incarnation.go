@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/catchup"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -35,12 +36,12 @@ type incarnationState struct {
 // SignDeferredIncarnation returns the incarnation of config.Self after its recovery in an epoch whose
 // committee lacks its key. The witnesses get it in the first epoch that has the key.
 func SignDeferredIncarnation(config Config, epoch uint32) *wire.Incarnation {
-	return signIncarnation(config, epoch, deferredIncarnationNumber)
+	return signIncarnation(config, config.Signer, epoch, deferredIncarnationNumber)
 }
 
-func signIncarnation(config Config, epoch uint32, number uint64) *wire.Incarnation {
+func signIncarnation(config Config, signer crypto.Signer, epoch uint32, number uint64) *wire.Incarnation {
 	incarnation := &wire.Incarnation{Epoch: epoch, Number: number}
-	signature := config.Signer.Sign(frameIncarnation(config.Collection.ID, incarnation))
+	signature := signer.Sign(frameIncarnation(config.Collection.ID, incarnation))
 	incarnation.Signature = &wire.Signature{Signer: uint32(config.Self), Signature: signature}
 	return incarnation
 }
@@ -158,7 +159,7 @@ func (r *Replica) announceIncarnation() {
 	}
 	count := r.incarnations.latest.findIncarnation(r.Self).GetNumber()>>incarnationNonceBits + 1
 	nonce := binary.BigEndian.Uint32(catchup.ReadNonce(r.env, incarnationNonceBits/8))
-	r.incarnations.announced = signIncarnation(r.Config, r.committee.Epoch, count<<incarnationNonceBits|uint64(nonce))
+	r.incarnations.announced = signIncarnation(r.Config, r.Signer, r.committee.Epoch, count<<incarnationNonceBits|uint64(nonce))
 	r.mergeIncarnations(r.incarnations.announced)
 	r.saveRecord(func() { r.requestJoinStatus(r.peers...) })
 }
