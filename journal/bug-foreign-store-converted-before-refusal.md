@@ -12,7 +12,8 @@ collections.
 
 **Cost.** The first start reads Pebble's write-ahead log twice.
 
-**Not covered.** Another shard's store without any reply differs only in its imported records, and is refused after its
-conversion.
+**Second fix.** Another shard's store without any reply differs only in its imported records, and was still converted first.
+The check now also refuses a genesis root that the descriptor commits to for other shards only.
 
-**Tests.** `TestForeignStoreOfFormat1IsRefusedUnchanged`.
+**Tests.** `TestForeignStoreOfFormat1IsRefusedUnchanged`, and `TestImportedRecordsOfAnotherShardAreRefusedUnchanged`, which fails
+without the second fix.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/migrate"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -53,7 +55,7 @@ func (d *daemon) checkFormat1Owner(ctx context.Context) error {
 	store, err := pebblekv.InspectFormat1(d.config.DataDirectory, options)
 	if err == nil {
 		if id := ledger.NodeID(d.config.Node); id.Role() == ledger.RoleExecutor {
-			err = migrate.CheckRecordOrigin(ctx, store, d.directory, id.Cluster())
+			err = migrate.CheckRecordOrigin(ctx, store, d.directory, id.Cluster(), d.isForeignGenesisRoot)
 		} else {
 			err = errors.Join(d.checkStoreOwner(store), orderer.CheckStoredCollections(store, d.directory))
 		}
@@ -63,6 +65,20 @@ func (d *daemon) checkFormat1Owner(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", d.config.DataDirectory, err)
 	}
 	return nil
+}
+
+// isForeignGenesisRoot reports whether the descriptor commits to root for other shards only. A damaged root matches no shard.
+func (d *daemon) isForeignGenesisRoot(collection *ledger.Collection, root records.GenesisRoot) bool {
+	key, err := keyring.LoadKey(d.config, collection.ID, 0)
+	if err != nil {
+		return false
+	}
+	for shard := range collection.GenesisMACs {
+		if key.IsGenesisRoot(collection, shard, root) {
+			return !d.isGenesisRoot(collection, root)
+		}
+	}
+	return false
 }
 
 // RecordStoreOwner durably binds store to the node with nodeConfig, unless it has an owner.

@@ -3,12 +3,14 @@ package migrate
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -16,7 +18,11 @@ import (
 var errOriginConfirmed = errors.New("the origin is confirmed")
 
 // CheckRecordOrigin returns kv.ErrForeignStore if the format-1 records in backend are not those of cluster. It only reads.
-func CheckRecordOrigin(ctx context.Context, backend kv.Store, directory *ledger.Directory, cluster ledger.ClusterID) error {
+// isForeignRoot reports whether a stored genesis root is that of another shard.
+func CheckRecordOrigin(
+	ctx context.Context, backend kv.Store, directory *ledger.Directory, cluster ledger.ClusterID,
+	isForeignRoot func(*ledger.Collection, records.GenesisRoot) bool,
+) error {
 	storedIDs, err := listCollections(backend)
 	if err != nil || len(storedIDs) == 0 {
 		return err
@@ -27,8 +33,12 @@ func CheckRecordOrigin(ctx context.Context, backend kv.Store, directory *ledger.
 	}
 	for _, collection := range directory.Collections {
 		c := &conversion{backend: backend, collection: uint64(collection.ID)}
+		root, _, err := backend.Get(c.buildKey(format1GenesisRoot), 0)
+		if err == nil && len(root.Value) == sha256.Size && isForeignRoot(collection, records.GenesisRoot(root.Value)) {
+			return fmt.Errorf("collection %q: %w: it has the imported records of another shard", collection.Name, kv.ErrForeignStore)
+		}
 		prefix := c.buildKey(format1Block)
-		err := c.scanEntries(ctx, prefix, kv.GetPrefixEnd(prefix), func(entry kv.Entry) error {
+		err = c.scanEntries(ctx, prefix, kv.GetPrefixEnd(prefix), func(entry kv.Entry) error {
 			return checkBlockOrigin(entry.Value, collection, cluster)
 		})
 		if err != nil && !errors.Is(err, errOriginConfirmed) {

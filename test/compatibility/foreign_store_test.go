@@ -41,20 +41,33 @@ func TestForeignStoreOfFormat1IsRefusedUnchanged(t *testing.T) {
 		"executor of another ledger": {"testdata/interrupted/v0.1.0.zip", executor, executor},
 		"orderer of another ledger":  {"testdata/interrupted/v0.1.0.zip", orderer, orderer},
 	} {
-		t.Run(name, func(t *testing.T) {
-			archive, directory := require.Value(zip.OpenReader(c.archivePath)), c.destination.GetDataDirectory()
-			defer archive.Close()
-			sourcePath := require.Value(filepath.Rel(f.Directory, c.source.GetDataDirectory()))
-			require.NoError(t, os.RemoveAll(directory))
-			require.NoError(t, os.CopyFS(directory, require.Value(fs.Sub(archive, sourcePath))))
-			originalHashes := hashFiles(directory)
-			command := harness.StartCommand(t, nil, "node", "--config", c.destination.GetConfigPath())
-			if command.WaitForExit() == nil || !strings.Contains(command.GetStandardError(), kv.ErrForeignStore.Error()) {
-				t.Fatalf("the output is %q, expected a failure that names %q", command.GetStandardError(), kv.ErrForeignStore)
-			}
-			if !maps.Equal(hashFiles(directory), originalHashes) {
-				t.Error("the refused store has changed")
-			}
-		})
+		t.Run(name, func(t *testing.T) { f.requireStoreRefusedUnchanged(t, c.archivePath, c.source, c.destination) })
+	}
+}
+
+// Executor 2 of this fixture has executed no block, so only its imported records identify its shard.
+func TestImportedRecordsOfAnotherShardAreRefusedUnchanged(t *testing.T) {
+	const archivePath = "testdata/interrupted/v0.1.0.zip"
+	f := openFixture(t, archivePath)
+	cluster := ledger.ClusterID{Company: f.ListCompanyNodes("supplier")[0].ID.Cluster().Company}
+	destination := f.GetNode(cluster.Executor(2))
+	cluster.Shard = 1
+	f.requireStoreRefusedUnchanged(t, archivePath, f.GetNode(cluster.Executor(2)), destination)
+}
+
+// requireStoreRefusedUnchanged starts destination on the store that source has in the archive at archivePath.
+func (f fixture) requireStoreRefusedUnchanged(t *testing.T, archivePath string, source, destination local.Node) {
+	archive, directory := require.Value(zip.OpenReader(archivePath)), destination.GetDataDirectory()
+	defer archive.Close()
+	sourcePath := require.Value(filepath.Rel(f.Directory, source.GetDataDirectory()))
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.CopyFS(directory, require.Value(fs.Sub(archive, sourcePath))))
+	originalHashes := hashFiles(directory)
+	command := harness.StartCommand(t, nil, "node", "--config", destination.GetConfigPath())
+	if command.WaitForExit() == nil || !strings.Contains(command.GetStandardError(), kv.ErrForeignStore.Error()) {
+		t.Fatalf("the output is %q, expected a failure that names %q", command.GetStandardError(), kv.ErrForeignStore)
+	}
+	if !maps.Equal(hashFiles(directory), originalHashes) {
+		t.Error("the refused store has changed")
 	}
 }
