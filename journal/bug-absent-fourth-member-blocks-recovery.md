@@ -9,6 +9,6 @@
 **Fix.** If more than f voters of one cluster are recovering, it omits the disconnected voters too. The set of witnesses that a recovery needs is unchanged.
 
 **Cost.** While a member is offline, a cluster that the quorum then needs can end terms with more than f false claims. It could already halt the collection.
-A member whose orderers stay connected and never vote still blocks this recovery.
+A member whose orderers stay connected and never vote still blocks this recovery (`TestKnownBugSilentFourthMemberBlocksRecovery`).
 
 **Test.** `TestRestoredOrderersRecoverWithoutFourthMember`. The original script passes.

@@ -5,5 +5,6 @@
 - **Cause:** It deleted its salvaged segments only once it had the whole history again.
 - **Fix:** It deletes each one as soon as it has fetched and synced that segment's blocks.
 - **Cost:** The recovering executor reads all of its salvage once. The kept copy of the damaged store still has links to the
-  segments, so on such a disk the operator must delete that copy.
+  segments, so on such a disk the operator must delete that copy (`TestKnownBugCopyOfCorruptStoreKeepsSpaceOfSalvage`
+  shows the link, and fills no disk).
 - **Test:** `TestSalvageShrinksWhileItsBlocksAreFetched`. The original script, which deletes that copy, passes.

@@ -21,7 +21,8 @@ their approvals. A new collection has no such way out, so `accept` refuses one b
 **Cost.** One more secret in an executor's `config.json`. Until the next resharing of such a cluster, a kept copy of an executor's
 update and a later directory together yield that executor's later shares. The loss of the upgrade's update takes a withdrawal and
 another rotation; if an orderer has applied it and over g executors of a cluster cannot, its keys are lost, as in v0.1.0
-(`TestKnownBugLostFirstUpdateBlocksExecutorsAfterOrderer`).
+(`TestKnownBugLostFirstUpdateBlocksExecutorsAfterOrderer`). `accept` knows only that the first update was written, not that it was
+applied. If it and the update with a new collection are both lost, so is that collection's key (`TestKnownBugTwoLostUpdatesLoseKeyOfNewCollection`).
 
 **Tests.** `TestDirectoryCopyDecryptsNoRotatedKey`, `TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys`,
 `TestRotationInLostFirstUpdateIsWithdrawn`, `TestNewCollectionNeedsUpdateKeys`, `TestReshareGivesEveryExecutorAnUpdateKey`.

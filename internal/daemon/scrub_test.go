@@ -59,6 +59,26 @@ func TestScrubFindsDamageThatNothingReads(t *testing.T) {
 	}
 }
 
+// An executor deletes each salvaged segment once it has fetched its blocks, which frees no space while another link exists.
+func TestKnownBugCopyOfCorruptStoreKeepsSpaceOfSalvage(t *testing.T) {
+	n := provisionNode(t, maker.Executor(0))
+	listPaths := func(pattern string) []string { return require.Value(filepath.Glob(n.getPath(pattern))) }
+	n.writeColdData(true)
+	segmentPath := listPaths("data/values-*")[0]
+	requireNoError(t, damagetest.NewBitFlip(90).Apply(segmentPath))
+	segment := require.Value(os.Stat(segmentPath))
+	process := n.startProcess(immediateScrub)
+	transporttest.WaitUntil(t, "the store is copied", func() bool { return len(listPaths("data.corrupt-*")) > 0 })
+	n.stopProcess(process)
+	var violation error
+	for _, path := range listPaths("data.corrupt-*/values-*") {
+		if os.SameFile(segment, require.Value(os.Stat(path))) {
+			violation = fmt.Errorf("%s keeps the %d bytes of the discarded segment allocated", path, segment.Size())
+		}
+	}
+	require.ExpectFailure(t, violation)
+}
+
 func TestNodeStopsInsteadOfKeepingNinthCorruptStore(t *testing.T) {
 	n := provisionNode(t, maker.Orderer(0))
 	n.writeMarker()

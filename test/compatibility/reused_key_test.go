@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"errors"
 	"testing"
 
 	"pinegate.example/cordon/client"
@@ -48,6 +49,23 @@ func TestCallThatReusesKeyOfFormat1IsRefused(t *testing.T) {
 			f.requireCounter(t, "1")
 		})
 	}
+	t.Run("known bug after an upgrade", func(t *testing.T) {
+		installSource(t, "all", counterSource+"# version 4\n", "maker", "supplier")
+		var violation error
+		for _, name := range []string{"a", "b", "c", "d"} {
+			ctx, maker := openClient(t, f.GetClientProfilePath("maker", 0))
+			transaction := newTransaction("all", client.Call("counter", "increment", map[string]string{"name": name}))
+			transaction.IdempotencyKey = incrementKey
+			receipt, err := maker.Submit(ctx, transaction)
+			unknown, isUnknown := errors.AsType[*client.UnknownError](err)
+			if isUnknown && unknown.Reason == client.ReasonIdempotencyKeyReused {
+				violation = err
+			} else if err != nil || receipt.Reason != client.ReasonIdempotencyKeyReused {
+				t.Errorf("Submit = %+v, %v; expected the reason %q", receipt, err, client.ReasonIdempotencyKeyReused)
+			}
+		}
+		require.ExpectFailure(t, violation)
+	})
 	t.Run("contract installed after the outcome", func(t *testing.T) {
 		installSource(t, "maker", "def run_keys(args): return [write('stock/basel')]\ndef run(ctx, args): pass\n", "maker")
 		requireReason(t, "maker", "shipment-1", client.Call("counter", "run", nil), client.ReasonIdempotencyKeyReused)

@@ -7,8 +7,10 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // storeBuilder returns the store that replaces that of a stopped orderer.
@@ -79,6 +81,26 @@ func TestRestoredOrderersRecoverWithoutFourthMember(t *testing.T) {
 		}
 		s.awaitReceipt(s.submitAdd(2, shared, 0))
 		s.restartNodes()
+	})
+}
+
+// The fourth member's links stay up, so the recovering voters count it toward the quorum of their recovery batches.
+func TestKnownBugSilentFourthMemberBlocksRecovery(t *testing.T) {
+	runScenario(t, newTopology(1, "a+b+c+d"), func(s *scenario) {
+		shared := s.FindCollection("a+b+c+d")
+		s.startNodes()
+		s.isDropped = func(to ledger.NodeID, _ *wire.Message) bool { return to.Cluster().Company == 4 }
+		s.awaitReceipt(s.submitAdd(2, shared, 0))
+		for index := range 2 {
+			n := s.GetNode(firstCluster.Orderer(index))
+			n.Crash(sim.KillProcess)
+			n.Store = buildRestoredStore(s, n)
+			n.Restart()
+		}
+		transaction := s.submitAdd(2, shared, 0)
+		require.ExpectFailure(s.t, s.RunUntil(time.Minute, "a receipt", func() bool { return transaction.Receipt != nil }))
+		s.isDropped = nil
+		s.awaitReceipt(s.submitAdd(2, shared, 0))
 	})
 }
 
