@@ -70,6 +70,10 @@ The runs had 21,114,263 receipts during faults, 726,844 leader changes and 2,947
 of them the faults were stopped before 200 receipts had arrived. 24,995 had Byzantine nodes at every bound of every cluster. Each of
 the 68 Byzantine variants acted at least 9,931 times. f, g and h were 2 in 9,764, 7,805 and 6,449 runs.
 
+Those 7 seeds were not kept. At b3c7aec, the fault phase timed out in 1 of 829 seeds, 92000208. Its only cluster had 35 total power losses,
+30 clock errors of all orderers and 172 emptied orderer disks in those 120 s, and gave no receipt. All 203 transactions had one within 7 s
+of the last fault. So that timeout is no stall: nothing bounds the rate of passing faults.
+
 | Fault | Count | Fault | Count |
 |---|---|---|---|
 | byzantine executor | 76,056 | message loss | 245,316 |

@@ -279,3 +279,10 @@ its live heap rose steadily to 75 MiB, by 6 MiB in the last 2 minutes. That run 
 | The vaccine contracts' tests | They supply the new digest and receivers. The half of the double stock that remains is still an expected failure |
 | Expected failures that became plain tests: votes, line tables, salvage, replays, the load budget, uploads, the silent offerer, pacing, restored orderers, certificates and future timestamps | Each keeps its trigger and asserts the correct result. The certificate of generation 0 is now tested through the upgrade, which retires it |
 | Mutation patterns, signatures of functions, and the protocol's name in TLS | The same checks |
+
+# Later changes without a second reader
+
+| Change | Reason |
+|---|---|
+| `TestReplacedCertificateIsRefused` ignores filters' events | A failed dial to a filter that was reported late made it time out. It now also waits for the refusal; before, it passed once with the check removed |
+| `TestKnownBugFeedPagesCountAgainstNoBudget` replaces a script that measured memory | It is deterministic. That was the last script, so their runner is deleted |

@@ -14,6 +14,8 @@ import (
 	"pinegate.example/cordon/test/harness"
 )
 
+func TestMain(m *testing.M) { harness.Main(m) }
+
 // runScenario runs the Starlark function body against the contract name, with the functions of that contract's
 // test file, and returns the printed lines.
 func runScenario(t *testing.T, name, body string) []string {
