@@ -85,7 +85,10 @@ func (r *Replica) mergeIncarnations(incarnations ...*wire.Incarnation) (voters [
 		if r.committee.verifySignatures(r.Directory.Suite, r.committee.GetFirstTerm(), signatures, func(int) []byte { return message }) != nil {
 			continue
 		}
-		r.incarnations.setLatest(incarnation)
+		// The signature covers no unknown field, and the received message may be of any size.
+		r.incarnations.setLatest(&wire.Incarnation{
+			Epoch: incarnation.Epoch, Number: incarnation.Number, Signature: ledger.CopySignature(incarnation.Signature),
+		})
 		voters = append(voters, voter)
 	}
 	return voters

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -128,5 +131,20 @@ func TestDeferredIncarnationSupersedesProvisionedDisk(t *testing.T) {
 	}
 	if v = w.restartVoter(v.Self, &wire.VotingRecord{Term: 1}); !v.IsRecovering() {
 		t.Error("the voter does not recover on its provisioned disk")
+	}
+}
+
+func TestPaddingOfIncarnationIsNotStored(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	witness, faulty := w.getLeader(1), w.getLeader(2)
+	padded := consensus.SignDeferredIncarnation(faulty.Config, 0)
+	padding := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1<<20))
+	padded.ProtoReflect().SetUnknown(padding)
+	padded.Signature.ProtoReflect().SetUnknown(padding)
+	status := &wire.Status{Term: 1, Incarnations: []*wire.Incarnation{padded}}
+	require.NoError(t, witness.Replica.HandleMessage(faulty.Self, &wire.Message{Body: &wire.Message_Status{Status: status}}))
+	w.RunFor(time.Second)
+	if record := witness.durableRecord; len(record.Incarnations) != 1 || record.SizeVT() > 4<<10 {
+		t.Errorf("the voting record has %d incarnations and %d bytes", len(record.Incarnations), record.SizeVT())
 	}
 }
