@@ -253,7 +253,8 @@ Other ratios failed as well, and the original bound on the executor's peak would
 Two heap profiles attribute most of an executor's growth to the cache of 16,384 sessions and the memtables, which are bounded.
 
 A fault-free run of 16 minutes followed. Orderers and filters passed, and the orderer's heap fell back to 23 MiB. **The executor failed again:**
-its live heap rose steadily to 75 MiB, by 6 MiB in the last 2 minutes. That run was not profiled. No run has shown a plateau, so a leak is not excluded.
+its live heap rose steadily to 75 MiB, by 6 MiB in the last 2 minutes. That run was not profiled. A smaller deployment under more load later
+[reached a plateau at 80 MiB](bug-memory-benchmark-fails.md).
 
 ## Less strict than before
 

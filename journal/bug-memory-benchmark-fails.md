@@ -1,0 +1,27 @@
+# `BenchmarkMemory` fails without a fault
+
+**Found by** a model-written [review of the changed tests](test-changes.md).
+
+**Symptom.** An executor's live heap exceeded the growth limit of 1.1 after 8 minutes, and again after 16, when it was 75 MiB and still rising.
+
+**Cause.** The benchmark ends while bounded caches fill. `minimizeCaches` shrinks the store's caches to 16 MiB, but the cache of 16,384
+sessions has a fixed size of about 40 MiB. No leak was found.
+
+**Measurement.** Two companies on one shard ran with the benchmark's cache sizes for 19 minutes, without a fault. The load was the mix of
+`workloads/smoke.json`, reduced to their three collections, at 2,000 transactions a second: 2.4 million in all. One node of each role was
+sampled every 21 s, after a garbage collection.
+
+| Minute | 0 | 2 | 4 | 6 | 8 | 10 | 13 | 16 | 19 |
+|---|---|---|---|---|---|---|---|---|---|
+| Executor's live heap, MiB | 11.0 | 36.1 | 56.2 | 75.5 | 77.2 | 79.4 | 79.4 | 80.1 | 79.6 |
+
+The rise of 10 MiB a minute ended at minute 6. The profiles of the next 4 minutes attribute 40 MiB to sessions, 9 to the store and 8 to the
+ballast. From minute 10 the heap stayed between 78.3 and 81.6 MiB, while the data directory doubled to 400 MiB. The orderer (about 25 MiB)
+and the filter (about 15 MiB) showed no trend. The sampled profiles are too coarse to attribute a few MiB: their totals were 73 and 90 MiB
+where the exact figures were 77 and 80. By the code, each open table keeps its root index and cache slots, which grow with the stored data.
+
+**Not covered.** Cross-shard transactions, contracts, faults, and a leak below about 2 bytes a transaction. The benchmark's own topology
+was not run to its plateau.
+
+**Open.** Neither the program nor the benchmark was changed, so the benchmark still fails at its default duration. It needs a
+`-memory-duration` whose first half fills the session cache, and the heap was still rising there at minute 16. No such run was made.
