@@ -81,6 +81,10 @@ func (r *Replica) requestStatus(peers ...ledger.NodeID) {
 
 // handleGossipTimeout gossips also before a quorum has answered, since certificates need no trust in their sender.
 func (r *Replica) handleGossipTimeout() {
+	if r.incarnations.isSaveDue {
+		r.incarnations.isSaveDue = false
+		r.saveRecord(func() {})
+	}
 	if r.joining.isRecovering {
 		r.recoverFromWitnesses()
 	}

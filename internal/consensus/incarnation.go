@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/catchup"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -20,8 +22,8 @@ import (
 // incarnationNonceBits are the random low bits of Incarnation.Number. They separate recoveries that start from the same number.
 const incarnationNonceBits = 32
 
-// deferredIncarnationNumber is above a provisioned disk's number, and below that of any recovery as a voter.
-const deferredIncarnationNumber = 1
+// maxDeferredIncarnationNumber is above any block height, and below the number of any recovery as a voter.
+const maxDeferredIncarnationNumber = 1 << 62
 
 // incarnationList has at most one incarnation per voter. Records and messages share it, so it is immutable.
 type incarnationList []*wire.Incarnation
@@ -31,12 +33,16 @@ type incarnationState struct {
 	latest, synced incarnationList
 	// announced is this disk's incarnation until the replica may vote with it, or nil.
 	announced *wire.Incarnation
+	// savedAt holds, by voter, when its incarnation last caused an immediate write of the voting record.
+	savedAt map[ledger.NodeID]time.Time
+	// isSaveDue means that the next gossip timeout writes the voting record.
+	isSaveDue bool
 }
 
-// SignDeferredIncarnation returns the incarnation of config.Self after its recovery in an epoch whose
-// committee lacks its key. The witnesses get it in the first epoch that has the key.
-func SignDeferredIncarnation(config Config, epoch uint32) *wire.Incarnation {
-	return signIncarnation(config, config.Signer, epoch, deferredIncarnationNumber)
+// SignDeferredIncarnation returns an incarnation of config.Self, which has asked no witness for its last one.
+// The committed height orders it instead. The witnesses get it before the disk's next vote.
+func SignDeferredIncarnation(config Config, epoch uint32, height uint64) *wire.Incarnation {
+	return signIncarnation(config, config.Signer, epoch, height+1)
 }
 
 func signIncarnation(config Config, signer crypto.Signer, epoch uint32, number uint64) *wire.Incarnation {
@@ -94,17 +100,44 @@ func (r *Replica) mergeIncarnations(incarnations ...*wire.Incarnation) (voters [
 	return voters
 }
 
-func (r *Replica) restoreIncarnations(record *wire.VotingRecord) {
+func (r *Replica) restoreIncarnations(record *wire.VotingRecord, isNewVoter bool) {
 	r.mergeIncarnations(record.GetIncarnations()...)
 	if own := incarnationList(record.GetIncarnations()).findIncarnation(r.Self); own != nil && !r.joining.hasKey {
 		r.incarnations.setLatest(own)
 	}
 	r.incarnations.synced = r.incarnations.latest
+	r.incarnations.savedAt = map[ledger.NodeID]time.Time{}
+	if !r.joining.hasKey || r.joining.isRecovering {
+		return
+	}
+	// This disk will have all votes of the epoch, so no incarnation of an earlier epoch may supersede it.
+	if isNewVoter && r.joining.isCaughtUp {
+		r.mergeIncarnations(SignDeferredIncarnation(r.Config, r.committee.Epoch, r.committee.Genesis.Height))
+	}
 	// A deferred incarnation may have no witnesses yet.
-	own := r.incarnations.latest.findIncarnation(r.Self)
-	if own.GetNumber() == deferredIncarnationNumber && r.joining.hasKey && !r.joining.isRecovering {
+	if own := r.incarnations.latest.findIncarnation(r.Self); own != nil && own.Number <= maxDeferredIncarnationNumber {
 		r.incarnations.announced = own
 	}
+}
+
+// syncAnnouncedIncarnation sends the announced incarnation once it is durable, unless it already was.
+func (r *Replica) syncAnnouncedIncarnation() {
+	if compareIncarnations(r.incarnations.announced, r.incarnations.synced.findIncarnation(r.Self)) > 0 {
+		r.saveRecord(func() {
+			r.requestJoinStatus(r.peers...)
+			r.Advance()
+		})
+	}
+}
+
+// permitSave allows one immediate write of the voting record per gossipPeriod for each of voters.
+func (s *incarnationState) permitSave(voters []ledger.NodeID, now time.Time) (isPermitted bool) {
+	for _, voter := range voters {
+		if timing.GetRemaining(gossipPeriod, s.savedAt[voter], now) <= 0 {
+			s.savedAt[voter], isPermitted = now, true
+		}
+	}
+	return isPermitted
 }
 
 // noteIncarnations must precede any use of status as an answer.
@@ -125,6 +158,10 @@ func (r *Replica) noteIncarnations(from ledger.NodeID, status *wire.Status) erro
 	}
 	if slices.Contains(voters, r.Self) {
 		r.restartRecovery()
+	} else if !r.incarnations.permitSave(voters, r.env.Now()) {
+		r.incarnations.isSaveDue = true
+		r.scheduleGossip()
+		return nil
 	}
 	r.saveRecord(func() {
 		if status.Request != 0 && slices.Contains(voters, from) {
@@ -160,11 +197,11 @@ func (r *Replica) announceIncarnation() {
 	if r.incarnations.announced != nil {
 		return
 	}
-	count := r.incarnations.latest.findIncarnation(r.Self).GetNumber()>>incarnationNonceBits + 1
+	count := max(r.incarnations.latest.findIncarnation(r.Self).GetNumber(), maxDeferredIncarnationNumber)>>incarnationNonceBits + 1
 	nonce := binary.BigEndian.Uint32(catchup.ReadNonce(r.env, incarnationNonceBits/8))
 	r.incarnations.announced = signIncarnation(r.Config, r.Signer, r.committee.Epoch, count<<incarnationNonceBits|uint64(nonce))
 	r.mergeIncarnations(r.incarnations.announced)
-	r.saveRecord(func() { r.requestJoinStatus(r.peers...) })
+	r.syncAnnouncedIncarnation()
 }
 
 // isIncarnationWitnessed reports whether a sufficient set of witnesses has synced the announced incarnation.

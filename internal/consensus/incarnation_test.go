@@ -125,7 +125,7 @@ func TestRecoveryCountsAnswerOfReplacementOfRecoveredVoter(t *testing.T) {
 func TestDeferredIncarnationSupersedesProvisionedDisk(t *testing.T) {
 	w := newWorld(t, newFixture(1))
 	v := w.getLeader(3)
-	deferred := consensus.SignDeferredIncarnation(v.Config, 0)
+	deferred := consensus.SignDeferredIncarnation(v.Config, 0, 0)
 	if v = w.restartVoter(v.Self, &wire.VotingRecord{Term: 1, Incarnations: []*wire.Incarnation{deferred}}); !v.IsVoting() {
 		t.Fatalf("the voter waits for %s", v.DescribeWait())
 	}
@@ -137,7 +137,7 @@ func TestDeferredIncarnationSupersedesProvisionedDisk(t *testing.T) {
 func TestPaddingOfIncarnationIsNotStored(t *testing.T) {
 	w := newWorld(t, newFixture(1))
 	witness, faulty := w.getLeader(1), w.getLeader(2)
-	padded := consensus.SignDeferredIncarnation(faulty.Config, 0)
+	padded := consensus.SignDeferredIncarnation(faulty.Config, 0, 0)
 	padding := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1<<20))
 	padded.ProtoReflect().SetUnknown(padding)
 	padded.Signature.ProtoReflect().SetUnknown(padding)
@@ -146,5 +146,27 @@ func TestPaddingOfIncarnationIsNotStored(t *testing.T) {
 	w.RunFor(time.Second)
 	if record := witness.durableRecord; len(record.Incarnations) != 1 || record.SizeVT() > 4<<10 {
 		t.Errorf("the voting record has %d incarnations and %d bytes", len(record.Incarnations), record.SizeVT())
+	}
+}
+
+func TestStreamOfIncarnationsCausesFewRecordWrites(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	v, faulty := w.getLeader(3), w.getLeader(4)
+	var last *wire.Incarnation
+	writeCount := 0
+	for height := range uint64(100) {
+		previous := v.record
+		last = consensus.SignDeferredIncarnation(faulty.Config, 0, height)
+		status := &wire.Status{Term: 1, Incarnations: []*wire.Incarnation{last}}
+		if v.HandleMessage(faulty.Self, &wire.Message{Body: &wire.Message_Status{Status: status}}); v.record != previous {
+			writeCount++
+		}
+	}
+	if writeCount != 1 {
+		t.Errorf("100 incarnations caused %d immediate writes, expected 1", writeCount)
+	}
+	w.RunFor(time.Second)
+	if synced := v.durableRecord.GetIncarnations(); len(synced) != 1 || synced[0].Number != last.Number {
+		t.Errorf("the voter has synced %v, expected number %d", synced, last.Number)
 	}
 }

@@ -71,6 +71,9 @@ func (r *Replica) needsWitnesses() bool {
 // IsVoting reports whether the replica has joined the committee since it started.
 func (r *Replica) IsVoting() bool { return r.joining.isVoting }
 
+// HasKey reports whether the committee has this orderer's key.
+func (r *Replica) HasKey() bool { return r.joining.hasKey }
+
 // IsCaughtUp reports whether the replica has reached what a quorum had committed when it started.
 func (r *Replica) IsCaughtUp() bool { return r.joining.isCaughtUp }
 
@@ -138,7 +141,7 @@ func (r *Replica) advanceJoining() {
 		(r.rules.Term >= j.rejoinTerm || timing.GetRemaining(rejoinTimeout, j.batchCommittedAt, r.env.Now()) <= 0) {
 		j.isRecovering, j.isSalvaged, j.isRejoinUnsynced = false, false, true
 		if !j.hasKey {
-			r.incarnations.setLatest(SignDeferredIncarnation(r.Config, r.committee.Epoch))
+			r.incarnations.setLatest(SignDeferredIncarnation(r.Config, r.committee.Epoch, r.committed.Height))
 		}
 		r.saveRecord(func() {
 			j.isRejoinUnsynced = false

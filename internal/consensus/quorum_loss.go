@@ -17,7 +17,17 @@ import (
 // recoveryClaimLifetime keeps recoveries that followed each other from adding up to a lost quorum.
 const recoveryClaimLifetime = 4 * time.Second
 
+// While more than f voters of a cluster claim to be recovering, a replica requests every
+// peer's status once per statusPollPeriod. A peer is unreachable after statusPollTimeout without an answer.
+const (
+	statusPollPeriod  = time.Second
+	statusPollTimeout = 4 * time.Second
+)
+
 type quorumLossState struct {
+	// polledAt is the time of the last poll, and unansweredSince holds that of each peer's first unanswered one.
+	polledAt        time.Time
+	unansweredSince map[ledger.NodeID]time.Time
 	// claimedAt holds the voters whose last Status stated that they are recovering, with its arrival time.
 	claimedAt map[ledger.NodeID]time.Time
 	// answers holds each voter's last answer since this replica started, while it recovers.
@@ -64,11 +74,38 @@ func (r *Replica) countRecoveryClaims() (claimCount int) {
 	return claimCount
 }
 
-// IsRecoveryBlocked reports whether a voter is recovering, and the other connected ones are no quorum for its recovery batch.
+// IsRecoveryBlocked reports whether a voter is recovering, and the other reachable ones are no quorum for its recovery batch.
 func (r *Replica) IsRecoveryBlocked() bool {
 	return r.countRecoveryClaims() > 0 && !r.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(r.committee.Voters), func(voter ledger.NodeID) bool {
-		return r.claimsRecovery(voter) || voter != r.Self && r.env.IsLinkDown(voter)
+		return r.claimsRecovery(voter) || voter != r.Self && r.isUnreachable(voter)
 	}))
+}
+
+// isUnreachable includes a connected peer that does not run this collection or epoch.
+func (r *Replica) isUnreachable(peer ledger.NodeID) bool {
+	since, isUnanswered := r.quorumLoss.unansweredSince[peer]
+	return r.env.IsLinkDown(peer) || isUnanswered && r.isPolling() && r.quorumLoss.polledAt.Sub(since) >= statusPollTimeout
+}
+
+func (r *Replica) isPolling() bool {
+	return timing.GetRemaining(statusPollTimeout, r.quorumLoss.polledAt, r.env.Now()) > 0
+}
+
+func (r *Replica) pollPeers() {
+	q, now := &r.quorumLoss, r.env.Now()
+	if timing.GetRemaining(statusPollPeriod, q.polledAt, now) > 0 || r.countRecoveryClaims() <= r.committee.faults {
+		return
+	}
+	if !r.isPolling() {
+		q.unansweredSince = map[ledger.NodeID]time.Time{}
+	}
+	q.polledAt = now
+	for _, peer := range r.peers {
+		if _, isUnanswered := q.unansweredSince[peer]; !isUnanswered {
+			q.unansweredSince[peer] = now
+		}
+	}
+	r.requestStatus(r.peers...)
 }
 
 // isQuorumLost needs more than f claims in one cluster, so that an outage and false claims alone end no term.
@@ -80,6 +117,12 @@ func (r *Replica) noteRecoveryStatus(from ledger.NodeID, status *wire.Status) {
 	q := &r.quorumLoss
 	if delete(q.claimedAt, from); status.Recovering {
 		q.claimedAt[from] = r.env.Now()
+	}
+	if status.AnswerTo != 0 {
+		delete(q.unansweredSince, from)
+	}
+	if status.Recovering || r.joining.isRecovering {
+		r.pollPeers()
 	}
 	if r.needsWitnesses() && status.AnswerTo == r.joining.nonce && !status.Ended && !r.isSuperseded(from, status) {
 		q.answers[from] = newWitnessAnswer(status)

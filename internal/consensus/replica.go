@@ -84,7 +84,7 @@ func (r *Replica) restore(snapshot Snapshot) {
 	r.joining.isRecovering = record == nil || record.Recovering
 	r.joining.hasQuorum, r.joining.isCaughtUp = snapshot.IsCaughtUp, snapshot.IsCaughtUp
 	r.joining.hasKey = r.holdsCommitteeKey()
-	r.restoreIncarnations(record)
+	r.restoreIncarnations(record, snapshot.IsNewVoter)
 	// A record of an earlier epoch counts too, since a syncedTerm of zero identifies version 0.1.0.
 	if GetEpoch(record.GetTerm()) <= r.committee.Epoch {
 		r.syncedTerm = record.GetTerm()
@@ -132,6 +132,7 @@ func (r *Replica) restore(snapshot Snapshot) {
 
 // Start asks the committee for its state. The replica votes once a quorum has answered.
 func (r *Replica) Start() {
+	r.syncAnnouncedIncarnation()
 	r.requestJoinStatus(r.peers...)
 	r.scheduleGossip()
 	r.Advance()

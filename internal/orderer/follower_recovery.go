@@ -67,7 +67,7 @@ func (r *followerRecovery) submitBatch() {
 func (r *followerRecovery) noteBlock(block *consensus.Block) {
 	if r.isNeeded && slices.ContainsFunc(block.Batches, r.batches.Contains) {
 		r.isNeeded, r.isUnsynced = false, true
-		incarnation := consensus.SignDeferredIncarnation(r.log.buildConsensusConfig(), consensus.GetEpoch(block.Header.Term))
+		incarnation := consensus.SignDeferredIncarnation(r.log.buildConsensusConfig(), consensus.GetEpoch(block.Header.Term), block.Header.Height)
 		r.log.store.SaveRecord(&wire.VotingRecord{Term: block.Header.Term, Incarnations: []*wire.Incarnation{incarnation}})
 		r.log.store.Sync(func() { r.isUnsynced = false })
 	}

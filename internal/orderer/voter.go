@@ -48,6 +48,7 @@ func (v *voter) loadReplica() error {
 	log := v.log
 	snapshot, err := log.store.readSnapshot(log.history.committed, log.committee)
 	snapshot.IsCaughtUp = log.catchUp.isFinished
+	snapshot.IsNewVoter = v.replica == nil || !v.replica.HasKey()
 	// A follower's catch-up does not bound the epochs that an earlier run has entered.
 	snapshot.MayHaveVoted = log.catchUp.finishedHeight > 0
 	if v.replica != nil {

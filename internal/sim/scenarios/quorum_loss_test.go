@@ -84,23 +84,37 @@ func TestRestoredOrderersRecoverWithoutFourthMember(t *testing.T) {
 	})
 }
 
-// The fourth member's links stay up, so the recovering voters count it toward the quorum of their recovery batches.
-func TestKnownBugSilentFourthMemberBlocksRecovery(t *testing.T) {
+// checkRecoveryBesideConnectedMember restores two orderers while the fourth member's links drop the messages that isDropped selects.
+func (s *scenario) checkRecoveryBesideConnectedMember(isDropped func(*wire.Message) bool) error {
+	shared := s.FindCollection("a+b+c+d")
+	s.startNodes()
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		return to.Cluster().Company == 4 && isDropped(message)
+	}
+	s.awaitReceipt(s.submitAdd(2, shared, 0))
+	for index := range 2 {
+		n := s.GetNode(firstCluster.Orderer(index))
+		n.Crash(sim.KillProcess)
+		n.Store = buildRestoredStore(s, n)
+		n.Restart()
+	}
+	transaction := s.submitAdd(2, shared, 0)
+	err := s.RunUntil(time.Minute, "a receipt", func() bool { return transaction.Receipt != nil })
+	s.isDropped = nil
+	s.awaitReceipt(s.submitAdd(2, shared, 0))
+	return err
+}
+
+func TestRestoredOrderersRecoverBesideSilentFourthMember(t *testing.T) {
 	runScenario(t, newTopology(1, "a+b+c+d"), func(s *scenario) {
-		shared := s.FindCollection("a+b+c+d")
-		s.startNodes()
-		s.isDropped = func(to ledger.NodeID, _ *wire.Message) bool { return to.Cluster().Company == 4 }
-		s.awaitReceipt(s.submitAdd(2, shared, 0))
-		for index := range 2 {
-			n := s.GetNode(firstCluster.Orderer(index))
-			n.Crash(sim.KillProcess)
-			n.Store = buildRestoredStore(s, n)
-			n.Restart()
-		}
-		transaction := s.submitAdd(2, shared, 0)
-		require.ExpectFailure(s.t, s.RunUntil(time.Minute, "a receipt", func() bool { return transaction.Receipt != nil }))
-		s.isDropped = nil
-		s.awaitReceipt(s.submitAdd(2, shared, 0))
+		s.requireNoError(s.checkRecoveryBesideConnectedMember(func(*wire.Message) bool { return true }))
+	})
+}
+
+// The fourth member answers status requests, so the recovering voters count it toward the quorum of their recovery batches.
+func TestKnownBugMemberThatAnswersWithoutVotingBlocksRecovery(t *testing.T) {
+	runScenario(t, newTopology(1, "a+b+c+d"), func(s *scenario) {
+		require.ExpectFailure(s.t, s.checkRecoveryBesideConnectedMember(func(message *wire.Message) bool { return message.GetProposal() != nil }))
 	})
 }
 

@@ -1,0 +1,87 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// detachDisks makes nodes recover on empty disks in turn, and returns their previous stores.
+func (s *scenario) detachDisks(nodes ...ledger.NodeID) (stores []*memorykv.Store) {
+	for _, id := range nodes {
+		stores = append(stores, s.GetNode(id).CopyDisk())
+		s.eraseDisksInTurn(id)
+	}
+	return stores
+}
+
+func (s *scenario) restartOnStore(id ledger.NodeID, store *memorykv.Store) {
+	n := s.GetNode(id)
+	n.Crash(sim.KillProcess)
+	n.Store = store
+	n.Restart()
+	s.runFor(3 * time.Second)
+}
+
+func (s *scenario) countRecoveryClaims(cluster ledger.ClusterID) *int {
+	return s.countMessages(func(from, _ ledger.NodeID, message *wire.Message) bool {
+		return from.Cluster() == cluster && message.GetStatus().GetRecovering()
+	})
+}
+
+// Three superseded disks return while their cluster follows, so they have the only votes of epoch 2.
+func TestIncarnationOfEarlierEpochDiscardsNoVotesOfNewSeat(t *testing.T) {
+	runScenario(t, newTopology(2, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		cluster := collection.Committee[0]
+		orderers := s.Parameters.ListOrderers(cluster)
+		s.startNodes()
+		s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
+		stores := s.detachDisks(orderers[:3]...)
+		s.GetOperator(1).MoveSeat(collection, getFollowingCluster(collection).Shard)
+		s.awaitEpoch(collection, 1)
+		for index, store := range stores {
+			s.restartOnStore(orderers[index], store)
+		}
+		claimCount := s.countRecoveryClaims(cluster)
+		// The followers catch up after their updates, before the change commits.
+		s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool { return message.GetProposal() != nil }
+		s.GetOperator(1).MoveSeat(collection, cluster.Shard)
+		s.runFor(10 * time.Second)
+		s.isDropped = nil
+		s.awaitEpoch(collection, 2)
+		s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
+		s.restartOnStore(orderers[3], s.GetNode(orderers[3]).Store)
+		s.requireTrue(*claimCount == 0, "voters with complete records sent %d recovery claims", *claimCount)
+		s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
+	})
+}
+
+// The follower is down during the seat move, so it signs no incarnation of epoch 1.
+func TestSecondRecoveryOfFollowerSupersedesFirst(t *testing.T) {
+	runScenario(t, newTopology(2, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		cluster := getFollowingCluster(collection)
+		id := cluster.Orderer(3)
+		s.startNodes()
+		s.eraseDisksInTurn(id)
+		stores := s.detachDisks(id)
+		s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool { return message.GetProposal() != nil }
+		s.GetOperator(1).MoveSeat(collection, cluster.Shard)
+		s.runFor(10 * time.Second)
+		s.GetNode(id).Crash(sim.KillProcess)
+		s.isDropped = nil
+		s.runUntil("epoch 1", func() bool { return s.GetCommittee(collection).Epoch == 1 })
+		s.runFor(time.Second)
+		s.GetNode(id).Restart()
+		s.awaitEpoch(collection, 1)
+		s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
+		claimCount := s.countRecoveryClaims(cluster)
+		s.restartOnStore(id, stores[0])
+		s.requireTrue(*claimCount > 0, "%s does not recover on the disk of its first recovery", id)
+	})
+}
