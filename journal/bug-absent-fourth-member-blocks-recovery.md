@@ -9,6 +9,6 @@
 **Fix.** If more than f voters of one cluster are recovering, it omits the disconnected voters too. The set of witnesses that a recovery needs is unchanged.
 
 **Cost.** While a member is offline, a cluster that the quorum then needs can end terms with more than f false claims. It could already halt the collection.
-A member whose orderers stay connected and never vote still blocks this recovery (`TestKnownBugSilentFourthMemberBlocksRecovery`).
+A member whose orderers stay connected and never vote is [a separate bug](bug-member-without-update-blocks-recovery.md).
 
 **Test.** `TestRestoredOrderersRecoverWithoutFourthMember`. The original script passes.
