@@ -42,12 +42,12 @@ func (m *Mempool) handleFetch(from ledger.NodeID, request *wire.BatchFetch) erro
 
 // serveFetch calls finish with the cost of its response in bytes.
 func (m *Mempool) serveFetch(from ledger.NodeID, request *wire.BatchFetch, finish func(costBytes int)) {
-	var unordered [][]byte
+	var unordered []*ledger.Batch
 	costBytes := 0
 	addUnordered := func(digests []byte) {
 		for digest := range ledger.SplitDigests(digests) {
 			if batch := m.findUnordered(from, digest); batch != nil && costBytes < outboxLimit.byteCount {
-				unordered, costBytes = append(unordered, batch.Encoded), costBytes+batch.ByteCount
+				unordered, costBytes = append(unordered, batch), costBytes+batch.ByteCount
 			}
 		}
 	}
@@ -64,7 +64,10 @@ func (m *Mempool) serveFetch(from ledger.NodeID, request *wire.BatchFetch, finis
 			isRequested[digest] = true
 		}
 	}
-	m.sendBodies(unordered, request.Overdue, from)
+	if from.Cluster().Company != m.Self.Cluster().Company {
+		unordered = m.getResponseQueue(from).addRequests(unordered, request.Overdue)
+	}
+	m.sendBodies(ledger.EncodeBatches(unordered), request.Overdue, from)
 	if len(heights) == 0 {
 		finish(costBytes)
 		return

@@ -23,11 +23,14 @@ type member struct {
 	clusterPeers []ledger.NodeID
 	// ordered holds the batches of the last committed blocks.
 	ordered *orderedSet
+	// congestion records the requested bodies that were slow to cross a link, in either direction.
+	congestion *linkEvents
 }
 
 func newMember(env node.Env, config Config, log Log) *member {
 	m := &member{Config: config, env: env, log: log, ordered: newOrderedSet()}
 	m.clusterPeers = m.omitSelf(config.Directory.ListOrderers(config.Self.Cluster()))
+	m.congestion = newLinkEvents(m)
 	return m
 }
 

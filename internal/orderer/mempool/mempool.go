@@ -85,6 +85,7 @@ type Mempool struct {
 	peerBatches *peerBatches
 	// waitingDigests holds the offered bodies that each peer has requested since it was last served.
 	waitingDigests map[ledger.NodeID][]byte
+	responseQueues map[ledger.NodeID]*responseQueue
 	// pool and checker are set while this orderer is a voter.
 	pool    *pool
 	checker *blockChecker
@@ -98,6 +99,7 @@ func New(env node.Env, config Config, log Log, snapshot Snapshot) *Mempool {
 	}
 	m.shardPool, m.fetcher = newShardPool(m.member, snapshot.Unordered), newFetcher(m.member)
 	m.offered, m.waitingDigests = newOfferedBodies(m.member), map[ledger.NodeID][]byte{}
+	m.responseQueues = map[ledger.NodeID]*responseQueue{}
 	m.outbox, m.peerBatches = newOutbox(m.member, m.offerBatches), newPeerBatches(m.member)
 	return m
 }
@@ -230,7 +232,7 @@ func (m *Mempool) HandleLeaderDown() {
 // HandleLinkUp repeats the offers and votes that peer may have lost with its previous connection.
 func (m *Mempool) HandleLinkUp(peer ledger.NodeID) {
 	m.fetcher.handleLinkUp(peer)
-	m.offered.handleLinkUp(peer)
+	m.offered.reconnections.addEvent(peer)
 	switch {
 	case peer == m.log.GetLeader():
 		m.shardPool.repeatVotes(func(*heldBatch) bool { return true })

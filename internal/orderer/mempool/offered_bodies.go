@@ -14,9 +14,6 @@ const (
 	// with each attempt. A faulty peer can supply other bodies, so every attempt ends after maxAttemptTimeout.
 	minAttemptTimeout = time.Second
 	maxAttemptTimeout = 16 * time.Second
-	// backlogPeriod follows the reconnection of a member. A faulty fetcher can delay an attempt, so
-	// at all other times each voter asks each offerer.
-	backlogPeriod = 90 * time.Second
 	// maxOfferedBodies bounds the memory. Any further body is fetched from every offerer.
 	maxOfferedBodies = 1 << 14
 )
@@ -31,6 +28,8 @@ type offeredBody struct {
 	isRequestedFromLeader bool
 	// wasRequested covers all attempts.
 	wasRequested bool
+	// firstRequestedAt holds the time of this voter's first request to each offerer.
+	firstRequestedAt map[ledger.NodeID]time.Time
 }
 
 // offeredBodies lets one voter of a cluster at a time fetch a body from another member, and pass it on.
@@ -39,31 +38,15 @@ type offeredBodies struct {
 	*member
 	byDigest           map[ledger.Hash]*offeredBody
 	arrivedAt, sweptAt time.Time
-	// connectedAt holds the start of each link to another member. At reconnectedAt, f+1 links to one cluster were new.
-	connectedAt   map[ledger.NodeID]time.Time
-	reconnectedAt time.Time
+	reconnections      *linkEvents
 }
 
 func newOfferedBodies(m *member) *offeredBodies {
-	return &offeredBodies{member: m, byDigest: map[ledger.Hash]*offeredBody{}, connectedAt: map[ledger.NodeID]time.Time{}}
-}
-
-func (o *offeredBodies) handleLinkUp(peer ledger.NodeID) {
-	if peer.Cluster().Company == o.Self.Cluster().Company {
-		return
-	}
-	now := o.env.Now()
-	o.connectedAt[peer] = now
-	recent := slices.DeleteFunc(o.Directory.ListOrderers(peer.Cluster()), func(id ledger.NodeID) bool {
-		return timing.GetRemaining(maxAttemptTimeout, o.connectedAt[id], now) == 0
-	})
-	if len(recent) > o.Directory.OrdererFaults {
-		o.reconnectedAt = now
-	}
+	return &offeredBodies{member: m, byDigest: map[ledger.Hash]*offeredBody{}, reconnections: newLinkEvents(m)}
 }
 
 func (o *offeredBodies) mayHaveBacklog() bool {
-	return timing.GetRemaining(backlogPeriod, o.reconnectedAt, o.env.Now()) > 0
+	return o.reconnections.isInBacklogPeriod() || o.congestion.isInBacklogPeriod()
 }
 
 // selectDigests returns those of missingDigests that this voter is to request from offerer now. A leader that
@@ -76,9 +59,6 @@ func (o *offeredBodies) selectDigests(offerer ledger.NodeID, missingDigests []by
 			return timing.GetRemaining(maxAttemptTimeout, body.offeredAt, now) == 0
 		})
 	}
-	if !o.mayHaveBacklog() {
-		return missingDigests
-	}
 	for digest := range ledger.SplitDigests(missingDigests) {
 		body, isNewAttempt := o.noteOffer(digest)
 		requestLimit := 0
@@ -88,9 +68,18 @@ func (o *offeredBodies) selectDigests(offerer ledger.NodeID, missingDigests []by
 		case leader == o.Self && isNewAttempt, o.isFetcher(body):
 			requestLimit = 1
 		}
-		if len(body.requested) < requestLimit && !slices.Contains(body.requested, offerer) {
-			body.requested, selected = append(body.requested, offerer), append(selected, digest[:]...)
-			body.wasRequested = true
+		requestedAt, isRepeated := body.firstRequestedAt[offerer]
+		if isRepeated && timing.GetRemaining(congestionThreshold, requestedAt, now) == 0 {
+			o.congestion.addEvent(offerer)
+		}
+		if o.mayHaveBacklog() {
+			if len(body.requested) >= requestLimit || slices.Contains(body.requested, offerer) {
+				continue
+			}
+			body.requested, body.wasRequested = append(body.requested, offerer), true
+		}
+		if selected = append(selected, digest[:]...); !isRepeated {
+			body.firstRequestedAt[offerer] = now
 		}
 	}
 	return selected
@@ -119,7 +108,7 @@ func (o *offeredBodies) noteOffer(digest ledger.Hash) (body *offeredBody, isNewA
 	now := o.env.Now()
 	body, isKnown := o.byDigest[digest]
 	if !isKnown {
-		body = &offeredBody{fetcherIndex: o.log.GetLeader().Index()}
+		body = &offeredBody{fetcherIndex: o.log.GetLeader().Index(), firstRequestedAt: map[ledger.NodeID]time.Time{}}
 	}
 	isNewAttempt = !isKnown || o.hasTimedOut(body, now)
 	if body.offeredAt = now; isNewAttempt {
@@ -167,7 +156,8 @@ func (o *offeredBodies) removeArrived(batches []*ledger.Batch) (isRequested bool
 // While this cluster has a backlog, it gets one copy of each body from another member's leader instead of one per voter.
 func (m *Mempool) FetchProposedBatches(digests []byte) (remainingDigests []byte) {
 	leader := m.log.GetLeader()
-	if leader.Cluster() == m.Self.Cluster() || !m.offered.mayHaveBacklog() || len(m.offered.byDigest) == 0 {
+	hasBacklog := m.congestion.isInBacklogPeriod() || m.offered.mayHaveBacklog() && len(m.offered.byDigest) > 0
+	if leader.Cluster() == m.Self.Cluster() || !hasBacklog {
 		return digests
 	}
 	selected, selectedByFetcher := m.offered.selectProposed(digests)

@@ -12,6 +12,9 @@ import (
 // maxProposalTrafficBytes bounds the bodies in all copies of a proposal. More go through relays.
 const maxProposalTrafficBytes = 512 << 10
 
+// From maxCongestedInlineBytes of bodies, a proposal after congestion omits the large ones, which each cluster fetches once.
+const maxCongestedInlineBytes = 128 << 10
+
 // minFullBlockBytes is the size from which a block may have no room for another batch.
 const minFullBlockBytes = ledger.MaxBlockBytes - ledger.MaxBatchBytes
 
@@ -111,6 +114,9 @@ func (p *pool) distributeBodies(selected []*entry) (inline []*ledger.Batch) {
 	}
 	// With up to three members a quorum needs every cluster, so a faulty relay would delay the block.
 	if len(p.Collection.Committee) <= 3 || byteCount*(len(p.log.GetCommittee().Voters)-1) <= maxProposalTrafficBytes {
+		if byteCount > maxCongestedInlineBytes && p.congestion.isInBacklogPeriod() {
+			return slices.DeleteFunc(inline, func(batch *ledger.Batch) bool { return batch.ByteCount > maxSharedBodyBytes })
+		}
 		return inline
 	}
 	p.fanOut(inline)

@@ -42,9 +42,9 @@ func (s *scenario) checkRecoveryFromCongestion(congestionDuration time.Duration)
 	return nil
 }
 
-func TestKnownBugBacklogOfCongestionStallsSharedCollection(t *testing.T) {
+func TestBacklogOfCongestionCommitsOverSlowLinks(t *testing.T) {
 	require.SkipIfShort(t)
 	runSeed(t, 0, newBandwidthTopology("a+b+c"), func(s *scenario) {
-		require.ExpectFailure(t, s.checkRecoveryFromCongestion(20*time.Second))
+		s.requireNoError(s.checkRecoveryFromCongestion(20 * time.Second))
 	})
 }
