@@ -145,7 +145,10 @@ func (e *Exchange) HandleValues(from ledger.NodeID, message *wire.SliceValues) (
 	height, nextHeight := message.GetHeight(), e.baseHeight+1
 	if earlier, found := sender.values[height]; found {
 		// A request that preceded the block's execution may have been for its first plan.
-		if earlier.isReplanned || !message.GetReplanned() {
+		isForLaterPlan := !earlier.isReplanned && message.GetReplanned()
+		// The earlier values may be from a time when the sender was faulty.
+		isForRoundsPlan := height == nextHeight && e.round != nil && message.GetReplanned() == e.round.Cross.IsReplanned
+		if !isForLaterPlan && !isForRoundsPlan {
 			return false
 		}
 		sender.dropValues(height)

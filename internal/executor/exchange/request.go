@@ -24,16 +24,18 @@ func (e *Exchange) HandleLinkUp(peer ledger.NodeID) {
 	}
 }
 
-// requestValues asks the selected siblings for the values that b still lacks.
+// requestValues asks the selected siblings for the values that b still lacks. If g+1 of a shard have sent
+// values without an agreement, it asks them again, since one that lied may be honest by now.
 func (e *Exchange) requestValues(b *plan.Block, isSelected func(ledger.NodeID, *sibling) bool) {
 	for shard, executors := range e.executors {
 		if !b.Sources.HasShard(shard) {
 			continue
 		}
 		var peers []ledger.NodeID
+		hasConflict := e.countSenders(b, shard) > e.parameters.ExecutorFaults
 		for index, peer := range executors {
 			s := &e.siblings[shard][index]
-			if _, found := s.findValues(b); !found && isSelected(peer, s) {
+			if _, found := s.findValues(b); (!found || hasConflict) && isSelected(peer, s) {
 				peers = append(peers, peer)
 			}
 		}
@@ -46,6 +48,15 @@ func (e *Exchange) requestValues(b *plan.Block, isSelected func(ledger.NodeID, *
 				peers...)
 		}
 	}
+}
+
+func (e *Exchange) countSenders(b *plan.Block, shard int) (count int) {
+	for index := range e.siblings[shard] {
+		if _, found := e.siblings[shard][index].findValues(b); found {
+			count++
+		}
+	}
+	return count
 }
 
 func buildRequest(b *plan.Block, shard int) *wire.SliceRequest {
