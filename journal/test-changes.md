@@ -281,7 +281,10 @@ its live heap rose steadily to 75 MiB, by 6 MiB in the last 2 minutes. That run 
 | Expected failures that became plain tests: votes, line tables, salvage, replays, the load budget, uploads, the silent offerer, pacing, restored orderers, certificates and future timestamps | Each keeps its trigger and asserts the correct result. The certificate of generation 0 is now tested through the upgrade, which retires it |
 | Mutation patterns, signatures of functions, and the protocol's name in TLS | The same checks |
 
-# Later changes without a second reader
+# Later changes
+
+An independent model-written review, by reading, found the first as strict as before. It found the second weaker: that test shows
+the cause, but could not prove a fix.
 
 | Change | Reason |
 |---|---|

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -84,4 +86,34 @@ func TestSecondRecoveryOfFollowerSupersedesFirst(t *testing.T) {
 		s.restartOnStore(id, stores[0])
 		s.requireTrue(*claimCount > 0, "%s does not recover on the disk of its first recovery", id)
 	})
+}
+
+// Three superseded disks return while their cluster follows, and are down while it gets the seat.
+func TestKnownBugOutageDuringSeatMoveHaltsReturnedDisks(t *testing.T) {
+	w, err := sim.NewWorld(1, newTopology(2, "a"), sim.Options{})
+	s := &scenario{World: w, t: t, delivered: map[ledger.CollectionID][]*ledger.Header{}}
+	s.requireNoError(err)
+	collection := s.FindCollection("a")
+	s.recordDeliveries(collection)
+	cluster := collection.Committee[0]
+	returned := s.Parameters.ListOrderers(cluster)[:3]
+	s.startNodes()
+	stores := s.detachDisks(returned...)
+	s.GetOperator(1).MoveSeat(collection, getFollowingCluster(collection).Shard)
+	s.awaitEpoch(collection, 1)
+	for index, store := range stores {
+		s.restartOnStore(returned[index], store)
+	}
+	s.Network.OnDeliver = func(_, _ *simnet.Host, message *wire.Message) bool { return message.GetProposal() == nil }
+	s.GetOperator(1).MoveSeat(collection, cluster.Shard)
+	s.runFor(10 * time.Second)
+	for _, id := range returned {
+		s.GetNode(id).Crash(sim.KillProcess)
+	}
+	s.Network.OnDeliver = nil
+	s.runUntil("epoch 2", func() bool { return s.GetCommittee(collection).Epoch == 2 })
+	s.runFor(4 * time.Second)
+	s.restartNodes()
+	transaction := s.submitAdd(1, collection, 0, 1)
+	require.ExpectFailure(t, s.RunUntil(time.Minute, "a receipt", func() bool { return transaction.Receipt != nil }))
 }
