@@ -14,8 +14,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// newDelegatedWorld returns a cluster whose voters all have delegated keys.
-func newDelegatedWorld(t *testing.T) *world {
+// newDelegatedWorld returns a cluster whose voters all have delegated keys, and the seeds of the descriptor's keys.
+func newDelegatedWorld(t *testing.T) (_ *world, retiredSeeds [][]byte) {
 	suite := crypto.NewSuite()
 	member := provisiontest.NewConsortium(suite, provision.Spec{
 		ShardCount: 1, OrdererFaults: 1, CheckpointBytes: ledger.DefaultCheckpointBytes,
@@ -42,11 +42,11 @@ func newDelegatedWorld(t *testing.T) *world {
 		f.signers[id] = signer
 		f.collection.Delegations = append(f.collection.Delegations, f.collection.SignDelegation(delegator, id, publicKey))
 	}
-	return newWorld(t, f)
+	return newWorld(t, f), member.Clusters[0].OrdererSeeds
 }
 
 func TestVoterWithDelegatedKeyRecovers(t *testing.T) {
-	w := newDelegatedWorld(t)
+	w, _ := newDelegatedWorld(t)
 	v := w.restartVoter(w.committee.GetLeader(3), nil)
 	w.restartVoter(w.committee.GetLeader(4), nil)
 	if !w.RunUntil(time.Minute, v.IsVoting) {
@@ -55,6 +55,22 @@ func TestVoterWithDelegatedKeyRecovers(t *testing.T) {
 }
 
 func TestQuorumOfDelegatedKeysCommits(t *testing.T) {
-	w := newDelegatedWorld(t)
+	w, _ := newDelegatedWorld(t)
 	w.commitBatch(w.getLeader(1), w.buildBatch(1))
+}
+
+func TestRetiredKeyStartsNoRecoveryOfDelegatedVoter(t *testing.T) {
+	w, retiredSeeds := newDelegatedWorld(t)
+	w.commitBatch(w.getLeader(1), w.buildBatch(1))
+	v, sender := w.getLeader(3), w.committee.GetLeader(4)
+	signer := require.Value(w.directory.Suite.NewSigner(retiredSeeds[v.Self.Index()]))
+	forged := consensus.SignDeferredIncarnation(consensus.Config{Self: v.Self, Collection: w.collection, Signer: signer}, 0, 1)
+	status := &wire.Status{Term: 1, Incarnations: []*wire.Incarnation{forged}}
+	for term := range uint64(3) {
+		w.getLeader(term+1).HandleMessage(sender, &wire.Message{Body: &wire.Message_Status{Status: status}})
+	}
+	w.RunFor(time.Second)
+	if stored := w.getLeader(1).durableRecord.Incarnations; !v.IsVoting() || len(stored) > 0 {
+		t.Errorf("IsVoting is %t, and a peer has stored %d incarnations", v.IsVoting(), len(stored))
+	}
 }

@@ -87,6 +87,9 @@ func (r *Replica) mergeIncarnations(incarnations ...*wire.Incarnation) (voters [
 		if compareIncarnations(incarnation, r.incarnations.latest.findIncarnation(voter)) <= 0 {
 			continue
 		}
+		if r.committee.Epoch == 0 && r.Collection.LacksDelegation(incarnation.GetSignature()) {
+			continue
+		}
 		signatures, message := []*wire.Signature{incarnation.GetSignature()}, frameIncarnation(r.Collection.ID, incarnation)
 		if r.committee.verifySignatures(r.Directory.Suite, r.committee.GetFirstTerm(), signatures, func(int) []byte { return message }) != nil {
 			continue

@@ -36,12 +36,25 @@ func (d *Directory) addDelegations(delegations []*wire.KeyDelegation) error {
 
 // BuildDelegatedSigner returns the signer of orderer's votes in the first epoch, which is signer unless orderer has a delegation.
 func (c *Collection) BuildDelegatedSigner(orderer NodeID, signer crypto.Signer) crypto.Signer {
-	for _, delegation := range c.Delegations {
-		if NodeID(delegation.Orderer) == orderer {
-			return delegatedSigner{signer, delegation.Certificate}
-		}
+	if certificate := c.findDelegationCertificate(orderer); certificate != nil {
+		return delegatedSigner{signer, certificate}
 	}
 	return signer
+}
+
+// LacksDelegation reports whether signature omits its signer's delegation, as one by the descriptor's retired key does.
+// Only the signer's company knows the delegation, so the result must not decide the validity of a vote.
+func (c *Collection) LacksDelegation(signature *wire.Signature) bool {
+	return c.findDelegationCertificate(NodeID(signature.GetSigner())) != nil && len(signature.GetSignature()) <= crypto.SignatureSize
+}
+
+func (c *Collection) findDelegationCertificate(orderer NodeID) []byte {
+	for _, delegation := range c.Delegations {
+		if NodeID(delegation.Orderer) == orderer {
+			return delegation.Certificate
+		}
+	}
+	return nil
 }
 
 type delegatedSigner struct {
