@@ -15,10 +15,14 @@ import (
 
 func newUpdateCommand() *cobra.Command {
 	var inventoryPath string
+	var configPaths []string
 	var options company.UpdateOptions
 	const summary = "Write each node's update: new collections and partners, and a new TLS certificate"
 	command := newDirectoryCommand("update", summary, func(directory *company.Directory) (_ string, err error) {
 		if options.Inventory, err = loadOptionalInventory(inventoryPath); err != nil {
+			return "", err
+		}
+		if err := directory.LoadEscrowSecrets(configPaths); err != nil {
 			return "", err
 		}
 		revision, err := directory.WriteUpdates(options)
@@ -29,6 +33,7 @@ func newUpdateCommand() *cobra.Command {
 	command.Flags().DurationVar(&options.CertificateLifetime, "certificate-lifetime", transport.DefaultCertificateLifetime,
 		"how long the new certificates, and those of replacements until the next update, are valid")
 	command.Flags().StringVar(&options.ExchangeDirectory, "exchange", "", "`directory` with newer manifests of partners (default: the last one used)")
+	command.Flags().StringArrayVar(&configPaths, "from", nil, "an orderer's current configuration `file`, to restore the keys of a lost update")
 	return command
 }
 

@@ -1220,6 +1220,9 @@ type NodeConfig struct {
 	RevokedCertificates []byte `protobuf:"bytes,40,opt,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
 	// Executors only. The time of the company directory's last recovery before that update, or zero.
 	RecoveryTimeNs int64 `protobuf:"varint,32,opt,name=recovery_time_ns,json=recoveryTimeNs,proto3" json:"recovery_time_ns,omitempty"`
+	// Orderers only. One secret from the first update after the upgrade and after each recovery. With it, the company
+	// directory obtains that update's IssuedKeys, encrypted to the executors' release shares.
+	EscrowSecrets [][]byte `protobuf:"bytes,33,rep,name=escrow_secrets,json=escrowSecrets,proto3" json:"escrow_secrets,omitempty"`
 	// Only in the file: the SHA-256 of a NodeConfig with just directory, signing_seed, release_share and update_secret.
 	Checksum      []byte `protobuf:"bytes,50,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1396,6 +1399,13 @@ func (x *NodeConfig) GetRecoveryTimeNs() int64 {
 	return 0
 }
 
+func (x *NodeConfig) GetEscrowSecrets() [][]byte {
+	if x != nil {
+		return x.EscrowSecrets
+	}
+	return nil
+}
+
 func (x *NodeConfig) GetChecksum() []byte {
 	if x != nil {
 		return x.Checksum
@@ -1515,12 +1525,16 @@ type NodeUpdate struct {
 	// For an executor, the encoded ReshareTranscript of its cluster's last finished resharing.
 	ReshareTranscript []byte `protobuf:"bytes,4,opt,name=reshare_transcript,json=reshareTranscript,proto3" json:"reshare_transcript,omitempty"`
 	// For an executor, the IssuedKeys of each earlier update since that resharing, oldest first. Each is encrypted
-	// to its update secret or, if it has only keys of format 1, possibly to its release share.
+	// to its update secret or to its release share.
 	IssuedKeys [][]byte `protobuf:"bytes,5,rep,name=issued_keys,json=issuedKeys,proto3" json:"issued_keys,omitempty"`
 	// For a survivor of that resharing, the plaintext of its ReshareEntry.encrypted_salt.
-	RecoverySalt  []byte `protobuf:"bytes,6,opt,name=recovery_salt,json=recoverySalt,proto3" json:"recovery_salt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoverySalt []byte `protobuf:"bytes,6,opt,name=recovery_salt,json=recoverySalt,proto3" json:"recovery_salt,omitempty"`
+	// An orderer below this revision, or without escrow secrets, stores the one in config.
+	FirstEscrowRevision uint64 `protobuf:"varint,7,opt,name=first_escrow_revision,json=firstEscrowRevision,proto3" json:"first_escrow_revision,omitempty"`
+	// An orderer below that revision refuses the update, which approves a key that may be lost.
+	NeedsEarlierEscrowSecret bool `protobuf:"varint,8,opt,name=needs_earlier_escrow_secret,json=needsEarlierEscrowSecret,proto3" json:"needs_earlier_escrow_secret,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *NodeUpdate) Reset() {
@@ -1593,6 +1607,20 @@ func (x *NodeUpdate) GetRecoverySalt() []byte {
 		return x.RecoverySalt
 	}
 	return nil
+}
+
+func (x *NodeUpdate) GetFirstEscrowRevision() uint64 {
+	if x != nil {
+		return x.FirstEscrowRevision
+	}
+	return 0
+}
+
+func (x *NodeUpdate) GetNeedsEarlierEscrowSecret() bool {
+	if x != nil {
+		return x.NeedsEarlierEscrowSecret
+	}
+	return false
 }
 
 // IssuedKeys are the keys in one update of one executor.
@@ -2297,7 +2325,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
 	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
-	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xf8\x06\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\x9f\a\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -2320,7 +2348,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x10operator_address\x18\x0f \x01(\tR\x0foperatorAddress\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\x04R\brevision\x121\n" +
 	"\x14revoked_certificates\x18( \x01(\fR\x13revokedCertificates\x12(\n" +
-	"\x10recovery_time_ns\x18  \x01(\x03R\x0erecoveryTimeNs\x12\x1a\n" +
+	"\x10recovery_time_ns\x18  \x01(\x03R\x0erecoveryTimeNs\x12%\n" +
+	"\x0eescrow_secrets\x18! \x03(\fR\rescrowSecrets\x12\x1a\n" +
 	"\bchecksum\x182 \x01(\fR\bchecksum\"\xcf\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +
@@ -2330,7 +2359,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"next_share\x18\x04 \x01(\fR\tnextShare\x12S\n" +
 	"\x17next_collection_secrets\x18\x05 \x03(\v2\x1b.cordon.v1.CollectionSecretR\x15nextCollectionSecrets\x12%\n" +
 	"\x0erequest_serial\x18\x06 \x01(\rR\rrequestSerial\x12%\n" +
-	"\x0eencrypted_salt\x18\a \x01(\fR\rencryptedSalt\"\x80\x02\n" +
+	"\x0eencrypted_salt\x18\a \x01(\fR\rencryptedSalt\"\xf3\x02\n" +
 	"\n" +
 	"NodeUpdate\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
@@ -2339,7 +2368,9 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x12reshare_transcript\x18\x04 \x01(\fR\x11reshareTranscript\x12\x1f\n" +
 	"\vissued_keys\x18\x05 \x03(\fR\n" +
 	"issuedKeys\x12#\n" +
-	"\rrecovery_salt\x18\x06 \x01(\fR\frecoverySalt\"h\n" +
+	"\rrecovery_salt\x18\x06 \x01(\fR\frecoverySalt\x122\n" +
+	"\x15first_escrow_revision\x18\a \x01(\x04R\x13firstEscrowRevision\x12=\n" +
+	"\x1bneeds_earlier_escrow_secret\x18\b \x01(\bR\x18needsEarlierEscrowSecret\"h\n" +
 	"\n" +
 	"IssuedKeys\x125\n" +
 	"\asecrets\x18\x01 \x03(\v2\x1b.cordon.v1.CollectionSecretR\asecrets\x12#\n" +

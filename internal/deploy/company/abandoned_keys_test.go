@@ -115,34 +115,6 @@ func TestRotationInLostFirstUpdateIsWithdrawn(t *testing.T) {
 	c.requireError(c.recoverFromNodes(allOrderers...), "no key to withdraw")
 }
 
-func TestKnownBugLostFirstUpdateBlocksExecutorsAfterOrderer(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	c.runSteps("a", removeExecutorKeys)
-	c.requireNoError(c.rotateKeys("a", "a"))
-	c.updateNodes("lost", firstOrderer)
-	c.requireNoError(c.writeUpdates("later"))
-	c.requireError(c.recoverFromNodes(allOrderers...), "no key to withdraw")
-	require.ExpectFailure(t, c.applyUpdate("later", firstExecutor))
-}
-
-// checkUpdateKeys passes once the first update is written. The later ones' issued keys are encrypted to its secret.
-func TestKnownBugTwoLostUpdatesLoseKeyOfNewCollection(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	c.runSteps("a", removeExecutorKeys)
-	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
-	c.requireNoError(c.writeUpdates("lost-first"))
-	c.runSteps("a", func(d *Directory) error { return d.PublishManifest(c.exchange) })
-	c.runSteps("ac", c.proposePair, c.sign, c.accept)
-	c.requireNoError(errors.Join(c.writeUpdates("lost-second"), c.writeUpdates("later")))
-	require.ExpectFailure(t, c.applyAfterLoss("later", firstExecutor))
-	c.requireError(c.recoverFromNodes(allOrderers...), "no key to withdraw")
-
-	c.requireNoError(errors.Join(c.applyUpdate("lost-first", firstExecutor), c.applyAfterLoss("later", firstExecutor)))
-	c.requireKeysOf("lost-second")
-}
-
 func TestRecoveryTakesCollectionThatOnlyExecutorsHave(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)

@@ -133,6 +133,7 @@ func (d *Directory) rebuildConfig(member *provision.Member, plan *wiring.Plan, p
 		return nil, fmt.Errorf("%s is of an executor whose replacement is not finished", path)
 	}
 	nodeConfig.Revision, nodeConfig.Reshare, nodeConfig.UpdateSecret = earlier.Revision, earlier.Reshare, earlier.UpdateSecret
+	nodeConfig.EscrowSecrets = earlier.EscrowSecrets
 	return []*wire.NodeConfig{nodeConfig}, reshare.SwitchShare(nodeConfig)
 }
 

@@ -38,6 +38,8 @@ type Directory struct {
 	// recoveredOutput is the absolute path of the output that Open completed, if any.
 	recoveredOutput string
 	warnings        []string
+	// escrowSecrets is set by LoadEscrowSecrets.
+	escrowSecrets [][]byte
 }
 
 // state is the content of company.json.
@@ -69,6 +71,7 @@ type state struct {
 	ReshareSecret []byte `json:"reshare_secret,omitempty"`
 	// ExecutorKeys is by node ID. It lacks the executors of v0.1.0 until their first update.
 	ExecutorKeys map[uint32]executorKeys `json:"executor_keys,omitempty"`
+	Escrow       escrowState             `json:"escrow,omitzero"`
 	// ReshareSerial is that of the last request, and the certificate generation of that request's replacements.
 	ReshareSerial uint32 `json:"reshare_serial,omitempty"`
 	// Inventory is the last one that nodes were configured from, and ReshareInventory that of ReshareRequest. Either may be nil.

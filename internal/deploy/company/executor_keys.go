@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/reshare"
@@ -62,15 +63,23 @@ func (d *Directory) storeUpdateKey(nodeConfig *wire.NodeConfig, isFromUpdate boo
 	return nil
 }
 
-// checkUpdateKeys requires that the directory can keep the next update's keys for every bundled executor.
+// needsUpdateSecret reports whether node is a bundled executor whose update secret is from neither its bundle nor a resharing.
+func (d *Directory) needsUpdateSecret(node ledger.NodeID) bool {
+	keys := d.getExecutorKeys(node)
+	return node.Role() == ledger.RoleExecutor && !d.hasKey(node) && (len(keys.UpdateKey) == 0 || keys.IsFromUpdate)
+}
+
+// checkUpdateKeys requires that the next update's keys outlast the loss of all unapplied updates.
 func (d *Directory) checkUpdateKeys() error {
-	for _, node := range d.company.Parameters.ListCompanyNodes(d.company.GetID()) {
-		if node.Role() == ledger.RoleExecutor && !d.hasKey(node) && len(d.getExecutorKeys(node).UpdateKey) == 0 {
-			return errors.New("the executors have no update keys yet, so a lost update would lose its key; " +
-				"run \"cordon company update\", apply that, and repeat this command")
-		}
+	if d.state.Escrow.IsConfirmed || !slices.ContainsFunc(d.company.Parameters.ListCompanyNodes(d.company.GetID()), d.needsUpdateSecret) {
+		return nil
 	}
-	return nil
+	if d.state.Escrow.FirstRevision == 0 {
+		return errors.New("the executors have no update keys yet, so a lost update would lose its key; " +
+			"run \"cordon company update\", apply that, and repeat this command with --from and an orderer's config.json")
+	}
+	return fmt.Errorf("its key could be lost unless the nodes have applied revision %d or a later one; "+
+		"repeat this command with --from and the current config.json of an orderer that has", d.state.Escrow.FirstRevision)
 }
 
 // adoptExecutorKeys stores the update keys and recovery salts of a complete transcript. One of v0.1.0 has none.

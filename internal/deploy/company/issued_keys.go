@@ -6,10 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 
-	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
@@ -17,10 +15,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-const issuedKeysExtension = ".bin"
-
-// issuedKeysPattern matches the names of the results of getIssuedKeysPath.
-var issuedKeysPattern = regexp.MustCompile(`^keys-\d+-\d+-\d+$`)
+// The extensions have the same length, on which loadIssuedKeys relies.
+const issuedKeysExtension, escrowedKeysExtension = ".bin", ".esc"
 
 // getIssuedKeysPath returns the directory with the keys that updates have given executor in one share generation. They
 // are encrypted by encryptIssuedKeys. A resharing passes them on to the next generation.
@@ -30,9 +26,17 @@ func (d *Directory) getIssuedKeysPath(executor ledger.NodeID, generation uint32)
 
 // issueKeys takes changes, the configuration of an update. Unless an executor's update secret is from its bundle or a
 // resharing, issueKeys adds a new one, which the previous one decrypts. The secret of any update thus yields all later ones.
-func (d *Directory) issueKeys(changes *wire.NodeConfig) error {
-	if keys := d.getExecutorKeys(ledger.NodeID(changes.Node)); len(keys.UpdateKey) == 0 || keys.IsFromUpdate {
+func (d *Directory) issueKeys(changes *wire.NodeConfig, key escrowKey) error {
+	if executor := ledger.NodeID(changes.Node); d.needsUpdateSecret(executor) {
 		if err := GenerateUpdateSecret(d.env.Random, changes); err != nil {
+			return err
+		}
+		issued := &wire.IssuedKeys{Secrets: changes.CollectionSecrets, UpdateSecret: changes.UpdateSecret}
+		ciphertext, err := d.encryptEscrowedKeys(executor, key, wire.Encode(issued))
+		if err == nil {
+			err = d.writeKeysFile(changes, escrowedKeysExtension, ciphertext)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -53,13 +57,20 @@ func (d *Directory) saveIssuedKeys(changes *wire.NodeConfig) error {
 	if issued.SizeVT() == 0 {
 		return nil
 	}
-	keys := d.company.Manifest.Clusters[executor.Cluster().Shard]
 	ciphertext, err := d.encryptIssuedKeys(executor, wire.Encode(issued))
-	parent := d.getIssuedKeysPath(executor, keys.ShareGeneration)
-	if err := errors.Join(err, os.MkdirAll(parent, 0o700)); err != nil {
+	if err != nil {
 		return err
 	}
-	path := filepath.Join(parent, fmt.Sprint(changes.Revision, issuedKeysExtension))
+	return d.writeKeysFile(changes, issuedKeysExtension, ciphertext)
+}
+
+func (d *Directory) writeKeysFile(changes *wire.NodeConfig, extension string, ciphertext []byte) error {
+	executor := ledger.NodeID(changes.Node)
+	parent := d.getIssuedKeysPath(executor, d.company.Manifest.Clusters[executor.Cluster().Shard].ShareGeneration)
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	path := filepath.Join(parent, fmt.Sprint(changes.Revision, extension))
 	return errors.Join(durable.ReplaceFile(path, ciphertext, 0o600), durable.SyncTree(parent))
 }
 
@@ -68,8 +79,7 @@ func (d *Directory) encryptIssuedKeys(executor ledger.NodeID, plaintext []byte) 
 	if updateKey := d.getExecutorKeys(executor).UpdateKey; len(updateKey) > 0 {
 		return seal.EncryptMessage(d.env.Random, updateKey, []byte(keyring.IssuedKeysContext), plaintext)
 	}
-	shareKeys := d.company.Manifest.Clusters[executor.Cluster().Shard].ShareKeys
-	return crypto.EncryptToShare(d.env.Random, shareKeys[executor.Index()], plaintext)
+	return d.encryptToReleaseShare(executor, plaintext)
 }
 
 // loadIssuedKeys returns the value of NodeUpdate.IssuedKeys for executor.
@@ -82,14 +92,20 @@ func (d *Directory) loadIssuedKeys(executor ledger.NodeID) (ciphertexts [][]byte
 	// The names are decimal revisions, which ReadDir has sorted lexicographically.
 	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return len(a.Name()) - len(b.Name()) })
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != issuedKeysExtension {
+		extension := filepath.Ext(entry.Name())
+		if extension != issuedKeysExtension && extension != escrowedKeysExtension {
 			continue
 		}
 		ciphertext, err := os.ReadFile(filepath.Join(parent, entry.Name()))
 		if err != nil {
 			return nil, err
 		}
-		ciphertexts = append(ciphertexts, ciphertext)
+		if extension == escrowedKeysExtension {
+			ciphertext = d.decryptEscrowedKeys(ciphertext)
+		}
+		if ciphertext != nil {
+			ciphertexts = append(ciphertexts, ciphertext)
+		}
 	}
 	return ciphertexts, nil
 }
@@ -102,16 +118,6 @@ func (d *Directory) removeResharedKeys() (err error) {
 			for index := range keys.ShareKeys {
 				err = errors.Join(err, os.RemoveAll(d.getIssuedKeysPath(cluster.Executor(index), generation)))
 			}
-		}
-	}
-	return err
-}
-
-func (d *Directory) removeAllIssuedKeys() error {
-	entries, err := os.ReadDir(d.path)
-	for _, entry := range entries {
-		if entry.IsDir() && issuedKeysPattern.MatchString(entry.Name()) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(d.path, entry.Name())))
 		}
 	}
 	return err

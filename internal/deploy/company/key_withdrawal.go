@@ -41,9 +41,11 @@ func (d *Directory) withdrawLostKeys(orderers []configFile) error {
 	}
 	if len(names) == 0 {
 		return fmt.Errorf("this directory, at revision %d, is ahead of the orderers, and has no key to withdraw; "+
-			"if it has written updates since it was restored, restore it again", d.state.Revision)
+			"if it has written updates since it was restored, restore it again; "+
+			"if an executor lacks a key, pass these configurations to \"cordon company update --from\"", d.state.Revision)
 	}
 	d.warnings = append(d.warnings, fmt.Sprintf("withdrew key rotations of %q; delete the unapplied updates, and run "+
 		"\"cordon collection rotate-keys\" for these collections", slices.Compact(names)))
+	d.state.Escrow.HasRotation = false
 	return d.saveState()
 }

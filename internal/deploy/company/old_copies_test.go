@@ -125,8 +125,8 @@ func TestNewCollectionNeedsUpdateKeys(t *testing.T) {
 	c.runSteps("a", removeExecutorKeys)
 	c.runSteps("ac", c.proposePair, c.sign)
 	c.requireError(c.runStep("a", c.accept), "no update keys yet")
-	c.requireNoError(errors.Join(c.writeUpdates("first"), c.applyUpdate("first", firstExecutor)))
-	c.runSteps("a", c.accept)
+	c.updateNodes("first", firstExecutor, firstOrderer)
+	c.runSteps("a", c.acceptWithEscrow)
 	c.requireNoError(errors.Join(c.writeUpdates("lost"), c.writeUpdates("later"), c.applyAfterLoss("later", firstExecutor)))
 	c.requireKeysOf("lost")
 }

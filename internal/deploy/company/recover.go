@@ -62,10 +62,11 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	d.state.ReshareSerial = max(d.state.ReshareSerial, uint32(d.env.Now.Unix())) + uint32(d.state.Revision)
 	d.state.ReshareRequest, d.state.Inventory, d.state.ReshareInventory = nil, nil, nil
 	maps.DeleteFunc(d.state.ExecutorKeys, func(_ uint32, keys executorKeys) bool { return keys.IsFromUpdate })
+	d.state.Escrow = escrowState{}
 	if _, err := d.join(); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(d.generateMessageKey(), d.signManifest(), d.removeAllIssuedKeys()); err != nil {
+	if err := errors.Join(d.generateMessageKey(), d.signManifest()); err != nil {
 		return 0, err
 	}
 	d.state.BackupMessageSecret = backupMessageSecret

@@ -81,6 +81,10 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	d.state.CertificateLifetime = cmp.Or(options.CertificateLifetime, d.state.CertificateLifetime)
 	member.TLSAuthority.Lifetime = d.state.CertificateLifetime
 	d.advanceRevision()
+	escrow, err := d.generateEscrowKey()
+	if err != nil {
+		return 0, err
+	}
 	return d.state.Revision, d.commitOutput(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, node := range nodes {
 			if node == options.replaced {
@@ -95,7 +99,8 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			}
 			update, err := d.buildUpdate(member, nodePlan, node)
 			if err == nil {
-				err = d.issueKeys(update.Config)
+				d.addEscrowSecret(update, escrow)
+				err = d.issueKeys(update.Config, escrow)
 			}
 			if err == nil && len(update.Config.UpdateSecret) > 0 {
 				update.IssuedKeys, err = d.loadIssuedKeys(node) // They now include the new update secret.
@@ -107,6 +112,9 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			if err != nil {
 				return err
 			}
+		}
+		if escrow.secret != nil && !d.state.Escrow.IsConfirmed && d.hasUnissuedCollections() {
+			d.state.Escrow.HasRotation = true
 		}
 		d.eraseCollectionSecrets()
 		return nil

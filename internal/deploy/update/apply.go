@@ -62,7 +62,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	merged, approvals := stored, extractExecutorApprovals(update)
 	if !isMerged(stored, update.Config) {
 		var newCollections []uint64
-		if merged, err = mergeConfig(stored, update); err == nil {
+		if merged, err = mergeConfig(stored, update, approvals); err == nil {
 			err = checkApprovedKeys(merged, approvals)
 		}
 		if err == nil {

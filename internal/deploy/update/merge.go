@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/crypto"
-	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
@@ -19,8 +18,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// mergeConfig returns current with the changes of update.
-func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate) (*wire.NodeConfig, error) {
+// mergeConfig returns current with the changes of update. approvals is the result of extractExecutorApprovals.
+func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []*wire.ChangeApproval) (*wire.NodeConfig, error) {
 	changes := update.Config
 	directory, err := ledger.NewDirectory(changes.GetDirectory(), crypto.NewSuite())
 	if err != nil {
@@ -39,8 +38,13 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate) (*wire.NodeC
 	if err := recoverShare(merged, directory, update); err != nil {
 		return nil, err
 	}
-	changes = addIssuedKeys(changes, update.IssuedKeys, merged)
+	changes = addIssuedKeys(changes, update.IssuedKeys, merged, func(secret *wire.CollectionSecret) bool {
+		return isAgreedKey(secret, directory, approvals)
+	})
 	if err := checkConsistency(current, changes, directory); err != nil {
+		return nil, err
+	}
+	if err := mergeEscrowSecrets(merged, update); err != nil {
 		return nil, err
 	}
 	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, cmp.Or(changes.Tls, merged.Tls)
@@ -75,50 +79,6 @@ func newRevisionError(changes, current *wire.NodeConfig) error {
 func isMerged(current, changes *wire.NodeConfig) bool {
 	return changes.GetNode() == current.Node && changes.GetRevision() == current.Revision &&
 		proto.Equal(changes.GetDirectory(), current.Directory) && (changes.GetTls() == nil || proto.Equal(changes.Tls, current.Tls))
-}
-
-// addIssuedKeys returns changes with the keys of earlier updates that nodeConfig decrypts. Any other
-// ciphertext matters only if the node lacks its keys, which mergeSecrets and checkSecrets report.
-func addIssuedKeys(changes *wire.NodeConfig, ciphertexts [][]byte, nodeConfig *wire.NodeConfig) *wire.NodeConfig {
-	changes = proto.CloneOf(changes)
-	updateSecrets := [][]byte{nodeConfig.UpdateSecret, reshare.DeriveUpdateSecret(nodeConfig.Reshare)}
-	for _, ciphertext := range ciphertexts {
-		var issued wire.IssuedKeys
-		if issued.UnmarshalVT(decryptIssuedKeys(nodeConfig, updateSecrets, ciphertext)) != nil {
-			continue
-		}
-		if len(issued.UpdateSecret) > 0 {
-			// The earlier secrets stay, since the directory encrypts nothing to that of an update that it failed to write.
-			updateSecrets = slices.Insert(updateSecrets, 0, issued.UpdateSecret)
-		}
-		for _, secret := range issued.Secrets {
-			if named := keyring.FindSecret(changes.CollectionSecrets, secret.Collection, secret.KeyEpoch); named == nil && secret.KeyEpoch == 0 {
-				changes.CollectionSecrets = append(changes.CollectionSecrets, secret)
-			} else if named != nil && !keyring.HasKey(named) {
-				named.Secret, named.Share = secret.Secret, secret.Share
-			}
-		}
-	}
-	// The executor keeps an update secret that leads to the new one, since a restored company directory may encrypt to it.
-	if bytes.Equal(updateSecrets[0], changes.UpdateSecret) {
-		changes.UpdateSecret = nil
-	}
-	return changes
-}
-
-// decryptIssuedKeys tries updateSecrets, and the current and the next release share. It returns nil if none fits.
-func decryptIssuedKeys(nodeConfig *wire.NodeConfig, updateSecrets [][]byte, ciphertext []byte) []byte {
-	for _, secret := range updateSecrets {
-		if plaintext, err := seal.DecryptMessage(secret, []byte(keyring.IssuedKeysContext), ciphertext); err == nil {
-			return plaintext
-		}
-	}
-	for _, share := range [][]byte{nodeConfig.ReleaseShare, nodeConfig.Reshare.GetNextShare()} {
-		if plaintext, err := crypto.DecryptWithShare(share, ciphertext); err == nil {
-			return plaintext
-		}
-	}
-	return nil
 }
 
 func findAuthorityKey(nodeConfig *wire.NodeConfig) []byte {
@@ -171,8 +131,7 @@ func mergeSecrets(merged, changes *wire.NodeConfig, directory *ledger.Directory)
 			continue
 		}
 		if !keyring.HasKey(secret) {
-			return fmt.Errorf("key epoch %d of collection %q is in an earlier update; apply that one first or, if it is lost, "+
-				"withdraw the key with \"cordon company recover\" and the configurations of all orderers",
+			return fmt.Errorf("key epoch %d of collection %q is in an earlier update; "+lostRotationRemedy,
 				secret.GetKeyEpoch(), directory.FormatCollectionName(ledger.CollectionID(secret.GetCollection())))
 		}
 		merged.CollectionSecrets = append(merged.CollectionSecrets, secret)
@@ -188,7 +147,7 @@ func checkSecrets(merged *wire.NodeConfig, directory *ledger.Directory) error {
 	for _, collection := range directory.Collections {
 		hasSecret := keyring.HasKey(keyring.FindSecret(merged.CollectionSecrets, uint64(collection.ID), 0))
 		if !hasSecret && ledger.NodeID(merged.Node).Role() == ledger.RoleExecutor {
-			return fmt.Errorf("the secret of collection %q is in an earlier update; apply that one first", collection.Name)
+			return fmt.Errorf("the secret of collection %q is in an earlier update; "+lostUpdateRemedy, collection.Name)
 		}
 	}
 	return nil
