@@ -19,10 +19,8 @@ copy is sure to lack. If that update is lost, `company recover` withdraws its ro
 their approvals. A new collection has no such way out, so `accept` refuses one before the first update. `dev up` generates update keys.
 
 **Cost.** One more secret in an executor's `config.json`. Until the next resharing of such a cluster, a kept copy of an executor's
-update and a later directory together yield that executor's later shares. The loss of the upgrade's update takes a withdrawal and
-another rotation; if an orderer has applied it and over g executors of a cluster cannot, its keys are lost, as in v0.1.0
-(`TestKnownBugLostFirstUpdateBlocksExecutorsAfterOrderer`). `accept` knows only that the first update was written, not that it was
-applied. If it and the update with a new collection are both lost, so is that collection's key (`TestKnownBugTwoLostUpdatesLoseKeyOfNewCollection`).
+update and a later directory together yield that executor's later shares. The second fix let lost updates
+[lose keys](bug-lost-first-update-loses-keys.md) again.
 
 **Tests.** `TestDirectoryCopyDecryptsNoRotatedKey`, `TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys`,
 `TestRotationInLostFirstUpdateIsWithdrawn`, `TestNewCollectionNeedsUpdateKeys`, `TestReshareGivesEveryExecutorAnUpdateKey`.
