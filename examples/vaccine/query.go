@@ -114,9 +114,15 @@ func writeTrace(output io.Writer, entries []eventstore.TraceEvent) error {
 
 func describeEvent(event eventstore.TraceEvent) string {
 	description := cmp.Or(event.BusinessStep, string(event.Type))
-	if event.IsUnconfirmedRecall {
+	switch {
+	case event.IsUnconfirmedRecall:
 		description += " (unconfirmed recall; the lot is released)"
-	} else if event.Disposition != "" {
+	case event.UnconfirmedLot != "":
+		_, lotNumber, _ := epcis.SplitGTIN(event.UnconfirmedLot)
+		description += " (lot " + lotNumber + " is recalled; unconfirmed that the pack belongs to it)"
+	case event.IsMaterialRecall:
+		description += " (raw material recalled)"
+	case event.Disposition != "":
 		description += " (" + event.Disposition + ")"
 	}
 	if part := event.PartOfLot; part != nil {

@@ -1,35 +1,73 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
-	"pinegate.example/cordon/examples/vaccine/epcis"
+	"pinegate.example/cordon/examples/vaccine/supplychain"
+	"pinegate.example/cordon/test/harness"
 )
 
-func TestKnownBugEventAttachesRecallOfAnotherLot(t *testing.T) {
+func TestEventAttachesRecallOfAnotherLot(t *testing.T) {
 	s, ctx := startSupplyChain(t, "maker"), t.Context()
-	shipment, recalledLot := s.commissionCase(t, 1, 2), s.commissionCase(t, 2, 2).Lot
+	shipment, recalledLot := s.commissionCase(t, 1, 6), s.commissionCase(t, 2, 2).Lot
 	requireNoError(t, s.maker.PackCase(ctx, shipment))
+	requireNoError(t, s.maker.ShipCase(ctx, shipment, overrideReason))
 	requireNoError(t, s.quality.RecallLot(ctx, recalledLot, "particles"))
-	pack := shipment.Lot.GetPackID("1-0")
-	getTrace := func() string {
-		trace, _, err := runVaccine("trace", pack, "--as", "maker", "--dir", s.directory)
+	captureEvent := func(company, fields string) {
+		event := `{"eventTime":"2100-03-02T08:00:00Z","eventTimeZoneOffset":"+00:00",` + fields + `}`
+		_, _, err := runVaccine("capture", "all", writeFile(t, event), "--as", company, "--dir", s.directory)
 		requireNoError(t, err)
-		return trace
 	}
-	if trace := getTrace(); strings.Contains(trace, "recall") {
-		t.Fatalf("the trace is %q before the false event, expected no recall", trace)
+	claimLot := func(company, pack string, lot supplychain.Lot) {
+		captureEvent(company, `"type":"ObjectEvent","action":"OBSERVE","epcList":["`+pack+`?10=`+lot.Number+`"]`)
 	}
-	_, lotNumber, _ := epcis.SplitGTIN(recalledLot.GetID())
-	event := `{"eventTime":"2026-03-02T08:00:00Z","eventTimeZoneOffset":"+00:00","action":"OBSERVE",` +
-		`"type":"ObjectEvent","epcList":["` + pack + `?10=` + lotNumber + `"]}`
-	_, _, err := runVaccine("capture", "all", writeFile(t, event), "--as", "supplier-a", "--dir", s.directory)
-	requireNoError(t, err)
-	// The example may import no internal package, so this stands for require.ExpectFailure.
-	trace := getTrace()
-	if !strings.Contains(trace, "(recalled)") {
-		t.Fatal("the known bug no longer shows: assert the correct behavior, and update the README's known issues")
+	// checkRecall requires exactly one line about a recall, which contains expected, or none if expected is empty.
+	checkRecall := func(pack, expected string, companies ...string) {
+		t.Helper()
+		for _, company := range companies {
+			trace, _, err := runVaccine("trace", pack, "--as", company, "--dir", s.directory)
+			requireNoError(t, err)
+			if !strings.Contains(trace, expected) || strings.Count(trace, "recall") != strings.Count(expected, "recall") {
+				t.Errorf("the trace of %s at %s is\n%sexpected the recall %q", pack, company, trace, expected)
+			}
+		}
 	}
-	t.Logf("expected failure: a pack of a released lot has the trace %q", trace)
+	const confirmed, unconfirmed = "(recalled)", "(lot 2 is recalled; unconfirmed that the pack belongs to it)"
+
+	for index, author := range []string{"supplier-a", "maker"} {
+		pack := shipment.Lot.GetPackID(shipment.Serials[index])
+		checkRecall(pack, "", "maker")
+		claimLot(author, pack, recalledLot)
+		checkRecall(pack, unconfirmed, "maker", "distributor-a")
+	}
+	checkRecall(shipment.Lot.GetPackID("1-0"), unconfirmed, "distributor-b")
+
+	pack := shipment.Lot.GetPackID("1-2")
+	captureEvent("supplier-a", fmt.Sprintf(
+		`"type":"TransformationEvent","inputQuantityList":[{"epcClass":%q}],"outputEPCList":[%q]`, recalledLot.GetID(), pack))
+	checkRecall(pack, "(raw material recalled)", "maker")
+
+	// No contract protects shipment/ in the collection all.
+	pack = shipment.Lot.GetPackID("1-3")
+	captureEvent("supplier-a", `"type":"AggregationEvent","action":"ADD","parentID":"urn:case","childEPCs":["`+pack+`"]`)
+	harness.RunCommand(t, "put", "all", "shipment/urn:case", fmt.Sprintf(`{"lot":%q,"packs":[%q]}`, recalledLot.GetID(), pack),
+		"--as", "supplier-a", "--dir", s.directory)
+	checkRecall(pack, "", "maker", "distributor-b")
+
+	// A false, released lot hides no recall.
+	pack = recalledLot.GetPackID("2-0")
+	claimLot("supplier-a", pack, shipment.Lot)
+	claimLot("distributor-a", pack, recalledLot)
+	checkRecall(pack, unconfirmed, "distributor-b")
+	checkRecall(pack+"?10=2", confirmed, "distributor-b")
+	claimLot("maker", pack, recalledLot)
+	checkRecall(pack, confirmed, "maker", "distributor-b")
+
+	// It does not refute the recall of a lot that only events describe, either.
+	pack = recalledLot.GetPackID("external")
+	captureEvent("maker", `"type":"ObjectEvent","action":"OBSERVE","disposition":"recalled","epcList":["`+pack+`?10=9"]`)
+	claimLot("supplier-a", pack, shipment.Lot)
+	checkRecall(pack, confirmed, "distributor-b")
 }

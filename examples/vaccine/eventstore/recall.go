@@ -3,9 +3,12 @@ package eventstore
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
+	"strings"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/examples/vaccine/contracts"
 	"pinegate.example/cordon/examples/vaccine/epcis"
 )
 
@@ -18,17 +21,24 @@ const (
 	shipmentPrefix = "shipment/"
 )
 
+// makerCompany alone makes and recalls lots, and so knows the lot of each pack.
+const makerCompany = "maker"
+
 // maxKeyBytes is Cordon's limit, which an identifier in a partner's event may exceed.
 const maxKeyBytes = 1024
 
 // findRecordedLots returns the lots of pack according to the company's inventory, and to the shipment of each case
-// in entries, retracted or not.
-func (v *View) findRecordedLots(ctx context.Context, pack string, entries []Entry) (lots []string, err error) {
+// in entries, retracted or not. hasMakerRecord is true if the maker wrote one of those records.
+func (v *View) findRecordedLots(
+	ctx context.Context, pack string, entries []Entry,
+) (lots []string, hasMakerRecord bool, err error) {
 	for _, query := range v.queries {
 		var keys []string
 		isPrivate := query.Collection == query.Via
 		if isPrivate {
 			keys = append(keys, packPrefix+pack)
+		} else if !slices.Contains(contracts.ListNames(query.Collection), "shipping") {
+			continue // Any client can write under shipmentPrefix there.
 		}
 		for _, entry := range entries {
 			if !isPrivate && entry.Collection == query.Collection && entry.Parent != "" {
@@ -38,7 +48,7 @@ func (v *View) findRecordedLots(ctx context.Context, pack string, entries []Entr
 		slices.Sort(keys)
 		values, err := v.getValues(ctx, query, slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return len(key) > maxKeyBytes }))
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		for _, value := range values {
 			var stored struct {
@@ -47,42 +57,76 @@ func (v *View) findRecordedLots(ctx context.Context, pack string, entries []Entr
 			}
 			if json.Unmarshal(value.Data, &stored) == nil && (isPrivate || slices.Contains(stored.Packs, pack)) {
 				lots = append(lots, stored.Lot)
+				hasMakerRecord = hasMakerRecord || isPrivate && v.ledger.GetCompany() == makerCompany ||
+					strings.HasPrefix(query.Collection, makerCompany+"+")
 			}
 		}
 	}
-	return lots, nil
+	return lots, hasMakerRecord, nil
 }
 
-// applyLotStatuses adds the recall of each recalled lot of the traced pack. If there is none and the pack's lot
-// is released, it marks the events that claim a recall.
+// listMakerLots returns the lots that the maker's unretracted events in entries state for pack.
+func listMakerLots(entries []Entry, pack string) (lots []string) {
+	for _, entry := range removeRetractedEntries(slices.Clone(entries)) {
+		if entry.Company == makerCompany {
+			lots = append(lots, listEventLots(entry.Event, pack)...)
+		}
+	}
+	return lots
+}
+
+// applyLotStatuses adds the recall of every recalled lot that the traced pack may have, and marks the recalls that the
+// contracts do not confirm for that pack.
 func (v *View) applyLotStatuses(ctx context.Context, t *tracer) error {
-	index := slices.IndexFunc(v.queries, func(query client.Query) bool { return query.Collection == lotCollection })
-	if index < 0 {
-		return nil
-	}
-	query, statuses := v.queries[index], map[string]bool{}
-	query.Limit = 1
-	for lot := range t.packLots {
-		if len(lotPrefix+lot) > maxKeyBytes {
-			continue
+	var isRecalled, isReleased, hasUnknownLot, hasReleasedLot bool
+	// recalledLots is indexed by event ID. A confirmed lot prevails if an event recalls several.
+	recalledLots := map[string]string{}
+	for _, lot := range slices.Sorted(maps.Keys(t.packLots)) {
+		status, err := v.getLotStatus(ctx, lot)
+		if err != nil {
+			return err
 		}
-		for version, err := range v.ledger.GetHistory(ctx, query, lotPrefix+lot) {
-			if err != nil {
-				return err
+		switch isConfirmed := t.packLots[lot]; string(status.Data) {
+		case "recalled":
+			isRecalled = isRecalled || isConfirmed
+			recall := findRecallEntry(t.allEntries[lot], lot, status)
+			t.addEntry(recall, nil, false)
+			for _, entry := range append([]Entry{recall}, t.cache[lot]...) {
+				if !t.packLots[recalledLots[entry.ID]] {
+					recalledLots[entry.ID] = lot
+				}
 			}
-			if statuses[string(version.Data)] = true; string(version.Data) == "recalled" {
-				t.addEntry(findRecallEntry(t.allEntries[lot], lot, version), nil)
-			}
+		case "released":
+			isReleased, hasReleasedLot = isReleased || isConfirmed, true
+		default:
+			hasUnknownLot = true
 		}
 	}
-	if statuses["released"] && !statuses["recalled"] {
-		for id := range t.recallClaims {
-			event := t.history[id]
-			event.IsUnconfirmedRecall = true
-			t.history[id] = event
+	// An unconfirmed lot must not refute the recall of a lot that the contract does not know.
+	isReleased = !isRecalled && (isReleased || hasReleasedLot && !hasUnknownLot)
+	for id := range t.recallClaims {
+		event := t.history[id]
+		if lot, exists := recalledLots[id]; !exists {
+			event.IsUnconfirmedRecall = isReleased
+		} else if !t.packLots[lot] {
+			event.UnconfirmedLot = lot
 		}
+		t.history[id] = event
 	}
 	return nil
+}
+
+// getLotStatus returns the latest version of the lot's record in the contract lots, or the zero value.
+func (v *View) getLotStatus(ctx context.Context, lot string) (client.Version, error) {
+	index := slices.IndexFunc(v.queries, func(query client.Query) bool { return query.Collection == lotCollection })
+	if index >= 0 && len(lotPrefix+lot) <= maxKeyBytes {
+		query := v.queries[index]
+		query.Limit = 1
+		for version, err := range v.ledger.GetHistory(ctx, query, lotPrefix+lot) {
+			return version, err
+		}
+	}
+	return client.Version{}, nil
 }
 
 // findRecallEntry returns the event that the transaction of recall captured, even if it is retracted.

@@ -24,6 +24,11 @@ type TraceEvent struct {
 	PartOfLot *epcis.Quantity
 	// IsUnconfirmedRecall is set if the event claims a recall while the contract lots has the pack's lot as released.
 	IsUnconfirmedRecall bool
+	// UnconfirmedLot is set if the event recalls that lot, as the contract lots confirms, but only an unverified event
+	// links the pack to it.
+	UnconfirmedLot string
+	// IsMaterialRecall is set if the event recalls a raw material, and not the pack, its lot or its container.
+	IsMaterialRecall bool
 }
 
 // Trace returns the history of a pack, ordered by event time: the events of
@@ -36,9 +41,12 @@ func (v *View) Trace(ctx context.Context, pack string) ([]TraceEvent, error) {
 	if err := t.followPack(); err != nil {
 		return nil, err
 	}
-	lots, err := v.findRecordedLots(ctx, canonical, t.allEntries[canonical])
+	lots, hasMakerRecord, err := v.findRecordedLots(ctx, canonical, t.allEntries[canonical])
 	if err != nil {
 		return nil, err
+	}
+	if !hasMakerRecord {
+		lots = append(lots, listMakerLots(t.allEntries[canonical], canonical)...)
 	}
 	// The lot in the argument must not make an unknown serial number look known.
 	if len(t.history) > 0 {
@@ -73,7 +81,8 @@ type tracer struct {
 	// These are indexed by identifier. cache holds the results of findValidEntries, and allEntries those of find.
 	cache, allEntries map[string][]Entry
 	containments      map[string][]containment
-	packLots          map[string]bool
+	// packLots holds each lot that the pack may have. The value is false if only an unverified event states it.
+	packLots map[string]bool
 
 	visited                map[interval]bool
 	visitedTransformations map[string]bool
@@ -97,6 +106,12 @@ func (t *tracer) followPack() error {
 		t.packLots[t.pack] = true
 	}
 	return t.followInterval(interval{identifier: t.pack, end: endOfTime})
+}
+
+func (t *tracer) addPossibleLot(lot string) {
+	if _, exists := t.packLots[lot]; !exists {
+		t.packLots[lot] = false
+	}
 }
 
 func (t *tracer) listEvents() []TraceEvent {
@@ -145,13 +160,13 @@ func (t *tracer) addIntervalEntries(current interval) (related []interval, err e
 		if !isSelected {
 			continue
 		}
-		t.addEntry(entry, part)
-		if isRecall(entry.Event) && !current.isMaterial {
-			t.recallClaims[entry.ID] = true
+		t.addEntry(entry, part, current.isMaterial)
+		if isRecall(entry.Event) && current.isLot && !current.isMaterial {
+			t.addPossibleLot(identifier) // It may be the lot of a container.
 		}
 		for _, lot := range listEventLots(entry.Event, identifier) {
 			if identifier == t.pack {
-				t.packLots[lot] = true
+				t.addPossibleLot(lot)
 			}
 			related = append(related, interval{lot, current.start, current.end, true, current.isMaterial})
 		}
@@ -181,7 +196,7 @@ func (t *tracer) findContainerIntervals(current interval) (containers []interval
 		if !period.end.After(current.end) {
 			container.end = period.end
 			for _, removal := range period.removals {
-				t.addEntry(removal, nil)
+				t.addEntry(removal, nil, current.isMaterial)
 			}
 		}
 		containers = append(containers, container)
@@ -206,7 +221,7 @@ func (t *tracer) findTransformationInputs(event *epcis.Event) (inputs []interval
 	entries, err := t.findValidEntries(event.TransformationID)
 	for _, entry := range entries {
 		if entryInputs := listInputIntervals(entry.Event); entry.TransformationID == event.TransformationID && len(entryInputs) > 0 {
-			t.addEntry(entry, nil)
+			t.addEntry(entry, nil, true)
 			inputs = append(inputs, entryInputs...)
 		}
 	}
@@ -224,11 +239,15 @@ func listInputIntervals(event *epcis.Event) (inputs []interval) {
 }
 
 // addEntry adds entry to the history. part is as [TraceEvent.PartOfLot]; nil prevails if an event is added twice.
-func (t *tracer) addEntry(entry Entry, part *epcis.Quantity) {
+func (t *tracer) addEntry(entry Entry, part *epcis.Quantity, isMaterial bool) {
+	if isRecall(entry.Event) && !isMaterial {
+		t.recallClaims[entry.ID] = true
+	}
 	event, exists := t.history[entry.ID]
 	if !exists || part == nil {
 		event.Event, event.PartOfLot = entry.Event, part
 	}
+	event.IsMaterialRecall = isRecall(entry.Event) && !t.recallClaims[entry.ID]
 	event.Companies, event.Collections = insertName(event.Companies, entry.Company), insertName(event.Collections, entry.Collection)
 	t.history[entry.ID] = event
 }
