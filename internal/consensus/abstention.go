@@ -49,3 +49,6 @@ func (r *Replica) abstainFromProposal(e *entry) {
 		r.Complain()
 	}
 }
+
+// IsUnstarted reports whether the replica knows of no notarization, and no quorum has answered it since it started.
+func (r *Replica) IsUnstarted() bool { return !r.joining.hasQuorum && r.notarization == nil }

@@ -96,6 +96,8 @@ type CollectionStatus struct {
 	// LacksPartners is set by an orderer whose company's voters reach too few of the other members' for a quorum,
 	// or too few with a voting record while a voter is recovering.
 	LacksPartners bool `json:"lacks_partners,omitempty"`
+	// IsUnstarted is set by an orderer whose readiness ignores the collection, because its committee has never had a quorum.
+	IsUnstarted bool `json:"is_unstarted,omitempty"`
 }
 
 // DescribeStall says what the collection has waited for since the earlier status of the same node, or returns "".

@@ -193,6 +193,7 @@ func (c *catchUp) handleRequest(from ledger.NodeID, request *wire.CatchUpRequest
 	} else {
 		answer.LacksPartners = !answer.CaughtUp && log.voter != nil && log.lacksPartners()
 	}
+	answer.IsUnstarted = log.startWait.isUnstartedLocally()
 	log.send(&wire.Message{Body: &wire.Message_CatchUpAnswer{CatchUpAnswer: answer}}, from)
 	return nil
 }
@@ -202,6 +203,7 @@ func (c *catchUp) handleAnswer(from ledger.NodeID, answer *wire.CatchUpAnswer) e
 	if answer.GetNonce() != c.checkpoints.GetRoundNonce() {
 		return nil // It answers a request from before this start or round.
 	}
+	c.log.startWait.recordAnswer(from, answer.IsUnstarted)
 	if from.Cluster() != c.log.self.Cluster() {
 		c.lacksPartners[from] = answer.LacksPartners
 		c.heights.RecordAnswer(from, catchup.Answer{Height: answer.Height, IsRecovering: !answer.CaughtUp})

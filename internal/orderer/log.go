@@ -40,6 +40,8 @@ type collectionLog struct {
 	catchUp  *catchUp
 	offer    *approvalOffer
 	backfill *rejoin.Backfill
+	// startWait exempts a collection that has never started from readiness.
+	startWait *startWait
 	// repair fetches the damaged blocks again.
 	repair *rejoin.Backfill
 	// historyThrottle takes the requests of peers that have lost their disks.
@@ -80,6 +82,9 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 	log.catchUp, log.offer = newCatchUp(log), newApprovalOffer(log)
 	log.followerRecovery = newFollowerRecovery(log)
 	if err := log.catchUp.loadCheckpointRecovery(); err != nil {
+		return nil, err
+	}
+	if log.startWait, err = loadStartWait(log); err != nil {
 		return nil, err
 	}
 	return log, log.loadRole()
@@ -130,6 +135,7 @@ func (l *collectionLog) start() {
 	l.mempool.Start()
 	l.backfill.RequestPage()
 	l.repair.RequestPage()
+	l.startWait.scheduleCheck()
 }
 
 func (l *collectionLog) send(message *wire.Message, to ...ledger.NodeID) {

@@ -12,8 +12,9 @@ import (
 )
 
 func (o *Orderer) isNodeReady() bool {
-	return o.anchorFetcher == nil &&
-		!slices.ContainsFunc(o.logs, func(l *collectionLog) bool { return !l.isReady() || l.describeRecoveryWait() != "" })
+	return o.anchorFetcher == nil && !slices.ContainsFunc(o.logs, func(l *collectionLog) bool {
+		return (!l.isReady() || l.describeRecoveryWait() != "") && !l.startWait.isUnstarted()
+	})
 }
 
 func (l *collectionLog) getStatus() node.CollectionStatus {
@@ -36,6 +37,9 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		status.WaitingFor = fmt.Sprintf("batches of block %d from this cluster's other orderers", status.Height+1)
 	case !l.catchUp.isCaughtUp():
 		status.WaitingFor = "blocks from the cluster that holds this company's seat"
+	}
+	if status.IsUnstarted = l.startWait.isUnstarted(); status.IsUnstarted {
+		status.WaitingFor = "the other members to start it, since their orderers have never answered"
 	}
 	if l.isAwaitingUpdate {
 		status.WaitingFor = "its update, since the company has replaced an orderer"

@@ -41,6 +41,8 @@ const (
 	keyCheckpointRecovery = 'r'
 	// keyReplayHeight is empty. Its highest version is the height of the stable checkpoint that DiscardCheckpoints deleted.
 	keyReplayHeight = 't'
+	// keyStarted is empty. It marks a shared collection that had formed a quorum before its first block.
+	keyStarted      = 'u'
 	keyVotingRecord = 'v'
 )
 

@@ -95,6 +95,13 @@ func (m *readinessMonitor) checkOrderer(n *Node, progress node.CollectionStatus,
 	if progress.Height > c.getTip().Height {
 		return // No honest orderer has stored this block yet.
 	}
+	if progress.IsUnstarted {
+		seat := consensus.NewCommittee(w.Parameters, c.collection).GetCluster(company)
+		if progress.Height > 0 || countInTier(reached, seat, ledger.RoleOrderer) <= 2*w.Parameters.OrdererFaults {
+			w.ReportViolation("%s is ready without %s, which its seat has started", n.ID, progress.Name)
+		}
+		return
+	}
 	hasReachedSources := func(committee *consensus.Committee) bool {
 		if committee.Epoch > progress.Epoch {
 			return false

@@ -896,6 +896,8 @@ type CatchUpAnswer struct {
 	RecoveryNonce uint64 `protobuf:"fixed64,16,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
 	// The sender is a voter that cannot catch up until other members' orderers return. It affects only the receiver's status.
 	LacksPartners bool `protobuf:"varint,17,opt,name=lacks_partners,json=lacksPartners,proto3" json:"lacks_partners,omitempty"`
+	// The collection is shared, and the sender has never had a block, a notarization or the answers of a quorum.
+	IsUnstarted   bool `protobuf:"varint,19,opt,name=is_unstarted,json=isUnstarted,proto3" json:"is_unstarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +977,13 @@ func (x *CatchUpAnswer) GetRecoveryNonce() uint64 {
 func (x *CatchUpAnswer) GetLacksPartners() bool {
 	if x != nil {
 		return x.LacksPartners
+	}
+	return false
+}
+
+func (x *CatchUpAnswer) GetIsUnstarted() bool {
+	if x != nil {
+		return x.IsUnstarted
 	}
 	return false
 }
@@ -1460,7 +1469,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"index_mask\x18\x01 \x01(\rR\tindexMask\"&\n" +
 	"\x0eCatchUpRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\x9b\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xbe\x02\n" +
 	"\rCatchUpAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1b\n" +
@@ -1470,7 +1479,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"checkpoint\x124\n" +
 	"\x16held_checkpoint_height\x18\x0f \x01(\x04R\x14heldCheckpointHeight\x12%\n" +
 	"\x0erecovery_nonce\x18\x10 \x01(\x06R\rrecoveryNonce\x12%\n" +
-	"\x0elacks_partners\x18\x11 \x01(\bR\rlacksPartners\"J\n" +
+	"\x0elacks_partners\x18\x11 \x01(\bR\rlacksPartners\x12!\n" +
+	"\fis_unstarted\x18\x13 \x01(\bR\visUnstarted\"J\n" +
 	"\x0fChangeApprovals\x127\n" +
 	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"0\n" +
 	"\x0fIntervalRequest\x12\x1d\n" +

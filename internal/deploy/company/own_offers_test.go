@@ -2,11 +2,7 @@ package company
 
 import (
 	"path/filepath"
-	"slices"
 	"testing"
-
-	"pinegate.example/cordon/internal/deploy/provision"
-	"pinegate.example/cordon/internal/require"
 )
 
 func TestRestoredDirectoryFinishesAgreementThatPartnerAccepted(t *testing.T) {
@@ -36,17 +32,4 @@ func TestOlderBackupFinishesAgreementAfterAnotherProposal(t *testing.T) {
 	c.replaceTree(path, backup)
 	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
 	c.runSteps("a", c.buildProposeStep(pairCollection), c.sign, c.accept)
-}
-
-// Company c abandons the agreement after its signature, so the collection can never start.
-func TestKnownBugAcceptedCollectionCannotBeWithdrawn(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	c.runSteps("ac", c.proposePair, c.sign)
-	c.runSteps("a", c.accept)
-	require.ExpectFailure(t, c.runStep("a", func(d *Directory) error {
-		spec := d.state.Spec
-		spec.Collections = slices.DeleteFunc(slices.Clone(spec.Collections), func(c provision.Collection) bool { return c.Name == "a+c" })
-		return d.ReplaceCollections(spec)
-	}))
 }

@@ -1,0 +1,73 @@
+package scenarios
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// isForPartner selects the messages whose loss makes company 2 behave as if it lacked collection.
+func isForPartner(collection *ledger.Collection) func(ledger.NodeID, *wire.Message) bool {
+	return func(to ledger.NodeID, message *wire.Message) bool {
+		return to.Cluster().Company == 2 && message.Collection == uint64(collection.ID)
+	}
+}
+
+func TestAbandonedCollectionDoesNotBlockReadiness(t *testing.T) {
+	runScenario(t, newTopology(2, "a+b", "a"), func(s *scenario) {
+		shared, private := s.FindCollection("a+b"), s.FindCollection("a")
+		nodes := s.ListNodes(func(n *sim.Node) bool { return n.ID.Cluster().Company == 1 })
+		awaitReadiness := func() {
+			s.requireNoError(s.RunUntil(time.Minute, "readiness", func() bool {
+				return !slices.ContainsFunc(nodes, func(n *sim.Node) bool { return !n.GetStatus().Ready })
+			}))
+		}
+		s.isDropped = isForPartner(shared)
+		s.startNodes()
+		awaitReadiness()
+		for _, id := range append(s.Parameters.ListOrderers(shared.Committee[0]), getFollowingCluster(shared).Orderer(0)) {
+			s.requireTrue(s.GetNode(id).EraseDisk(), "%s exceeds the fault bound", id)
+			s.GetNode(id).Restart()
+			awaitReadiness()
+			s.awaitReceipt(s.submitAdd(1, private, 0, 1))
+			status := s.getStatus(id, shared)
+			s.requireTrue(status.IsUnstarted && status.DescribeStall(status) != "", "%s has the status %+v", id, status)
+		}
+		s.isDropped = nil
+		s.runFor(20 * time.Second)
+		s.awaitReceipt(s.submitAdd(1, shared, 0, 1))
+	})
+}
+
+func TestStartedCollectionWithoutBlocksWithholdsReadiness(t *testing.T) {
+	runScenario(t, newTopology(2, "a+b"), func(s *scenario) {
+		shared := s.FindCollection("a+b")
+		s.startNodes()
+		s.isDropped = isForPartner(shared)
+		s.losePower()
+		s.restartNodes()
+		s.runFor(time.Minute)
+		for _, n := range s.ListNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleOrderer }) {
+			s.requireNotReady(n, shared)
+		}
+	})
+}
+
+func TestOrdererThatMissesStartOfCollectionIsNotReady(t *testing.T) {
+	runScenario(t, newTopology(2, "a+b"), func(s *scenario) {
+		shared := s.FindCollection("a+b")
+		isolated := []ledger.NodeID{shared.Committee[0].Orderer(3), getFollowingCluster(shared).Orderer(3)}
+		s.isDropped = isForPartner(shared)
+		s.startNodes()
+		s.isDropped = func(to ledger.NodeID, _ *wire.Message) bool { return slices.Contains(isolated, to) }
+		s.commitBlocks(shared, 1)
+		s.runFor(time.Minute)
+		for _, id := range isolated {
+			s.requireNotReady(s.GetNode(id), shared)
+		}
+	})
+}
