@@ -62,7 +62,7 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 	if selected == nil {
 		return nil, fmt.Errorf("the profile has no credential for collection %q", session.collection.Name)
 	}
-	key, err := i.getSigningKey(selected, session.collection.ID, draft.Expiry.Unix())
+	key, err := i.getSigningKey(selected, session.collection, draft.Expiry.Unix())
 	if err != nil {
 		return nil, err
 	}

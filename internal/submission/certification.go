@@ -49,17 +49,17 @@ type signingKeyID struct {
 }
 
 // getSigningKey returns a key for submissions under selected to collection, which is valid through expiry.
-func (i *Identity) getSigningKey(selected *credential, collection ledger.CollectionID, expiry int64) (*signingKey, error) {
+func (i *Identity) getSigningKey(selected *credential, collection *ledger.Collection, expiry int64) (*signingKey, error) {
 	// The offset keeps all clients from replacing their keys in the same second.
 	offset := int64(binary.BigEndian.Uint32(selected.digest[:]) % signingKeySeconds)
 	notAfter := ((expiry+offset)/signingKeySeconds+1)*signingKeySeconds - offset
-	id := signingKeyID{selected, collection}
+	id := signingKeyID{selected, collection.ID}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if key := i.signingKeys[id]; key != nil && key.notAfter == notAfter {
 		return key, nil
 	}
-	key, err := i.deriveSigningKey(selected, collection, notAfter)
+	key, err := i.deriveSigningKey(i.addDependencyProofs(selected, collection), collection.ID, notAfter)
 	if err != nil {
 		return nil, fmt.Errorf("derive the short-lived signing key: %w", err)
 	}

@@ -33,6 +33,7 @@ type cachedCredential struct {
 	nameHash         ledger.Hash
 	format1ClientIDs []contract.ClientID
 	getVerifier      func() crypto.Verifier
+	dependencyChecks map[ledger.CollectionID]func() bool
 }
 
 func newCredentialCache(directory *ledger.Directory) *credentialCache {
@@ -87,6 +88,7 @@ func (c *credentialCache) loadCredential(digest ledger.Hash, encoded []byte) *ca
 		credential: parsed, clientHash: computeClientHash(parsed.PublicKey), nameHash: parsed.computeNameHash(),
 		clientKey:        [crypto.PublicKeySize]byte(parsed.PublicKey),
 		format1ClientIDs: parsed.decodeFormat1ClientIDs(),
+		dependencyChecks: parsed.buildDependencyChecks(c.directory),
 		getVerifier:      sync.OnceValue(func() crypto.Verifier { return parsed.buildVerifier(c.directory) }),
 	}
 	c.credentials.Add(digest, cached)

@@ -21,7 +21,7 @@ func (i *Identity) Unseal(sealed *Sealed) *Unsealed {
 	parsed := require.Value(ledger.ParseSubmission(collection, sealed.Encoded))
 	plaintext := require.Value(sealed.keys.OpenRequest(new(seal.RequestBuffer), parsed.Body.Counter, parsed.Body.Ciphertext, parsed.Body.Envelope))
 	request := &wire.CertifiedRequest{}
-	key := require.Value(i.getSigningKey(i.credentials[0], collection.ID, parsed.Envelope.Expiry))
+	key := require.Value(i.getSigningKey(i.credentials[0], collection, parsed.Envelope.Expiry))
 	return &Unsealed{&parsed.Envelope, require.Value(request, request.UnmarshalVT(plaintext)), key.signer}
 }
 

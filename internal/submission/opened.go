@@ -114,8 +114,7 @@ func (o *Opened) GetNameHash() ledger.Hash { return o.credential.nameHash }
 // CanReadDependency reports whether the credential of a submission that Admit accepts covers the dependency id.
 func (o *Opened) CanReadDependency(id ledger.CollectionID) bool {
 	if o.credential.hasWildcard() {
-		dependency := o.opener.directory.FindCollection(id)
-		return dependency != nil && dependency.Format == ledger.Format1
+		return o.isCoveredByWildcard(id)
 	}
 	return o.credential.canReadDependency(id, o.getDescriptorScope())
 }

@@ -3,8 +3,10 @@ package submission_test
 import (
 	"testing"
 
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -28,6 +30,39 @@ func TestWildcardCredentialCoversNoLaterCollection(t *testing.T) {
 		test.later.Format = ledger.Format1
 		if inEarlier := f.admitFirst(f.private, test.encoded); inLater != unauthorized || inEarlier != admitted {
 			t.Errorf("%s: got %s for a later collection, and %s for an earlier one", name, inLater, inEarlier)
+		}
+	}
+}
+
+func TestWildcardCredentialCoversNoLaterCollectionOfFormat1(t *testing.T) {
+	f := newFormat1Fixture(t)
+	header := &ledger.Header{Dependencies: f.private.Supersets}
+	f.private.Dependencies = []ledger.CollectionID{f.all.ID}
+	seed, publicKey, err := crypto.GenerateSigningKey(f.random)
+	require.NoError(t, err)
+	authority := require.Value(f.Directory.Suite.NewSigner(f.consortium.GetMember(maker).AuthoritySeed))
+	issueCredential := func(name string, collection *ledger.Collection) *wire.SignedCredential {
+		return submission.IssueCredential(authority, &wire.Credential{
+			Company: uint32(maker), ClientName: name, PublicKey: publicKey, NotAfter: 1 << 40,
+			Collection: uint64(collection.ID), ReadsAllDependencies: true,
+		})
+	}
+	for name, test := range map[string]struct {
+		other      *wire.SignedCredential
+		coversPair bool
+	}{
+		"issued before the dependency": {issueCredential("orders", f.all), false},
+		"issued after it":              {issueCredential("orders", f.pair), true},
+		"another client's signature":   {issueCredential("sales", f.pair), false},
+	} {
+		credentials := []*wire.SignedCredential{issueCredential("orders", f.private), test.other}
+		identity := require.Value(submission.NewIdentity(f.Directory.Suite, seed, credentials))
+		for id, expected := range map[ledger.CollectionID]bool{f.all.ID: true, f.pair.ID: test.coversPair} {
+			sealed := require.Value(identity.Seal(f.session, f.newDraft(buildRead(id))))
+			opened := f.Openers[f.private.ID].Open(require.Value(ledger.ParseSubmission(f.private, sealed.Encoded)))
+			if isInScope := opened.IsInScope(0, header); isInScope != expected {
+				t.Errorf("%s: IsInScope is %t for dependency %d, expected %t", name, isInScope, id, expected)
+			}
 		}
 	}
 }

@@ -1902,7 +1902,8 @@ type Credential struct {
 	// Zero authorizes every collection of the company that started in format 1. Only v0.1.0 issued that.
 	Collection           uint64   `protobuf:"fixed64,4,opt,name=collection,proto3" json:"collection,omitempty"`
 	ReadableDependencies []uint64 `protobuf:"fixed64,5,rep,packed,name=readable_dependencies,json=readableDependencies,proto3" json:"readable_dependencies,omitempty"`
-	// Authorizes reads of every dependency that started in format 1. Only v0.1.0 issued that.
+	// Authorizes reads of every dependency in format 1, and later of those in the descriptor or the CredentialExtension.
+	// Only v0.1.0 issued that.
 	ReadsAllDependencies bool `protobuf:"varint,15,opt,name=reads_all_dependencies,json=readsAllDependencies,proto3" json:"reads_all_dependencies,omitempty"`
 	ReadOnly             bool `protobuf:"varint,6,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// Unix seconds, compared with block time.
@@ -2094,6 +2095,54 @@ func (x *SignedCredential) GetSignature() []byte {
 	return nil
 }
 
+// CredentialExtension may follow the fields of the SignedCredential in a Certification. It is a separate
+// message because format 1 must skip its field, whatever the wire type.
+type CredentialExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For reads_all_dependencies. Each element is the big-endian ID of a dependency that the descriptor lacks, and the
+	// authority's signature of the same credential with that collection.
+	DependencyProofs []byte `protobuf:"bytes,3,opt,name=dependency_proofs,json=dependencyProofs,proto3" json:"dependency_proofs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CredentialExtension) Reset() {
+	*x = CredentialExtension{}
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CredentialExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CredentialExtension) ProtoMessage() {}
+
+func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CredentialExtension.ProtoReflect.Descriptor instead.
+func (*CredentialExtension) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CredentialExtension) GetDependencyProofs() []byte {
+	if x != nil {
+		return x.DependencyProofs
+	}
+	return nil
+}
+
 // ClientProfile is the file that a client needs to use the ledger.
 type ClientProfile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2116,7 +2165,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2177,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2190,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -2417,7 +2466,9 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +
 	"credential\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xca\x03\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"B\n" +
+	"\x13CredentialExtension\x12+\n" +
+	"\x11dependency_proofs\x18\x03 \x01(\fR\x10dependencyProofs\"\xca\x03\n" +
 	"\rClientProfile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x122\n" +
@@ -2442,7 +2493,7 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),            // 0: cordon.v1.Parameters
 	(*Company)(nil),               // 1: cordon.v1.Company
@@ -2469,7 +2520,8 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*ForbiddenEndpoint)(nil),     // 22: cordon.v1.ForbiddenEndpoint
 	(*Credential)(nil),            // 23: cordon.v1.Credential
 	(*SignedCredential)(nil),      // 24: cordon.v1.SignedCredential
-	(*ClientProfile)(nil),         // 25: cordon.v1.ClientProfile
+	(*CredentialExtension)(nil),   // 25: cordon.v1.CredentialExtension
+	(*ClientProfile)(nil),         // 26: cordon.v1.ClientProfile
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -2518,7 +2570,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
