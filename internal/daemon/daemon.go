@@ -119,6 +119,7 @@ func (d *daemon) runWithRecovery(ctx context.Context) error {
 		return err
 	}
 	for {
+		d.shrinkKeptStores()
 		err := d.runWithStore(ctx)
 		if !errors.Is(err, kv.ErrCorrupt) {
 			return err

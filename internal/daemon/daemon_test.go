@@ -45,6 +45,8 @@ const (
 	unprivilegedFault = "unprivileged"
 	// immediateScrub is no fault.
 	immediateScrub = "immediate-scrub"
+	// scrubOnFullDisk is an immediateScrub without room for a second copy of the store.
+	scrubOnFullDisk = "scrub-on-full-disk"
 )
 
 var (
@@ -66,6 +68,9 @@ func TestMain(m *testing.M) {
 	}
 	if os.Getenv(faultVariable) == immediateScrub {
 		daemon.ScrubImmediately()
+	} else if os.Getenv(faultVariable) == scrubOnFullDisk {
+		daemon.ScrubImmediately()
+		daemon.AssumeFullDisk()
 	} else if os.Getenv(faultVariable) != noFault {
 		options.NewMachine = newFaultyMachine
 	}

@@ -34,3 +34,6 @@ func ScrubImmediately() { defaultScrubSchedule = scrubSchedule{time.Millisecond,
 
 // AssumeMountPoints makes this process treat every data directory as a mount point.
 func AssumeMountPoints() { isMountPoint = func(string) bool { return true } }
+
+// AssumeFullDisk makes this process find no room for a second copy of a store.
+func AssumeFullDisk() { measureFreeBytes = func(string) (uint64, error) { return 0, nil } }

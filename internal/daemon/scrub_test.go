@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"pinegate.example/cordon/internal/config"
@@ -60,23 +61,27 @@ func TestScrubFindsDamageThatNothingReads(t *testing.T) {
 }
 
 // An executor deletes each salvaged segment once it has fetched its blocks, which frees no space while another link exists.
-func TestKnownBugCopyOfCorruptStoreKeepsSpaceOfSalvage(t *testing.T) {
+func TestCopyOfCorruptStoreKeepsNoSpaceOfSalvage(t *testing.T) {
 	n := provisionNode(t, maker.Executor(0))
 	listPaths := func(pattern string) []string { return require.Value(filepath.Glob(n.getPath(pattern))) }
 	n.writeColdData(true)
 	segmentPath := listPaths("data/values-*")[0]
 	requireNoError(t, damagetest.NewBitFlip(90).Apply(segmentPath))
-	segment := require.Value(os.Stat(segmentPath))
-	process := n.startProcess(immediateScrub)
-	transporttest.WaitUntil(t, "the store is copied", func() bool { return len(listPaths("data.corrupt-*")) > 0 })
-	n.stopProcess(process)
-	var violation error
-	for _, path := range listPaths("data.corrupt-*/values-*") {
-		if os.SameFile(segment, require.Value(os.Stat(path))) {
-			violation = fmt.Errorf("%s keeps the %d bytes of the discarded segment allocated", path, segment.Size())
-		}
+	// The open file keeps a new one from getting its inode number.
+	file := require.Value(os.Open(segmentPath))
+	defer func() { requireNoError(t, file.Close()) }()
+	segment := require.Value(file.Stat())
+	hasLink := func(pattern string) bool {
+		return slices.ContainsFunc(listPaths(pattern), func(path string) bool {
+			info, err := os.Stat(path)
+			return err == nil && os.SameFile(segment, info)
+		})
 	}
-	require.ExpectFailure(t, violation)
+	process := n.startProcess(scrubOnFullDisk)
+	transporttest.WaitUntil(t, "the copy of the store has no link to the segment", func() bool {
+		return len(listPaths("data.corrupt-*")) > 0 && !hasLink("data/values-*") && !hasLink("data.corrupt-*/values-*")
+	})
+	n.stopProcess(process)
 }
 
 func TestNodeStopsInsteadOfKeepingNinthCorruptStore(t *testing.T) {

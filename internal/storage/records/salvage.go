@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"pinegate.example/cordon/internal/storage/files"
@@ -223,3 +224,9 @@ func (s *Store) Salvage(source files.Directory, collection uint64, isGenesisRoot
 	}
 	return s.salvageGenesis(source, collection, isGenesisRoot)
 }
+
+// IsSalvagedSegment reports whether name is that of a store's salvaged segment.
+func IsSalvagedSegment(name string) bool { return strings.HasPrefix(name, kindSalvagedValues+"-") }
+
+// IsIndexTable reports whether name is that of a table that a store derives from its value log.
+func IsIndexTable(name string) bool { return strings.HasPrefix(name, kindIndex+"-") }
