@@ -24,7 +24,7 @@ type authenticator struct {
 	directory   *ledger.Directory
 	self        ledger.NodeID
 	certificate tls.Certificate
-	// partners is nil in a client.
+	// partners is clientGenerations in a client.
 	partners *partnerGenerations
 }
 
@@ -106,8 +106,10 @@ func (a *authenticator) verifyCertificate(certificate *x509.Certificate) (ledger
 	return id, nil
 }
 
+// isPartnerOrderer reports whether id can be replaced without an update of a.directory. For a client, that is any orderer.
 func (a *authenticator) isPartnerOrderer(id ledger.NodeID) bool {
-	return a.partners != nil && id.Cluster().Company != a.self.Cluster().Company && a.directory.IsNode(id) && a.directory.IsPathAllowed(a.self, id)
+	getsNoUpdate := id.Cluster().Company != a.self.Cluster().Company || a.self.Role() == ledger.RoleClient
+	return a.partners != nil && getsNoUpdate && a.directory.IsNode(id) && a.directory.IsPathAllowed(a.self, id)
 }
 
 // isRetired takes a certificate of id that has passed checkIssuer. It records the generation of a partner's orderer.

@@ -47,30 +47,33 @@ type ClientConn struct {
 	readBuffer []byte
 	inbox      [][]byte
 	readErr    error
+	// checkedChangeCount is the changeCount of clientGenerations when authenticator last checked the certificate.
+	checkedChangeCount uint64
+	authenticator      *authenticator
 }
 
 // DialOrderer connects to one of profile's orderers. ctx bounds only the dial.
 func DialOrderer(ctx context.Context, profile *wire.ClientProfile, directory *ledger.Directory, orderer ledger.NodeID) (*ClientConn, error) {
-	s, err := dialOrdererSession(ctx, profile, directory, orderer)
+	var s *session
+	authenticator, err := newAuthenticator(directory, ledger.NewClientID(ledger.CompanyID(profile.GetCompany()), 0), profile.GetTls())
+	if err == nil {
+		authenticator.partners = clientGenerations
+		s, err = dialOrdererSession(ctx, profile, authenticator, orderer)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", directory.FormatNodeName(orderer), err)
 	}
 	c := &ClientConn{session: s, splitter: frameSplitter{maxBytes: ledger.MaxMessageBytes}, readBuffer: make([]byte, tlsRecordBytes)}
-	c.changed.L = &c.mutex
+	c.changed.L, c.authenticator = &c.mutex, authenticator
 	c.records.TCPConn, s.socket.Conn = s.socket.Conn.(*net.TCPConn), &c.records
 	go c.writeFrames()
 	return c, nil
 }
 
-func dialOrdererSession(ctx context.Context, profile *wire.ClientProfile, directory *ledger.Directory, orderer ledger.NodeID) (*session, error) {
-	self := ledger.NewClientID(ledger.CompanyID(profile.GetCompany()), 0)
+func dialOrdererSession(ctx context.Context, profile *wire.ClientProfile, authenticator *authenticator, orderer ledger.NodeID) (*session, error) {
 	index := slices.IndexFunc(profile.GetOrderers(), func(endpoint *wire.Endpoint) bool { return ledger.NodeID(endpoint.GetNode()) == orderer })
-	if index < 0 || !directory.IsPathAllowed(self, orderer) {
+	if index < 0 || !authenticator.directory.IsPathAllowed(authenticator.self, orderer) {
 		return nil, errors.New("the client profile does not list it as an orderer of its company")
-	}
-	authenticator, err := newAuthenticator(directory, self, profile.Tls)
-	if err != nil {
-		return nil, err
 	}
 	return authenticator.dialSession(ctx, orderer, nil, profile.Orderers[index].Address, greeting{})
 }
@@ -176,6 +179,9 @@ func (c *ClientConn) readMessage() (*wire.Message, error) {
 	}
 	message, err := decodeMessage(ledger.RoleOrderer, ledger.RoleClient, c.inbox[0])
 	c.inbox[0], c.inbox = nil, c.inbox[1:]
+	if c.isRetired() {
+		err = errCertificateReplaced
+	}
 	if err != nil {
 		c.inbox, c.readErr = nil, err
 		return nil, c.recordFailure(err)

@@ -79,6 +79,27 @@ func TestClientRefusesRetiredCertificate(t *testing.T) {
 	require.NoError(t, checkClientRefusesRetiredOrderer(t, false))
 }
 
+func TestClientLearnsOfRetiredCertificateFromAnotherOrderer(t *testing.T) {
+	consortium := transporttest.NewConsortium(t)
+	replaced, profile := maker.Orderer(1), consortium.BuildClientProfile(t, maker.Company)
+	directory := consortium.GetDirectory(replaced)
+	startNode(t, consortium, replaced)
+	conn := require.Value(transport.DialOrderer(t.Context(), profile, directory, replaced))
+	defer func() { require.NoError(t, conn.Close()) }()
+
+	replaceOrderer(consortium, replaced)
+	startNode(t, consortium, maker.Orderer(0))
+	require.NoError(t, require.Value(transport.DialOrderer(t.Context(), profile, directory, maker.Orderer(0))).Close())
+	require.NoError(t, conn.Send(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}))
+	if _, err := conn.Receive(); err == nil {
+		t.Error("the connection with the retired certificate still delivers messages")
+	}
+	if _, err := transport.DialOrderer(t.Context(), profile, directory, replaced); err == nil || !strings.Contains(err.Error(), "is retired") {
+		t.Errorf("a new connection has the error %v, expected a retired certificate", err)
+	}
+}
+
+// The client reaches no updated orderer, so its handshake is the same as before the replacement.
 func TestKnownBugRetiredCertificateIsAcceptedWithOlderDirectory(t *testing.T) {
 	require.ExpectFailure(t, checkClientRefusesRetiredOrderer(t, true))
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -22,10 +23,16 @@ type partnerGenerations struct {
 	path   string
 	logger *slog.Logger
 
+	// changeCount is the number of increases in byNode.
+	changeCount atomic.Uint64
+
 	mutex sync.Mutex
 	// byNode has the hash of the CA in its keys, because the file may be that of an earlier consortium on this machine.
 	byNode map[string]uint32
 }
+
+// clientGenerations is shared by the clients of a process, and has no file.
+var clientGenerations = &partnerGenerations{byNode: map[string]uint32{}}
 
 // loadPartnerGenerations reads the file beside dataDirectory, which outlasts a replacement of the store.
 // It returns nil if dataDirectory is empty.
@@ -68,6 +75,9 @@ func (g *partnerGenerations) observeGeneration(authority []byte, node ledger.Nod
 	defer g.mutex.Unlock()
 	if generation > g.byNode[key] {
 		g.byNode[key] = generation
+		if g.changeCount.Add(1); g.path == "" {
+			return generation
+		}
 		content, _ := json.Marshal(g.byNode) // A map of integers is encodable.
 		checksum := computeGenerationsChecksum(content)
 		err := durable.ReplaceFile(g.path, append(checksum[:], content...), 0o600)
@@ -102,4 +112,14 @@ func (n *Network) closeRetiredConnections(partner ledger.CompanyID) {
 			}
 		}
 	}
+}
+
+// isRetired reports whether a later handshake has retired the certificate of c's orderer. It belongs to the goroutine of Receive.
+func (c *ClientConn) isRetired() bool {
+	changeCount := clientGenerations.changeCount.Load()
+	if changeCount == c.checkedChangeCount {
+		return false
+	}
+	c.checkedChangeCount = changeCount
+	return c.authenticator.isRetired(c.session.peer, c.session.tls.ConnectionState().PeerCertificates[0])
 }
