@@ -61,9 +61,16 @@ func newClientRevokeCommand() *cobra.Command {
 	var outputPath string
 	command := newDirectoryCommand("revoke", "Sign the revocation of clients", func(directory *company.Directory) (string, error) {
 		clients, err := directory.RevokeClients(names, keys, outputPath)
+		if err != nil {
+			return "", err
+		}
+		unknownKeys, err := directory.ListUnknownKeys(clients)
+		if len(unknownKeys) > 0 {
+			return "", clientcli.NewUnknownKeysError(outputPath, unknownKeys)
+		}
 		var text strings.Builder
 		for _, client := range clients {
-			fmt.Fprintf(&text, "%s  %s\n", client.Key, cmp.Or(client.Name, "(this directory has no record of issuing the key; check it)"))
+			fmt.Fprintf(&text, "%s  %s\n", client.Key, cmp.Or(client.Name, "(a profile of the development deployment)"))
 		}
 		return fmt.Sprintf("%sWrote %s. These clients work until it is submitted: cordon client submit-revocation", &text, outputPath), err
 	})

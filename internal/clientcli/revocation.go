@@ -29,6 +29,12 @@ func warnOfExpiry(stderr io.Writer, ledger *client.Client, now time.Time) {
 	warn("TLS certificate", certificateEnd)
 }
 
+// NewUnknownKeysError returns the error, with ExitUnknown, for a revocation file at path whose keys may belong to no client.
+func NewUnknownKeysError(path string, keys []string) error {
+	return &OutcomeError{ExitUnknown, fmt.Sprintf("wrote %s, but this directory has no record of issuing %q, and a wrong key revokes nobody; "+
+		"compare each with the output of \"cordon receipt verify\" for a receipt of that client, and then submit the file", path, keys)}
+}
+
 // SubmitRevocations submits the revocation file at path, and prints a line for each collection.
 func SubmitRevocations(ctx context.Context, stdout io.Writer, options Options, path string) error {
 	return options.runWithClient(ctx, func(ctx context.Context, ledger *client.Client) error {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -58,6 +59,7 @@ func Prepare(ctx context.Context, directory string, spec provision.Spec, options
 		deployment: newDeployment(directory, spec),
 		spec:       spec,
 		options:    options,
+		clientKeys: map[string][][]byte{},
 		env:        provision.Environment{Random: rand.Reader, Now: time.Now(), Suite: crypto.NewSuite()},
 	}
 	if err = p.createDirectories(); err == nil {
@@ -98,6 +100,10 @@ type preparation struct {
 	env          provision.Environment
 	createdPaths []string
 	addresses    map[ledger.NodeID]string
+
+	clientKeysMutex sync.Mutex
+	// clientKeys has the public keys of the written profiles, by company.
+	clientKeys map[string][][]byte
 }
 
 // createDirectories also excludes a concurrent Prepare, since only one Mkdir succeeds.
@@ -170,6 +176,11 @@ func (p *preparation) writeDeployment(ctx context.Context) error {
 	if err := company.SaveConsortium(filepath.Join(p.deployment.Directory, companiesDirectoryName), p.spec, consortium, p.getAddress); err != nil {
 		return err
 	}
+	for name, keys := range p.clientKeys {
+		if err := company.SaveUnlistedClientKeys(p.deployment.GetCompanyDirectory(name), keys); err != nil {
+			return err
+		}
+	}
 	if err := os.RemoveAll(genesisDirectory); err != nil {
 		return err
 	}
@@ -217,5 +228,12 @@ func (p *preparation) writeClient(member *provision.Member, index int, client pr
 	if err != nil {
 		return err
 	}
+	publicKey, err := crypto.DerivePublicKey(profile.SigningSeed)
+	if err != nil {
+		return err
+	}
+	p.clientKeysMutex.Lock()
+	p.clientKeys[member.Manifest.Name] = append(p.clientKeys[member.Manifest.Name], publicKey)
+	p.clientKeysMutex.Unlock()
 	return config.SaveClientProfile(p.deployment.GetClientProfilePath(member.Manifest.Name, index), profile)
 }
