@@ -18,12 +18,15 @@ every filter and each replaced orderer. A partner learned a generation only from
 did. An orderer's certificate now lists all of its company's orderers' generations, a cluster that has replaced an orderer connects to all
 partners' orderers, and those close a connection whose certificate they learn to be retired.
 
-**Still open.** A client with an older profile accepts the retired certificate, and so does a partner that no updated orderer has reached.
+**Third fix.** A client learns those generations too, for the life of its process, and takes no further message from a retired certificate.
+
+**Still open.** A client with an older profile, or a partner, accepts the retired certificate until it has connected to an updated orderer.
 The handshake that such a party sees is the same as before the replacement, so only a short certificate lifetime could refuse it.
 
 **Cost.** Replacing a filter takes an update of the company's nodes, and replacing an executor one more of the executors.
 A manifest shows which nodes were replaced. A cluster that has replaced an orderer keeps idle connections to all partners' orderers.
 
 **Tests.** `TestReplacementRetiresCertificateInPeerConfiguration`, `TestPartnerRefusesRetiredCertificateAfterRestart`,
-`TestUpgradeRetiresReplacedCertificateOfGeneration0`, `TestPartnerLearnsOfRetiredCertificateFromAnotherOrderer`.
+`TestUpgradeRetiresReplacedCertificateOfGeneration0`, `TestPartnerLearnsOfRetiredCertificateFromAnotherOrderer`,
+`TestClientLearnsOfRetiredCertificateFromAnotherOrderer`.
 `TestKnownBugRetiredCertificateIsAcceptedWithOlderDirectory` is the expected failure.

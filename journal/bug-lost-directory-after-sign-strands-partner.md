@@ -19,8 +19,6 @@ the backup made `recover` drop the key. The file is now named after its message 
 
 **Cost.** The backup and the company's own proposal file together reveal that key, as a partner's backup and file already do.
 
-**Open.** If the exchange files are lost too, or a member abandons a collection that its partner has accepted, it still cannot be
-withdrawn (`TestKnownBugAcceptedCollectionCannotBeWithdrawn`). The partner's smaller collections may have adopted it as a dependency, which
-their logs cannot undo. No withdrawal was attempted.
+If the exchange files are lost too, the collection [stays unstarted](bug-abandoned-collection-blocks-readiness.md).
 
 **Test.** `TestRestoredDirectoryFinishesAgreementThatPartnerAccepted` and `TestOlderBackupFinishesAgreementAfterAnotherProposal`.

@@ -9,9 +9,9 @@
 **Fix.** It refuses an unknown key of which one quarter occurs in an issued key, and names that client. That detects up to
 three wrong digits.
 
-**Cost.** None.
+**Second fix.** The directory cannot tell any other unknown key from that of a client that a recovery has forgotten, and refusing it would
+make that client irrevocable. The command writes the file, and exits with 5. `dev up` now records the keys of its profiles.
 
-**Not covered.** A mistyped key that has no record still gets only the warning
-(`TestKnownBugMistypedKeyOfUnrecordedClientIsAccepted`).
+**Cost.** A script that revokes a forgotten client must accept exit code 5.
 
-**Tests.** `TestRevocationRefusesMistypedKey`.
+**Tests.** `TestRevocationRefusesMistypedKey`, `TestRevocationOfUnrecordedKeyIsNoSuccess`.
