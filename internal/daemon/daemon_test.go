@@ -66,12 +66,14 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 	}
-	if os.Getenv(faultVariable) == immediateScrub {
-		daemon.ScrubImmediately()
-	} else if os.Getenv(faultVariable) == scrubOnFullDisk {
-		daemon.ScrubImmediately()
+	switch os.Getenv(faultVariable) {
+	case noFault:
+	case scrubOnFullDisk:
 		daemon.AssumeFullDisk()
-	} else if os.Getenv(faultVariable) != noFault {
+		fallthrough
+	case immediateScrub:
+		daemon.ScrubImmediately()
+	default:
 		options.NewMachine = newFaultyMachine
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
