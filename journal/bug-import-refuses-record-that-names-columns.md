@@ -10,7 +10,6 @@
   page footers are errors. CR CR LF is one line ending. Four errors that had no remedy for a true record now name one.
 - **Cost:** A title that only a later export has, and a changed header, become records if they resemble the last key in these ways.
   A record `sum` above only sparser records with other key formats must be moved up.
-- **Still open:** Any other last row that fits the header is a record. `Confidential,` is also the valid spelling of a key with
-  an empty value, so a rule that refuses every such footer refuses valid files (`TestKnownBugUnrecognizedFooterBecomesRecord`).
+- **Still open:** [Any other title or footer](bug-import-title-or-footer-becomes-record.md) that fits the header is a record.
 - **Tests:** `TestRecordsThatResembleEarlierOnesAreImported`, `TestRowsThatDifferFromEarlierRecordsAreRefused` and
   `TestRefusalOfAmbiguousRecordNamesWorkingRemedy`.

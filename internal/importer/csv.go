@@ -33,6 +33,8 @@ type rowFilter struct {
 	possibleTitleLine, titleRowCount int
 	// titleLine is the line of a repeated title that no header has followed yet, and otherwise 0.
 	titleLine int
+	// exportLine is the line of the last byte-order mark if its row was taken for a record, and otherwise 0.
+	exportLine int
 	// followsSingleCell means that the last record has only a key, in another format than the record before it.
 	followsSingleCell, followsEmptyRow, hasRecord bool
 }
@@ -77,6 +79,13 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	if index := f.keyIndexes[0]; index < len(cells) {
 		key = bytes.TrimSpace(cells[index])
 	}
+	startsExport := bytes.HasPrefix(row, byteOrderMark)
+	if startsExport {
+		f.exportLine = 0
+	} else if isHeader && f.exportLine > 0 && line-f.exportLine < maxHeaderLine {
+		// That row precedes the header of its own export.
+		f.possibleTitleLine, f.titleRowCount = f.exportLine, 1
+	}
 	switch {
 	case cellCount == 0:
 	case f.parser.hasDittoMarks(row):
@@ -94,11 +103,12 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	case f.titleLine > 0:
 		return false, fmt.Errorf("expected the header, because line %d repeats a title; delete that line or, %s",
 			f.titleLine, recordRemedy)
-	case f.resemblesHeader(cells, line, isHeaderLikely) && !f.continuesSeries(key),
-		bytes.HasPrefix(row, byteOrderMark) && hasAnyName(cells, f.columns):
+	case f.resemblesHeader(cells, line, isHeaderLikely) && !f.continuesSeries(key), startsExport && hasAnyName(cells, f.columns):
 		return false, f.newAmbiguousHeaderError(line)
 	default:
-		f.observeRecord(line, key, cells, cellCount)
+		if f.observeRecord(line, key, cells, cellCount); startsExport {
+			f.exportLine = line
+		}
 		return true, nil
 	}
 	return false, nil

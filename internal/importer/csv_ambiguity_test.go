@@ -93,3 +93,27 @@ func TestKnownBugUnrecognizedFooterBecomesRecord(t *testing.T) {
 	}
 	require.ExpectFailure(t, violation)
 }
+
+// The valid file with the record "Bob Ray," in TestRecordsThatResembleEarlierOnesAreImported has the same structure.
+func TestKnownBugTitleOfLaterExportBecomesRecord(t *testing.T) {
+	var violation error
+	records, err := readRecords(writeFiles(t, idKey, "a.csv", "id,value\nAda King,1\nLyon Staff,\nid,value\nCy Lo,3\n"))
+	if err == nil && strings.Contains(records, "Lyon") {
+		violation = fmt.Errorf("the records %q include the title", records)
+	}
+	require.ExpectFailure(t, violation)
+}
+
+func TestTitleAfterByteOrderMarkIsRefused(t *testing.T) {
+	for _, title := range []string{"Lyon Staff,\n", "Lyon,2027\n\n", "Lyon,\nWeek,5\n"} {
+		records, err := readRecords(writeFiles(t, idKey, "a.csv", "id,value\nAda King,1\n\uFEFF"+title+"id,value\nCy Lo,3\n"))
+		if err == nil || !strings.Contains(err.Error(), "line 3, above this repeated header, looks like a title") {
+			t.Errorf("the title %q gives the records %q and the error %v, expected an error about line 3", title, records, err)
+		}
+	}
+	// The second export has no header.
+	records, err := readRecords(writeFiles(t, idKey, "a.csv", "id,value\nA,1\n\uFEFFB,2\n\uFEFFid,value\nC,3\nid,value\nD,4\n"))
+	if records != "A=1\nB=2\nC=3\nD=4\n" || err != nil {
+		t.Errorf("the records are %q and the error is %v, expected A to D", records, err)
+	}
+}
