@@ -14,6 +14,12 @@ const (
 	// minTransferBytesPerSecond, up to submissionLifetime. Each timeout of a request doubles its extension.
 	minTransferBytesPerSecond = 64 << 10
 	maxTransferTime           = 8 * submissionLifetime
+	// latencyMargin multiplies an estimated latency, since later requests on other connections share the link.
+	latencyMargin = 1.5
+	// Each answer takes 1/sampleDecayDivisor off the weight of the earlier ones.
+	sampleDecayDivisor = 8
+	// overloadIdleTime bounds how long an estimate that is too high can leave the link idle.
+	overloadIdleTime = 500 * time.Millisecond
 )
 
 // largeRequests tracks those requests in a route's window whose transactions and reservations exceed
@@ -24,6 +30,13 @@ type largeRequests struct {
 	// answeredBytes covers the time since periodStart, and previousAnsweredBytes the period before it.
 	periodStart                          time.Time
 	answeredBytes, previousAnsweredBytes int
+	// hasMissedDeadline is set if a call of an entry has timed out since entries was last empty for overloadIdleTime.
+	hasMissedDeadline bool
+	removedAt         time.Time
+	// Entries of sampledBytes were answered in sampledTime, which ends at sampledAt and omits the times without an entry.
+	sampledBytes int
+	sampledTime  time.Duration
+	sampledAt    time.Time
 }
 
 type largeRequest struct {
@@ -32,24 +45,35 @@ type largeRequest struct {
 	transferTime time.Duration
 }
 
-func (l *largeRequests) addRequest(r *request) {
-	byteCount := 0
-	for _, pending := range r.calls {
+func countTransferBytes(calls ...*call) (byteCount int) {
+	for _, pending := range calls {
 		byteCount += len(pending.transaction.Encoded) + pending.reservedBytes
 	}
+	return byteCount
+}
+
+func (l *largeRequests) addRequest(r *request) {
+	byteCount := countTransferBytes(r.calls...)
 	if byteCount <= maxSmallSubmissionBytes {
 		return
 	}
 	if l.entries == nil {
 		l.entries = map[*request]largeRequest{}
 	}
+	if l.byteCount == 0 {
+		if l.sampledAt = time.Now(); l.sampledAt.Sub(l.removedAt) >= overloadIdleTime {
+			l.hasMissedDeadline, l.sampledBytes, l.sampledTime = false, 0, 0
+		}
+	}
 	l.byteCount += byteCount
 	l.entries[r] = largeRequest{byteCount, min(time.Duration(l.byteCount)*time.Second/minTransferBytesPerSecond, submissionLifetime)}
 }
 
 func (l *largeRequests) removeRequest(r *request) {
-	l.byteCount -= l.entries[r].byteCount
-	delete(l.entries, r)
+	if entry, isLarge := l.entries[r]; isLarge {
+		l.byteCount, l.removedAt = l.byteCount-entry.byteCount, time.Now()
+		delete(l.entries, r)
+	}
 }
 
 // recordAnswer precedes removeRequest.
@@ -57,7 +81,26 @@ func (l *largeRequests) recordAnswer(r *request, now time.Time) {
 	if now.Sub(l.periodStart) > largeWindowPeriod {
 		l.periodStart, l.previousAnsweredBytes, l.answeredBytes = now, l.answeredBytes, 0
 	}
-	l.answeredBytes += l.entries[r].byteCount
+	if entry, isLarge := l.entries[r]; isLarge {
+		l.answeredBytes += entry.byteCount
+		l.sampledBytes += entry.byteCount - l.sampledBytes/sampleDecayDivisor
+		l.sampledTime += now.Sub(l.sampledAt) - l.sampledTime/sampleDecayDivisor
+		l.sampledAt = now
+	}
+}
+
+func (l *largeRequests) recordMissedDeadline(r *request) {
+	_, isLarge := l.entries[r]
+	l.hasMissedDeadline = l.hasMissedDeadline || isLarge
+}
+
+func (l *largeRequests) isOverloaded(now time.Time) bool {
+	return l.hasMissedDeadline && (l.byteCount > 0 || now.Sub(l.removedAt) < overloadIdleTime)
+}
+
+// estimateLatency returns the time until a further request of byteCount would be answered.
+func (l *largeRequests) estimateLatency(byteCount int) time.Duration {
+	return time.Duration(latencyMargin * float64(l.sampledTime) * float64(l.byteCount+byteCount) / float64(max(l.sampledBytes, 1)))
 }
 
 func (l *largeRequests) hasRoom() bool {

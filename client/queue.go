@@ -243,6 +243,9 @@ func (t *route) takeUnsealed(requests []*request) []*request {
 		if r.isRemoved {
 			continue
 		}
+		if t.delayLateCalls(r, now); len(r.calls) == 0 {
+			continue
+		}
 		if t.enterWindow(r); r.sealed == nil {
 			requests = append(requests, r)
 		} else {

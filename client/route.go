@@ -2,6 +2,7 @@ package client
 
 import (
 	"container/heap"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -341,6 +342,9 @@ func (t *route) stopCalls(r *request, now time.Time) (stoppedCount int) {
 	for _, pending := range r.calls {
 		if cause := pending.findStopCause(now); cause != nil {
 			stoppedCount++
+			if errors.Is(cause, context.DeadlineExceeded) {
+				t.window.large.recordMissedDeadline(r)
+			}
 			if !pending.hasEnded() {
 				t.workers.post(func() { pending.abandon(cause) })
 			}

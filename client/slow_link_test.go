@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/wire"
@@ -235,27 +234,40 @@ func TestAbandonedUploadsDoNotAccumulateOnSlowLink(t *testing.T) {
 }
 
 // The caller offers four times what the link carries. The puts that do not fit should end as not sent.
-func TestKnownBugOverloadedUplinkLeavesMostSentPutsUnknown(t *testing.T) {
-	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
-		slowClient := openSlowClient(t, cluster, &slowLink{})
-		put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}large", make([]byte, ledger.MaxValueBytes))}}
-		pending := make([]<-chan Result, 240)
-		for index := range pending {
-			pending[index] = submitAsync(newTimeoutContext(t, 10*time.Second), slowClient, put)
-			time.Sleep(250 * time.Millisecond)
+func TestOverloadedUplinkAnswersMostSentPuts(t *testing.T) {
+	for _, test := range []struct {
+		putTimeout time.Duration
+		// putsPerInterval divides the same load into smaller values.
+		putsPerInterval int
+	}{{10 * time.Second, 1}, {4 * time.Second, 1}, {30 * time.Second, 1}, {10 * time.Second, 8}} {
+		t.Run(fmt.Sprint(test.putTimeout, "/", test.putsPerInterval), func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+				overloadUplink(t, cluster, test.putTimeout, test.putsPerInterval)
+			})
+		})
+	}
+}
+
+func overloadUplink(t *testing.T, cluster *simulatedCluster, putTimeout time.Duration, putsPerInterval int) {
+	slowClient := openSlowClient(t, cluster, &slowLink{})
+	value := make([]byte, ledger.MaxValueBytes/putsPerInterval)
+	put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}large", value)}}
+	pending := make([]<-chan Result, 240*putsPerInterval)
+	for index := range pending {
+		pending[index] = submitAsync(newTimeoutContext(t, putTimeout), slowClient, put)
+		time.Sleep(250 * time.Millisecond / time.Duration(putsPerInterval))
+	}
+	withoutDeadline := submitAsync(t.Context(), slowClient, put)
+	receiptCount, unknownCount := 0, 0
+	for _, results := range pending {
+		if err := (<-results).Err; err == nil {
+			receiptCount++
+		} else if _, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
+			unknownCount++
 		}
-		receiptCount, unknownCount := 0, 0
-		for _, results := range pending {
-			if err := (<-results).Err; err == nil {
-				receiptCount++
-			} else if _, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
-				unknownCount++
-			}
-		}
-		var violation error
-		if unknownCount > receiptCount {
-			violation = fmt.Errorf("of %d puts, %d are unknown and %d have receipts", len(pending), unknownCount, receiptCount)
-		}
-		require.ExpectFailure(t, violation)
-	})
+	}
+	if t.Logf("of %d puts, %d are unknown and %d have receipts", len(pending), unknownCount, receiptCount); unknownCount > receiptCount {
+		t.Error("most of the puts that were sent are unknown")
+	}
+	requireStatus(t, withoutDeadline, StatusApplied)
 }

@@ -14,8 +14,15 @@ next small put took 0.5 s instead of 8.1 s. With deadlines of 30 s it took 12.8 
 
 **Cost.** An orderer that feigns a transfer holds the window as long for an abandoned request as for a live one.
 
-**Not covered.** The share of receipts did not improve (8 of 240 before and after with deadlines of 10 s; 31 and 27 with 30
-s). The queue is first in, first out, so under lasting overload a put is sent just before its deadline, and ends as unknown:
-about 61 of the 240 in `TestKnownBugOverloadedUplinkLeavesMostSentPutsUnknown`.
+**The share of receipts** did not improve with that (8 of 240 with deadlines of 10 s). The queue is first in, first out, so under
+lasting overload a put was sent just before its deadline, and about 61 ended as unknown. Now, once a deadline has passed in
+the window of large requests, a call waits while the measured throughput would not answer it in time. In 16 runs of the
+same simulation, 44 or 45 puts got receipts and 19 to 21 were unknown. With deadlines of 30 s they were 65 and 20. Calls that are sent
+before the first missed deadline are not protected.
 
-**Tests.** `TestAbandonedUploadsDoNotAccumulateOnSlowLink`.
+**Failed attempts.** Ending that mode whenever the window emptied, and estimating from the last request's latency alone, both left
+most puts unknown in some runs. A request on an idle connection overtakes the others, so its latency is too low.
+
+**Cost of the second fix.** Under overload, later calls overtake earlier ones, and a call that had barely enough time may not be sent.
+
+**Tests.** `TestAbandonedUploadsDoNotAccumulateOnSlowLink` and `TestOverloadedUplinkAnswersMostSentPuts`.
