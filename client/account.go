@@ -13,7 +13,9 @@ type account struct {
 	claimMutex sync.Mutex
 	// ObservePosition raises openClaim. checkedClaim is an earlier one while checkClaims runs. Either may be nil.
 	openClaim, checkedClaim *positionClaim
-	isCheckRunning          bool
+	// probedClaim is true, and replaces the lower ones. It still binds reads of supersets, since a probe has no vector.
+	probedClaim    *positionClaim
+	isCheckRunning bool
 }
 
 func (a *account) observePosition(position uint64) {

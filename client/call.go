@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
@@ -33,6 +34,8 @@ type call struct {
 	// reservedBytes is the size that the next submission reserves for the result.
 	reservedBytes          int
 	hasEnlargedReservation bool
+	// probedPosition is the position of a key probe, once it has its reply.
+	probedPosition atomic.Uint64
 
 	// mutex orders markSent against completion, so that "not sent" is always true.
 	mutex  sync.Mutex

@@ -132,7 +132,7 @@ func (c *Client) CountInvalidReceipts() uint64 { return c.engine.invalidReceiptC
 // position. A client observes its own receipts; use this for each entry of another client's ID.
 //
 // If such reads wait for 2 s, c queries collection. If that had not reached position, they end with
-// ErrPositionNotReached, and c forgets position. Without a credential for collection they keep waiting.
+// ErrPositionNotReached, and c forgets position.
 func (c *Client) ObservePosition(collection string, position uint64) error {
 	target, err := c.findCollection(collection)
 	if err == nil {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"pinegate.example/cordon/internal/contract"
 )
 
 // positionClaim is a position from ObservePosition, which no receipt has shown yet. If reads keep waiting
@@ -36,12 +38,12 @@ func (c *Client) listClaims(target *collectionState, dependencies []*collectionS
 		}
 		a := &c.accounts[source.index]
 		a.claimMutex.Lock()
-		for _, claim := range [...]*positionClaim{a.openClaim, a.checkedClaim} {
+		for _, claim := range [...]*positionClaim{a.openClaim, a.checkedClaim, a.probedClaim} {
 			if !a.isUnconfirmed(claim) {
 				continue
 			}
 			claims = append(claims, claim)
-			if !a.isCheckRunning && c.identity.HasCredential(source.Collection) {
+			if !a.isCheckRunning && claim != a.probedClaim {
 				a.isCheckRunning = true
 				c.engine.followers.addFollowers(1)
 				go c.checkClaims(source)
@@ -53,7 +55,8 @@ func (c *Client) listClaims(target *collectionState, dependencies []*collectionS
 }
 
 func (a *account) isUnconfirmed(claim *positionClaim) bool {
-	return claim != nil && !claim.isRefuted.Load() && claim.position.Load() > a.position.Load()
+	return claim != nil && !claim.isRefuted.Load() && claim.position.Load() > a.position.Load() &&
+		(a.probedClaim == nil || claim == a.probedClaim || claim.position.Load() > a.probedClaim.position.Load())
 }
 
 // takeUnconfirmedClaim returns the next claim to check, whose position is then constant. Nil ends the check.
@@ -84,11 +87,49 @@ func (c *Client) checkClaims(source *collectionState) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(c.engine.ctx, submissionLifetime)
-		position, err := c.GetPosition(ctx, source.Name)
+		position, err := c.fetchPosition(ctx, source)
 		cancel()
 		claim.isRefuted.Store(err == nil && position < claim.position.Load())
 		if err != nil {
 			delay = min(2*delay, submissionLifetime)
 		}
 	}
+}
+
+// fetchPosition is GetPosition, but also without a credential for source. Later reads of c see at least the result.
+func (c *Client) fetchPosition(ctx context.Context, source *collectionState) (uint64, error) {
+	if c.identity.HasCredential(source.Collection) {
+		return c.GetPosition(ctx, source.Name)
+	}
+	return c.probePosition(ctx, source)
+}
+
+// probePosition returns the position of a new key probe, which needs no credential, and has a certified reply.
+func (c *Client) probePosition(ctx context.Context, source *collectionState) (uint64, error) {
+	position, err := askAnyShard(ctx, source, func(ctx context.Context, shard int) (uint64, error) {
+		return c.probeShard(ctx, source.routes[shard])
+	})
+	if err == nil {
+		a := &c.accounts[source.index]
+		a.claimMutex.Lock()
+		defer a.claimMutex.Unlock()
+		a.probedClaim = &positionClaim{source: source}
+		a.probedClaim.position.Store(position)
+	}
+	return position, err
+}
+
+func (c *Client) probeShard(ctx context.Context, t *route) (uint64, error) {
+	results := make(chan Result, 1)
+	probe := &call{
+		ctx: ctx, owner: c, target: t.target, route: t, transaction: &contract.Transaction{}, reason: ReasonNoReply,
+		done: func(result Result) { results <- result },
+	}
+	t.size.addCall(0, c.engine.queueLimit)
+	t.addRetry(&request{batchKey: batchKey{owner: c, isKeyProbe: true}, route: t, calls: []*call{probe}})
+	_, err := awaitedCall{probe, results}.waitForResult(ctx)
+	if position := probe.probedPosition.Load(); position > 0 {
+		return position, nil
+	}
+	return 0, err
 }

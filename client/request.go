@@ -184,6 +184,9 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 			pending.complete(&replies[index])
 			continue
 		}
+		if r.isKeyProbe {
+			pending.probedPosition.Store(replies[index].Position)
+		}
 		r.route.target.clockEra.observeEra(result.ClockEra)
 		if result.Reason == wire.Reason_REASON_RESERVATION_EXCEEDED {
 			pending.enlargeReservation(int(result.RequiredBytes))

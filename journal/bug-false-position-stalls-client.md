@@ -10,13 +10,11 @@
 collection's position. A claim above that ends the waiting reads with `ErrPositionNotReached`, and is forgotten. The query's
 receipt covers any true claim below it. A mere timeout would have permitted stale reads during a partition.
 
-**Cost.** That query takes a position, and the collection's members can see it. A profile without a credential for the
-collection cannot query it, so its reads still wait.
+**Cost.** That query takes a position, and the collection's members can see it.
 
-**Why that stays open.** Such a client may ask only its own collection. The answers are the same whether the position is false,
-or is true and its company is cut off from the dependency's other members: a lower dependency position, for any length of
-time. Any rule that forgets the claim in the first case also forgets it in the second, and the next read is then stale. Only the
-dependency's quorum can tell the two apart, and it answers only ordered queries, which need the credential. A fix needs a new
-request in the orderers' protocol, which was not attempted.
+**Scoped profiles.** The first fix left out a profile without a credential for the collection. Its own collection cannot tell a false
+position from a partition, and the dependency answers it no query. A key probe, however, needs no credential, is unique, and has a certified
+reply with its position. Such a profile now sends one. That reply has no dependency vector, so the probe's position stays a
+claim, which binds the reads of the collection's supersets too, until a receipt covers it.
 
-**Test.** `TestSDK/false_position`. `TestSDK/false_position_of_a_scoped_profile` is an expected failure.
+**Tests.** `TestSDK/false_position`, `TestSDK/false_position_of_a_scoped_profile` and `TestProbedPositionReplacesLowerClaims`.

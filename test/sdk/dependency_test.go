@@ -1,11 +1,9 @@
 package sdk
 
 import (
-	"context"
 	"errors"
 	"strings"
 	"testing"
-	"time"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/require"
@@ -54,20 +52,19 @@ func (c consortium) testFalsePositionOfScopedProfile(t *testing.T) {
 	scoped, run := c.openClient(t, "a:a+b+c"), client.Call("reader", "run", nil)
 	requireApplied(t, scoped, run)
 	require.NoError(t, scoped.ObservePosition("a+b+c", unreachedPosition))
-	var violation error
+	_, err := scoped.Submit(newContext(t), buildTransaction(run))
+	require.ErrorIs(t, err, client.ErrPositionNotReached)
+	requireApplied(t, scoped, run)
+
 	harness.WaitUntil(t, func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-		defer cancel()
-		_, err := scoped.Submit(ctx, buildTransaction(run))
+		require.NoError(t, scoped.ObservePosition("a+b+c", unreachedPosition))
+		_, err := scoped.Submit(newContext(t), buildTransaction(run))
 		if unknown, _ := errors.AsType[*client.UnknownError](err); unknown == nil || unknown.Reason != client.ReasonMinimumNotReached {
 			return errors.Join(errors.New("the call did not wait for its minimum"), err)
 		}
-		if !errors.Is(err, client.ErrPositionNotReached) {
-			violation = err
-		}
 		return nil
 	})
-	require.ExpectFailure(t, violation)
+	require.NoError(t, scoped.ObservePosition("a+b+c", unreachedPosition))
 	c.installContract(t, "reader", "def run_keys(args): return []\ndef run(ctx, args): pass\n")
 	requireApplied(t, scoped, run)
 }
