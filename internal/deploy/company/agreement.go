@@ -46,7 +46,7 @@ func (d *Directory) listPending(member string) []provision.Collection {
 // ReplaceCollections takes the collections of spec, which must keep the accepted
 // ones, and the companies that it appends. Propose must follow.
 func (d *Directory) ReplaceCollections(spec provision.Spec) error {
-	spec.Collections = spec.ListCollections(d.getName())
+	spec.Collections = slices.DeleteFunc(spec.ListCollections(d.getName()), func(c provision.Collection) bool { return c.IsAbandoned && !d.isAccepted(c) })
 	earlier := d.state.Spec
 	for _, accepted := range earlier.Collections {
 		if d.isAccepted(accepted) && !slices.ContainsFunc(spec.Collections, accepted.IsEquivalent) {
@@ -123,7 +123,9 @@ func (d *Directory) buildOffer(collection provision.Collection, seat int, earlie
 			}
 		}
 	}
-	c.Offer.Dependencies = slices.Sorted(slices.Values(provision.ListDependencies(collection, spec.Collections)))
+	// Another member may lack an abandoned collection.
+	known := slices.DeleteFunc(slices.Clone(spec.Collections), func(other provision.Collection) bool { return other.IsAbandoned })
+	c.Offer.Dependencies = slices.Sorted(slices.Values(provision.ListDependencies(collection, known)))
 	c.Offer.GenesisRoots, err = d.listGenesisRoots(collection.Name)
 	return c, err
 }

@@ -77,15 +77,21 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	return source.Revision, d.saveState()
 }
 
-// knowsAllKeys reports whether issued has no further collection or approval, whose key the message key could decrypt.
+// knowsAllKeys reports whether issued has no further collection or key rotation, whose key the message key could decrypt.
 func (d *Directory) knowsAllKeys(issued *wire.Directory) bool {
-	collectionCount, approvalCount := 0, 0
+	collectionCount, isKnownChange := 0, map[string]bool{}
 	for _, c := range d.state.Collections {
 		if c.IsAccepted {
-			collectionCount, approvalCount = collectionCount+1, approvalCount+len(c.Agreement.Approvals)
+			collectionCount++
+		}
+		for _, approval := range c.Agreement.Approvals {
+			isKnownChange[string(approval.Change)] = true
 		}
 	}
-	return len(issued.Collections) == collectionCount && len(issued.Approvals) == approvalCount
+	return len(issued.Collections) == collectionCount && !slices.ContainsFunc(issued.Approvals, func(approval *wire.ChangeApproval) bool {
+		change, err := ledger.ParseChange(approval.Change)
+		return err != nil || change.KeyEpoch != 0 && !isKnownChange[string(approval.Change)]
+	})
 }
 
 // adoptManifest takes the company's public keys from manifest, and erases the nodes' keys.
@@ -109,10 +115,11 @@ func (d *Directory) adoptManifest(manifest *wire.Company) {
 func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.Directory, keyEpochGap uint32) error {
 	for _, name := range slices.Sorted(maps.Keys(d.state.Collections)) {
 		if d.state.Collections[name].IsAccepted && directory.FindCollection(directory.ComputeCollectionID(name)) == nil {
-			return fmt.Errorf("this directory has accepted collection %q, which the orderers lack; restore it again", name)
+			return fmt.Errorf("this directory has accepted collection %q, which the orderers lack; if no update was written "+
+				"after its backup, it needs no recovery, so update the nodes; otherwise restore it again", name)
 		}
 	}
-	earlier := d.state.Collections
+	earlier, earlierSpec := d.state.Collections, d.state.Spec.Collections
 	d.state.Spec.Collections, d.state.Collections = nil, map[string]*collectionState{}
 	for _, signed := range encoded.Collections {
 		var descriptor wire.Descriptor
@@ -131,7 +138,8 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 		if err != nil {
 			return err
 		}
-		d.state.Spec.Collections = append(d.state.Spec.Collections, collection)
+		collection.IsAbandoned = slices.ContainsFunc(earlierSpec, func(c provision.Collection) bool { return c.IsAbandoned && c.Name == collection.Name })
+		d.addRecoveredCollection(collection)
 		agreement.Delegations = directory.FindCollection(directory.ComputeCollectionID(descriptor.Name)).Delegations
 		adopted := &collectionState{Agreement: agreement, IsAccepted: true}
 		lastKeyEpoch := adopted.getLastKeyEpoch()
@@ -142,6 +150,17 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 		d.state.Collections[descriptor.Name] = adopted
 	}
 	return nil
+}
+
+// addRecoveredCollection keeps the specification valid if the backup predates an abandonment. The next consortium
+// file says which collection of those members is abandoned.
+func (d *Directory) addRecoveredCollection(collection provision.Collection) {
+	for index, other := range d.state.Spec.Collections {
+		if !collection.IsAbandoned && slices.Equal(other.Members, collection.Members) {
+			d.state.Spec.Collections[index].IsAbandoned = true
+		}
+	}
+	d.state.Spec.Collections = append(d.state.Spec.Collections, collection)
 }
 
 // getLastKeyEpoch returns the highest key epoch that is approved or reserved.

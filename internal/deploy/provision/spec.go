@@ -44,6 +44,8 @@ type Spec struct {
 type Collection struct {
 	Name    string
 	Members []string
+	// IsAbandoned lets another collection have the same members, and keeps this one out of later descriptors.
+	IsAbandoned bool `json:",omitempty"`
 }
 
 // HasMember reports whether the named company belongs to the collection.
@@ -192,7 +194,7 @@ func (s Spec) validateCollections() error {
 				name, MaxCollectionNameBytes)
 		}
 		members := strings.Join(slices.Sorted(slices.Values(collection.Members)), ", ")
-		if other, isDuplicate := nameByMembers[members]; isDuplicate {
+		if other, isDuplicate := nameByMembers[members]; isDuplicate && !collection.IsAbandoned {
 			return newSpecError([]any{"collections", index, "members"},
 				"collections %q and %q have the same members (%s); a set of companies has at most one collection", other, name, members)
 		}
@@ -200,7 +202,9 @@ func (s Spec) validateCollections() error {
 			// The first of the two is reported, because the second may be an implied private collection.
 			return newSpecError([]any{"collections", firstIndex, "name"}, "name %q is also that of the collection of %s", name, members)
 		}
-		firstIndexByName[name], nameByMembers[members] = index, name
+		if firstIndexByName[name] = index; !collection.IsAbandoned {
+			nameByMembers[members] = name
+		}
 	}
 	return nil
 }

@@ -1,8 +1,10 @@
 package specfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -45,6 +47,7 @@ func Parse(fileName string, content []byte) (provision.Spec, error) {
 func parseSpec(root *yaml.Node) (provision.Spec, error) {
 	spec := provision.Spec{ShardCount: 1, OrdererFaults: 1, ExecutorFaults: 1, FilterFaults: 1}
 	checkpointBytes := ledger.DefaultCheckpointBytes
+	var abandonedNames []string
 	err := yamlfile.ParseFields(root, map[string]yamlfile.FieldParser{
 		"companies":        yamlfile.ParseNamesInto(&spec.Companies),
 		"shards":           yamlfile.ParseCountInto(&spec.ShardCount),
@@ -52,6 +55,7 @@ func parseSpec(root *yaml.Node) (provision.Spec, error) {
 		"executor_faults":  yamlfile.ParseCountInto(&spec.ExecutorFaults),
 		"filter_faults":    yamlfile.ParseCountInto(&spec.FilterFaults),
 		"checkpoint_bytes": yamlfile.ParseCountInto(&checkpointBytes),
+		"abandoned":        yamlfile.ParseNamesInto(&abandonedNames),
 		"collections": func(field string, list *yaml.Node) error {
 			return yamlfile.ParseList(field, list, func(item *yaml.Node) error {
 				collection, err := parseCollection(item)
@@ -61,6 +65,13 @@ func parseSpec(root *yaml.Node) (provision.Spec, error) {
 		},
 	})
 	spec.CheckpointBytes = uint64(checkpointBytes)
+	for _, name := range abandonedNames {
+		index := slices.IndexFunc(spec.Collections, func(c provision.Collection) bool { return c.Name == name && len(c.Members) > 1 })
+		if index < 0 {
+			return spec, cmp.Or(err, yamlfile.NewLineError(findNode(root, []any{"abandoned"}), "abandoned has %q, which is no shared collection of this file", name))
+		}
+		spec.Collections[index].IsAbandoned = true
+	}
 	return spec, err
 }
 
