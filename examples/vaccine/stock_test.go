@@ -171,3 +171,10 @@ func TestRenamedPrivateCollection(t *testing.T) {
 		}
 	}
 }
+
+func TestScopedProfileApprovesItsContracts(t *testing.T) {
+	s, path := startSupplyChain(t, "maker"), filepath.Join(t.TempDir(), "buyer.json")
+	harness.RunCommand(t, "client", "issue", "--dir", filepath.Join(s.directory, "companies", "maker"),
+		"--name", "buyer", "--administer-contracts", "--scope", "maker+supplier-a:all", "--output", path)
+	requireNoError(t, supplychain.Company{Client: harness.OpenClient(t, path)}.ApproveContracts(t.Context()))
+}

@@ -3,6 +3,7 @@ package supplychain
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,7 @@ import (
 // Company acts with the company and role of its client's credential.
 type Company struct{ *client.Client }
 
-// ApproveContracts approves the contracts of each of the company's collections, and records its receivers in inventory.
+// ApproveContracts approves the contracts of each collection that the profile can write, and records its receivers in inventory.
 // A contract takes effect once every member has approved it.
 func (c Company) ApproveContracts(ctx context.Context) error {
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -26,6 +27,9 @@ func (c Company) ApproveContracts(ctx context.Context) error {
 				source, err := contracts.ReadSource(name)
 				if err == nil {
 					_, err = c.ApproveContract(groupCtx, collection, client.Contract{Name: name, Source: source})
+				}
+				if errors.Is(err, client.ErrNoCredential) {
+					return nil // A scoped profile also lists the collections that it only reads.
 				}
 				return err
 			})
