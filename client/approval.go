@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/script"
@@ -57,6 +58,8 @@ type reviewedApproval struct {
 	needsReview bool
 	// basePosition is wire.Approval.BasePosition.
 	basePosition uint64
+	// sentAt precedes the sending of the tentative approval.
+	sentAt time.Time
 }
 
 func (a reviewedApproval) submitStep(ctx context.Context, body *wire.Transaction, next continuation) (*Receipt, error) {
@@ -76,7 +79,7 @@ func (a reviewedApproval) submitAsOfReceipt(ctx context.Context, receipt *Receip
 	if !a.needsReview {
 		return a.submitStep(ctx, body, nil)
 	}
-	body.Approval.Tentative = true
+	body.Approval.Tentative, a.sentAt = true, time.Now()
 	return a.submitStep(ctx, body, a.confirmApproval)
 }
 
@@ -86,8 +89,20 @@ func (a reviewedApproval) buildBody() *wire.Transaction {
 	}
 }
 
-// confirmApproval takes the receipt of the tentative approval.
-func (a reviewedApproval) confirmApproval(ctx context.Context, receipt *Receipt) (*Receipt, error) {
+// confirmApproval takes the receipt of the tentative approval. That has published the source, so no error is "not sent".
+func (a reviewedApproval) confirmApproval(ctx context.Context, tentative *Receipt) (*Receipt, error) {
+	receipt, err := a.submitConfirmation(ctx, tentative)
+	if notSent, isNotSent := errors.AsType[*NotSentError](err); isNotSent {
+		return nil, &UnknownError{
+			Reason: ReasonNoReply, Cause: fmt.Errorf("the source is proposed, but not yet approved: %w", notSent.Cause),
+			SentAt: a.sentAt, owner: a.client,
+			resume: func(ctx context.Context) (*Receipt, error) { return a.confirmApproval(ctx, tentative) },
+		}
+	}
+	return receipt, err
+}
+
+func (a reviewedApproval) submitConfirmation(ctx context.Context, receipt *Receipt) (*Receipt, error) {
 	entry, err := decodeContractEntry(receipt)
 	if err != nil {
 		return nil, err

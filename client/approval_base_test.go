@@ -11,6 +11,13 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+func openAdministrator(cluster *simulatedCluster) *Client {
+	env := provision.Environment{Random: rand.Reader, Now: time.Now(), Suite: cluster.Directory.Suite}
+	spec := provision.ClientSpec{Name: "administrator", AdministersContracts: true}
+	profile := require.Value(cluster.Consortium.Members[0].BuildClientProfile(env, spec, cluster.Consortium.GetAddress))
+	return require.Value(newClient(cluster.client.engine, profile))
+}
+
 func TestApprovalNamesThePositionAtWhichItBegan(t *testing.T) {
 	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
 		var basePosition uint64
@@ -19,12 +26,8 @@ func TestApprovalNamesThePositionAtWhichItBegan(t *testing.T) {
 			return wire.Reason_REASON_UNSPECIFIED
 		}
 		expected := require.Value(cluster.client.Submit(t.Context(), increment)).ID.Position + 1
-		env := provision.Environment{Random: rand.Reader, Now: time.Now(), Suite: cluster.Directory.Suite}
-		spec := provision.ClientSpec{Name: "administrator", AdministersContracts: true}
-		profile := require.Value(cluster.Consortium.Members[0].BuildClientProfile(env, spec, cluster.Consortium.GetAddress))
-		administrator := require.Value(newClient(cluster.client.engine, profile))
 		// The mock executor returns no contract entry.
-		_, err := administrator.ApproveContract(t.Context(), "maker", Contract{Name: "rules", Source: []byte("#")})
+		_, err := openAdministrator(cluster).ApproveContract(t.Context(), "maker", Contract{Name: "rules", Source: []byte("#")})
 		require.ErrorIs(t, err, errUnexpectedResult)
 		if basePosition != expected {
 			t.Errorf("the approval has the base position %d, expected %d", basePosition, expected)

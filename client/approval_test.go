@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -33,4 +34,39 @@ func TestResolveRunsTheRemainingSteps(t *testing.T) {
 		require.NoError(t, err)
 		requireCounter(t, client, 2)
 	})
+}
+
+// The tentative approval has published the source, so neither the feed's error nor the confirmation's is "not sent".
+func TestApprovalIsUnknownAfterItsTentativeStep(t *testing.T) {
+	for _, reviewedPosition := range []uint64{0, 1} {
+		confirmAndResolve := func(t *testing.T, cluster *simulatedCluster) {
+			var isConfirmed atomic.Bool
+			cluster.Intercept = func(opened *submission.Opened) wire.Reason {
+				if opened.Transactions[0].Approval.GetReviewedPosition() == 1 {
+					isConfirmed.Store(true)
+				}
+				return wire.Reason_REASON_UNSPECIFIED
+			}
+			cluster.SetQueryHandler(func(*wire.Query) *wire.QueryPage { return &wire.QueryPage{Horizon: 1, ResumePosition: 1} })
+			entry := &wire.ContractEntry{Approvals: []*wire.PendingApproval{{Tentative: true, Position: 1, AddedPrefixes: [][]byte{{'p'}}}}}
+			approval := reviewedApproval{
+				client: openAdministrator(cluster), target: cluster.client.engine.collections["all"],
+				approved: Contract{Name: "rules", Source: []byte("#"), ReviewedPosition: &reviewedPosition},
+			}
+			canceledCtx, cancel := context.WithCancel(t.Context())
+			cancel()
+			_, err := approval.confirmApproval(canceledCtx, &Receipt{ID: ID{Position: 1}, Values: []Value{{Data: wire.Encode(entry)}}})
+			for _, ctx := range []context.Context{canceledCtx, t.Context()} {
+				unknown, isUnknown := errors.AsType[*UnknownError](err)
+				if !isUnknown || unknown.IsReadOnly() || (Result{Err: err}).GetStatus() != StatusUnknown {
+					t.Fatalf("the error is %v, expected an unknown outcome", err)
+				}
+				_, err = approval.client.Resolve(ctx, unknown)
+			}
+			if err != nil || !isConfirmed.Load() {
+				t.Errorf("Resolve has the error %v, and the confirmation was sent: %t", err, isConfirmed.Load())
+			}
+		}
+		t.Run(fmt.Sprint(reviewedPosition), func(t *testing.T) { runSimulated(t, confirmAndResolve) })
+	}
 }

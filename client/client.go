@@ -183,6 +183,9 @@ func (c *Client) Resolve(ctx context.Context, unknown *UnknownError) (*Receipt, 
 	if unknown == nil || unknown.owner != c {
 		return nil, errors.New("resolve: the UnknownError is not from this client")
 	}
+	if unknown.resume != nil {
+		return unknown.resume(ctx)
+	}
 	receipt, err := (&call{
 		ctx: ctx, owner: c, target: unknown.target, transaction: unknown.transaction, sentAt: unknown.SentAt, reason: unknown.Reason,
 		isUnbound: unknown.transaction.HasCall(), mayReuseKey: unknown.mayReuseKey,

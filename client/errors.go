@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -47,6 +48,8 @@ type UnknownError struct {
 	transaction *contract.Transaction
 	mayReuseKey bool
 	next        continuation
+	// resume replaces transaction if the operation stopped between two of its transactions.
+	resume func(context.Context) (*Receipt, error)
 }
 
 func (e *UnknownError) Error() string {
