@@ -25,6 +25,8 @@ type call struct {
 	isFirstAttempt             bool
 	// mayReuseKey is set if the caller may have used the idempotency key for another transaction.
 	mayReuseKey bool
+	// firstCredentialIndex is submission.Draft.FirstCredentialIndex.
+	firstCredentialIndex int
 	// isExempt is set if the queue limit does not apply.
 	isExempt bool
 	shape    resultShape

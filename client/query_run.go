@@ -26,6 +26,8 @@ type queryRun struct {
 	target, source *collectionState
 	scope          query.Scope
 	pageTimeout    time.Duration
+	// firstCredentialIndex is submission.Draft.FirstCredentialIndex.
+	firstCredentialIndex int
 	// subject identifies the query in its cursors, and cursor is nil at its start.
 	subject string
 	cursor  *query.Cursor
@@ -141,11 +143,15 @@ func (r *queryRun) startPage(ctx context.Context, request *wire.Query) (awaitedC
 		return awaitedCall{}, newInvalidQueryError(err)
 	}
 	pending := &call{ctx: ctx, owner: r.owner, target: r.target, transaction: transaction, reason: ReasonNoReply}
+	pending.firstCredentialIndex = r.firstCredentialIndex
 	return pending.startAwaited(), nil
 }
 
 // fetchAnswer lets any shard answer a query for only the position.
 func (r *queryRun) fetchAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
+	if request.GetOutcome() != nil {
+		return r.fetchOutcomeAnswer(ctx, request)
+	}
 	if get := request.GetGet(); get == nil || len(get.Keys) > 0 {
 		return r.fetchShardAnswer(ctx, request)
 	}
@@ -154,6 +160,21 @@ func (r *queryRun) fetchAnswer(ctx context.Context, request *wire.Query) (query.
 		moved.Shard = uint32(shard)
 		return r.fetchShardAnswer(ctx, moved)
 	})
+}
+
+// fetchOutcomeAnswer tries each credential. One must cover what the transaction read, which the query does not declare.
+func (r *queryRun) fetchOutcomeAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
+	answer, err := r.fetchShardAnswer(ctx, request)
+	indexes := r.owner.identity.ListCredentials(r.target.Collection, time.Now())
+	for _, index := range indexes[min(1, len(indexes)):] {
+		if failure, _ := errors.AsType[*QueryError](err); failure == nil || failure.Reason != ReasonUnauthorized || failure.Cause != nil {
+			break
+		}
+		retry := *r
+		retry.firstCredentialIndex = index
+		answer, err = retry.fetchShardAnswer(ctx, request)
+	}
+	return answer, err
 }
 
 func (r *queryRun) fetchShardAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {

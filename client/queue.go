@@ -43,8 +43,8 @@ type batchKey struct {
 	isCrossShard bool
 	isKeyProbe   bool
 	// A submission has one credential, and orderers reject all of it for one minimum position.
-	credentialIndex int
-	dependencyIDs   string
+	credentialIndex, firstCredentialIndex int
+	dependencyIDs                         string
 }
 
 func (c *call) buildBatchKey(isCrossShard bool) batchKey {
@@ -53,7 +53,7 @@ func (c *call) buildBatchKey(isCrossShard bool) batchKey {
 		dependencyIDs = binary.BigEndian.AppendUint64(dependencyIDs, uint64(dependency.ID))
 	}
 	return batchKey{
-		owner: c.owner, isCrossShard: isCrossShard, dependencyIDs: string(dependencyIDs),
+		owner: c.owner, isCrossShard: isCrossShard, dependencyIDs: string(dependencyIDs), firstCredentialIndex: c.firstCredentialIndex,
 		credentialIndex: c.owner.identity.FindCredential(c.target.Collection, c.transaction, time.Now()),
 	}
 }

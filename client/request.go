@@ -126,6 +126,7 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 		Transactions: make([]*contract.Transaction, len(r.calls)),
 		ResultBytes:  make([]int, len(r.calls)),
 	}
+	draft.FirstCredentialIndex = r.firstCredentialIndex
 	for index, pending := range r.calls {
 		draft.Transactions[index], draft.ResultBytes[index] = pending.transaction, pending.reservedBytes
 	}

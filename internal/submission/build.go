@@ -24,6 +24,8 @@ type Draft struct {
 	IsCrossShard bool
 	// Now selects the credential. Expiry is rounded down to seconds.
 	Now, Expiry time.Time
+	// FirstCredentialIndex excludes the credentials before it.
+	FirstCredentialIndex int
 	// ClockEra is the highest that a result of the collection has named.
 	ClockEra uint32
 	Minimums []*wire.MinimumPosition

@@ -63,13 +63,23 @@ func (i *Identity) FindCredential(collection *ledger.Collection, transaction *co
 	return -1
 }
 
+// ListCredentials returns the indexes of the credentials for collection that are valid at now.
+func (i *Identity) ListCredentials(collection *ledger.Collection, now time.Time) (indexes []int) {
+	for index, candidate := range i.credentials {
+		if i.scopes[index].coversCollection(collection) && candidate.isValidAt(now.Unix()) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 // selectCredential returns the first credential for collection that permits
 // draft, or else any for collection, since only the executors' verdict counts. It
 // never returns one for another collection, whose ID the members must not see.
 func (i *Identity) selectCredential(collection *ledger.Collection, draft *Draft) *credential {
 	var fallback *credential
 	for index, candidate := range i.credentials {
-		if !i.scopes[index].coversCollection(collection) {
+		if index < draft.FirstCredentialIndex || !i.scopes[index].coversCollection(collection) {
 			continue
 		}
 		isPermitted := candidate.isValidAt(draft.Now.Unix())

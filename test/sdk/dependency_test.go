@@ -21,6 +21,15 @@ func (c consortium) testReadsUnderTwoScopes(t *testing.T) {
 	for range cap(results) {
 		require.NoError(t, (<-results).Err)
 	}
+	for _, dependency := range []string{"a+b+c", "a+b"} {
+		write := buildTransaction(client.GetFrom(dependency, "price"), client.Put("scoped", nil))
+		write.IdempotencyKey = client.NewIdempotencyKey()
+		receipt := require.Value(scoped.Submit(newContext(t), write))
+		outcome, err := scoped.GetOutcome(newContext(t), "a", write.IdempotencyKey)
+		if err != nil || len(outcome.Executions) != 1 || outcome.Executions[0].ID.Position != receipt.ID.Position {
+			t.Errorf("a write that read %s has the outcome %+v and the error %v, expected %s", dependency, outcome, err, receipt.ID)
+		}
+	}
 }
 
 func (c consortium) testEveryEntryOfIDCounts(t *testing.T) {
