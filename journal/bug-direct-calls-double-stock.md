@@ -14,9 +14,19 @@ company's receivers, and `cancel_case` requires all of them.
 **Rejected.** Cancelling a case in every receiver's collection would show it to rivals and need all of them online, and
 the same packs could still ship under another SSCC.
 
-**Still open.** A client of the sender can compute the digest itself. No contract can prevent that: `ship` sees only
-its arguments and shared records, none of which the private collection can write or authenticate, since contracts hold
-no secrets and verify no receipts. `TestKnownBugForgedDispatchDigestDoublesStock` is an expected failure.
+**Still open.** A client of the sender can compute the digest itself (`TestKnownBugForgedDispatchDigestDoublesStock`).
+
+**Why no contract can prevent it.** Take two histories that differ only in the sender's private collection: in one the case is
+dispatched, and in the other it is cancelled. The receiver's executors run `ship` on the same records in both, so only
+an argument that the client cannot produce in the second can separate them. Whatever a contract returns is a function of records
+and code that its callers can read, so that argument must be the executors' signature, which is a receipt.
+
+| Design, none implemented | Why it fails |
+|---|---|
+| The receiver verifies the receipt of `dispatch_case` | It stops the forgery. But every receipt shows its collection's position and height, so each shipment would tell a distributor the volume of the sender's private steps, and thus of its rivals' shipments |
+| `ship` requires a claim of the packs in `all` | It shows every shipment's time and size to rivals, and the same client can write the claim |
+| `ship` requires a role, or a secret | The client that ships holds it |
+| `ship` marks each pack, and `inventory` refuses marked packs | The client only has to forge after the private step instead of before it. A full case would also need 328 of a transaction's 256 keys |
 
 **Cost.** A direct caller of `ship` needs one more transaction and argument. `CancelCase` needs a profile that covers
 every receiver's collection.
