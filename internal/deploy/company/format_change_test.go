@@ -161,3 +161,17 @@ func TestAcceptChangesFormatOfCollectionSignedInFormat1(t *testing.T) {
 		return nil
 	})
 }
+
+func TestProfileIssuedDuringUpgradeHasKeyRotationsOfFormat1(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
+	c.runSteps("a", c.accept, func(d *Directory) error {
+		member := require.Value(d.join())
+		profile := require.Value(member.BuildClientProfile(d.env, provision.ClientSpec{Name: "app"}, d.findOrdererAddress))
+		if rotations := profile.KeyRotations; len(rotations) != 1 || rotations[0].KeyEpoch != 1 || rotations[0].FormatVersion != 0 {
+			t.Errorf("the key rotations are %v, expected epoch 1 without format_version, which v0.1.0 rejects", rotations)
+		}
+		return nil
+	})
+}

@@ -87,7 +87,10 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 	}
 	for _, collection := range collections {
 		if rotation := findLastRotation(collection); rotation != nil {
-			profile.KeyRotations = append(profile.KeyRotations, rotation)
+			// No client needs the rotation's FormatVersion, and one of v0.1.0 rejects that field.
+			profile.KeyRotations = append(profile.KeyRotations, &wire.Change{
+				Collection: rotation.Collection, KeyEpoch: rotation.KeyEpoch, PublicKey: rotation.PublicKey,
+			})
 		}
 	}
 	for _, credential := range credentials {
