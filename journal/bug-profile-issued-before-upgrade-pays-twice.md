@@ -13,6 +13,6 @@ know when a format change has committed, so no more exact rule exists there.
 
 **Cost.** In an upgraded consortium, a reissued credential names more keys, which executors look up while outcomes of format 1 remain.
 
-**Not covered.** `cordon dev up` records none of its profiles, so a reissue under one of their names does not list their keys.
+**Elsewhere.** The profiles of `cordon dev up` [had the same effect](bug-dev-profile-reissue-pays-twice.md).
 
 **Test.** `TestReissuedProfileListsKeysThatThisProgramIssued` fails without the fix, and the reproducer passes.

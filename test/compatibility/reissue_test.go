@@ -2,28 +2,16 @@ package compatibility
 
 import (
 	"errors"
-	"fmt"
-	"os"
 	"path/filepath"
 	"testing"
 
 	"pinegate.example/cordon/client"
-	"pinegate.example/cordon/internal/config"
-	"pinegate.example/cordon/internal/crypto"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
 
 // retryWithReissuedProfile repeats a transaction from before the upgrade with a new key of the same client.
 func (f fixture) retryWithReissuedProfile(t *testing.T) {
-	// A development deployment does not record its clients, so this adds the record that "client issue" used to write.
-	original := require.Value(config.LoadClientProfile(f.GetClientProfilePath("supplier", 0)))
-	key := fmt.Sprintf("%x", require.Value(crypto.DerivePublicKey(original.SigningSeed)))
 	companyDirectory := filepath.Join(f.Directory, "companies", "supplier")
-	record := fmt.Appendf(nil, `{"format_version": 1, "key": %q, "name": "supplier/0"}`, key)
-	require.NoError(t, os.MkdirAll(filepath.Join(companyDirectory, "clients"), 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(companyDirectory, "clients", key+".json"), record, 0o600))
-
 	profilePath := filepath.Join(t.TempDir(), "reissued.json")
 	harness.RunCommand(t, "client", "issue", "--dir", companyDirectory, "--name", "supplier/0", "--output", profilePath)
 	harness.RunCommand(t, "add", "supplier", "unreleased", "1", "--idempotency-key", "unreleased", "--profile", profilePath)

@@ -31,6 +31,9 @@ func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err er
 	exchangeDirectory := filepath.Join(workDirectory, "exchange")
 	for _, name := range d.Spec.Companies {
 		if err := d.useCompany(name, func(directory *company.Directory) error {
+			if err := directory.RecordFormat1Profiles(d.listClientProfilePaths(name)); err != nil {
+				return err
+			}
 			return directory.PublishManifest(exchangeDirectory)
 		}); err != nil {
 			return false, err
@@ -53,6 +56,16 @@ func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err er
 		}
 	}
 	return true, os.RemoveAll(workDirectory)
+}
+
+func (d *Deployment) listClientProfilePaths(company string) (paths []string) {
+	for {
+		path := d.GetClientProfilePath(company, len(paths))
+		if _, err := os.Stat(path); err != nil {
+			return paths
+		}
+		paths = append(paths, path)
+	}
 }
 
 // isFormatApproved reads the configuration of one node of each company.
