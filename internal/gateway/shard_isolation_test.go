@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -20,14 +21,14 @@ import (
 	"pinegate.example/cordon/internal/transport/transporttest"
 )
 
-// openSilentGateway returns the gateway of a consortium with two shards, whose orderers never answer.
-func openSilentGateway(t *testing.T) *gateway {
+// openSilentGateway returns the gateway of a consortium with shardCount shards, whose orderers never answer.
+func openSilentGateway(t *testing.T, shardCount int) *gateway {
 	listener := require.Value((&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
 	getAddress := func(_, _ ledger.NodeID) string { return listener.Addr().String() }
 	env := provisiontest.NewEnvironment(crypto.NewSuite())
 	env.Now = time.Now()
-	consortium := require.Value(provision.ProvisionConsortium(env, provisiontest.NewPairSpec(2, 0), provision.Options{GetAddress: getAddress}))
+	consortium := require.Value(provision.ProvisionConsortium(env, provisiontest.NewPairSpec(shardCount, 0), provision.Options{GetAddress: getAddress}))
 	profile := require.Value(consortium.GetMember(1).BuildClientProfile(env, provision.ClientSpec{Name: "gateway"}, getAddress))
 	options := Options{ProfilePath: t.TempDir() + "/profile.json", TokenPath: t.TempDir() + "/token", Timeout: time.Hour}
 	require.NoError(t, config.SaveClientProfile(options.ProfilePath, profile))
@@ -36,12 +37,45 @@ func openSilentGateway(t *testing.T) *gateway {
 	return g
 }
 
-func TestSilentShardTakesNoSlotsOfAnother(t *testing.T) {
-	var tags [2]string
+// findTags returns a tag of each shard.
+func findTags(shardCount int) []string {
+	tags := make([]string, shardCount)
 	for index := range 16 {
 		tag := fmt.Sprintf("{%d}", index)
-		tags[ledger.ComputeShard([]byte(tag), len(tags))] = tag
+		tags[ledger.ComputeShard([]byte(tag), shardCount)] = tag
 	}
+	return tags
+}
+
+// checkSlotIsFree returns an error if target finds no slot once queries of stalledTarget hold all of theirs.
+func checkSlotIsFree(t *testing.T, shardCount int, stalledTarget, target, contentType string) error {
+	g := openSilentGateway(t, shardCount)
+	getStatus := func(ctx context.Context, target string) int {
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/collections/maker/"+target, nil)
+		request.Header.Set("Accept", contentType)
+		recorder := httptest.NewRecorder()
+		g.mux.ServeHTTP(recorder, request)
+		return recorder.Code
+	}
+	var stalled sync.WaitGroup
+	t.Cleanup(stalled.Wait)
+	// With this context, a request has status 429 exactly if no slot is free.
+	canceledCtx, cancel := context.WithCancel(t.Context())
+	cancel()
+	transporttest.WaitUntil(t, "queries of stalledTarget hold all of their slots", func() bool {
+		for range maxPageCount {
+			stalled.Go(func() { getStatus(t.Context(), stalledTarget) })
+		}
+		return getStatus(canceledCtx, stalledTarget) == http.StatusTooManyRequests
+	})
+	if getStatus(canceledCtx, target) == http.StatusTooManyRequests {
+		return errors.New("a query of other shards has status 429, expected a free slot")
+	}
+	return nil
+}
+
+func TestSilentShardTakesNoSlotsOfAnother(t *testing.T) {
+	tags := findTags(2)
 	for _, test := range []struct{ target, contentType string }{
 		{"history?key=TAG", ""},
 		{"history?key=TAG", linesContentType},
@@ -50,28 +84,20 @@ func TestSilentShardTakesNoSlotsOfAnother(t *testing.T) {
 		{"values?key=TAG1&key=TAG2", ""},
 	} {
 		t.Run(test.target+test.contentType, func(t *testing.T) {
-			g := openSilentGateway(t)
-			getStatus := func(ctx context.Context, shard int) int {
-				target := "/v1/collections/maker/" + strings.ReplaceAll(test.target, "TAG", tags[shard])
-				request, recorder := httptest.NewRequestWithContext(ctx, http.MethodGet, target, nil), httptest.NewRecorder()
-				request.Header.Set("Accept", test.contentType)
-				g.mux.ServeHTTP(recorder, request)
-				return recorder.Code
-			}
-			var stalled sync.WaitGroup
-			t.Cleanup(stalled.Wait)
-			// With this context, a request has status 429 exactly if no slot is free.
-			canceledCtx, cancel := context.WithCancel(t.Context())
-			cancel()
-			transporttest.WaitUntil(t, "queries of shard 1 hold all of their slots", func() bool {
-				for range maxPageCount {
-					stalled.Go(func() { getStatus(t.Context(), 1) })
-				}
-				return getStatus(canceledCtx, 1) == http.StatusTooManyRequests
-			})
-			if getStatus(canceledCtx, 0) == http.StatusTooManyRequests {
-				t.Error("a query of shard 0 has status 429, expected a free slot")
-			}
+			formatTarget := func(shard int) string { return strings.ReplaceAll(test.target, "TAG", tags[shard]) }
+			require.NoError(t, checkSlotIsFree(t, len(tags), formatTarget(1), formatTarget(0), test.contentType))
 		})
 	}
+}
+
+func formatValuesTarget(keys []string) string { return "values?key=" + strings.Join(keys, "&key=") }
+
+func TestStalledScansTakeNoSlotsOfValues(t *testing.T) {
+	tags := findTags(3)
+	require.NoError(t, checkSlotIsFree(t, len(tags), "records", formatValuesTarget(tags[:2]), ""))
+}
+
+func TestKnownBugValuesOfSeveralShardsShareSlots(t *testing.T) {
+	tags := findTags(3)
+	require.ExpectFailure(t, checkSlotIsFree(t, len(tags), formatValuesTarget(tags[1:]), formatValuesTarget(tags[:2]), ""))
 }

@@ -20,6 +20,8 @@ type querySlots struct {
 	bodyReserve *semaphore.Weighted
 	// byShard has the pages and streams of the queries that read only one shard. It is empty if there is only one.
 	byShard []querySlots
+	// crossShardPages is for /values with keys on several shards. Unlike a scan, it may not need a shard that is down.
+	crossShardPages *semaphore.Weighted
 }
 
 func newQuerySlots() querySlots {
@@ -32,6 +34,7 @@ func newQuerySlots() querySlots {
 
 func newCollectionSlots(shardCount int) querySlots {
 	slots := newQuerySlots()
+	slots.crossShardPages = semaphore.NewWeighted(maxPageCount)
 	for shardCount > 1 && len(slots.byShard) < shardCount {
 		slots.byShard = append(slots.byShard, newQuerySlots())
 	}
@@ -55,6 +58,8 @@ func (e *exchange) getQuerySlots() querySlots {
 	if slots, isKnown := e.slotsByCollection[cmp.Or(e.parameters.Get("via"), e.collection)]; isKnown {
 		if shard, isSingle := e.findSingleShard(len(slots.byShard)); isSingle {
 			slots.pages, slots.streams = slots.byShard[shard].pages, slots.byShard[shard].streams
+		} else if len(slots.byShard) > 0 && len(e.parameters["key"]) > 1 {
+			slots.pages = slots.crossShardPages
 		}
 		return slots
 	}
