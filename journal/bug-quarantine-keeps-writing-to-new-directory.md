@@ -9,4 +9,5 @@
 **Fix.** The process first replaces its image, and the new image quarantines the store. It costs nothing.
 
 **Test.** `TestCorruptStoreCreatesNoFileInItsSuccessor`, which creates a file while the failing process logs. The case no longer runs,
-because an executor's Pebble database now has no large tables. It was not ported, so the fix has not been seen against a real log rotation.
+because an executor's Pebble database now has no large tables. A port passes. It adds unread tables to an orderer's database,
+and delays the read of the damaged one. Without the fix, Pebble's next log goes into the new directory, which is then quarantined too.

@@ -8,4 +8,5 @@
   ones, and charged their sizes to the prefetch budget. It now skips them.
 - **Cost:** One more scope check per transaction; not measured.
 - **Tests:** `TestKeyOutsideTheScopeIsNeitherLoadedNorPrefetched`, which checks that no key is loaded at all. The
-  original script assumes format 1's budget, now ends without a verdict, and has not been ported.
+  original script assumes format 1's budget and batching. A port to format 2, whose client puts the forbidden read into
+  the same submission, passes. It derives the length of a readable value, and all four forbidden lengths if rejected transactions are planned.
