@@ -8,6 +8,9 @@
 - **The same mistake elsewhere:** After one failed chunk, a genesis or a snapshot came from one peer, however slow. That peer is now measured and
   replaced. The recovery of a damaged genesis table waited for an endless copy. It now ends 16 s after the first complete one, and doubles that at each attempt.
 - **Cost:** A record that takes over 2 s may be fetched from every peer, and each part is held in memory.
-- **Remaining bounds:** A faulty peer can delay its last 8 chunks by one timeout each, and can prolong a timeout by answering other collections.
+- **Still open:** A faulty peer can delay its last 8 chunks by one timeout each, and can prolong a timeout by answering other collections.
+  In `TestKnownBugFaultyPeerDelaysItsLastChunks`, an expected failure, it adds 5.6 s to a transfer of 0.24 s.
+- **Failed attempt:** The timeout was not restarted once every chunk had been requested, and the test still showed the delay.
+  Asking an idle peer for second copies was not tried: a request cannot be canceled, so they would cross a slow link twice.
 - **Tests:** `TestEndlessRecordGetsBoundedShareOfTransfer`, `TestChunkTransferLeavesSlowPeerAfterFailedPart` and
   `TestEndlessTableCopyDoesNotDelayGenesisRecovery` fail without the fix. The original script passes.

@@ -8,7 +8,9 @@
 
 **Fix.** Old proposals count as skew only once they have kept arriving for 5 s, without a timely one between them.
 
-**Cost.** An orderer whose clock is ahead reports that only at a second proposal. Two pauses without a timely proposal between
-them still look like skew.
+**Cost.** An orderer whose clock is ahead reports that only at a second proposal.
+
+**Still open.** Two pauses without a timely proposal between them can look like skew (`TestKnownBugRepeatedPausesAreReportedAsClockSkew`).
+The proposals alone do not distinguish the two. A fix needs timestamps in a round trip, which was not tried.
 
 **Test.** `TestOnlyRepeatedlyLateProposalsAreReportedAsClockSkew`.

@@ -12,8 +12,11 @@ The command also took the empty block of a leader change for progress.
 batches, as `pending_work`. The same value in both samples is a stall, and so is a wait at an unchanged position. The field is separate
 from `waiting_for`, on which `cordon node apply` waits. Executors already named their waits, also that for imported records.
 
-**Cost.** Outside the executors, a submission that does not decrypt looks like a stall until the cluster's next reply in that
-collection. So does a block that executes for over a second.
+**Cost.** Outside the executors, a block that executes for over a second looks like a stall.
+
+**Still open.** So does a submission that does not decrypt, until the cluster's next reply in that collection
+(`TestKnownBugUndecryptableSubmissionShowsAsStall`). Honest executors release nothing for its block, exactly like stalled ones, so
+the outer tiers cannot distinguish the two. A fix needs a release without replies in the firewall's protocol, which was not tried.
 
 **Test.** `TestStatusShowsStallInEveryTierThatHoldsTheTransaction`, all four cases of which fail without the fix. In 150 random seeds,
 no honest node was left with pending work at the end.

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -106,4 +107,29 @@ func TestEndlessTableCopyDoesNotDelayGenesisRecovery(t *testing.T) {
 		_, isComplete, err := records.NewStore(w.stores[damaged[0]]).GetGenesisRoot(uint64(w.all.collection.ID))
 		return err == nil && isComplete
 	})
+}
+
+// The faulty peer sends a chunk shortly before each timeout of 1 s. The other one is idle for most of the transfer.
+func TestKnownBugFaultyPeerDelaysItsLastChunks(t *testing.T) {
+	require.SkipIfShort(t)
+	w := newWorld(t, getLargeFixture(), 1, maker)
+	emptied, faultyPeer := w.network.FindHost(getExecutorID(0, 0)), w.network.FindHost(getExecutorID(0, 1))
+	measureTransfer := func() time.Duration {
+		w.waitUntilIdle()
+		start, disk := w.network.GetElapsed(), memorykv.New()
+		w.stores[emptied.GetID()] = disk
+		emptied.Restart()
+		w.requireWithin(time.Minute, func() bool {
+			_, isComplete, err := records.NewStore(disk).GetGenesisRoot(uint64(w.all.collection.ID))
+			return err == nil && isComplete
+		})
+		return w.network.GetElapsed() - start
+	}
+	baseline := measureTransfer()
+	w.network.LimitBandwidth([]*simnet.Host{faultyPeer}, []*simnet.Host{emptied}, 1400<<10)
+	var violation error
+	if delay := measureTransfer() - baseline; delay > 3*time.Second {
+		violation = fmt.Errorf("the faulty peer adds %v to a transfer of %v", delay, baseline)
+	}
+	require.ExpectFailure(t, violation)
 }
