@@ -12,7 +12,19 @@ From the second attempt, it asks f+1 offerers.
 
 **Cost.** A body that is proposed while it is in transit crosses the link twice.
 
-**What remains.** In those 90 s, a faulty fetcher can hold up a body that its own cluster lacks for one attempt: 1 s, or 16 s while
-other bodies arrive. That can cause leader changes. This is from reading the code.
+**Tests.** `TestHonestOffererIsAskedAfterSilentOne` and `TestSilentOffererDelaysNoProposalAfterReconnection` fail without the fix.
 
-**Tests.** `TestHonestOffererIsAskedAfterSilentOne` and `TestSilentOffererDelaysNoProposalAfterReconnection`.
+## A silent fetcher
+
+**Symptom.** In a Go test, the next voter asked the leader only after 1 s, or after 16 s while other bodies arrived.
+
+**Fix.** The f voters after the fetcher ask the leader at once too, and pass the body on.
+
+**Cost.** A proposed body that a cluster lacks crosses the link f+1 times. In nine simulated partitions, the uplinks carried 7% more
+bytes in all. The real partition and congestion scripts pass, one run each, with normal latency after 10 s and 30 s.
+
+**Test.** `TestSilentFetcherDelaysNoProposalAfterReconnection` fails without the fix.
+
+**Still open.** A voter asks only one leader per attempt, so one that withholds a body delays the next leader's block for the rest of that attempt
+(`TestKnownBugSilentLeaderDelaysNextProposalAfterReconnection`). By the code, so can a silent fetcher if the voters first saw the digest
+under different leaders. Asking every leader was not tried: a slow link causes leader changes, and each would add f+1 copies.

@@ -86,14 +86,15 @@ func (o *offeredBodies) selectDigests(offerer ledger.NodeID, missingDigests []by
 }
 
 // selectProposed returns those of a proposal's missingDigests that this voter is to request now from the leader, and
-// from each voter of its cluster. The fetcher asks one leader in each attempt, whichever offerers it has asked, so that
-// no offerer can delay a block. The other voters ask the fetcher, to which alone a faulty origin may have sent the body.
+// from each voter of its cluster. The fetcher and the next f voters ask one leader in each attempt, whichever offerers
+// they have asked, so that neither an offerer nor f voters can delay a block. The other voters ask the fetcher, to which
+// alone a faulty origin may have sent the body.
 func (o *offeredBodies) selectProposed(missingDigests []byte) (selected []byte, selectedByFetcher [][]byte) {
 	leader := o.log.GetLeader()
 	selectedByFetcher = make([][]byte, o.Directory.OrdererCount())
 	for digest := range ledger.SplitDigests(missingDigests) {
 		body, _ := o.noteOffer(digest)
-		if !o.isFetcher(body) {
+		if !o.isProposalFetcher(body) {
 			selectedByFetcher[body.fetcherIndex] = append(selectedByFetcher[body.fetcherIndex], digest[:]...)
 		} else if !body.isRequestedFromLeader && !slices.Contains(body.requested, leader) {
 			body.requested, selected = append(body.requested, leader), append(selected, digest[:]...)
@@ -122,6 +123,11 @@ func (o *offeredBodies) noteOffer(digest ledger.Hash) (body *offeredBody, isNewA
 
 func (o *offeredBodies) isFetcher(body *offeredBody) bool {
 	return body.fetcherIndex == o.Self.Index() || len(o.byDigest) >= maxOfferedBodies
+}
+
+func (o *offeredBodies) isProposalFetcher(body *offeredBody) bool {
+	voterCount := o.Directory.OrdererCount()
+	return o.isFetcher(body) || (o.Self.Index()+voterCount-body.fetcherIndex)%voterCount <= o.Directory.OrdererFaults
 }
 
 func (o *offeredBodies) hasTimedOut(body *offeredBody, now time.Time) bool {
@@ -153,7 +159,7 @@ func (o *offeredBodies) removeArrived(batches []*ledger.Batch) (isRequested bool
 }
 
 // FetchProposedBatches takes the digests that a proposal lacks, and returns those that this voter must request itself.
-// While this cluster has a backlog, it gets one copy of each body from another member's leader instead of one per voter.
+// While this cluster has a backlog, it gets f+1 copies of each body from another member's leader instead of one per voter.
 func (m *Mempool) FetchProposedBatches(digests []byte) (remainingDigests []byte) {
 	leader := m.log.GetLeader()
 	hasBacklog := m.congestion.isInBacklogPeriod() || m.offered.mayHaveBacklog() && len(m.offered.byDigest) > 0

@@ -51,17 +51,23 @@ func TestHonestOffererIsAskedAfterSilentOne(t *testing.T) {
 	require.NoError(t, checkHonestOffererIsAsked(t, true))
 }
 
+// newReconnectedVoter returns a voter with another member's leader, and a batch that a third member has offered by digest.
+func newReconnectedVoter(t *testing.T, leaderIndex int) (*testVoter, *ledger.Batch) {
+	v := newTestVoter("all")
+	v.leader = v.Collection.Committee[2].Orderer(leaderIndex)
+	offerers, batch := v.Directory.ListOrderers(v.Collection.Committee[1]), v.buildBatch(v.remote, 0)
+	for _, peer := range offerers {
+		v.HandleLinkUp(peer)
+	}
+	offer := &wire.Message_Batches{Batches: &wire.Batches{Digests: batch.Digest[:]}}
+	require.NoError(t, v.HandleMessage(offerers[0], &wire.Message{Body: offer}))
+	return v, batch
+}
+
 // Another member's leader proposes a body for which the cluster's fetcher has just asked a silent offerer.
 func TestSilentOffererDelaysNoProposalAfterReconnection(t *testing.T) {
 	for leaderIndex := range 4 {
-		v := newTestVoter("all")
-		v.leader = v.Collection.Committee[2].Orderer(leaderIndex)
-		offerers, batch := v.Directory.ListOrderers(v.Collection.Committee[1]), v.buildBatch(v.remote, 0)
-		for _, peer := range offerers {
-			v.HandleLinkUp(peer)
-		}
-		offer := &wire.Message_Batches{Batches: &wire.Batches{Digests: batch.Digest[:]}}
-		require.NoError(t, v.HandleMessage(offerers[0], &wire.Message{Body: offer}))
+		v, batch := newReconnectedVoter(t, leaderIndex)
 		var holders []ledger.NodeID
 		v.network.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {
 			if slices.Equal(message.GetBatchFetch().GetOfferedDigests(), batch.Digest[:]) {
@@ -70,11 +76,52 @@ func TestSilentOffererDelaysNoProposalAfterReconnection(t *testing.T) {
 		}
 		remaining := slices.Concat(v.FetchProposedBatches(batch.Digest[:]), v.FetchProposedBatches(batch.Digest[:]))
 		expected := []ledger.NodeID{v.leader}
-		if fetcher := v.Self.Cluster().Orderer((leaderIndex + 1) % len(offerers)); fetcher != v.Self {
+		// Voter 0 is the fetcher under leader 3, and the fetcher's successor under leader 2.
+		if leaderIndex < 2 {
+			fetcher := v.Self.Cluster().Orderer(leaderIndex + 1)
 			expected = []ledger.NodeID{fetcher, fetcher}
 		}
 		if !slices.Equal(holders, expected) || len(remaining) > 0 {
 			t.Errorf("the voter asked %v, expected %v, and %d bytes of digests remain", holders, expected, len(remaining))
 		}
 	}
+}
+
+// Another member's leader proposes a body that this cluster lacks. The cluster's first fetcher is silent, and this voter is the next.
+func TestSilentFetcherDelaysNoProposalAfterReconnection(t *testing.T) {
+	v, batch := newReconnectedVoter(t, 2)
+	isLeaderAsked, relayedCount := false, 0
+	v.network.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {
+		isLeaderAsked = isLeaderAsked || to == v.leader && slices.Equal(message.GetBatchFetch().GetOfferedDigests(), batch.Digest[:])
+		if to.Cluster() == v.Self.Cluster() {
+			relayedCount += len(message.GetBatches().GetBatches())
+		}
+	}
+	if v.FetchProposedBatches(batch.Digest[:]); !isLeaderAsked {
+		t.Fatal("the voter waits for the fetcher, expected a request to the leader")
+	}
+	if v.receiveBatches(t, v.leader, wire.Fanout_FANOUT_UNSPECIFIED, batch); relayedCount != 3 {
+		t.Errorf("the voter passed the body to %d peers, expected 3", relayedCount)
+	}
+}
+
+// A faulty leader proposes a body and withholds it. The next leader proposes the same one.
+func TestKnownBugSilentLeaderDelaysNextProposalAfterReconnection(t *testing.T) {
+	v, batch := newReconnectedVoter(t, 3)
+	var holders []ledger.NodeID
+	v.network.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {
+		if slices.Equal(message.GetBatchFetch().GetOfferedDigests(), batch.Digest[:]) {
+			holders = append(holders, to)
+		}
+	}
+	if v.FetchProposedBatches(batch.Digest[:]); !slices.Contains(holders, v.leader) {
+		t.Fatal("the fetcher did not ask the first leader")
+	}
+	v.leader = v.Collection.Committee[3].Orderer(3)
+	v.HandleNewLeader()
+	var violation error
+	if remaining := v.FetchProposedBatches(batch.Digest[:]); len(remaining) == 0 && !slices.Contains(holders, v.leader) {
+		violation = fmt.Errorf("the fetcher asked %v, and not the next leader", holders)
+	}
+	require.ExpectFailure(t, violation)
 }
