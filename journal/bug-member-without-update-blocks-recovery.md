@@ -11,6 +11,6 @@ Dropping the condition after a timeout was rejected: one faulty member of four c
 
 **Cost.** A silent member now has [that of an offline one](bug-absent-fourth-member-blocks-recovery.md).
 
-**Open.** A member that answers and never votes still blocks the recovery (`TestKnownBugMemberThatAnswersWithoutVotingBlocksRecovery`).
+A member that answers and never votes is [a separate bug](bug-member-without-votes-blocks-recovery.md).
 
 **Test.** `TestRestoredOrderersRecoverBesideSilentFourthMember`. The original script passes.

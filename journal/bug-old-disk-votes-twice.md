@@ -9,7 +9,7 @@ The simulator exempted such terms from its check.
 
 **Fix.** After every start, a voter [abstains](../docs/protocol.md#old-disks) in each round in which an earlier run may have voted.
 The voting record names its voter, so a peer's record counts as none. The vote in a record of v0.1.0, which names nobody, is not repeated.
-The simulator now checks old disks for double votes, except in a collection's first two rounds.
+The simulator now checks old disks for double votes. A collection's first two rounds had [a later fix](bug-old-copy-goes-undetected.md).
 
 | Option | Verdict |
 |---|---|
@@ -21,7 +21,7 @@ The simulator now checks old disks for double votes, except in a collection's fi
 **Cost.** A restarted voter withholds two notarize votes. If the quorum needs them, as after a restart or an update of a whole idle cluster,
 the next block needs a leader change: at once if f+1 voters of the leader's cluster abstain, and otherwise after a timeout.
 
-**Tests.** `TestVoterOnOldDiskDoesNotVoteTwice`, `TestVoterOnProvisionedDiskAbstainsForTwoHeights`, `TestVoterDoesNotRepeatVoteOfPeersRecord`
+**Tests.** `TestVoterOnOldDiskDoesNotVoteTwice`, `TestVoterOnOldDiskAbstainsForTwoHeights`, `TestVoterDoesNotRepeatVoteOfPeersRecord`
 and `TestRestartDuringOutageCostsOneTerm`.
 
 **What cannot be fixed with 3f+1 orderers.** An old disk still counts against f, because its report can omit a forgotten finalize vote

@@ -10,6 +10,7 @@ of an earlier epoch, which superseded the only disks with votes of the current o
 
 **Fix.** Such an orderer signs a [deferred incarnation](../docs/protocol.md#superseded-disks) of the new epoch, and votes once the witnesses have synced it.
 Asking a quorum instead was rejected: all three would still have begun a recovery at once.
+It became the rule later, once [followers checked their incarnations](bug-outage-during-seat-move-halts-returned-disks.md).
 
 **Cost.** A new seat or a replacement votes one round trip and two syncs later. Each of its orderers adds a signature to every voting record.
 

@@ -44,10 +44,11 @@ func TestVoterOnOldDiskDoesNotVoteTwice(t *testing.T) {
 }
 
 // With block 1 known, a faulty leader may have notarized block 2 in private, and obtained a vote for block 3.
-func TestVoterOnProvisionedDiskAbstainsForTwoHeights(t *testing.T) {
+func TestVoterOnOldDiskAbstainsForTwoHeights(t *testing.T) {
 	w := newWorld(t, newFixture(1))
+	oldRecord := w.getLeader(3).durableRecord
 	w.commitBatch(w.getLeader(1), w.buildBatch(1))
-	voter := w.restartVoter(w.committee.GetLeader(3), &wire.VotingRecord{Term: consensus.FirstTerm})
+	voter := w.restartVoter(w.committee.GetLeader(3), oldRecord)
 	rounds := w.recordVotes(voter.Self)
 	for height := uint64(2); height <= 4; height++ {
 		w.commitBatch(w.getLeader(1), w.buildBatch(int(height)))

@@ -108,10 +108,8 @@ type Snapshot struct {
 	Finalization *wire.Votes
 	// Blocks are the saved blocks above Committed, in ascending height.
 	Blocks []*Block
-	// IsCaughtUp means that the node saw the epoch begin, and need not ask for the committee's state.
+	// IsCaughtUp means that the node saw the epoch begin, and need not ask for the committee's height.
 	IsCaughtUp bool
-	// IsNewVoter means that the orderer has not run as a voter with the committee's key in the previous epoch since it started.
-	IsNewVoter bool
 	// MayHaveVoted means that an earlier run may have seen the epoch begin too. It matters only if IsCaughtUp is set.
 	MayHaveVoted bool
 }

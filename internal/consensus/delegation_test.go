@@ -64,13 +64,27 @@ func TestRetiredKeyStartsNoRecoveryOfDelegatedVoter(t *testing.T) {
 	w.commitBatch(w.getLeader(1), w.buildBatch(1))
 	v, sender := w.getLeader(3), w.committee.GetLeader(4)
 	signer := require.Value(w.directory.Suite.NewSigner(retiredSeeds[v.Self.Index()]))
-	forged := consensus.SignDeferredIncarnation(consensus.Config{Self: v.Self, Collection: w.collection, Signer: signer}, 0, 1)
+	forged := consensus.SignDeferredIncarnation(consensus.Config{Self: v.Self, Collection: w.collection, Signer: signer}, 1, 1)
 	status := &wire.Status{Term: 1, Incarnations: []*wire.Incarnation{forged}}
 	for term := range uint64(3) {
 		w.getLeader(term+1).HandleMessage(sender, &wire.Message{Body: &wire.Message_Status{Status: status}})
 	}
 	w.RunFor(time.Second)
-	if stored := w.getLeader(1).durableRecord.Incarnations; !v.IsVoting() || len(stored) > 0 {
-		t.Errorf("IsVoting is %t, and a peer has stored %d incarnations", v.IsVoting(), len(stored))
+	if stored := w.getLeader(1).findIncarnation(v.Self); !v.IsVoting() || stored.Epoch == forged.Epoch {
+		t.Errorf("IsVoting is %t, and a peer has stored %v", v.IsVoting(), stored)
+	}
+}
+
+func TestIncarnationOutlivesItsDelegation(t *testing.T) {
+	w, _ := newDelegatedWorld(t)
+	seat := &wire.Seat{Company: 1, Revision: 1}
+	for _, delegation := range w.collection.Delegations {
+		seat.OrdererKeys = append(seat.OrdererKeys, delegation.Certificate[:crypto.PublicKeySize])
+	}
+	v := w.getLeader(1)
+	w.committee = w.committee.BuildNext(w.directory, w.buildSeatChangeHeader(seat))
+	next := w.newVoter(v.env, v.Self, consensus.Snapshot{Record: v.durableRecord})
+	if count := len(next.ListSyncedIncarnations().DropOrderer(v.Self)); count != 3 {
+		t.Errorf("the next epoch has the incarnations of %d peers, expected 3", count)
 	}
 }

@@ -13,6 +13,13 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+func (f *fixture) buildSeatChangeHeader(seat *wire.Seat) *ledger.Header {
+	return f.directory.NewHeader(f.getGenesis(), &wire.Header{
+		Term: f.committee.GetFirstTerm(), TimestampNs: f.getGenesis().TimestampNs + 1, Sections: []*wire.SectionSummary{{}, {}},
+		SignedChange: &wire.SignedChange{Change: wire.Encode(&wire.Change{Collection: uint64(f.collection.ID), Seat: seat})},
+	})
+}
+
 // buildEpochEnd returns a block of term 1 that gives the first seat new keys, and the fixture of the next epoch.
 func (f *fixture) buildEpochEnd() (*consensus.Block, *fixture) {
 	next, random := *f, provisiontest.NewEnvironment(f.directory.Suite).Random
@@ -22,10 +29,7 @@ func (f *fixture) buildEpochEnd() (*consensus.Block, *fixture) {
 		seed, key, err := crypto.GenerateSigningKey(random)
 		next.signers[id], seat.OrdererKeys = require.Value(f.directory.Suite.NewSigner(require.Value(seed, err))), append(seat.OrdererKeys, key)
 	}
-	end := f.directory.NewHeader(f.getGenesis(), &wire.Header{
-		Term: f.committee.GetFirstTerm(), TimestampNs: f.getGenesis().TimestampNs + 1, Sections: []*wire.SectionSummary{{}, {}},
-		SignedChange: &wire.SignedChange{Change: wire.Encode(&wire.Change{Collection: uint64(f.collection.ID), Seat: seat})},
-	})
+	end := f.buildSeatChangeHeader(seat)
 	next.committee = f.committee.BuildNext(f.directory, end)
 	return &consensus.Block{Header: end}, &next
 }
@@ -87,7 +91,7 @@ func TestOrdererWithAnotherKeyDoesNotVote(t *testing.T) {
 	second.signers[retired] = first.signers[retired]
 	w := newWorld(t, second)
 	w.commitBatch(w.getLeader(second.committee.GetFirstTerm()), w.buildBatch(1))
-	if voters := slices.DeleteFunc(slices.Clone(w.committee.Voters), func(id ledger.NodeID) bool { return w.voters[id].record == nil }); len(voters) != 3 || slices.Contains(voters, retired) {
+	if voters := slices.DeleteFunc(slices.Clone(w.committee.Voters), func(id ledger.NodeID) bool { return w.voters[id].record.GetVotedTerm() == 0 }); len(voters) != 3 || slices.Contains(voters, retired) {
 		t.Errorf("%v have voted, expected all but %s", voters, retired)
 	}
 }

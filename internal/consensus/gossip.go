@@ -176,5 +176,8 @@ func (r *Replica) handleStatus(from ledger.NodeID, status *wire.Status) error {
 	}
 	r.noteJoinStatus(from, status)
 	r.noteRecoveryStatus(from, status)
+	if hasNonce := status.Request > 1; hasNonce {
+		r.repeatJoinRequest(from)
+	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -9,76 +8,42 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/catchup"
-	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// A recovery makes every earlier disk of the voter an old one, which an operator may yet reattach. The recovery
-// therefore ends only once every quorum has a witness that has synced the voter's new incarnation. A voting record
-// with an earlier incarnation counts as lost. See docs/protocol.md, "Superseded disks".
+// A replica votes only once every quorum has a witness that has synced its new incarnation. Any other disk of the
+// orderer, and any copy from before the replica's start, has an earlier one, and its voting record counts as lost.
+// See docs/protocol.md, "Superseded disks".
 
-// incarnationNonceBits are the random low bits of Incarnation.Number. They separate recoveries that start from the same number.
-const incarnationNonceBits = 32
+// SupersededWarning is the log message of an orderer that has learned of a later incarnation than its disk's.
+const SupersededWarning = "a run on another disk has superseded this voting record"
 
-// maxDeferredIncarnationNumber is above any block height, and below the number of any recovery as a voter.
-const maxDeferredIncarnationNumber = 1 << 62
+// incarnationNonceBits are the random low bits of Incarnation.Number. They separate runs that start from the same number.
+const incarnationNonceBits = 20
 
-// incarnationList has at most one incarnation per voter. Records and messages share it, so it is immutable.
-type incarnationList []*wire.Incarnation
+// maxIncarnationTimeMs leaves room in the other bits of Incarnation.Number for 2^43 increments.
+const maxIncarnationTimeMs = 1 << 43
 
 type incarnationState struct {
 	// latest has each voter's latest known incarnation, and synced is its last durable value.
-	latest, synced incarnationList
-	// announced is this disk's incarnation until the replica may vote with it, or nil.
-	announced *wire.Incarnation
+	latest, synced IncarnationList
+	// announced is the incarnation that this replica has signed, or nil. It may vote once isWitnessed is set.
+	announced   *wire.Incarnation
+	isWitnessed bool
 	// savedAt holds, by voter, when its incarnation last caused an immediate write of the voting record.
 	savedAt map[ledger.NodeID]time.Time
 	// isSaveDue means that the next gossip timeout writes the voting record.
 	isSaveDue bool
 }
 
-// SignDeferredIncarnation returns an incarnation of config.Self, which has asked no witness for its last one.
-// The committed height orders it instead. The witnesses get it before the disk's next vote.
-func SignDeferredIncarnation(config Config, epoch uint32, height uint64) *wire.Incarnation {
-	return signIncarnation(config, config.Signer, epoch, height+1)
-}
-
-func signIncarnation(config Config, signer crypto.Signer, epoch uint32, number uint64) *wire.Incarnation {
-	incarnation := &wire.Incarnation{Epoch: epoch, Number: number}
-	signature := signer.Sign(frameIncarnation(config.Collection.ID, incarnation))
-	incarnation.Signature = &wire.Signature{Signer: uint32(config.Self), Signature: signature}
-	return incarnation
-}
-
-func frameIncarnation(collection ledger.CollectionID, incarnation *wire.Incarnation) []byte {
-	return frameNumbers("incarnation", nil, uint64(collection), uint64(incarnation.GetEpoch()), incarnation.GetNumber())
-}
-
-func getIncarnationVoter(incarnation *wire.Incarnation) ledger.NodeID {
-	return ledger.NodeID(incarnation.GetSignature().GetSigner())
-}
-
-// compareIncarnations takes nil for the incarnation of a provisioned disk.
-func compareIncarnations(a, b *wire.Incarnation) int {
-	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetNumber(), b.GetNumber()))
-}
-
-func (l incarnationList) findIncarnation(voter ledger.NodeID) *wire.Incarnation {
-	for _, incarnation := range l {
-		if getIncarnationVoter(incarnation) == voter {
-			return incarnation
-		}
-	}
-	return nil
-}
-
 func (s *incarnationState) setLatest(incarnation *wire.Incarnation) {
-	s.latest = append(slices.DeleteFunc(slices.Clone(s.latest), func(other *wire.Incarnation) bool {
-		return getIncarnationVoter(other) == getIncarnationVoter(incarnation)
-	}), incarnation)
+	s.latest = append(s.latest.DropOrderer(getIncarnationVoter(incarnation)), incarnation)
 }
+
+// ListSyncedIncarnations returns the incarnations of the durable voting record.
+func (r *Replica) ListSyncedIncarnations() IncarnationList { return r.incarnations.synced }
 
 // mergeIncarnations adopts the later ones of incarnations that have a signature by a key of this epoch, and returns their voters.
 func (r *Replica) mergeIncarnations(incarnations ...*wire.Incarnation) (voters []ledger.NodeID) {
@@ -90,47 +55,27 @@ func (r *Replica) mergeIncarnations(incarnations ...*wire.Incarnation) (voters [
 		if r.committee.Epoch == 0 && r.Collection.LacksDelegation(incarnation.GetSignature()) {
 			continue
 		}
+		if r.committee.Epoch > 0 {
+			incarnation = dropDelegation(incarnation)
+		}
 		signatures, message := []*wire.Signature{incarnation.GetSignature()}, frameIncarnation(r.Collection.ID, incarnation)
 		if r.committee.verifySignatures(r.Directory.Suite, r.committee.GetFirstTerm(), signatures, func(int) []byte { return message }) != nil {
 			continue
 		}
-		// The signature covers no unknown field, and the received message may be of any size.
-		r.incarnations.setLatest(&wire.Incarnation{
-			Epoch: incarnation.Epoch, Number: incarnation.Number, Signature: ledger.CopySignature(incarnation.Signature),
-		})
+		r.incarnations.setLatest(copyIncarnation(incarnation))
 		voters = append(voters, voter)
 	}
 	return voters
 }
 
-func (r *Replica) restoreIncarnations(record *wire.VotingRecord, isNewVoter bool) {
+func (r *Replica) restoreIncarnations(record *wire.VotingRecord) {
 	r.mergeIncarnations(record.GetIncarnations()...)
-	if own := incarnationList(record.GetIncarnations()).findIncarnation(r.Self); own != nil && !r.joining.hasKey {
+	if own := IncarnationList(record.GetIncarnations()).findIncarnation(r.Self); own != nil && !r.joining.hasKey {
 		r.incarnations.setLatest(own)
 	}
-	r.incarnations.synced = r.incarnations.latest
+	// The previous epoch's record may be unsynced until Start's sync. A peer must not hold an incarnation that its signer can lose.
+	r.incarnations.synced = r.incarnations.latest.DropOrderer(r.Self)
 	r.incarnations.savedAt = map[ledger.NodeID]time.Time{}
-	if !r.joining.hasKey || r.joining.isRecovering {
-		return
-	}
-	// This disk will have all votes of the epoch, so no incarnation of an earlier epoch may supersede it.
-	if isNewVoter && r.joining.isCaughtUp {
-		r.mergeIncarnations(SignDeferredIncarnation(r.Config, r.committee.Epoch, r.committee.Genesis.Height))
-	}
-	// A deferred incarnation may have no witnesses yet.
-	if own := r.incarnations.latest.findIncarnation(r.Self); own != nil && own.Number <= maxDeferredIncarnationNumber {
-		r.incarnations.announced = own
-	}
-}
-
-// syncAnnouncedIncarnation sends the announced incarnation once it is durable, unless it already was.
-func (r *Replica) syncAnnouncedIncarnation() {
-	if compareIncarnations(r.incarnations.announced, r.incarnations.synced.findIncarnation(r.Self)) > 0 {
-		r.saveRecord(func() {
-			r.requestJoinStatus(r.peers...)
-			r.Advance()
-		})
-	}
 }
 
 // permitSave allows one immediate write of the voting record per gossipPeriod for each of voters.
@@ -184,27 +129,33 @@ func (r *Replica) isSuperseded(from ledger.NodeID, status *wire.Status) bool {
 func (r *Replica) restartRecovery() {
 	j := &r.joining
 	if !j.isRecovering {
-		r.env.Logger().Warn("a recovery on another disk has superseded this voting record", "collection", r.Collection.Name)
+		r.env.Logger().Warn(SupersededWarning, "collection", r.Collection.Name)
 	}
 	j.isRecovering, j.isSalvaged, j.isVoting = true, false, false
 	j.recoveryBatches, j.rejoinTerm = RecoveryBatches{}, 0
-	r.incarnations.announced, r.quorumLoss.rejoinTerm = nil, 0
+	r.incarnations.announced, r.incarnations.isWitnessed, r.quorumLoss.rejoinTerm = nil, false, 0
 	r.recordOwnAnswer()
 	r.scheduleGossip()
 	r.application.HandleRecoveryStart()
 }
 
-// announceIncarnation signs and sends a new incarnation, once per recovery. It must wait until the recovery has
-// its rejoinTerm: while the collection is halted, the earlier disk may have the only record that can end the halt.
+// announceIncarnation signs and sends a new incarnation, once per start or recovery. A start must wait for a quorum of
+// answers, which reveal a later disk. A recovery must wait for its rejoinTerm: while the collection is halted, the
+// earlier disk may have the only record that can end the halt.
 func (r *Replica) announceIncarnation() {
 	if r.incarnations.announced != nil {
 		return
 	}
-	count := max(r.incarnations.latest.findIncarnation(r.Self).GetNumber(), maxDeferredIncarnationNumber)>>incarnationNonceBits + 1
-	nonce := binary.BigEndian.Uint32(catchup.ReadNonce(r.env, incarnationNonceBits/8))
+	// The time orders it after an interrupted run's that no answer had, which would otherwise cause a needless recovery.
+	timeMs := uint64(min(max(r.env.Now().UnixMilli(), 0), maxIncarnationTimeMs))
+	count := max(r.incarnations.latest.findIncarnation(r.Self).GetNumber()>>incarnationNonceBits+1, timeMs)
+	nonce := binary.BigEndian.Uint32(catchup.ReadNonce(r.env, 4)) % (1 << incarnationNonceBits)
 	r.incarnations.announced = signIncarnation(r.Config, r.Signer, r.committee.Epoch, count<<incarnationNonceBits|uint64(nonce))
 	r.mergeIncarnations(r.incarnations.announced)
-	r.syncAnnouncedIncarnation()
+	r.saveRecord(func() {
+		r.requestJoinStatus(r.peers...)
+		r.Advance()
+	})
 }
 
 // isIncarnationWitnessed reports whether a sufficient set of witnesses has synced the announced incarnation.

@@ -13,6 +13,16 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// findIncarnation returns the incarnation of voter in the durable record, or nil.
+func (v *testVoter) findIncarnation(voter ledger.NodeID) *wire.Incarnation {
+	for _, incarnation := range v.durableRecord.GetIncarnations() {
+		if ledger.NodeID(incarnation.Signature.Signer) == voter {
+			return incarnation
+		}
+	}
+	return nil
+}
+
 // Voters 2 and 3 recover on other disks, and commit a block with voter 1. Their original disks then form a quorum with voter 0.
 func TestSupersededDisksDoNotForkLog(t *testing.T) {
 	for name, recoverVoters := range map[string]func(*world, []ledger.NodeID){
@@ -93,7 +103,7 @@ func TestRecoveryWaitsUntilWitnessesHaveSyncedIncarnation(t *testing.T) {
 		return true
 	}
 	w.orderRecoveryBatch(v)
-	if w.RunUntil(time.Minute, v.IsVoting); !v.IsVoting() || len(witness.durableRecord.Incarnations) != 1 {
+	if w.RunUntil(time.Minute, v.IsVoting); !v.IsVoting() || witness.findIncarnation(v.Self).Number != v.findIncarnation(v.Self).Number {
 		t.Errorf("IsVoting is %t, and the witness has synced %v", v.IsVoting(), witness.durableRecord.Incarnations)
 	}
 }
@@ -102,7 +112,7 @@ func TestForgedIncarnationStartsNoRecovery(t *testing.T) {
 	w := newWorld(t, newFixture(1))
 	v := w.restartVoter(w.committee.GetLeader(3), nil)
 	w.orderRecoveryBatch(v)
-	own := v.durableRecord.Incarnations[0]
+	own := v.findIncarnation(v.Self)
 	forged := &wire.Incarnation{Number: own.Number + 1, Signature: own.Signature}
 	status := &wire.Status{Term: 1, Incarnations: []*wire.Incarnation{own, forged, {Number: 1}}}
 	if v.HandleMessage(w.committee.GetLeader(1), &wire.Message{Body: &wire.Message_Status{Status: status}}); !v.IsVoting() {
@@ -122,29 +132,62 @@ func TestRecoveryCountsAnswerOfReplacementOfRecoveredVoter(t *testing.T) {
 	}
 }
 
-func TestDeferredIncarnationSupersedesProvisionedDisk(t *testing.T) {
-	w := newWorld(t, newFixture(1))
-	v := w.getLeader(3)
-	deferred := consensus.SignDeferredIncarnation(v.Config, 0, 0)
-	if v = w.restartVoter(v.Self, &wire.VotingRecord{Term: 1, Incarnations: []*wire.Incarnation{deferred}}); !v.IsVoting() {
-		t.Fatalf("the voter waits for %s", v.DescribeWait())
+func TestVoterOnCopyFromBeforeItsLastStartRecovers(t *testing.T) {
+	for name, isProvisioned := range map[string]bool{"provisioned disk": true, "copy of an earlier run": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newFixture(1))
+			leader, voter := w.committee.GetLeader(1), w.getLeader(3)
+			oldRecord := &wire.VotingRecord{Term: 1}
+			if !isProvisioned {
+				oldRecord = voter.durableRecord
+				voter = w.restartVoter(voter.Self, oldRecord)
+			}
+			voter.HandleMessage(leader, w.buildProposal(w.buildBlock(1, w.getGenesis()), nil))
+			w.RunFor(time.Second)
+			voter = w.restartVoter(voter.Self, oldRecord)
+			rounds := w.recordVotes(voter.Self)
+			voter.HandleMessage(leader, w.buildProposal(w.buildBlock(1, w.getGenesis(), w.buildBatch(1)), nil))
+			if w.RunFor(time.Second); len(*rounds) > 0 || !voter.IsRecovering() {
+				t.Errorf("votes in %v, and IsRecovering is %t", *rounds, voter.IsRecovering())
+			}
+		})
 	}
-	if v = w.restartVoter(v.Self, &wire.VotingRecord{Term: 1}); !v.IsRecovering() {
-		t.Error("the voter does not recover on its provisioned disk")
+}
+
+// The disk caught up from sources that had yet to see the end of their epoch.
+func TestSupersededDiskRecoversAlthoughItHasCaughtUp(t *testing.T) {
+	_, second := newFixture(1).buildEpochEnd()
+	w := newWorld(t, second)
+	snapshot := consensus.Snapshot{Record: &wire.VotingRecord{Term: 1}, IsCaughtUp: true}
+	if v := w.restartFromSnapshot(w.committee.Voters[0], snapshot); !v.IsRecovering() {
+		t.Error("the voter does not recover on a disk of the previous epoch")
+	}
+}
+
+func TestStartWaitsUntilWitnessesHaveSyncedIncarnation(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	v, witness := w.getLeader(3), w.getLeader(4)
+	w.crashVoter(w.committee.GetLeader(2))
+	witness.syncDelay = 20 * time.Second
+	if v = w.restartVoter(v.Self, v.durableRecord); v.IsVoting() {
+		t.Error("the voter votes before a quorum has synced its incarnation")
+	}
+	if !w.RunUntil(time.Minute, v.IsVoting) {
+		t.Errorf("the voter waits for %s", v.DescribeWait())
 	}
 }
 
 func TestPaddingOfIncarnationIsNotStored(t *testing.T) {
 	w := newWorld(t, newFixture(1))
 	witness, faulty := w.getLeader(1), w.getLeader(2)
-	padded := consensus.SignDeferredIncarnation(faulty.Config, 0, 0)
+	padded := consensus.SignDeferredIncarnation(faulty.Config, 1, 0)
 	padding := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1<<20))
 	padded.ProtoReflect().SetUnknown(padding)
 	padded.Signature.ProtoReflect().SetUnknown(padding)
 	status := &wire.Status{Term: 1, Incarnations: []*wire.Incarnation{padded}}
 	require.NoError(t, witness.Replica.HandleMessage(faulty.Self, &wire.Message{Body: &wire.Message_Status{Status: status}}))
 	w.RunFor(time.Second)
-	if record := witness.durableRecord; len(record.Incarnations) != 1 || record.SizeVT() > 4<<10 {
+	if record := witness.durableRecord; witness.findIncarnation(faulty.Self).Epoch != 1 || record.SizeVT() > 4<<10 {
 		t.Errorf("the voting record has %d incarnations and %d bytes", len(record.Incarnations), record.SizeVT())
 	}
 }
@@ -152,11 +195,12 @@ func TestPaddingOfIncarnationIsNotStored(t *testing.T) {
 func TestStreamOfIncarnationsCausesFewRecordWrites(t *testing.T) {
 	w := newWorld(t, newFixture(1))
 	v, faulty := w.getLeader(3), w.getLeader(4)
+	w.RunFor(time.Second) // The incarnation of the start has used one write.
 	var last *wire.Incarnation
 	writeCount := 0
 	for height := range uint64(100) {
 		previous := v.record
-		last = consensus.SignDeferredIncarnation(faulty.Config, 0, height)
+		last = consensus.SignDeferredIncarnation(faulty.Config, 1, height)
 		status := &wire.Status{Term: 1, Incarnations: []*wire.Incarnation{last}}
 		if v.HandleMessage(faulty.Self, &wire.Message{Body: &wire.Message_Status{Status: status}}); v.record != previous {
 			writeCount++
@@ -166,7 +210,7 @@ func TestStreamOfIncarnationsCausesFewRecordWrites(t *testing.T) {
 		t.Errorf("100 incarnations caused %d immediate writes, expected 1", writeCount)
 	}
 	w.RunFor(time.Second)
-	if synced := v.durableRecord.GetIncarnations(); len(synced) != 1 || synced[0].Number != last.Number {
+	if synced := v.findIncarnation(faulty.Self); synced.Number != last.Number {
 		t.Errorf("the voter has synced %v, expected number %d", synced, last.Number)
 	}
 }

@@ -27,7 +27,7 @@ const (
 type joiningState struct {
 	nonce   uint64
 	answers *catchup.Tracker
-	// hasQuorum means that the replica needs no further answer.
+	// hasQuorum means that a quorum has answered this replica.
 	hasQuorum bool
 	// catchUpHeight was the committed height when the answers set isCaughtUp.
 	catchUpHeight uint64
@@ -65,7 +65,7 @@ type joiningState struct {
 func (r *Replica) needsAnswers() bool { return !r.joining.hasQuorum || r.needsWitnesses() }
 
 func (r *Replica) needsWitnesses() bool {
-	return r.joining.isRecovering || r.incarnations.announced != nil
+	return r.joining.isRecovering || r.joining.hasKey && !r.incarnations.isWitnessed
 }
 
 // IsVoting reports whether the replica has joined the committee since it started.
@@ -121,11 +121,19 @@ func (r *Replica) noteJoinStatus(from ledger.NodeID, status *wire.Status) {
 	}
 }
 
+// repeatJoinRequest saves a gossip period if peer has just entered the epoch, or has voided its answer with a new incarnation.
+func (r *Replica) repeatJoinRequest(peer ledger.NodeID) {
+	if _, hasAnswered := r.quorumLoss.answers[peer]; !hasAnswered && r.needsWitnesses() && !r.joining.isRecovering {
+		r.requestJoinStatus(peer)
+	}
+}
+
 func (r *Replica) advanceJoining() {
 	j := &r.joining
 	if !j.hasQuorum && j.answers.HasQuorum() {
-		j.hasQuorum = true
-		r.startAbstention()
+		if j.hasQuorum = true; !j.isCaughtUp {
+			r.startAbstention()
+		}
 	}
 	if r.limitAbstention(); r.IsVoting() {
 		return
@@ -134,7 +142,7 @@ func (r *Replica) advanceJoining() {
 		j.isCaughtUp, j.catchUpHeight = true, r.committed.Height
 	}
 	canRejoin := j.isRecovering && j.rejoinTerm != 0
-	if canRejoin && j.hasKey {
+	if j.hasKey && (canRejoin || j.hasQuorum && !j.isRecovering) {
 		r.announceIncarnation()
 	}
 	if canRejoin && (!j.hasKey || r.isIncarnationWitnessed()) &&
@@ -150,7 +158,7 @@ func (r *Replica) advanceJoining() {
 		})
 	}
 	if !j.isRecovering && r.incarnations.announced != nil && r.isIncarnationWitnessed() {
-		r.incarnations.announced = nil
+		r.incarnations.isWitnessed = true
 	}
 	if j.isVoting = j.hasKey && j.isCaughtUp && !r.needsWitnesses() && !j.isRejoinUnsynced; !j.isVoting {
 		return

@@ -23,9 +23,13 @@ func (w *world) crashVoter(id ledger.NodeID) {
 
 // restartVoter replaces a voter with one that starts from record and holds no block.
 func (w *world) restartVoter(id ledger.NodeID, record *wire.VotingRecord) *testVoter {
+	return w.restartFromSnapshot(id, consensus.Snapshot{Record: record})
+}
+
+func (w *world) restartFromSnapshot(id ledger.NodeID, snapshot consensus.Snapshot) *testVoter {
 	w.crashVoter(id)
 	w.AddHost(id, func(env node.Env) (node.Machine, error) {
-		w.voters[id] = w.newVoter(env, id, consensus.Snapshot{Record: record})
+		w.voters[id] = w.newVoter(env, id, snapshot)
 		return w.voters[id], nil
 	})
 	w.RunFor(time.Second)

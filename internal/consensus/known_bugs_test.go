@@ -41,17 +41,39 @@ func TestKnownBugVoterOnOldDiskReportsBelowItsFinalizeVote(t *testing.T) {
 	require.ExpectFailure(t, violation)
 }
 
-func TestKnownBugVoterOnProvisionedDiskVotesTwiceForFirstBlock(t *testing.T) {
-	w := newWorld(t, newFixture(1))
-	leader, voter := w.committee.GetLeader(1), w.getLeader(3)
-	voter.HandleMessage(leader, w.buildProposal(w.buildBlock(1, w.getGenesis()), nil))
-	w.RunFor(time.Second)
-	voter = w.restartVoter(voter.Self, &wire.VotingRecord{Term: 1})
-	rounds := w.recordVotes(voter.Self)
-	voter.HandleMessage(leader, w.buildProposal(w.buildBlock(1, w.getGenesis(), w.buildBatch(1)), nil))
-	var violation error
-	if w.RunFor(time.Second); len(*rounds) > 0 {
-		violation = errors.New("the voter voted for two blocks of the first round")
+func checkNotVoting(v *testVoter) error {
+	if v.IsVoting() {
+		return errors.New("the voter votes on a copy from before its last start")
 	}
-	require.ExpectFailure(t, violation)
+	return nil
+}
+
+// Only the stopped voter and the two lost disks have witnessed the starts after the copies.
+func TestKnownBugTwoOldCopiesFormQuorumWithReturningVoter(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	ids := w.committee.Voters
+	copies := []*wire.VotingRecord{w.voters[ids[2]].durableRecord, w.voters[ids[3]].durableRecord}
+	restartOnCopies := func() {
+		w.crashVoter(ids[3])
+		w.restartVoter(ids[2], copies[0])
+		w.restartVoter(ids[3], copies[1])
+	}
+	w.crashVoter(ids[0])
+	restartOnCopies()
+	w.crashVoter(ids[1])
+	restartOnCopies()
+	w.restartVoter(ids[0], w.voters[ids[0]].durableRecord)
+	require.ExpectFailure(t, checkNotVoting(w.voters[ids[2]]))
+}
+
+func TestKnownBugWitnessesOfVersion010DetectNoOldCopy(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	id := w.committee.Voters[0]
+	w.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
+		if status := message.GetStatus(); status != nil && to.GetID() == id {
+			status.SyncedTerm, status.Incarnations = 0, nil
+		}
+		return true
+	}
+	require.ExpectFailure(t, checkNotVoting(w.restartVoter(id, &wire.VotingRecord{Term: 1})))
 }

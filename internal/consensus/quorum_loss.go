@@ -28,6 +28,9 @@ type quorumLossState struct {
 	// polledAt is the time of the last poll, and unansweredSince holds that of each peer's first unanswered one.
 	polledAt        time.Time
 	unansweredSince map[ledger.NodeID]time.Time
+	// stalledSince is the first of the successive polls that found the committed block at polledHeight.
+	stalledSince time.Time
+	polledHeight uint64
 	// claimedAt holds the voters whose last Status stated that they are recovering, with its arrival time.
 	claimedAt map[ledger.NodeID]time.Time
 	// answers holds each voter's last answer since this replica started, while it recovers.
@@ -40,7 +43,7 @@ type witnessAnswer struct {
 	isWitness        bool
 	term, syncedTerm uint64
 	notarized        Round
-	incarnations     incarnationList
+	incarnations     IncarnationList
 }
 
 func newWitnessAnswer(status *wire.Status) witnessAnswer {
@@ -96,6 +99,9 @@ func (r *Replica) pollPeers() {
 	if timing.GetRemaining(statusPollPeriod, q.polledAt, now) > 0 || r.countRecoveryClaims() <= r.committee.faults {
 		return
 	}
+	if !r.isPolling() || q.polledHeight != r.committed.Height {
+		q.stalledSince, q.polledHeight = now, r.committed.Height
+	}
 	if !r.isPolling() {
 		q.unansweredSince = map[ledger.NodeID]time.Time{}
 	}
@@ -110,7 +116,15 @@ func (r *Replica) pollPeers() {
 
 // isQuorumLost needs more than f claims in one cluster, so that an outage and false claims alone end no term.
 func (r *Replica) isQuorumLost() bool {
-	return r.countRecoveryClaims() > r.committee.faults && r.IsRecoveryBlocked()
+	return r.countRecoveryClaims() > r.committee.faults && (r.IsRecoveryBlocked() || r.isRecoveryStalled())
+}
+
+// isRecoveryStalled reports whether no block has committed during statusPollTimeout of polls, as when a member answers
+// and does not vote. A running progress timeout ends the term instead, so that false claims cannot shorten it.
+func (r *Replica) isRecoveryStalled() bool {
+	q := &r.quorumLoss
+	return r.isPolling() && q.polledHeight == r.committed.Height && q.polledAt.Sub(q.stalledSince) >= statusPollTimeout &&
+		(!r.IsVoting() || !r.isAwaitingCommit())
 }
 
 func (r *Replica) noteRecoveryStatus(from ledger.NodeID, status *wire.Status) {

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -89,5 +90,38 @@ func TestFalseClaimOfLostQuorumEndsNoTerm(t *testing.T) {
 	}
 	if w.RunFor(10 * time.Second); w.getLeader(1).GetTerm() != 1 {
 		t.Error("one voter's claim has ended the term")
+	}
+}
+
+// Two voters of one of four members keep asking for a later term, and offer no recovery batch.
+func TestFalseClaimsOfOneMemberEndOnlyIdleTerms(t *testing.T) {
+	w := newWorld(t, newFixture(4))
+	leader, status := w.getLeader(1), &wire.Status{Term: 1, Request: 2, Recovering: true, RejoinTerm: 1000}
+	faulty := w.committee.Voters[:2]
+	w.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+		return message.GetStatus() == nil || !slices.Contains(faulty, from.GetID())
+	}
+	claimForOneSecond := func() {
+		for range 10 {
+			for _, id := range w.committee.Voters[len(faulty):] {
+				for _, from := range faulty {
+					w.voters[id].HandleMessage(from, &wire.Message{Body: &wire.Message_Status{Status: status}})
+				}
+			}
+			w.RunFor(100 * time.Millisecond)
+		}
+	}
+	for index := range 10 {
+		w.commitBatch(leader, w.buildBatch(1+index))
+		claimForOneSecond()
+	}
+	if leader.GetTerm() != 1 {
+		t.Fatal("the claims have ended a term that commits")
+	}
+	for range 20 {
+		claimForOneSecond()
+	}
+	if endedCount := int(leader.GetTerm() - 1); endedCount == 0 || endedCount > 5 || len(leader.committed) != 10+endedCount {
+		t.Errorf("%d terms ended in 20 s with %d blocks, expected 1 to 5 with one block each", endedCount, len(leader.committed)-10)
 	}
 }

@@ -82,9 +82,9 @@ func (r *Replica) restore(snapshot Snapshot) {
 	// This replica would overwrite the record of a later epoch.
 	r.joining.isSalvaged = record.GetSalvaged() && GetEpoch(record.GetTerm()) <= r.committee.Epoch
 	r.joining.isRecovering = record == nil || record.Recovering
-	r.joining.hasQuorum, r.joining.isCaughtUp = snapshot.IsCaughtUp, snapshot.IsCaughtUp
+	r.joining.isCaughtUp = snapshot.IsCaughtUp
 	r.joining.hasKey = r.holdsCommitteeKey()
-	r.restoreIncarnations(record, snapshot.IsNewVoter)
+	r.restoreIncarnations(record)
 	// A record of an earlier epoch counts too, since a syncedTerm of zero identifies version 0.1.0.
 	if GetEpoch(record.GetTerm()) <= r.committee.Epoch {
 		r.syncedTerm = record.GetTerm()
@@ -132,8 +132,11 @@ func (r *Replica) restore(snapshot Snapshot) {
 
 // Start asks the committee for its state. The replica votes once a quorum has answered.
 func (r *Replica) Start() {
-	r.syncAnnouncedIncarnation()
-	r.requestJoinStatus(r.peers...)
+	restored := r.incarnations.latest
+	r.storage.Sync(r.skipAfterEnd(func() {
+		r.incarnations.synced = restored
+		r.requestJoinStatus(r.peers...)
+	}))
 	r.scheduleGossip()
 	r.Advance()
 }
@@ -256,7 +259,7 @@ func (r *Replica) DescribeWait() string {
 		return fmt.Sprintf("blocks %d to %d from a peer", r.committed.Height+1, r.rules.Notarized.Height)
 	case !r.joining.hasKey:
 		return "the change that gives the committee this orderer's key"
-	case r.incarnations.announced != nil && !r.isIncarnationWitnessed():
+	case r.needsWitnesses() && r.incarnations.announced != nil && !r.isIncarnationWitnessed():
 		return "the other voters to record that this disk supersedes the orderer's earlier ones"
 	case r.joining.isRecovering:
 		return "a new term after its recovery batch, since this orderer lost its votes"

@@ -116,6 +116,10 @@ func (r *Replica) noteLeaderActivity(from ledger.NodeID, message *wire.Message) 
 	if votes := message.GetVotes(); votes.GetKind() == kindComplain && votes.GetTerm() == term && from == r.committee.GetLeader(term+1) {
 		r.responsiveTerm = term + 1
 	}
+	// The next leader has lost its voting record since its complaint.
+	if message.GetStatus().GetRecovering() && from == r.committee.GetLeader(term+1) {
+		r.responsiveTerm = min(r.responsiveTerm, term)
+	}
 }
 
 func (r *Replica) scheduleProgressTimeout() {

@@ -120,6 +120,10 @@ func (c *catchUp) resetHeights() {
 // startEpoch discards the answers of an earlier epoch's voting cluster, which may not know the log's end.
 func (c *catchUp) startEpoch() {
 	c.resetHeights()
+	c.restartRequests()
+}
+
+func (c *catchUp) restartRequests() {
 	c.backoff.Reset()
 	c.sendRequests()
 }
@@ -153,14 +157,16 @@ func (c *catchUp) listPending() (sources []ledger.NodeID) {
 	if c.needsHeights() {
 		sources = c.heights.ListPending(c.log.history.committed.Height)
 	}
-	if !c.hasCheckpointQuorum {
+	if c.log.followerRecovery.needsWitnesses() {
+		sources = append(sources, c.log.clusterPeers...)
+	} else if !c.hasCheckpointQuorum {
 		sources = append(sources, c.checkpoints.ListPending(c.log.checkpoints.GetHeldHeight())...)
 	}
 	return sources
 }
 
 func (c *catchUp) sendRequest(nonce uint64, sources ...ledger.NodeID) {
-	request := &wire.CatchUpRequest{Nonce: nonce}
+	request := &wire.CatchUpRequest{Nonce: nonce, Incarnation: c.log.followerRecovery.getAnnouncement()}
 	c.log.send(&wire.Message{Body: &wire.Message_CatchUpRequest{CatchUpRequest: request}}, sources...)
 }
 
@@ -185,6 +191,8 @@ func (c *catchUp) handleRequest(from ledger.NodeID, request *wire.CatchUpRequest
 	}
 	answer := &wire.CatchUpAnswer{Nonce: request.GetNonce(), Height: log.history.committed.Height, CaughtUp: c.isCaughtUp()}
 	if from.Cluster() == log.self.Cluster() {
+		log.followerRecovery.mergeIncarnations(request.GetIncarnation())
+		answer.Witness = log.buildWitnessState()
 		answer.Checkpoint = log.checkpoints.GetStable().Proof
 		answer.HeldCheckpointHeight, answer.CaughtUp = log.checkpoints.GetHeldHeight(), !c.isRecoveringCheckpoint
 		if c.isRecoveringCheckpoint {
@@ -209,6 +217,9 @@ func (c *catchUp) handleAnswer(from ledger.NodeID, answer *wire.CatchUpAnswer) e
 		c.heights.RecordAnswer(from, catchup.Answer{Height: answer.Height, IsRecovering: !answer.CaughtUp})
 		c.advance()
 		return nil
+	}
+	if err := c.log.followerRecovery.handleWitnessState(from, answer.Witness); err != nil {
+		return err
 	}
 	if err := c.log.checkpoints.AdoptCheckpoint(answer.Checkpoint); err != nil {
 		return err

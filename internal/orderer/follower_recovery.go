@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
@@ -25,6 +26,16 @@ type followerRecovery struct {
 	isNeeded, isUnsynced bool
 	backoff              timing.Backoff
 	timer                node.Timer
+
+	// record is the last written voting record, and synced has the incarnations of the last durable one.
+	record *wire.VotingRecord
+	synced consensus.IncarnationList
+	// isChecked means that enough orderers have answered since the start to reveal a later disk of this one.
+	isChecked bool
+	// witnesses has each peer's last answer in this epoch, which is nil from version 0.1.0.
+	witnesses map[ledger.NodeID]*wire.WitnessState
+	// announced is the incarnation of this recovery, from the commit of its batch until the cluster has synced it.
+	announced *wire.Incarnation
 }
 
 func newFollowerRecovery(log *collectionLog) *followerRecovery {
@@ -41,11 +52,23 @@ func (l *collectionLog) isRecoveringFollower() bool {
 func (r *followerRecovery) load() error {
 	record := &wire.VotingRecord{}
 	found, err := r.log.store.readOptional(keyVotingRecord, record)
+	if voter := ledger.NodeID(record.Voter); voter != 0 && voter != r.log.self {
+		record, found = &wire.VotingRecord{}, false
+	}
 	r.isNeeded = !found || record.Recovering
+	record.Incarnations = consensus.IncarnationList(record.Incarnations).DropRetired(r.log.buildConsensusConfig())
+	r.record, r.synced = record, consensus.IncarnationList(record.Incarnations).DropOrderer(r.log.self)
+	r.announced, r.witnesses = nil, map[ledger.NodeID]*wire.WitnessState{}
 	return err
 }
 
 func (r *followerRecovery) start() {
+	r.syncIncarnations()
+	r.advance()
+	r.scheduleBatch()
+}
+
+func (r *followerRecovery) scheduleBatch() {
 	if r.isNeeded {
 		r.backoff.Reset()
 		r.timer.Reset(recoveryPeriod / 10)
@@ -54,21 +77,44 @@ func (r *followerRecovery) start() {
 
 func (r *followerRecovery) submitBatch() {
 	switch log := r.log; {
-	case !r.isNeeded || log.voter != nil || log.isAwaitingUpdate:
+	case !r.isNeeded || r.announced != nil || log.voter != nil || log.isAwaitingUpdate:
 	case log.catchUp.isCaughtUp():
 		log.sendRecoveryBatch(r.batches.BuildBatch(log.env, log.buildConsensusConfig(), log.history.committed.Height))
 		r.timer.Reset(r.backoff.GetNextDelay())
 	default:
-		r.start()
+		r.scheduleBatch()
 	}
 }
 
 // noteBlock takes the next committed block of an epoch in which this orderer is a follower.
 func (r *followerRecovery) noteBlock(block *consensus.Block) {
-	if r.isNeeded && slices.ContainsFunc(block.Batches, r.batches.Contains) {
-		r.isNeeded, r.isUnsynced = false, true
-		incarnation := consensus.SignDeferredIncarnation(r.log.buildConsensusConfig(), consensus.GetEpoch(block.Header.Term), block.Header.Height)
-		r.log.store.SaveRecord(&wire.VotingRecord{Term: block.Header.Term, Incarnations: []*wire.Incarnation{incarnation}})
+	if r.isNeeded && r.announced == nil && slices.ContainsFunc(block.Batches, r.batches.Contains) {
+		r.announced = consensus.SignDeferredIncarnation(r.log.buildConsensusConfig(), r.log.committee.Epoch, block.Header.Height)
+		r.record.Incarnations = append(consensus.IncarnationList(r.record.Incarnations).DropOrderer(r.log.self), r.announced)
+		r.saveRecord()
+		r.log.store.Sync(r.log.catchUp.restartRequests)
+		r.advance()
+	}
+}
+
+// advance runs after each change of witnesses or announced.
+func (r *followerRecovery) advance() {
+	r.isChecked = r.isChecked || len(r.witnesses) >= 2*r.log.directory.OrdererFaults
+	if r.announced != nil && r.isAnnouncementWitnessed() {
+		r.isNeeded, r.isUnsynced, r.announced = false, true, nil
+		r.record = &wire.VotingRecord{Term: r.log.committee.GetFirstTerm(), Incarnations: r.record.Incarnations}
+		r.saveRecord()
 		r.log.store.Sync(func() { r.isUnsynced = false })
 	}
+}
+
+func (r *followerRecovery) saveRecord() {
+	r.record.Recovering, r.record.Voter = r.isNeeded, uint32(r.log.self)
+	r.log.store.SaveRecord(r.record)
+	r.syncIncarnations()
+}
+
+func (r *followerRecovery) syncIncarnations() {
+	incarnations := r.record.Incarnations
+	r.log.store.Sync(func() { r.synced = incarnations })
 }

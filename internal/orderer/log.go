@@ -307,7 +307,7 @@ func (l *collectionLog) isReady() bool {
 		return false
 	}
 	if l.voter != nil {
-		return l.voter.replica.IsVoting()
+		return l.voter.isReady()
 	}
 	return l.catchUp.isCaughtUp()
 }

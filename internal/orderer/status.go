@@ -109,6 +109,8 @@ func (l *collectionLog) describeRecoveryWait() string {
 		return fmt.Sprintf("blocks 1 to %d from this cluster's other orderers", l.store.firstHeight-1)
 	case len(l.store.damagedHeights) > 0:
 		return fmt.Sprintf("%d damaged blocks from this cluster's other orderers", len(l.store.damagedHeights))
+	case l.followerRecovery.needsWitnesses():
+		return "this cluster's other orderers to confirm that no other disk has superseded this one"
 	case !l.catchUp.holders.IsConfirmed():
 		return "this cluster's other orderers to confirm that they hold its checkpoint"
 	default:

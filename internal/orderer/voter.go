@@ -24,6 +24,8 @@ const (
 type voter struct {
 	log     *collectionLog
 	replica *consensus.Replica
+	// wasReady is the result of isReady at the end of the previous epoch.
+	wasReady bool
 
 	changes          *changePool
 	pacingTimer      node.Timer
@@ -48,7 +50,7 @@ func (v *voter) loadReplica() error {
 	log := v.log
 	snapshot, err := log.store.readSnapshot(log.history.committed, log.committee)
 	snapshot.IsCaughtUp = log.catchUp.isFinished
-	snapshot.IsNewVoter = v.replica == nil || !v.replica.HasKey()
+	v.wasReady = v.replica != nil && v.isReady()
 	// A follower's catch-up does not bound the epochs that an earlier run has entered.
 	snapshot.MayHaveVoted = log.catchUp.finishedHeight > 0
 	if v.replica != nil {
@@ -63,6 +65,11 @@ func (v *voter) loadReplica() error {
 	return nil
 }
 
+// isReady stays true while the replica of the next epoch renews its incarnation.
+func (v *voter) isReady() bool {
+	return v.replica.IsVoting() || v.wasReady && v.replica.HasKey() && !v.replica.IsRecovering()
+}
+
 func (v *voter) start() {
 	v.replica.Start()
 	if v.replica.IsRecovering() {
@@ -70,10 +77,14 @@ func (v *voter) start() {
 	}
 }
 
-func (v *voter) HandleRecoveryStart() { v.recoveryTimer.Reset(recoveryPeriod / 10) }
+func (v *voter) HandleRecoveryStart() {
+	v.wasReady = false
+	v.recoveryTimer.Reset(recoveryPeriod / 10)
+}
 
 // stop runs when the cluster loses the seat. The origins offer their batches to the next committee.
 func (v *voter) stop() {
+	v.log.followerRecovery.isChecked = v.isReady()
 	v.log.mempool.RemoveReplica()
 	v.changes.clear()
 	v.recoveryTimer.Stop()

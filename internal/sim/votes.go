@@ -74,9 +74,7 @@ func (m *voteMonitor) observeVote(voter ledger.NodeID, collection *ledger.Collec
 	}
 	h, key := m.getHistory(voter, collection, ballot.Term), voteKey{ballot.Kind, ballot.Round}
 	if hash, isKnown := h.hashes[key]; isKnown {
-		// A disk from before the collection's first vote looks like that of a new collection.
-		isFirstRound := h.exemptTerm > 0 && ballot.Term == consensus.FirstTerm && ballot.Height <= 2
-		if hash != ballot.Hash && !isFirstRound {
+		if hash != ballot.Hash {
 			m.world.ReportViolation("%s signed two blocks of %s: %v in round %v", voter, collection.Name, ballot.Kind, ballot.Round)
 		}
 		return

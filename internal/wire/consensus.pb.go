@@ -710,7 +710,7 @@ func (x *Status) GetIncarnations() []*Incarnation {
 	return nil
 }
 
-// Incarnation identifies the disk of its signer's recovery. One with a higher epoch, or else number, supersedes it.
+// Incarnation identifies a run of its signer on one disk. One with a higher epoch, or else number, supersedes it.
 type Incarnation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -909,7 +909,7 @@ type VotingRecord struct {
 	RejoinTerm uint64 `protobuf:"varint,14,opt,name=rejoin_term,json=rejoinTerm,proto3" json:"rejoin_term,omitempty"`
 	// The orderer is recovering because it lost the rest of its store. This record has all of its votes.
 	Salvaged bool `protobuf:"varint,15,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
-	// The latest known incarnation of each voter that has recovered. Unless this orderer is recovering, its own is this disk's.
+	// The latest known incarnation of each voter, or of each orderer of a follower's cluster. Unless this orderer is recovering, its own is this disk's.
 	Incarnations  []*Incarnation `protobuf:"bytes,16,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

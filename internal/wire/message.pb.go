@@ -836,8 +836,10 @@ func (x *SlowOrderers) GetIndexMask() uint32 {
 
 // CatchUpRequest asks for the receiver's progress after the sender has started.
 type CatchUpRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The incarnation that a recovering follower needs its cluster to sync.
+	Incarnation   *Incarnation `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +881,13 @@ func (x *CatchUpRequest) GetNonce() uint64 {
 	return 0
 }
 
+func (x *CatchUpRequest) GetIncarnation() *Incarnation {
+	if x != nil {
+		return x.Incarnation
+	}
+	return nil
+}
+
 // CatchUpAnswer answers the CatchUpRequest with the same nonce.
 type CatchUpAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -896,6 +905,8 @@ type CatchUpAnswer struct {
 	RecoveryNonce uint64 `protobuf:"fixed64,16,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
 	// The sender is a voter that cannot catch up until other members' orderers return. It affects only the receiver's status.
 	LacksPartners bool `protobuf:"varint,17,opt,name=lacks_partners,json=lacksPartners,proto3" json:"lacks_partners,omitempty"`
+	// Set if the receiver is in the sender's cluster, except by version 0.1.0.
+	Witness *WitnessState `protobuf:"bytes,18,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The collection is shared, and the sender has never had a block, a notarization or the answers of a quorum.
 	IsUnstarted   bool `protobuf:"varint,19,opt,name=is_unstarted,json=isUnstarted,proto3" json:"is_unstarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -981,11 +992,72 @@ func (x *CatchUpAnswer) GetLacksPartners() bool {
 	return false
 }
 
+func (x *CatchUpAnswer) GetWitness() *WitnessState {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
 func (x *CatchUpAnswer) GetIsUnstarted() bool {
 	if x != nil {
 		return x.IsUnstarted
 	}
 	return false
+}
+
+// WitnessState has the durable values of two fields of a VotingRecord.
+type WitnessState struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Recovering bool                   `protobuf:"varint,1,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// Only those of the sender's cluster.
+	Incarnations  []*Incarnation `protobuf:"bytes,2,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessState) Reset() {
+	*x = WitnessState{}
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessState) ProtoMessage() {}
+
+func (x *WitnessState) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessState.ProtoReflect.Descriptor instead.
+func (*WitnessState) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WitnessState) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
+}
+
+func (x *WitnessState) GetIncarnations() []*Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
 }
 
 // ChangeApprovals offers the approvals of the sender's company that the log lacks. It replaces the sender's earlier offer.
@@ -998,7 +1070,7 @@ type ChangeApprovals struct {
 
 func (x *ChangeApprovals) Reset() {
 	*x = ChangeApprovals{}
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1082,7 @@ func (x *ChangeApprovals) String() string {
 func (*ChangeApprovals) ProtoMessage() {}
 
 func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1095,7 @@ func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApprovals.ProtoReflect.Descriptor instead.
 func (*ChangeApprovals) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
@@ -1044,7 +1116,7 @@ type IntervalRequest struct {
 
 func (x *IntervalRequest) Reset() {
 	*x = IntervalRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1128,7 @@ func (x *IntervalRequest) String() string {
 func (*IntervalRequest) ProtoMessage() {}
 
 func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1141,7 @@ func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntervalRequest.ProtoReflect.Descriptor instead.
 func (*IntervalRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IntervalRequest) GetStepCount() uint32 {
@@ -1093,7 +1165,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1177,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1190,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -1170,7 +1242,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1254,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1267,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -1286,7 +1358,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1370,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1383,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -1367,7 +1439,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1451,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1464,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -1467,9 +1539,10 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\"-\n" +
 	"\fSlowOrderers\x12\x1d\n" +
 	"\n" +
-	"index_mask\x18\x01 \x01(\rR\tindexMask\"&\n" +
+	"index_mask\x18\x01 \x01(\rR\tindexMask\"`\n" +
 	"\x0eCatchUpRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xbe\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x128\n" +
+	"\vincarnation\x18\x02 \x01(\v2\x16.cordon.v1.IncarnationR\vincarnation\"\xf1\x02\n" +
 	"\rCatchUpAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1b\n" +
@@ -1479,8 +1552,14 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"checkpoint\x124\n" +
 	"\x16held_checkpoint_height\x18\x0f \x01(\x04R\x14heldCheckpointHeight\x12%\n" +
 	"\x0erecovery_nonce\x18\x10 \x01(\x06R\rrecoveryNonce\x12%\n" +
-	"\x0elacks_partners\x18\x11 \x01(\bR\rlacksPartners\x12!\n" +
-	"\fis_unstarted\x18\x13 \x01(\bR\visUnstarted\"J\n" +
+	"\x0elacks_partners\x18\x11 \x01(\bR\rlacksPartners\x121\n" +
+	"\awitness\x18\x12 \x01(\v2\x17.cordon.v1.WitnessStateR\awitness\x12!\n" +
+	"\fis_unstarted\x18\x13 \x01(\bR\visUnstarted\"j\n" +
+	"\fWitnessState\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\x01 \x01(\bR\n" +
+	"recovering\x12:\n" +
+	"\fincarnations\x18\x02 \x03(\v2\x16.cordon.v1.IncarnationR\fincarnations\"J\n" +
 	"\x0fChangeApprovals\x127\n" +
 	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"0\n" +
 	"\x0fIntervalRequest\x12\x1d\n" +
@@ -1540,7 +1619,7 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(RejectionReason)(0),     // 0: cordon.v1.RejectionReason
 	(*Message)(nil),          // 1: cordon.v1.Message
@@ -1549,76 +1628,81 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*SlowOrderers)(nil),     // 4: cordon.v1.SlowOrderers
 	(*CatchUpRequest)(nil),   // 5: cordon.v1.CatchUpRequest
 	(*CatchUpAnswer)(nil),    // 6: cordon.v1.CatchUpAnswer
-	(*ChangeApprovals)(nil),  // 7: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),  // 8: cordon.v1.IntervalRequest
-	(*Probe)(nil),            // 9: cordon.v1.Probe
-	(*Ack)(nil),              // 10: cordon.v1.Ack
-	(*Receipts)(nil),         // 11: cordon.v1.Receipts
-	(*Rejection)(nil),        // 12: cordon.v1.Rejection
-	(*Proposal)(nil),         // 13: cordon.v1.Proposal
-	(*Votes)(nil),            // 14: cordon.v1.Votes
-	(*TermStart)(nil),        // 15: cordon.v1.TermStart
-	(*Status)(nil),           // 16: cordon.v1.Status
-	(*BlockRequest)(nil),     // 17: cordon.v1.BlockRequest
-	(*Blocks)(nil),           // 18: cordon.v1.Blocks
-	(*BatchRequest)(nil),     // 19: cordon.v1.BatchRequest
-	(*Batches)(nil),          // 20: cordon.v1.Batches
-	(*BatchFetch)(nil),       // 21: cordon.v1.BatchFetch
-	(*Availability)(nil),     // 22: cordon.v1.Availability
-	(*Attestations)(nil),     // 23: cordon.v1.Attestations
-	(*StableCheckpoint)(nil), // 24: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),    // 25: cordon.v1.AnchorRequest
-	(*Anchor)(nil),           // 26: cordon.v1.Anchor
-	(*HistoryRequest)(nil),   // 27: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),      // 28: cordon.v1.HistoryPage
-	(*Delivery)(nil),         // 29: cordon.v1.Delivery
-	(*Release)(nil),          // 30: cordon.v1.Release
-	(*StreamedBatch)(nil),    // 31: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),  // 32: cordon.v1.ExecutorMessage
-	(*ChangeApproval)(nil),   // 33: cordon.v1.ChangeApproval
+	(*WitnessState)(nil),     // 7: cordon.v1.WitnessState
+	(*ChangeApprovals)(nil),  // 8: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),  // 9: cordon.v1.IntervalRequest
+	(*Probe)(nil),            // 10: cordon.v1.Probe
+	(*Ack)(nil),              // 11: cordon.v1.Ack
+	(*Receipts)(nil),         // 12: cordon.v1.Receipts
+	(*Rejection)(nil),        // 13: cordon.v1.Rejection
+	(*Proposal)(nil),         // 14: cordon.v1.Proposal
+	(*Votes)(nil),            // 15: cordon.v1.Votes
+	(*TermStart)(nil),        // 16: cordon.v1.TermStart
+	(*Status)(nil),           // 17: cordon.v1.Status
+	(*BlockRequest)(nil),     // 18: cordon.v1.BlockRequest
+	(*Blocks)(nil),           // 19: cordon.v1.Blocks
+	(*BatchRequest)(nil),     // 20: cordon.v1.BatchRequest
+	(*Batches)(nil),          // 21: cordon.v1.Batches
+	(*BatchFetch)(nil),       // 22: cordon.v1.BatchFetch
+	(*Availability)(nil),     // 23: cordon.v1.Availability
+	(*Attestations)(nil),     // 24: cordon.v1.Attestations
+	(*StableCheckpoint)(nil), // 25: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),    // 26: cordon.v1.AnchorRequest
+	(*Anchor)(nil),           // 27: cordon.v1.Anchor
+	(*HistoryRequest)(nil),   // 28: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),      // 29: cordon.v1.HistoryPage
+	(*Delivery)(nil),         // 30: cordon.v1.Delivery
+	(*Release)(nil),          // 31: cordon.v1.Release
+	(*StreamedBatch)(nil),    // 32: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),  // 33: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),      // 34: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),   // 35: cordon.v1.ChangeApproval
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	11, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	12, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	12, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	13, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
 	2,  // 2: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
-	13, // 3: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	14, // 4: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	15, // 5: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	16, // 6: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	17, // 7: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	18, // 8: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	19, // 9: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	8,  // 10: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	7,  // 11: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	14, // 3: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	15, // 4: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	16, // 5: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	17, // 6: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	18, // 7: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	19, // 8: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	20, // 9: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	9,  // 10: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	8,  // 11: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
 	4,  // 12: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
 	5,  // 13: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
 	6,  // 14: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	20, // 15: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	21, // 16: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	22, // 17: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	21, // 15: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	22, // 16: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	23, // 17: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
 	3,  // 18: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	23, // 19: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	24, // 20: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	25, // 21: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	26, // 22: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	27, // 23: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	28, // 24: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	29, // 25: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	30, // 26: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	9,  // 27: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	10, // 28: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	31, // 29: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	32, // 30: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	24, // 31: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	33, // 32: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	24, // 33: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	24, // 34: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	0,  // 35: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 19: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	25, // 20: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	26, // 21: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	27, // 22: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	28, // 23: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	29, // 24: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	30, // 25: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	31, // 26: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	10, // 27: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	11, // 28: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	32, // 29: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	33, // 30: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	34, // 31: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	25, // 32: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	7,  // 33: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	34, // 34: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	35, // 35: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	25, // 36: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	25, // 37: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	0,  // 38: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -1672,7 +1756,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

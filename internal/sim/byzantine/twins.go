@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/storage/files"
@@ -37,13 +36,16 @@ func installTwins(n *Node) {
 	}
 	twin.Start()
 	n.OnStop = func() { env.isStopped = true }
+	mask := &incarnationMask{self: ledger.NodeID(n.config.Node)}
 	n.OnSend = func(to ledger.NodeID, message *wire.Message) bool {
+		mask.noteSent(message)
 		return !isBinding(message) || !env.isOnTwinSide(to)
 	}
 	n.OnReceive = func(from ledger.NodeID, message *wire.Message) bool {
 		if !env.isStopped && from.Role() == ledger.RoleOrderer {
 			twin.HandleMessage(from, CloneMessage(message))
 		}
+		mask.maskReceived(message)
 		return true
 	}
 }
@@ -61,7 +63,7 @@ func (e *twinEnv) buildTwin() (node.Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	return daemon.NewMachine(e, e.node.config, e.node.Directory, store)
+	return NewTwin(e, e.node.config, e.node.Directory, store)
 }
 
 // Now differs from the first machine's clock, and so does every header.

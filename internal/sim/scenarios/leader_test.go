@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/require"
@@ -80,11 +79,11 @@ func TestExecution04TwinsInPartitionCommitOneChain(t *testing.T) {
 	runScenario(t, newTopology(1, "a"), func(s *scenario) {
 		collection := s.FindCollection("a")
 		z := s.GetNode(s.getLeader(collection, 1))
-		s.makeFaulty(z.ID)
+		s.requireTrue(z.MakeByzantine(byzantine.NewTwin), "%s exceeds the fault bound", z.ID)
 		twinStore := z.Store.Clone()
 		s.Start()
 		twin := s.Network.AddHost(z.ID, func(env node.Env) (node.Machine, error) {
-			return daemon.NewMachine(env, z.Config, s.GetDirectory(1), twinStore)
+			return byzantine.NewTwin(env, z.Config, s.GetDirectory(1), twinStore)
 		})
 		s.runFor(time.Second)
 		getHost := func(offset int) *simnet.Host {

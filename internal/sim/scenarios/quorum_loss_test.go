@@ -7,7 +7,6 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
@@ -111,10 +110,10 @@ func TestRestoredOrderersRecoverBesideSilentFourthMember(t *testing.T) {
 	})
 }
 
-// The fourth member answers status requests, so the recovering voters count it toward the quorum of their recovery batches.
-func TestKnownBugMemberThatAnswersWithoutVotingBlocksRecovery(t *testing.T) {
+// The fourth member answers status requests, so it appears to complete a quorum for the recovery batches.
+func TestRestoredOrderersRecoverBesideMemberThatNeverVotes(t *testing.T) {
 	runScenario(t, newTopology(1, "a+b+c+d"), func(s *scenario) {
-		require.ExpectFailure(s.t, s.checkRecoveryBesideConnectedMember(func(message *wire.Message) bool { return message.GetProposal() != nil }))
+		s.requireNoError(s.checkRecoveryBesideConnectedMember(func(message *wire.Message) bool { return message.GetProposal() != nil }))
 	})
 }
 

@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
-	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -63,7 +61,7 @@ func TestIncarnationOfEarlierEpochDiscardsNoVotesOfNewSeat(t *testing.T) {
 	})
 }
 
-// The follower is down during the seat move, so it signs no incarnation of epoch 1.
+// The follower is down during the seat move, so it has not caught up when it enters epoch 1.
 func TestSecondRecoveryOfFollowerSupersedesFirst(t *testing.T) {
 	runScenario(t, newTopology(2, "a"), func(s *scenario) {
 		collection := s.FindCollection("a")
@@ -88,32 +86,90 @@ func TestSecondRecoveryOfFollowerSupersedesFirst(t *testing.T) {
 	})
 }
 
-// Three superseded disks return while their cluster follows, and are down while it gets the seat.
-func TestKnownBugOutageDuringSeatMoveHaltsReturnedDisks(t *testing.T) {
-	w, err := sim.NewWorld(1, newTopology(2, "a"), sim.Options{})
-	s := &scenario{World: w, t: t, delivered: map[ledger.CollectionID][]*ledger.Header{}}
-	s.requireNoError(err)
-	collection := s.FindCollection("a")
-	s.recordDeliveries(collection)
-	cluster := collection.Committee[0]
-	returned := s.Parameters.ListOrderers(cluster)[:3]
-	s.startNodes()
-	stores := s.detachDisks(returned...)
-	s.GetOperator(1).MoveSeat(collection, getFollowingCluster(collection).Shard)
-	s.awaitEpoch(collection, 1)
-	for index, store := range stores {
-		s.restartOnStore(returned[index], store)
-	}
-	s.Network.OnDeliver = func(_, _ *simnet.Host, message *wire.Message) bool { return message.GetProposal() == nil }
-	s.GetOperator(1).MoveSeat(collection, cluster.Shard)
+// moveSeatDuringOutage gives cluster the seat while stopped are down, and leaves them so. They have approved the move.
+func (s *scenario) moveSeatDuringOutage(collection *ledger.Collection, cluster ledger.ClusterID, stopped ...ledger.NodeID) {
+	epoch := s.GetCommittee(collection).Epoch
+	s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool { return message.GetProposal() != nil }
+	s.GetOperator(cluster.Company).MoveSeat(collection, cluster.Shard)
 	s.runFor(10 * time.Second)
-	for _, id := range returned {
+	for _, id := range stopped {
 		s.GetNode(id).Crash(sim.KillProcess)
 	}
-	s.Network.OnDeliver = nil
-	s.runUntil("epoch 2", func() bool { return s.GetCommittee(collection).Epoch == 2 })
+	s.isDropped = nil
+	s.runUntil("the next epoch", func() bool { return s.GetCommittee(collection).Epoch > epoch })
 	s.runFor(4 * time.Second)
-	s.restartNodes()
-	transaction := s.submitAdd(1, collection, 0, 1)
-	require.ExpectFailure(t, s.RunUntil(time.Minute, "a receipt", func() bool { return transaction.Receipt != nil }))
+}
+
+// Three superseded disks return while their cluster follows, and are down while it gets the seat.
+func TestOutageDuringSeatMoveDoesNotHaltReturnedDisks(t *testing.T) {
+	runScenario(t, newTopology(2, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		cluster := collection.Committee[0]
+		returned := s.Parameters.ListOrderers(cluster)[:3]
+		s.startNodes()
+		stores := s.detachDisks(returned...)
+		s.GetOperator(1).MoveSeat(collection, getFollowingCluster(collection).Shard)
+		s.awaitEpoch(collection, 1)
+		for index, store := range stores {
+			s.restartOnStore(returned[index], store)
+		}
+		s.moveSeatDuringOutage(collection, cluster, returned...)
+		s.restartNodes()
+		s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
+	})
+}
+
+// requireReturnedDisksRecover starts returned on stores at once, and requires that each claims a recovery as a voter.
+func (s *scenario) requireReturnedDisksRecover(returned []ledger.NodeID, stores []*memorykv.Store) {
+	var claimCounts []*int
+	for index, id := range returned {
+		s.GetNode(id).Crash(sim.KillProcess)
+		s.GetNode(id).Store = stores[index]
+		claimCounts = append(claimCounts, s.countMessages(func(from, _ ledger.NodeID, message *wire.Message) bool {
+			return from == id && message.GetStatus().GetRecovering()
+		}))
+	}
+	for _, id := range returned {
+		s.GetNode(id).Restart()
+	}
+	s.runFor(5 * time.Second)
+	for index, id := range returned {
+		s.requireTrue(*claimCounts[index] > 0, "%s does not recover on its superseded disk", id)
+	}
+}
+
+// Orderer 0 has seen nothing of epoch 1, and forms a quorum with the two original disks.
+func TestFollowerThatMissedSeatMoveDetectsSupersededDisks(t *testing.T) {
+	runScenario(t, newTopology(2, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		cluster := getFollowingCluster(collection)
+		orderers := s.Parameters.ListOrderers(cluster)
+		s.startNodes()
+		stores := s.detachDisks(orderers[2:]...)
+		s.moveSeatDuringOutage(collection, cluster, orderers[0])
+		s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
+		s.GetNode(orderers[1]).Crash(sim.KillProcess)
+		s.GetNode(orderers[0]).Restart()
+		s.requireReturnedDisksRecover(orderers[2:], stores)
+	})
+}
+
+// Only the partner's first seat has witnessed the recovery of the whole cluster.
+func TestPartnersNewSeatDetectsSupersededDisks(t *testing.T) {
+	runScenario(t, newTopology(2, "a+b"), func(s *scenario) {
+		shared := s.FindCollection("a+b")
+		orderers := s.Parameters.ListOrderers(shared.Committee[0])
+		s.startNodes()
+		var stores []*memorykv.Store
+		for _, id := range orderers {
+			n := s.GetNode(id)
+			n.Crash(sim.KillProcess)
+			stores, n.Store = append(stores, n.CopyDisk()), memorykv.New()
+		}
+		s.restartNodes()
+		s.GetOperator(2).MoveSeat(shared, 1-shared.Committee[1].Shard)
+		s.awaitEpoch(shared, 1)
+		s.awaitReceipt(s.submitAdd(1, shared, 0, 1))
+		s.requireReturnedDisksRecover(orderers, stores)
+	})
 }

@@ -1,0 +1,81 @@
+package orderer
+
+import (
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// The followers of a cluster witness each other's incarnations, in the messages of catchUp.
+// See docs/protocol.md, "Superseded disks".
+
+func (r *followerRecovery) needsWitnesses() bool {
+	return r.log.voter == nil && (!r.isChecked || r.announced != nil)
+}
+
+// getAnnouncement returns announced once it is durable, and otherwise nil.
+func (r *followerRecovery) getAnnouncement() *wire.Incarnation {
+	if r.log.voter == nil && slices.Contains(r.synced, r.announced) {
+		return r.announced
+	}
+	return nil
+}
+
+func (l *collectionLog) buildWitnessState() *wire.WitnessState {
+	isRecovering, synced := l.isRecoveringFollower(), l.followerRecovery.synced
+	if l.voter != nil {
+		isRecovering, synced = l.voter.replica.IsRecovering(), l.voter.replica.ListSyncedIncarnations()
+	}
+	return &wire.WitnessState{Recovering: isRecovering, Incarnations: synced.SelectCluster(l.self.Cluster())}
+}
+
+// mergeIncarnations does nothing at a voter, whose replica owns the voting record.
+func (r *followerRecovery) mergeIncarnations(received ...*wire.Incarnation) {
+	if r.log.voter != nil {
+		return
+	}
+	merged, signers := consensus.IncarnationList(r.record.Incarnations).MergeCluster(r.log.buildConsensusConfig(), received)
+	if len(signers) == 0 {
+		return
+	}
+	if slices.Contains(signers, r.log.self) {
+		if !r.isNeeded {
+			r.log.env.Logger().Warn(consensus.SupersededWarning, "collection", r.log.collection.Name)
+		}
+		r.isNeeded, r.announced, r.record.Salvaged = true, nil, false
+		r.scheduleBatch()
+	}
+	r.record.Incarnations = merged
+	r.saveRecord()
+}
+
+func (r *followerRecovery) handleWitnessState(from ledger.NodeID, state *wire.WitnessState) error {
+	if count := len(state.GetIncarnations()); count > r.log.directory.OrdererCount() {
+		return fmt.Errorf("catch-up answer with %d incarnations for %d orderers", count, r.log.directory.OrdererCount())
+	}
+	if r.mergeIncarnations(state.GetIncarnations()...); r.needsWitnesses() {
+		r.witnesses[from] = state
+		r.advance()
+	}
+	return nil
+}
+
+// isAnnouncementWitnessed reports whether all peers have synced announced, or 2f+1 that are not recovering.
+func (r *followerRecovery) isAnnouncementWitnessed() bool {
+	var holderCount, intactCount int
+	for _, peer := range r.log.clusterPeers {
+		state, hasAnswered := r.witnesses[peer]
+		held, latest := consensus.IncarnationList(state.GetIncarnations()), r.record.Incarnations
+		// Version 0.1.0 stores no incarnations. A peer that lacks its own latest one runs on a superseded disk.
+		if !hasAnswered || state != nil && (held.IsBehind(latest, r.log.self) || !state.Recovering && held.IsBehind(latest, peer)) {
+			continue
+		}
+		if holderCount++; !state.GetRecovering() {
+			intactCount++
+		}
+	}
+	return holderCount == len(r.log.clusterPeers) || intactCount > 2*r.log.directory.OrdererFaults
+}
