@@ -25,7 +25,8 @@ type RevocationResult struct {
 
 // SubmitRevocations submits the file that "cordon client revoke" wrote to all of the company's collections at
 // once, and returns a result for each. Any credential for a collection will do. It is harmless to repeat.
-// The collections that the profile lacks share one failed result, named "(others)".
+// The collections that the profile lacks share one failed result, named "(others)". A further one, named
+// "(orderers)", means that too few orderers have confirmed that they reject the clients' TLS certificates.
 func (c *Client) SubmitRevocations(ctx context.Context, path string) ([]RevocationResult, error) {
 	file, err := config.LoadRevocations(path)
 	if err != nil {
@@ -47,7 +48,10 @@ func (c *Client) SubmitRevocations(ctx context.Context, path string) ([]Revocati
 			results[index] = RevocationResult{Collection: collection, Receipt: receipt, Err: err}
 		})
 	}
-	group.Wait()
+	err = c.engine.revokeCertificates(ctx, file.CertificateRevocations)
+	if group.Wait(); err != nil {
+		results = append(results, RevocationResult{Collection: "(orderers)", Err: err})
+	}
 	if !isComplete {
 		cause := fmt.Errorf("%w: the profile lacks at least one of the company's collections", ErrUnknownCollection)
 		results = append(results, RevocationResult{Collection: "(others)", Err: &NotSentError{Cause: cause}})

@@ -1,4 +1,4 @@
-# A revoked client could fill the log (fixed once the orderers are updated)
+# A revoked client could fill the log
 
 **Found by** a model-written review of the journal and the manual of v0.1.0.
 
@@ -14,7 +14,12 @@ After f+1 rejections the SDK reports `unknown` with `unauthorized`, as before. A
 
 **Cost.** 16 bytes per revoked client in each orderer's configuration. The SDK of v0.1.0 retries the new rejection until its deadline.
 
-**Open.** The revocation transaction alone still tells the orderers nothing, so the log can grow until their update
-(`TestKnownBugRevokedClientGrowsTheLog`). A client that the directory has no record of is never listed.
+**Second fix.** The log could still grow until that update. The revocation file now has the signed fingerprints, which
+`submit-revocation` sends to the orderers. They store them, and send them to each other on every connection. The command therefore
+also needs 2f+1 orderers of every cluster.
 
-**Test.** `TestUpdatedOrderersOrderNothingOfRevokedClient`. Without the check, the revoked clients caused 25,005 bytes of batches.
+**Open.** A client that the directory has no record of is never listed (`TestKnownBugRevokedClientGrowsTheLog`). Nothing else links its
+signing key to its certificate, and orderers must not see the signing key.
+
+**Tests.** `TestUpdatedOrderersOrderNothingOfRevokedClient`. Without the check, the revoked clients caused 25,005 bytes of batches.
+`TestRevokedClientDoesNotGrowTheLogBeforeUpdate`, `TestRevocationNoticeReachesEveryOrdererAndOutlastsRestart`.

@@ -12,6 +12,7 @@ import (
 
 	"pinegate.example/cordon/internal/clientcli"
 	"pinegate.example/cordon/internal/deploy/company"
+	"pinegate.example/cordon/internal/ledger"
 )
 
 func newClientListCommand() *cobra.Command {
@@ -59,8 +60,13 @@ func formatClients(clients []company.IssuedClient) (string, error) {
 func newClientRevokeCommand() *cobra.Command {
 	var names, keys []string
 	var outputPath string
+	var isBeforeUpgrade bool
 	command := newDirectoryCommand("revoke", "Sign the revocation of clients", func(directory *company.Directory) (string, error) {
-		clients, err := directory.RevokeClients(names, keys, outputPath)
+		format := ledger.CurrentFormat
+		if isBeforeUpgrade {
+			format = ledger.Format1
+		}
+		clients, err := directory.RevokeClientsInFormat(names, keys, outputPath, format)
 		if err != nil {
 			return "", err
 		}
@@ -76,6 +82,7 @@ func newClientRevokeCommand() *cobra.Command {
 	})
 	command.Flags().StringSliceVar(&names, "name", nil, "revoke every client with one of these `names`")
 	command.Flags().StringSliceVar(&keys, "key", nil, "revoke the clients with these public `keys`, in hexadecimal")
+	command.Flags().BoolVar(&isBeforeUpgrade, "before-upgrade", false, "write a file for nodes that still run v0.1.0; it names all of the company's collections")
 	command.MarkFlagsOneRequired("name", "key")
 	addRequiredFlag(command, &outputPath, "output", "new `file` for the signed revocation")
 	return command

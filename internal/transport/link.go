@@ -97,6 +97,9 @@ func (n *Network) attachSession(l *link, s *session, preamble []byte) {
 	}
 	l.isDown, l.lastDialError = false, ""
 	n.scheduleFlush(c)
+	if n.isOwnOrdererLink(l) {
+		n.sendRevocationNotices(l, n.notices.stored.CertificateRevocations...)
+	}
 	n.handler.HandleLinkUp(l.peer)
 	// The handshake may have read past the greeting.
 	n.decryptInput(c, nil)

@@ -55,6 +55,7 @@ type Network struct {
 	clients      clientAccounts
 	// revokedClients may connect, but not submit.
 	revokedClients FingerprintSet
+	notices        revocationNotices
 	// unflushed have output for Flush, and undelivered have input for Poll.
 	unflushed, undelivered []*connection
 	// monitored await the next stall check.
@@ -101,6 +102,7 @@ func Listen(config *wire.NodeConfig, directory *ledger.Directory, logger *slog.L
 		return nil, err
 	}
 	n.authenticator.partners = loadPartnerGenerations(config.DataDirectory, logger)
+	n.loadRevocationNotices(config.DataDirectory)
 	if n.poller, err = poller.New(); err != nil {
 		return nil, err
 	}

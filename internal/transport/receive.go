@@ -92,6 +92,8 @@ func (n *Network) deliverMessage(c *connection, encoded []byte) {
 	case peer.Role() == ledger.RoleClient && message.GetPing() != nil:
 		// Send fails only for a large message or a forbidden collection, and this message has neither.
 		_ = n.Send(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, peer)
+	case message.GetCertificateRevocation() != nil && (peer.Role() == ledger.RoleClient || n.isOwnOrdererLink(c.link)):
+		n.handleRevocationNotice(c, message.GetCertificateRevocation())
 	case c.link.isRevoked && len(message.GetSubmission()) > 0:
 		n.rejectRevokedSubmission(peer, message)
 	case isPermitted(collection, peer):

@@ -101,6 +101,7 @@ type Message struct {
 	//	*Message_Receipts
 	//	*Message_Rejection
 	//	*Message_KeyCheck
+	//	*Message_CertificateRevocation
 	//	*Message_Proposal
 	//	*Message_Votes
 	//	*Message_TermStart
@@ -216,6 +217,15 @@ func (x *Message) GetKeyCheck() *KeyCheck {
 	if x != nil {
 		if x, ok := x.Body.(*Message_KeyCheck); ok {
 			return x.KeyCheck
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetCertificateRevocation() *CertificateRevocation {
+	if x != nil {
+		if x, ok := x.Body.(*Message_CertificateRevocation); ok {
+			return x.CertificateRevocation
 		}
 	}
 	return nil
@@ -496,6 +506,11 @@ type Message_KeyCheck struct {
 	KeyCheck *KeyCheck `protobuf:"bytes,70,opt,name=key_check,json=keyCheck,proto3,oneof"`
 }
 
+type Message_CertificateRevocation struct {
+	// From a client to an orderer, which answers with an empty one, and between the orderers of a company.
+	CertificateRevocation *CertificateRevocation `protobuf:"bytes,61,opt,name=certificate_revocation,json=certificateRevocation,proto3,oneof"`
+}
+
 type Message_Proposal struct {
 	// Between the orderers of a committee.
 	Proposal *Proposal `protobuf:"bytes,5,opt,name=proposal,proto3,oneof"`
@@ -623,6 +638,8 @@ func (*Message_Receipts) isMessage_Body() {}
 func (*Message_Rejection) isMessage_Body() {}
 
 func (*Message_KeyCheck) isMessage_Body() {}
+
+func (*Message_CertificateRevocation) isMessage_Body() {}
 
 func (*Message_Proposal) isMessage_Body() {}
 
@@ -1485,7 +1502,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\"\xb3\x0e\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\x8e\x0f\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1496,7 +1513,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"submission\x121\n" +
 	"\breceipts\x18\x03 \x01(\v2\x13.cordon.v1.ReceiptsH\x00R\breceipts\x124\n" +
 	"\trejection\x18\x04 \x01(\v2\x14.cordon.v1.RejectionH\x00R\trejection\x122\n" +
-	"\tkey_check\x18F \x01(\v2\x13.cordon.v1.KeyCheckH\x00R\bkeyCheck\x121\n" +
+	"\tkey_check\x18F \x01(\v2\x13.cordon.v1.KeyCheckH\x00R\bkeyCheck\x12Y\n" +
+	"\x16certificate_revocation\x18= \x01(\v2 .cordon.v1.CertificateRevocationH\x00R\x15certificateRevocation\x121\n" +
 	"\bproposal\x18\x05 \x01(\v2\x13.cordon.v1.ProposalH\x00R\bproposal\x12(\n" +
 	"\x05votes\x18\x06 \x01(\v2\x10.cordon.v1.VotesH\x00R\x05votes\x125\n" +
 	"\n" +
@@ -1621,88 +1639,90 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cordon_v1_message_proto_goTypes = []any{
-	(RejectionReason)(0),     // 0: cordon.v1.RejectionReason
-	(*Message)(nil),          // 1: cordon.v1.Message
-	(*KeyCheck)(nil),         // 2: cordon.v1.KeyCheck
-	(*Ping)(nil),             // 3: cordon.v1.Ping
-	(*SlowOrderers)(nil),     // 4: cordon.v1.SlowOrderers
-	(*CatchUpRequest)(nil),   // 5: cordon.v1.CatchUpRequest
-	(*CatchUpAnswer)(nil),    // 6: cordon.v1.CatchUpAnswer
-	(*WitnessState)(nil),     // 7: cordon.v1.WitnessState
-	(*ChangeApprovals)(nil),  // 8: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),  // 9: cordon.v1.IntervalRequest
-	(*Probe)(nil),            // 10: cordon.v1.Probe
-	(*Ack)(nil),              // 11: cordon.v1.Ack
-	(*Receipts)(nil),         // 12: cordon.v1.Receipts
-	(*Rejection)(nil),        // 13: cordon.v1.Rejection
-	(*Proposal)(nil),         // 14: cordon.v1.Proposal
-	(*Votes)(nil),            // 15: cordon.v1.Votes
-	(*TermStart)(nil),        // 16: cordon.v1.TermStart
-	(*Status)(nil),           // 17: cordon.v1.Status
-	(*BlockRequest)(nil),     // 18: cordon.v1.BlockRequest
-	(*Blocks)(nil),           // 19: cordon.v1.Blocks
-	(*BatchRequest)(nil),     // 20: cordon.v1.BatchRequest
-	(*Batches)(nil),          // 21: cordon.v1.Batches
-	(*BatchFetch)(nil),       // 22: cordon.v1.BatchFetch
-	(*Availability)(nil),     // 23: cordon.v1.Availability
-	(*Attestations)(nil),     // 24: cordon.v1.Attestations
-	(*StableCheckpoint)(nil), // 25: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),    // 26: cordon.v1.AnchorRequest
-	(*Anchor)(nil),           // 27: cordon.v1.Anchor
-	(*HistoryRequest)(nil),   // 28: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),      // 29: cordon.v1.HistoryPage
-	(*Delivery)(nil),         // 30: cordon.v1.Delivery
-	(*Release)(nil),          // 31: cordon.v1.Release
-	(*StreamedBatch)(nil),    // 32: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),  // 33: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),      // 34: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),   // 35: cordon.v1.ChangeApproval
+	(RejectionReason)(0),          // 0: cordon.v1.RejectionReason
+	(*Message)(nil),               // 1: cordon.v1.Message
+	(*KeyCheck)(nil),              // 2: cordon.v1.KeyCheck
+	(*Ping)(nil),                  // 3: cordon.v1.Ping
+	(*SlowOrderers)(nil),          // 4: cordon.v1.SlowOrderers
+	(*CatchUpRequest)(nil),        // 5: cordon.v1.CatchUpRequest
+	(*CatchUpAnswer)(nil),         // 6: cordon.v1.CatchUpAnswer
+	(*WitnessState)(nil),          // 7: cordon.v1.WitnessState
+	(*ChangeApprovals)(nil),       // 8: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),       // 9: cordon.v1.IntervalRequest
+	(*Probe)(nil),                 // 10: cordon.v1.Probe
+	(*Ack)(nil),                   // 11: cordon.v1.Ack
+	(*Receipts)(nil),              // 12: cordon.v1.Receipts
+	(*Rejection)(nil),             // 13: cordon.v1.Rejection
+	(*CertificateRevocation)(nil), // 14: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),              // 15: cordon.v1.Proposal
+	(*Votes)(nil),                 // 16: cordon.v1.Votes
+	(*TermStart)(nil),             // 17: cordon.v1.TermStart
+	(*Status)(nil),                // 18: cordon.v1.Status
+	(*BlockRequest)(nil),          // 19: cordon.v1.BlockRequest
+	(*Blocks)(nil),                // 20: cordon.v1.Blocks
+	(*BatchRequest)(nil),          // 21: cordon.v1.BatchRequest
+	(*Batches)(nil),               // 22: cordon.v1.Batches
+	(*BatchFetch)(nil),            // 23: cordon.v1.BatchFetch
+	(*Availability)(nil),          // 24: cordon.v1.Availability
+	(*Attestations)(nil),          // 25: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),      // 26: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),         // 27: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                // 28: cordon.v1.Anchor
+	(*HistoryRequest)(nil),        // 29: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),           // 30: cordon.v1.HistoryPage
+	(*Delivery)(nil),              // 31: cordon.v1.Delivery
+	(*Release)(nil),               // 32: cordon.v1.Release
+	(*StreamedBatch)(nil),         // 33: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),       // 34: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),           // 35: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),        // 36: cordon.v1.ChangeApproval
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
 	12, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
 	13, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
 	2,  // 2: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
-	14, // 3: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	15, // 4: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	16, // 5: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	17, // 6: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	18, // 7: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	19, // 8: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	20, // 9: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	9,  // 10: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	8,  // 11: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	4,  // 12: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	5,  // 13: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	6,  // 14: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	21, // 15: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	22, // 16: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	23, // 17: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	3,  // 18: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	24, // 19: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	25, // 20: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	26, // 21: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	27, // 22: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	28, // 23: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	29, // 24: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	30, // 25: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	31, // 26: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	10, // 27: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	11, // 28: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	32, // 29: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	33, // 30: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	34, // 31: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	25, // 32: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	7,  // 33: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	34, // 34: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	35, // 35: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	25, // 36: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	25, // 37: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	0,  // 38: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	14, // 3: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	15, // 4: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	16, // 5: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	17, // 6: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	18, // 7: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	19, // 8: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	20, // 9: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	21, // 10: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	9,  // 11: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	8,  // 12: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	4,  // 13: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	5,  // 14: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	6,  // 15: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	22, // 16: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	23, // 17: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	24, // 18: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	3,  // 19: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	25, // 20: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	26, // 21: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	27, // 22: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	28, // 23: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	29, // 24: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	30, // 25: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	31, // 26: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	32, // 27: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	10, // 28: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	11, // 29: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	33, // 30: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	34, // 31: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	35, // 32: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	26, // 33: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	7,  // 34: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	35, // 35: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	36, // 36: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	26, // 37: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	26, // 38: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	0,  // 39: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -1716,11 +1736,13 @@ func file_cordon_v1_message_proto_init() {
 	file_cordon_v1_ledger_proto_init()
 	file_cordon_v1_mempool_proto_init()
 	file_cordon_v1_rejoin_proto_init()
+	file_cordon_v1_revocation_proto_init()
 	file_cordon_v1_message_proto_msgTypes[0].OneofWrappers = []any{
 		(*Message_Submission)(nil),
 		(*Message_Receipts)(nil),
 		(*Message_Rejection)(nil),
 		(*Message_KeyCheck)(nil),
+		(*Message_CertificateRevocation)(nil),
 		(*Message_Proposal)(nil),
 		(*Message_Votes)(nil),
 		(*Message_TermStart)(nil),

@@ -128,6 +128,61 @@ func (x *SignedRevocation) GetSignature() []byte {
 	return nil
 }
 
+// CertificateRevocation makes a company's orderers reject the submissions on connections with some TLS certificates.
+type CertificateRevocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in NodeConfig.revoked_certificates.
+	Fingerprints []byte `protobuf:"bytes,1,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// By the company's authority key.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateRevocation) Reset() {
+	*x = CertificateRevocation{}
+	mi := &file_cordon_v1_revocation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateRevocation) ProtoMessage() {}
+
+func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_revocation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateRevocation.ProtoReflect.Descriptor instead.
+func (*CertificateRevocation) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_revocation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CertificateRevocation) GetFingerprints() []byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *CertificateRevocation) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // RevocationFile carries revocations from the company directory to a client host. It holds no secret.
 type RevocationFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -138,14 +193,15 @@ type RevocationFile struct {
 	// A salted digest of each of the company's collections, padded and sorted.
 	CollectionDigests [][]byte `protobuf:"bytes,4,rep,name=collection_digests,json=collectionDigests,proto3" json:"collection_digests,omitempty"`
 	// A salted digest of all of them, by which a client knows whether it lacks one.
-	CollectionSetDigest []byte `protobuf:"bytes,5,opt,name=collection_set_digest,json=collectionSetDigest,proto3" json:"collection_set_digest,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	CollectionSetDigest    []byte                   `protobuf:"bytes,5,opt,name=collection_set_digest,json=collectionSetDigest,proto3" json:"collection_set_digest,omitempty"`
+	CertificateRevocations []*CertificateRevocation `protobuf:"bytes,6,rep,name=certificate_revocations,json=certificateRevocations,proto3" json:"certificate_revocations,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RevocationFile) Reset() {
 	*x = RevocationFile{}
-	mi := &file_cordon_v1_revocation_proto_msgTypes[2]
+	mi := &file_cordon_v1_revocation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +213,7 @@ func (x *RevocationFile) String() string {
 func (*RevocationFile) ProtoMessage() {}
 
 func (x *RevocationFile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_revocation_proto_msgTypes[2]
+	mi := &file_cordon_v1_revocation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +226,7 @@ func (x *RevocationFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationFile.ProtoReflect.Descriptor instead.
 func (*RevocationFile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_revocation_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_revocation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RevocationFile) GetFormatVersion() uint32 {
@@ -208,6 +264,13 @@ func (x *RevocationFile) GetCollectionSetDigest() []byte {
 	return nil
 }
 
+func (x *RevocationFile) GetCertificateRevocations() []*CertificateRevocation {
+	if x != nil {
+		return x.CertificateRevocations
+	}
+	return nil
+}
+
 var File_cordon_v1_revocation_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_revocation_proto_rawDesc = "" +
@@ -222,13 +285,17 @@ const file_cordon_v1_revocation_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x01 \x01(\fR\n" +
 	"revocation\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xfb\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"Y\n" +
+	"\x15CertificateRevocation\x12\"\n" +
+	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd6\x02\n" +
 	"\x0eRevocationFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12 \n" +
 	"\vcollections\x18\x02 \x03(\tR\vcollections\x12=\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x1b.cordon.v1.SignedRevocationR\vrevocations\x12-\n" +
 	"\x12collection_digests\x18\x04 \x03(\fR\x11collectionDigests\x122\n" +
-	"\x15collection_set_digest\x18\x05 \x01(\fR\x13collectionSetDigestB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x15collection_set_digest\x18\x05 \x01(\fR\x13collectionSetDigest\x12Y\n" +
+	"\x17certificate_revocations\x18\x06 \x03(\v2 .cordon.v1.CertificateRevocationR\x16certificateRevocationsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_revocation_proto_rawDescOnce sync.Once
@@ -242,19 +309,21 @@ func file_cordon_v1_revocation_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_revocation_proto_rawDescData
 }
 
-var file_cordon_v1_revocation_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_cordon_v1_revocation_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_cordon_v1_revocation_proto_goTypes = []any{
-	(*Revocation)(nil),       // 0: cordon.v1.Revocation
-	(*SignedRevocation)(nil), // 1: cordon.v1.SignedRevocation
-	(*RevocationFile)(nil),   // 2: cordon.v1.RevocationFile
+	(*Revocation)(nil),            // 0: cordon.v1.Revocation
+	(*SignedRevocation)(nil),      // 1: cordon.v1.SignedRevocation
+	(*CertificateRevocation)(nil), // 2: cordon.v1.CertificateRevocation
+	(*RevocationFile)(nil),        // 3: cordon.v1.RevocationFile
 }
 var file_cordon_v1_revocation_proto_depIdxs = []int32{
 	1, // 0: cordon.v1.RevocationFile.revocations:type_name -> cordon.v1.SignedRevocation
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: cordon.v1.RevocationFile.certificate_revocations:type_name -> cordon.v1.CertificateRevocation
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_revocation_proto_init() }
@@ -268,7 +337,7 @@ func file_cordon_v1_revocation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_revocation_proto_rawDesc), len(file_cordon_v1_revocation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,7 @@ func (c consortium) testRepeatOfRevokedClient(t *testing.T) {
 	applied := submitOperations(t, harness.OpenClient(t, path), "b", "payment", run)
 	revocationPath := filepath.Join(t.TempDir(), "revocation.json")
 	harness.RunCommand(t, "client", "revoke", "--dir", c.GetCompanyDirectory("b"), "--name", "revoked", "--output", revocationPath)
+	harness.RemoveCertificateRevocations(t, revocationPath)
 	harness.RunCommand(t, "client", "submit-revocation", revocationPath,
 		"--profile", c.GetClientProfilePath("b", 0), "--timeout", harness.Timeout.String())
 	requireUnauthorized(t, harness.OpenClient(t, path), "payment", run)

@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/deploy/company"
+	"pinegate.example/cordon/internal/deploy/local"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
@@ -54,6 +57,7 @@ func TestOperationsIssueAndRevokeClients(t *testing.T) {
 	stopFlood := startFlood(t, c.getPath("stolen.json"))
 	expectFailure(t, "no client is named", "client", "revoke", "--dir", c.GetCompanyDirectory("maker"), "--name", "stolne", "--output", c.getPath("revocation.json"))
 	c.runAs("maker", "client revoke --name stolen --output %s", c.getPath("revocation.json"))
+	harness.RemoveCertificateRevocations(t, c.getPath("revocation.json"))
 	submit := []string{"client", "submit-revocation", c.getPath("revocation.json")}
 	expectFailure(t, "revokes this profile", append(submit, stolen)...)
 	expectFailure(t, `not from "supplier"`, append(submit, c.issueClient("supplier", "partner"))...)
@@ -94,12 +98,40 @@ func TestOperationsIssueAndRevokeClients(t *testing.T) {
 
 	// Without the partner the shared collection has no quorum, and a repetition completes the revocation.
 	c.runAs("maker", "client revoke --key %s --output %s", listed[0].Key, c.getPath("second.json"))
+	harness.RemoveCertificateRevocations(t, c.getPath("second.json"))
 	submit = []string{"client", "submit-revocation", c.getPath("second.json"), reader, "--timeout"}
 	c.PauseNodes(c.ListCompanyNodes("supplier")...)
 	expectFailure(t, "collections may still accept", append(submit, "500ms")...)
 	c.ResumeNodes(c.ListCompanyNodes("supplier")...)
 	harness.RunCommand(t, append(submit, harness.Timeout.String())...)
 	expectFailure(t, "unauthorized", "get", "maker+supplier", "price", administrator)
+}
+
+func TestRevokedClientDoesNotGrowTheLogBeforeUpdate(t *testing.T) {
+	const valueBytes = 60 << 10
+	c := startConsortium(t, twoCompanies)
+	revoked, timeout := c.issueClientWith("revoked", ""), "--timeout="+harness.Timeout.String()
+	c.finishAndCheck()
+	c.runAs("maker", "client revoke --name revoked --output %s", c.getPath("revocation.json"))
+	harness.RunCommand(t, "client", "submit-revocation", c.getPath("revocation.json"), c.issueClient("maker", "operator"), timeout)
+	orderers := slices.DeleteFunc(c.ListCompanyNodes("maker"), func(node local.Node) bool { return node.ID.Role() != ledger.RoleOrderer })
+	earlierBytes := map[string]uint64{}
+	for _, node := range orderers {
+		harness.WaitUntil(t, func() error {
+			traffic := require.Value(c.FetchStatus(node)).Network.Traffic
+			if earlierBytes[node.Name] = traffic["batches"].ReceivedBytes; traffic["certificate_revocation"].ReceivedMessages == 0 {
+				return fmt.Errorf("%s has no certificate revocation", node.Name)
+			}
+			return nil
+		})
+	}
+	expectFailure(t, "outcome unknown (unauthorized)", "put", "maker", "note", strings.Repeat("x", valueBytes), revoked, timeout)
+	for _, node := range orderers {
+		// The revocation's own small batches may arrive late.
+		if byteCount := require.Value(c.FetchStatus(node)).Network.Traffic["batches"].ReceivedBytes - earlierBytes[node.Name]; byteCount >= valueBytes {
+			t.Errorf("%s has received %d bytes of batches since the revocation", node.Name, byteCount)
+		}
+	}
 }
 
 func TestUpdatedOrderersOrderNothingOfRevokedClient(t *testing.T) {
@@ -122,6 +154,7 @@ func TestUpdatedOrderersOrderNothingOfRevokedClient(t *testing.T) {
 	}
 	paymentPosition := getPosition(append(payment, current)...)
 	c.runAs("maker", "client revoke --name current --name legacy --output %s", c.getPath("revocation.json"))
+	harness.RemoveCertificateRevocations(t, c.getPath("revocation.json"))
 	successor := c.issueClient("maker", "current")
 	harness.RunCommand(t, "client", "submit-revocation", c.getPath("revocation.json"), successor, "--timeout", harness.Timeout.String())
 	c.updateNodes("maker")

@@ -144,6 +144,7 @@ func (m *mixedRun) revokeClient() {
 	name, output := fmt.Sprint("client", len(m.revokedProfiles)), m.newOutputPath()
 	m.revokedProfiles = append(m.revokedProfiles, m.issueClient("maker", name))
 	m.runAs("maker", "client revoke --name %s --output %s", name, output)
+	harness.RemoveCertificateRevocations(m.t, output)
 	harness.RunCommand(m.t, "client", "submit-revocation", output, m.issueClient("maker", name+"-successor"), "--timeout", harness.Timeout.String())
 }
 

@@ -109,6 +109,7 @@ func (in *injector) revokeClient(company, directory string) {
 	path := filepath.Join(directory, "revocation.json")
 	in.runAs(company, "client revoke --name revocable --output %s", path)
 	// The submitting profile must have all of the company's collections, also one that a round has created.
+	harness.RemoveCertificateRevocations(in.t, path)
 	profilePath := filepath.Join(directory, "operator.json")
 	in.runAs(company, "client issue --name operator --read-only --output %s", profilePath)
 	operator, err := client.Open(profilePath)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
@@ -103,6 +104,11 @@ func (d *Directory) ListClients() (clients []IssuedClient, _ error) {
 // RevokeClients writes to outputPath, which must not exist, the signed revocations of every client
 // with one of names or keys, and returns those clients. A key need not have a record.
 func (d *Directory) RevokeClients(names, keys []string, outputPath string) ([]IssuedClient, error) {
+	return d.RevokeClientsInFormat(names, keys, outputPath, ledger.CurrentFormat)
+}
+
+// RevokeClientsInFormat is RevokeClients. A file of format 1, which v0.1.0 can submit, names the company's collections.
+func (d *Directory) RevokeClientsInFormat(names, keys []string, outputPath string, format ledger.Format) ([]IssuedClient, error) {
 	if err := durable.CheckAbsent(outputPath); err != nil {
 		return nil, err
 	}
@@ -125,6 +131,14 @@ func (d *Directory) RevokeClients(names, keys []string, outputPath string) ([]Is
 		return nil, err
 	}
 	file := submission.BuildRevocationFile(submission.IssueRevocations(authority, member.GetID(), publicKeys), member.Directory.Collections)
+	if format == ledger.Format1 {
+		file = &wire.RevocationFile{Revocations: file.Revocations}
+		for _, collection := range member.Directory.Collections {
+			file.Collections = append(file.Collections, collection.Name)
+		}
+	} else if file.CertificateRevocations, err = d.signCertificateRevocations(authority, revoked); err != nil {
+		return nil, err
+	}
 	if err := config.SaveRevocations(outputPath, file); err != nil {
 		return nil, err
 	}
@@ -188,20 +202,37 @@ func (c IssuedClient) hasSimilarKey(key string) bool {
 	return false
 }
 
-// addRevokedCertificates lists the revoked clients in an orderer's configuration. Without a recorded fingerprint, a
-// certificate is known only by its name and second of issue, and is omitted if a valid client has the same.
-func (d *Directory) addRevokedCertificates(nodeConfig *wire.NodeConfig) error {
-	if ledger.NodeID(nodeConfig.Node).Role() != ledger.RoleOrderer {
-		return nil
+// addRevokedCertificates lists the revoked clients in an orderer's configuration.
+func (d *Directory) addRevokedCertificates(nodeConfig *wire.NodeConfig) (err error) {
+	if ledger.NodeID(nodeConfig.Node).Role() == ledger.RoleOrderer {
+		nodeConfig.RevokedCertificates, err = d.encodeFingerprints(func(client IssuedClient) bool { return !client.RevokedAt.IsZero() })
 	}
+	return err
+}
+
+func (d *Directory) signCertificateRevocations(authority crypto.Signer, revoked []IssuedClient) (signed []*wire.CertificateRevocation, _ error) {
+	isRevoked := map[string]bool{}
+	for _, client := range revoked {
+		isRevoked[client.Key] = true
+	}
+	fingerprints, err := d.encodeFingerprints(func(client IssuedClient) bool { return isRevoked[client.Key] })
+	for chunk := range slices.Chunk(fingerprints, contract.MaxRevokedClients*len(transport.Fingerprint{})) {
+		signed = append(signed, transport.SignCertificateRevocation(authority, chunk))
+	}
+	return signed, err
+}
+
+// encodeFingerprints returns those of the selected clients. Without a recorded fingerprint, a certificate
+// is known only by its name and second of issue, and is omitted if another, valid client has the same.
+func (d *Directory) encodeFingerprints(isSelected func(IssuedClient) bool) ([]byte, error) {
 	clients, err := d.ListClients()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	revoked := transport.FingerprintSet{}
 	for _, client := range clients {
 		switch {
-		case client.RevokedAt.IsZero():
+		case !isSelected(client):
 		case len(client.CertificateFingerprint) == len(transport.Fingerprint{}):
 			revoked[transport.Fingerprint(client.CertificateFingerprint)] = true
 		case client.Name != "":
@@ -209,10 +240,9 @@ func (d *Directory) addRevokedCertificates(nodeConfig *wire.NodeConfig) error {
 		}
 	}
 	for _, client := range clients {
-		if client.RevokedAt.IsZero() {
+		if client.RevokedAt.IsZero() && !isSelected(client) {
 			delete(revoked, transport.ComputeNameFingerprint(client.Name, client.IssuedAt))
 		}
 	}
-	nodeConfig.RevokedCertificates = revoked.Encode()
-	return nil
+	return revoked.Encode(), nil
 }

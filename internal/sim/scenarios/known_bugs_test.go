@@ -14,6 +14,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// The revocation of a client that the company directory has no record of is only this transaction.
 func TestKnownBugRevokedClientGrowsTheLog(t *testing.T) {
 	runSeed(t, 0, newTopology(1, "a"), func(s *scenario) {
 		const valueBytes = 16 << 10
