@@ -57,14 +57,29 @@ func (d *daemon) checkFormat1Owner(ctx context.Context) error {
 		if id := ledger.NodeID(d.config.Node); id.Role() == ledger.RoleExecutor {
 			err = migrate.CheckRecordOrigin(ctx, store, d.directory, id.Cluster(), d.isForeignGenesisRoot)
 		} else {
-			err = errors.Join(d.checkStoreOwner(store), orderer.CheckStoredCollections(store, d.directory))
+			err = errors.Join(d.checkStoreOwner(store), orderer.CheckStoredCollections(store, d.directory),
+				orderer.CheckStoredCluster(store, d.directory, id.Cluster()))
 		}
-		err = errors.Join(err, store.Close())
+		err = errors.Join(err, d.checkFormat1Role(store), store.Close())
 	}
 	if errors.Is(err, kv.ErrForeignStore) {
 		return fmt.Errorf("%s: %w", d.config.DataDirectory, err)
 	}
 	return nil
+}
+
+// checkFormat1Role returns kv.ErrForeignStore if store has a key that only the other role of v0.1.0 wrote.
+func (c configuration) checkFormat1Role(store kv.Store) (foreignErr error) {
+	const genesisRootTag, votingRecordTag = 'g', 'v'
+	tag, owner := byte(genesisRootTag), "an executor"
+	if ledger.NodeID(c.config.Node).Role() == ledger.RoleExecutor {
+		tag, owner = votingRecordTag, "an orderer"
+	}
+	err := store.Scan([]byte{tag}, []byte{tag + 1}, func(kv.Entry) bool {
+		foreignErr = fmt.Errorf("%w: its owner is %s", kv.ErrForeignStore, owner)
+		return false
+	})
+	return errors.Join(foreignErr, err)
 }
 
 // isForeignGenesisRoot reports whether the descriptor commits to root for other shards only. A damaged root matches no shard.

@@ -46,3 +46,22 @@ func CheckStoredCollections(store kv.Store, directory *ledger.Directory) error {
 	}
 	return err
 }
+
+// CheckStoredCluster returns kv.ErrForeignStore if store has a checkpoint, or a vote for one, of another cluster.
+func CheckStoredCluster(store kv.Store, directory *ledger.Directory, cluster ledger.ClusterID) error {
+	for _, collection := range directory.Collections {
+		for _, kind := range []byte{keyCheckpoint, keyCheckpointVote} {
+			entry, _, err := store.Get(buildKey(kind, collection.ID), 0)
+			if err != nil {
+				return err
+			}
+			var proof wire.StableCheckpoint
+			var statement wire.Statement
+			if proof.UnmarshalVT(entry.Value) == nil && statement.UnmarshalVT(proof.Statement) == nil && statement.Company != 0 &&
+				(ledger.CompanyID(statement.Company) != cluster.Company || int(statement.Shard) != cluster.Shard) {
+				return fmt.Errorf("%w: it has a checkpoint of shard %d of company %d", kv.ErrForeignStore, statement.Shard, statement.Company)
+			}
+		}
+	}
+	return nil
+}

@@ -40,6 +40,9 @@ func TestForeignStoreOfFormat1IsRefusedUnchanged(t *testing.T) {
 		"executor of another shard":  {"testdata/v0.1.0.zip", f.GetNode(cluster.Executor(0)), executor},
 		"executor of another ledger": {"testdata/interrupted/v0.1.0.zip", executor, executor},
 		"orderer of another ledger":  {"testdata/interrupted/v0.1.0.zip", orderer, orderer},
+		"orderer of another shard":   {"testdata/v0.1.0.zip", f.GetNode(cluster.Orderer(0)), orderer},
+		"orderer at an executor":     {"testdata/v0.1.0.zip", orderer, executor},
+		"executor at an orderer":     {"testdata/v0.1.0.zip", executor, orderer},
 	} {
 		t.Run(name, func(t *testing.T) { f.requireStoreRefusedUnchanged(t, c.archivePath, c.source, c.destination) })
 	}
