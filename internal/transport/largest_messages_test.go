@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/executor/apply"
 	"pinegate.example/cordon/internal/executor/plan"
@@ -92,6 +93,7 @@ func listLargestBetweenOrderers() []proto.Message {
 		},
 		&wire.StreamedBatch{Batch: make([]byte, ledger.MaxBatchBytes)},
 		&wire.Probe{Checkpoint: buildLargestCheckpoint()}, &wire.Ack{Checkpoint: buildLargestCheckpoint()},
+		&wire.CertificateRevocation{Fingerprints: make([]byte, contract.MaxRevokedClients*len(transport.Fingerprint{})), Signature: make([]byte, 64)},
 		// These have only fields of a fixed size.
 		&wire.BlockRequest{}, &wire.IntervalRequest{}, &wire.SlowOrderers{}, &wire.CatchUpRequest{}, &wire.Ping{},
 		&wire.AnchorRequest{}, &wire.HistoryRequest{}, &wire.KeyCheck{},
