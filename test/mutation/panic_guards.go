@@ -6,4 +6,6 @@ var panicGuards = []string{
 	"Store: blob files before a compaction",
 	// No values are loaded for a rejected transaction, so executing it can only panic.
 	"Rejected transactions do not execute",
+	// A dealing without commitments has no first one.
+	"Reshare: degree of a dealing",
 }
