@@ -97,6 +97,7 @@ func (n *Network) finishDial(l *link, s *session, err error) {
 		l.lastDialError = text
 		n.logger.Info("dial failed; retrying", "peer", n.directory.FormatNodeName(l.peer), "cause", err)
 	}
+	l.isUnresponsive = errors.Is(err, errHandshakeTimeout)
 	if isUnreachableError(err) {
 		l.redialDelay = min(l.redialDelay, probeInterval/2) // A longer backoff would outlast the partition.
 	}

@@ -114,10 +114,13 @@ func (a *authenticator) acceptSession(ctx context.Context, conn net.Conn, checkP
 	return s, s.runHandshake(ctx, func() error { return binary.Read(s.tls, binary.BigEndian, &s.greeting) })
 }
 
+// errHandshakeTimeout is distinct from the timeout of a TCP connection request.
+var errHandshakeTimeout = fmt.Errorf("%w", context.DeadlineExceeded)
+
 // runHandshake runs exchange under ctx and handshakeTimeout, and closes the connection on failure.
 func (s *session) runHandshake(ctx context.Context, exchange func() error) error {
 	conn := s.socket.Conn
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	err := controlDescriptor(conn, configureDescriptor)
@@ -125,7 +128,9 @@ func (s *session) runHandshake(ctx context.Context, exchange func() error) error
 		err = exchange()
 	}
 	if !stop() {
-		err = ctx.Err()
+		if err = ctx.Err(); errors.Is(context.Cause(ctx), errHandshakeTimeout) {
+			err = errHandshakeTimeout
+		}
 	}
 	if err != nil {
 		_ = conn.Close()

@@ -31,6 +31,8 @@ type link struct {
 	redialDelay time.Duration
 	// lastDialError keeps repeated failures out of the log.
 	lastDialError string
+	// isUnresponsive means that the last dial ended with errHandshakeTimeout.
+	isUnresponsive bool
 }
 
 // connection is a link's established, non-blocking socket.
@@ -95,7 +97,7 @@ func (n *Network) attachSession(l *link, s *session, preamble []byte) {
 	if l.isDown {
 		n.logger.Debug("link is up", "peer", n.directory.FormatNodeName(l.peer))
 	}
-	l.isDown, l.lastDialError = false, ""
+	l.isDown, l.isUnresponsive, l.lastDialError = false, false, ""
 	n.scheduleFlush(c)
 	if n.isOwnOrdererLink(l) {
 		n.sendRevocationNotices(l, n.notices.stored.CertificateRevocations...)

@@ -17,6 +17,8 @@ type Statistics struct {
 	InnerConnectionCount int `json:"inner_connection_count"`
 	// DownPeers names the nodes whose link is down.
 	DownPeers []string `json:"down_peers,omitempty"`
+	// UnresponsivePeers names those of them that accept a TCP connection and then do not answer, as a paused process does.
+	UnresponsivePeers []string `json:"unresponsive_peers,omitempty"`
 	// Traffic is keyed by the name of the field in Message.body.
 	Traffic map[string]Traffic `json:"traffic"`
 }
@@ -61,6 +63,9 @@ func (n *Network) GetStatistics() Statistics {
 	for peer, l := range n.links {
 		if l.isDown && peer.Role() != ledger.RoleClient {
 			statistics.DownPeers = append(statistics.DownPeers, n.directory.FormatNodeName(peer))
+			if l.isUnresponsive {
+				statistics.UnresponsivePeers = append(statistics.UnresponsivePeers, n.directory.FormatNodeName(peer))
+			}
 		}
 	}
 	for _, peer := range n.directory.ListInnerNeighbors(n.self) {
@@ -69,5 +74,6 @@ func (n *Network) GetStatistics() Statistics {
 		}
 	}
 	slices.Sort(statistics.DownPeers)
+	slices.Sort(statistics.UnresponsivePeers)
 	return statistics
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -46,11 +47,14 @@ type reloadTracker struct {
 	needsInnerConnection bool
 	// lackedPartners has the collections that other companies' outages had stopped before the reload.
 	lackedPartners map[string]bool
+	// earlierDownPeers is Network.DownPeers from before the reload.
+	earlierDownPeers []string
 }
 
 func newReloadTracker(before *host.Status, role ledger.Role) *reloadTracker {
 	t := &reloadTracker{
 		heights: map[string]uint64{}, lackedPartners: map[string]bool{}, needsInnerConnection: before.Network.InnerConnectionCount > 0,
+		earlierDownPeers: before.Network.DownPeers,
 	}
 	if isExpiredOrderer(before, role) {
 		return t
@@ -79,7 +83,7 @@ func (t *reloadTracker) observeStatus(status *host.Status) (wait string) {
 	for _, collection := range status.Collections {
 		height, isAwaited := t.heights[collection.Name]
 		// A follower names no leader. It has no links to the partners that its reload could have broken.
-		if collection.LacksPartners && (t.lackedPartners[collection.Name] || collection.Leader == "") {
+		if collection.LacksPartners && (t.lackedPartners[collection.Name] || collection.Leader == "" || t.hasLostOnlyPausedPeers(status)) {
 			isAwaited = false
 		}
 		if !t.hasObservedStatus {
@@ -94,4 +98,13 @@ func (t *reloadTracker) observeStatus(status *host.Status) (wait string) {
 	}
 	t.hasObservedStatus = true
 	return wait
+}
+
+// hasLostOnlyPausedPeers detects an outage that the earlier status could not show, since a paused peer keeps its
+// connections. A wrong address or certificate in the update would fail a dial in another way.
+func (t *reloadTracker) hasLostOnlyPausedPeers(status *host.Status) bool {
+	unresponsive := status.Network.UnresponsivePeers
+	return len(unresponsive) > 0 && !slices.ContainsFunc(status.Network.DownPeers, func(peer string) bool {
+		return !slices.Contains(unresponsive, peer) && !slices.Contains(t.earlierDownPeers, peer)
+	})
 }

@@ -54,3 +54,15 @@ func TestOrdererWithExpiredCertificateWaitsForNoQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestReloadWaitsForNoPausedPartner(t *testing.T) {
+	peers := []string{"b-s0-orderer0", "b-s0-orderer1", "b-s0-orderer2"}
+	for pausedCount, expectsWait := range []bool{true, true, false} {
+		before, after := buildStatus(10, "", 1), buildStatus(10, "a quorum of votes", 1)
+		after.Collections[0].LacksPartners, after.Collections[0].Leader = true, "a-s0-orderer0"
+		before.Network.DownPeers, after.Network.DownPeers, after.Network.UnresponsivePeers = peers[2:], peers, peers[:pausedCount]
+		if wait := newReloadTracker(before, ledger.RoleOrderer).observeStatus(after); (wait != "") != expectsWait {
+			t.Errorf("%d of the 2 lost peers are paused, and the node waits for %q", pausedCount, wait)
+		}
+	}
+}
