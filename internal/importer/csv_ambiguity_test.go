@@ -117,3 +117,8 @@ func TestTitleAfterByteOrderMarkIsRefused(t *testing.T) {
 		t.Errorf("the records are %q and the error is %v, expected A to D", records, err)
 	}
 }
+
+func TestKnownBugRecordNamedTotalAboveSparseRecordsIsRefused(t *testing.T) {
+	_, err := readRecords(writeFiles(t, idKey, "a.csv", "id,a,b,c\nShell,1,2,3\nTotal,4,5,6\nValero Energy,7,8,\n"))
+	require.ExpectFailure(t, err)
+}
