@@ -5,6 +5,7 @@ import (
 	"iter"
 	"time"
 
+	"pinegate.example/cordon/internal/pagebudget"
 	"pinegate.example/cordon/internal/query"
 )
 
@@ -107,32 +108,50 @@ func iterateItems[T any](ctx context.Context, start func() (*itemSource[T], erro
 	}
 }
 
+// fetchedRound is on its way to the consumer, which releases reservation.
+type fetchedRound struct {
+	rows        []query.Row
+	reservation *pagebudget.Reservation
+}
+
 // yieldItems returns nil if yield ends the iteration.
 func (s *itemSource[T]) yieldItems(ctx context.Context, yield func(T, error) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
-	if s.scope.Limit == 0 {
+	if account := pagebudget.GetAccount(ctx); account != nil {
+		s.limiter = &roundLimiter{account: account, reader: s.reader, pageBytes: map[uint32][2]int64{}}
+	} else if s.scope.Limit == 0 {
 		s.prefetcher = newPagePrefetcher(ctx, s.queryRun, s.reader)
 	}
-	rounds := make(chan []query.Row)
+	rounds := make(chan fetchedRound)
 	var readErr error
 	go func() {
 		defer close(rounds)
 		readErr = s.sendRounds(ctx, rounds)
+		s.limiter.takeReservation().Release()
 	}()
 	defer func() {
 		cancel()
-		for range rounds { //nolint:revive // The loop waits for the goroutine.
+		for round := range rounds {
+			round.reservation.Release()
 		}
 	}()
-	for rows := range rounds {
-		for len(rows) > 0 {
-			var item []query.Row
-			if item, rows = s.cutItem(rows); !yield(s.convertItem(item), nil) {
-				return nil
-			}
+	for round := range rounds {
+		if !s.yieldRound(round, yield) {
+			return nil
 		}
 	}
 	return readErr
+}
+
+func (s *itemSource[T]) yieldRound(round fetchedRound, yield func(T, error) bool) bool {
+	defer round.reservation.Release()
+	for rows := round.rows; len(rows) > 0; {
+		var item []query.Row
+		if item, rows = s.cutItem(rows); !yield(s.convertItem(item), nil) {
+			return false
+		}
+	}
+	return true
 }
 
 // A feed that has caught up waits for a fraction of the time since its last change.
@@ -142,7 +161,7 @@ const (
 )
 
 // sendRounds sends the rows of each round, up to those of the query's last item.
-func (s *itemSource[T]) sendRounds(ctx context.Context, rounds chan<- []query.Row) error {
+func (s *itemSource[T]) sendRounds(ctx context.Context, rounds chan<- fetchedRound) error {
 	limit, itemCount, sentAt := s.scope.Limit, 0, time.Now()
 	for !s.isComplete() && (limit == 0 || itemCount < limit) {
 		rows, err := s.readRound(ctx, s.reader)
@@ -156,10 +175,16 @@ func (s *itemSource[T]) sendRounds(ctx context.Context, rounds chan<- []query.Ro
 			}
 			rows = rows[:len(rows)-len(rest)]
 		}
+		if s.isCaughtUp() {
+			s.limiter.forgetBacklog()
+		}
 		if len(rows) > 0 {
-			rounds <- rows
+			rounds <- fetchedRound{rows, s.limiter.takeReservation()}
 			sentAt = time.Now()
-		} else if s.isCaughtUp() && !s.isComplete() {
+			continue
+		}
+		s.limiter.takeReservation().Release()
+		if s.isCaughtUp() && !s.isComplete() {
 			if err := s.waitFor(ctx, min(time.Since(sentAt)/pollIntervalDivisor, maxPollInterval)); err != nil {
 				return err
 			}

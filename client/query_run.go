@@ -33,6 +33,8 @@ type queryRun struct {
 	cursor  *query.Cursor
 	// prefetcher is set if the run will read every page.
 	prefetcher *pagePrefetcher
+	// limiter replaces prefetcher if the pages count against a budget.
+	limiter *roundLimiter
 }
 
 // startQuery checks selection. kind and argument, a key or a prefix, tell the queries of a collection apart.
@@ -86,7 +88,7 @@ func (r *queryRun) adoptCursorPosition() error {
 func (r *queryRun) readRound(ctx context.Context, reader query.Reader) ([]query.Row, error) {
 	var lagDeadline time.Time
 	for retryCount := 0; ; retryCount++ {
-		answers, err := r.fetchAnswers(ctx, reader.BuildQueries())
+		answers, err := r.fetchRound(ctx, reader)
 		if err != nil {
 			return nil, err
 		}
@@ -104,6 +106,13 @@ func (r *queryRun) readRound(ctx context.Context, reader query.Reader) ([]query.
 			return nil, err
 		}
 	}
+}
+
+func (r *queryRun) fetchRound(ctx context.Context, reader query.Reader) ([]query.Answer, error) {
+	if r.limiter != nil {
+		return r.limiter.fetchRound(ctx, r)
+	}
+	return r.fetchAnswers(ctx, reader.BuildQueries())
 }
 
 func (r *queryRun) waitFor(ctx context.Context, delay time.Duration) error {
@@ -231,7 +240,12 @@ func (r *queryRun) parseAnswer(receipt *Receipt) (query.Answer, error) {
 		return query.Answer{}, &QueryError{Reason: receipt.Reason}
 	}
 	page := &wire.QueryPage{}
-	isValid := len(receipt.Values) == 1 && page.UnmarshalVTUnsafe(receipt.Values[0].Data) == nil
+	unmarshalPage := page.UnmarshalVTUnsafe
+	if r.limiter != nil {
+		// An alias would retain the reply's padding, which the budget does not count.
+		unmarshalPage = page.UnmarshalVT
+	}
+	isValid := len(receipt.Values) == 1 && unmarshalPage(receipt.Values[0].Data) == nil
 	for _, block := range page.Blocks {
 		_, err := r.source.NewVector(block.AddedDependencies, block.DependencyPositions)
 		isValid = isValid && err == nil

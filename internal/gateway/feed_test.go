@@ -1,68 +1,104 @@
 package gateway
 
 import (
+	"context"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/pagebudget"
 	"pinegate.example/cordon/internal/query"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// budgetRecorder is a reader that inspects the response budget while the gateway waits for it.
-type budgetRecorder struct {
-	deadlineRecorder
-	budget     *semaphore.Weighted
-	wasCharged bool
+// stalledRecorder is a reader that accepts no large value. Only a deadline that has passed when it is set ends its write.
+type stalledRecorder struct {
+	*httptest.ResponseRecorder
+	// stalledCount is the number of feeds that hold a page in a blocked Write.
+	stalledCount           *atomic.Int64
+	reportStall, interrupt func()
+	interrupted            <-chan struct{}
 }
 
-func (r *budgetRecorder) Write(data []byte) (int, error) {
-	if r.budget.TryAcquire(maxPendingResponseBytes) {
-		r.budget.Release(maxPendingResponseBytes)
-	} else {
-		r.wasCharged = true
+func (r *stalledRecorder) SetWriteDeadline(deadline time.Time) error {
+	if !deadline.After(time.Now()) {
+		r.interrupt()
 	}
-	return r.deadlineRecorder.Write(data)
+	return nil
 }
 
-// answerWithLargeChange answers for a log whose only transaction wrote the largest value on shard 0.
+func (r *stalledRecorder) Write(data []byte) (int, error) {
+	if len(data) < writeChunkBytes {
+		return len(data), nil
+	}
+	r.stalledCount.Add(1)
+	defer r.stalledCount.Add(-1)
+	r.reportStall()
+	<-r.interrupted
+	return 0, os.ErrDeadlineExceeded
+}
+
+const largeChangeCount = 3
+
+// answerWithLargeChange answers for a log in which each transaction wrote the largest value on shard 0.
 func answerWithLargeChange(request *wire.Query) *wire.QueryPage {
-	page := &wire.QueryPage{Horizon: 1, ResumePosition: 1}
+	page := &wire.QueryPage{Horizon: largeChangeCount, ResumePosition: largeChangeCount}
 	if request.GetFeed() == nil || request.Shard != 0 {
 		return page
 	}
-	for _, field := range []uint64{uint64(query.RowRecord), 1, 0, 0, 1, ledger.MaxValueBytes} {
+	page.ResumePosition = request.GetFeed().After + 1
+	page.IsTruncated = page.ResumePosition < largeChangeCount
+	for _, field := range []uint64{uint64(query.RowRecord), page.ResumePosition, 0, 0, 1, ledger.MaxValueBytes} {
 		page.Rows = binary.AppendUvarint(page.Rows, field)
 	}
 	page.Rows, page.RowCount = append(page.Rows, "k"+strings.Repeat("v", ledger.MaxValueBytes)...), 1
 	return page
 }
 
-func TestKnownBugFeedPagesCountAgainstNoBudget(t *testing.T) {
+func TestFeedPagesCountAgainstBudget(t *testing.T) {
+	const pagesPerBudget = 2
 	cluster := submissiontest.StartCluster(t)
 	cluster.SetQueryHandler(answerWithLargeChange)
 	options := Options{ProfilePath: cluster.WriteProfile(), TokenPath: filepath.Join(t.TempDir(), "token"), Timeout: 5 * time.Minute}
 	g := require.Value(openGateway(t.Context(), options))
-	defer g.ledger.Close()
-	recorder := &budgetRecorder{budget: g.responseBytes}
-	recorder.ResponseRecorder = httptest.NewRecorder()
-	g.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/collections/all/feed?after=0&until=1", nil))
-	if body := recorder.Body.String(); len(body) < ledger.MaxValueBytes || !strings.Contains(body, "event: end") {
-		t.Fatalf("the feed is %.400q, expected the large change and the end", body)
+	t.Cleanup(func() { g.ledger.Close() })
+	g.streamPages = pagebudget.NewBudget(pagesPerBudget * (ledger.MaxValueBytes + 1024))
+	readFeed := func(writer http.ResponseWriter, until int) {
+		g.mux.ServeHTTP(writer, httptest.NewRequest(http.MethodGet, fmt.Sprint("/v1/collections/all/feed?after=0&until=", until), nil))
 	}
-	var violation error
-	if !recorder.wasCharged {
-		violation = errors.New("the response budget was unused while a page of 256 KiB waited for its reader")
+
+	var stalledCount atomic.Int64
+	var feeds sync.WaitGroup
+	t.Cleanup(feeds.Wait)
+	for range 2*pagesPerBudget + 1 {
+		ctx, cancel := context.WithCancel(t.Context())
+		stalled := make(chan struct{})
+		recorder := &stalledRecorder{httptest.NewRecorder(), &stalledCount, func() { close(stalled) }, cancel, ctx.Done()}
+		feeds.Go(func() { readFeed(recorder, 1) })
+		<-stalled
+		if count := stalledCount.Load(); count > 2*pagesPerBudget {
+			t.Fatalf("%d stalled feeds hold a page each, expected at most %d", count, 2*pagesPerBudget)
+		}
 	}
-	require.ExpectFailure(t, violation)
+
+	recorder := &unblockedRecorder{httptest.NewRecorder()}
+	readFeed(recorder, largeChangeCount)
+	if body := recorder.Body.String(); strings.Count(body, `"key":"k"`) != largeChangeCount || !strings.Contains(body, "event: end") {
+		t.Fatalf("the feed behind the stalled ones is %.400q, expected %d changes and the end", body, largeChangeCount)
+	}
 }
+
+type unblockedRecorder struct{ *httptest.ResponseRecorder }
+
+func (*unblockedRecorder) SetWriteDeadline(time.Time) error { return nil }

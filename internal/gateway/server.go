@@ -21,6 +21,7 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/pagebudget"
 )
 
 const (
@@ -34,6 +35,9 @@ const (
 	maxPendingResponseBytes = 256 << 20
 	// reservedResponseBytes is the size of each of the two further budgets of a collection in querySlots.
 	reservedResponseBytes = 16 << 20
+	// maxStreamPageBytes bounds the pages that streams have fetched recently. Those of slow readers have as much again.
+	// The item that a stream is sending has two further copies.
+	maxStreamPageBytes = 64 << 20
 	// maxPageCount bounds the pages of one collection that are being read or sent, and those of all collections that
 	// are being sent. maxStreamCount bounds the open streams of one collection. Each shard has as many more of both.
 	maxPageCount, maxStreamCount = 64, 256
@@ -72,6 +76,7 @@ type gateway struct {
 	stopping                                   context.Context
 	bodyBytes, responseBytes, encodedPageSlots *semaphore.Weighted
 	slotsByCollection                          map[string]querySlots
+	streamPages                                *pagebudget.Budget
 	// headroomMutex lets one request at a time test the headroom of bodyBytes.
 	headroomMutex sync.Mutex
 }
@@ -145,7 +150,7 @@ func openGateway(stopping context.Context, options Options) (*gateway, error) {
 	g := &gateway{
 		timeout: options.Timeout, stopping: stopping, bodyBytes: semaphore.NewWeighted(maxPendingBodyBytes),
 		responseBytes: semaphore.NewWeighted(maxPendingResponseBytes), encodedPageSlots: semaphore.NewWeighted(maxPageCount),
-		slotsByCollection: map[string]querySlots{},
+		slotsByCollection: map[string]querySlots{}, streamPages: pagebudget.NewBudget(maxStreamPageBytes),
 	}
 	g.mux = g.buildMux()
 	profile, err := config.LoadClientProfile(options.ProfilePath)

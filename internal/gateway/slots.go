@@ -14,6 +14,8 @@ import (
 // querySlots bounds the queries that one collection orders, so that its outage delays those of no other.
 type querySlots struct {
 	pages, streams *semaphore.Weighted
+	// streamFetches bounds the streams that are waiting for pages, whose sizes are not yet known.
+	streamFetches *semaphore.Weighted
 	// Once gateway.responseBytes is exhausted, /values uses valueBytes, and transactions and /outcome use outcomeBytes.
 	valueBytes, outcomeBytes *semaphore.Weighted
 	// bodyReserve is used once gateway.bodyBytes is exhausted. It holds the largest body.
@@ -28,7 +30,7 @@ func newQuerySlots() querySlots {
 	return querySlots{
 		pages: semaphore.NewWeighted(maxPageCount), streams: semaphore.NewWeighted(maxStreamCount),
 		valueBytes: semaphore.NewWeighted(reservedResponseBytes), outcomeBytes: semaphore.NewWeighted(reservedResponseBytes),
-		bodyReserve: semaphore.NewWeighted(clientjson.MaxOperationsBytes),
+		bodyReserve: semaphore.NewWeighted(clientjson.MaxOperationsBytes), streamFetches: semaphore.NewWeighted(maxPageCount),
 	}
 }
 
@@ -58,6 +60,7 @@ func (e *exchange) getQuerySlots() querySlots {
 	if slots, isKnown := e.slotsByCollection[cmp.Or(e.parameters.Get("via"), e.collection)]; isKnown {
 		if shard, isSingle := e.findSingleShard(len(slots.byShard)); isSingle {
 			slots.pages, slots.streams = slots.byShard[shard].pages, slots.byShard[shard].streams
+			slots.streamFetches = slots.byShard[shard].streamFetches
 		} else if len(slots.byShard) > 0 && len(e.parameters["key"]) > 1 {
 			slots.pages = slots.crossShardPages
 		}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"pinegate.example/cordon/internal/pagebudget"
 )
 
 const (
@@ -35,19 +37,25 @@ type stream struct {
 
 // openStream sends nothing yet, so that a problem can replace the response until the first Write.
 func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
-	slots := e.getQuerySlots().streams
-	if !slots.TryAcquire(1) {
+	slots := e.getQuerySlots()
+	if !slots.streams.TryAcquire(1) {
 		return nil, newProblem(codeOverloaded, "the open streams have reached the limit of %d", maxStreamCount)
 	}
 	s := &stream{writer: e.writer, keepAlive: keepAlive, buffer: bufio.NewWriterSize(deadlineWriter{e.writer}, writeChunkBytes)}
-	s.ctx, s.cancel = context.WithCancel(e.request.Context())
+	account := &pagebudget.Account{Budget: e.streamPages, FetchSlots: slots.streamFetches, Disconnect: s.interruptWrite}
+	s.ctx, s.cancel = context.WithCancel(pagebudget.WithAccount(e.request.Context(), account))
 	unregister := context.AfterFunc(e.stopping, s.cancel)
 	s.release = func() {
 		unregister()
-		slots.Release(1)
+		slots.streams.Release(1)
 	}
 	e.writer.Header().Set("Content-Type", contentType)
 	return s, nil
+}
+
+// interruptWrite fails a write that is waiting for the reader, as writeTimeout would. A later write renews the deadline.
+func (s *stream) interruptWrite() {
+	_ = http.NewResponseController(s.writer).SetWriteDeadline(time.Now())
 }
 
 // Write is writeItem for data.

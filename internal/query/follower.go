@@ -130,6 +130,16 @@ func (r *FeedReader) AddAnswers(answers []Answer) ([]Row, error) {
 	return rows, nil
 }
 
+// DiscardRows implements Reader.
+func (r *FeedReader) DiscardRows() {
+	for _, s := range r.shards {
+		if len(s.rows) > 0 {
+			s.through = s.rows[0].Position - 1
+		}
+		s.rows, s.memory = nil, nil
+	}
+}
+
 // mergeRows returns the rows through r.returned. Each shard of a transaction has all of its events.
 func (r *FeedReader) mergeRows() []Row {
 	runs := make([][]Row, len(r.shards))

@@ -32,6 +32,8 @@ type Reader interface {
 	// PredictQuery returns the query that a later round will probably have after query of the current
 	// round got page, or nil. It changes nothing, so the queries of a round may call it concurrently.
 	PredictQuery(query *wire.Query, page *wire.QueryPage) *wire.Query
+	// DiscardRows drops the rows that wait to be merged with other shards' rows. Later rounds read them again.
+	DiscardRows()
 }
 
 // Scope is what all queries of a Reader share.
@@ -163,6 +165,9 @@ func (r *GetReader) AddAnswers(answers []Answer) ([]Row, error) {
 // PredictQuery implements Reader. Few gets need a second round.
 func (*GetReader) PredictQuery(*wire.Query, *wire.QueryPage) *wire.Query { return nil }
 
+// DiscardRows implements Reader. A get merges nothing.
+func (*GetReader) DiscardRows() {}
+
 // HistoryReader reads the versions of a key, newest first.
 type HistoryReader struct {
 	Scope
@@ -211,6 +216,9 @@ func (r *HistoryReader) AddAnswers(answers []Answer) ([]Row, error) {
 	r.next, r.isComplete = &page.ResumePosition, !page.IsTruncated
 	return AppendRows(nil, page)
 }
+
+// DiscardRows implements Reader. A history has one shard.
+func (*HistoryReader) DiscardRows() {}
 
 // GetNextPosition returns the highest position that the rounds so far have not covered. It needs one round.
 func (r *HistoryReader) GetNextPosition() uint64 { return *r.next }

@@ -22,6 +22,7 @@ func (b *shardBuffer) hasRoom() bool { return len(b.rows) == 0 || len(b.rows) < 
 func (b *shardBuffer) addPage(page *wire.QueryPage) (err error) {
 	previousCount := len(b.rows)
 	b.memory, err = AppendRows(append(b.memory[:0], b.rows...), page)
+	clear(b.memory[len(b.memory):cap(b.memory)]) // Those rows would retain earlier pages.
 	b.rows, b.pageRowCount = b.memory, len(b.memory)-previousCount
 	return err
 }
@@ -97,6 +98,16 @@ func (r *ScanReader) AddAnswers(answers []Answer) ([]Row, error) {
 		}
 	}
 	return r.mergeRows(), nil
+}
+
+// DiscardRows implements Reader.
+func (r *ScanReader) DiscardRows() {
+	for _, s := range r.shards {
+		if len(s.rows) > 0 {
+			s.nextKey, s.isComplete = bytes.Clone(s.rows[0].Key), false
+		}
+		s.rows, s.memory = nil, nil
+	}
 }
 
 // GetNextKey returns a key that follows every returned row and no other, unless the scan is complete.

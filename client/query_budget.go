@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"unsafe"
+
+	"pinegate.example/cordon/internal/pagebudget"
+	"pinegate.example/cordon/internal/query"
+)
+
+// roundLimiter charges the pages of one iterator to account.
+type roundLimiter struct {
+	account *pagebudget.Account
+	reader  query.Reader
+	// pageBytes holds, by shard, the sizes of the last two pages, which are all that the reader's rows can alias.
+	pageBytes map[uint32][2]int64
+	// expectedBytes is reserved before the next fetch.
+	expectedBytes int64
+	// reservation covers the last round, until takeReservation.
+	reservation *pagebudget.Reservation
+}
+
+// fetchRound returns the answers to the reader's next round. If the budget has no room for them, it drops them, waits
+// for that room, and fetches them again. No iterator therefore holds a page or a fetch slot while it waits for another.
+func (l *roundLimiter) fetchRound(ctx context.Context, run *queryRun) ([]query.Answer, error) {
+	l.takeReservation().Release()
+	for {
+		reservation, err := l.account.ReserveRound(ctx, l.expectedBytes, l.discardPages)
+		if err != nil {
+			return nil, &QueryError{Cause: err}
+		}
+		queries := l.reader.BuildQueries()
+		answers, err := run.fetchAnswers(ctx, queries)
+		if err != nil {
+			reservation.Release()
+			return nil, err
+		}
+		for index, answer := range answers {
+			shard, rowBytes := queries[index].Shard, int64(answer.Page.RowCount)*int64(unsafe.Sizeof(query.Row{}))
+			l.pageBytes[shard] = [2]int64{l.pageBytes[shard][1], int64(answer.Page.SizeVT()) + rowBytes}
+		}
+		l.expectedBytes = 0
+		for _, sizes := range l.pageBytes {
+			l.expectedBytes += sizes[0] + sizes[1]
+		}
+		if reservation.FinishFetch(l.expectedBytes) {
+			l.reservation = reservation
+			return answers, nil
+		}
+		l.discardPages()
+		// A page's size varies with the other queries of its block. The margin bounds the number of repetitions.
+		l.expectedBytes += l.expectedBytes / 2
+	}
+}
+
+func (l *roundLimiter) discardPages() {
+	l.reader.DiscardRows()
+	clear(l.pageBytes)
+}
+
+// forgetBacklog follows a round after which a feed has caught up. l may be nil.
+func (l *roundLimiter) forgetBacklog() {
+	if l != nil {
+		l.discardPages()
+		l.expectedBytes = 0
+	}
+}
+
+// takeReservation leaves the release of the last round to the caller. l may be nil.
+func (l *roundLimiter) takeReservation() (reservation *pagebudget.Reservation) {
+	if l != nil {
+		reservation, l.reservation = l.reservation, nil
+	}
+	return reservation
+}

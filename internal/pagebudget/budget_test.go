@@ -1,0 +1,57 @@
+package pagebudget
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"pinegate.example/cordon/internal/require"
+)
+
+func TestSlowConsumerIsDisconnectedOnlyForWaitingRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 1 << 20
+		budget, slots := NewBudget(limit), semaphore.NewWeighted(1)
+		var accounts [3]Account
+		var isDisconnected [3]atomic.Bool
+		for index := range accounts {
+			accounts[index] = Account{Budget: budget, FetchSlots: slots, Disconnect: func() { isDisconnected[index].Store(true) }}
+		}
+		fetchRound := func(index int, byteCount int64, expected bool) *Reservation {
+			t.Helper()
+			reservation := require.Value(accounts[index].ReserveRound(t.Context(), 0, func() { t.Error("a fetch waited") }))
+			if reservation.FinishFetch(byteCount) != expected {
+				t.Fatalf("the admission of %d bytes is %t", byteCount, !expected)
+			}
+			time.Sleep(time.Minute)
+			return reservation
+		}
+		first, second := fetchRound(0, limit, true), fetchRound(1, 2*limit, true)
+		fetchRound(2, minChargedBytes, false)
+		fetchRound(2, minChargedBytes-1, true).Release()
+
+		readAheadCtx, cancel := context.WithCancel(t.Context())
+		go func() { _, _ = accounts[0].ReserveRound(readAheadCtx, limit, func() {}) }()
+		if time.Sleep(time.Minute); isDisconnected[0].Load() || isDisconnected[1].Load() {
+			t.Error("a consumer was disconnected although no other had run out of rows")
+		}
+
+		var hasDiscarded atomic.Bool
+		go func() {
+			require.Value(accounts[2].ReserveRound(t.Context(), limit, func() { hasDiscarded.Store(true) })).Release()
+		}()
+		if time.Sleep(slowReadTime); isDisconnected[0].Load() || !isDisconnected[1].Load() || !hasDiscarded.Load() {
+			t.Error("expected the waiting iterator to discard its pages, and to disconnect only the consumer beyond slowBytes")
+		}
+		cancel()
+		first.Release()
+		second.Release()
+		if synctest.Wait(); !budget.recentBytes.TryAcquire(limit) || !budget.slowBytes.TryAcquire(limit) || !slots.TryAcquire(1) {
+			t.Error("bytes or a slot remain charged after the last release")
+		}
+	})
+}
