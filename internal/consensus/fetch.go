@@ -40,6 +40,8 @@ type fetchingState struct {
 	// requestedAt holds the peers that owe a response. One that is late still counts if it is the first with progress.
 	requestedAt map[ledger.NodeID]time.Time
 	timeout     timing.TransferTimeout
+	// brokenLinks holds the peers that have lost a request since timeout was reset.
+	brokenLinks peers.BrokenLinkSet
 	// waitedFor holds the time that this fetch has spent on each peer. Peers get equal times, and not equal numbers
 	// of requests, so that f slow or silent ones take about a third of it.
 	waitedFor map[ledger.NodeID]time.Duration
@@ -93,6 +95,7 @@ func (r *Replica) scheduleFetch() {
 	} else {
 		f.timer.Stop()
 		f.source, f.nextHeight, f.failureCount, f.timeout = 0, 0, 0, timing.TransferTimeout{}
+		f.brokenLinks = peers.BrokenLinkSet{}
 		clear(f.requestedAt)
 		clear(f.waitedFor)
 		return
@@ -168,12 +171,23 @@ func (r *Replica) measureWait(since time.Time) time.Duration {
 // resumeFetch runs when the link to peer breaks or comes up. A request to peer is then lost, and not just slow.
 func (r *Replica) resumeFetch(peer ledger.NodeID) {
 	f := &r.fetching
-	if _, isRequested := f.requestedAt[peer]; !isRequested {
+	requestedAt, isRequested := f.requestedAt[peer]
+	if !isRequested {
 		return
 	}
 	delete(f.requestedAt, peer)
-	if f.timeout = (timing.TransferTimeout{}); peer == f.source || r.env.IsLinkDown(f.source) {
+	isNetworkFault := f.brokenLinks.AddPeer(peer, r.committee.faults)
+	if isNetworkFault {
+		f.timeout = timing.TransferTimeout{}
+		clear(f.waitedFor)
+	}
+	if peer == f.source {
+		f.waitedFor[peer] += r.measureWait(requestedAt) + fetchDelay
+	}
+	if peer == f.source || r.env.IsLinkDown(f.source) {
 		f.timer.Reset(fetchDelay)
+	} else if isNetworkFault && f.source != 0 {
+		f.timer.Reset(timing.GetRemaining(r.timeouts.getLeaderTimeout(), f.requestedAt[f.source], r.env.Now()))
 	}
 }
 

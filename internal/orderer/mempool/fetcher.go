@@ -56,6 +56,7 @@ type fetcher struct {
 	requestedAt      map[ledger.NodeID]time.Time
 	expectedDuration time.Duration
 	timeout          timing.TransferTimeout
+	brokenLinks      peers.BrokenLinkSet
 }
 
 func newFetcher(m *member) *fetcher {
@@ -139,11 +140,13 @@ func (f *fetcher) finishRequest(sender ledger.NodeID) {
 	f.sendRequest()
 }
 
-// handleLinkUp forgets the durations that a broken link has caused, and repeats a request that it has lost.
+// handleLinkUp forgets the durations that a network fault has caused, and repeats a request that the link has lost.
 func (f *fetcher) handleLinkUp(peer ledger.NodeID) {
 	if _, isRequested := f.requestedAt[peer]; isRequested {
 		delete(f.requestedAt, peer)
-		f.timeout = timing.TransferTimeout{}
+		if f.brokenLinks.AddPeer(peer, f.Directory.OrdererFaults) {
+			f.timeout = timing.TransferTimeout{}
+		}
 		if peer == f.source {
 			f.timer.Reset(0)
 		}
