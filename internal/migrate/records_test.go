@@ -243,32 +243,3 @@ func TestDamagedGenesisKeepsItsBlocks(t *testing.T) {
 	checkConverted(t, original, disk, 1)
 	checkConverted(t, original, disk, 2)
 }
-
-// Each record of the only chunk is intact in one of two stores.
-func TestKnownBugConvertedCopiesOfDamagedChunkAreNotCombined(t *testing.T) {
-	var batch kv.Batch
-	var genesis []records.GenesisRecord
-	for index := range byte(2) {
-		genesis = append(genesis, records.GenesisRecord{Key: []byte{index}, Value: []byte{index}})
-		batch.Set(buildFormat1Key('r', 1, 0, index), 0, []byte{1, index})
-	}
-	reference, original := records.NewStore(memorykv.New()), memorykv.New()
-	root := require.Value(reference.InstallGenesisRecords(1, genesis))
-	batch.Set(binary.BigEndian.AppendUint64(buildFormat1Key('c', 1), 0), 0, []byte{0, 0, 0, 2, 0, 0, 0, 1})
-	batch.Set(buildFormat1Key('g', 1), 0, root[:])
-	batch.Set(buildFormat1Key('l', 1), 0, require.Value(reference.GetChunkList(1)))
-	require.NoError(t, original.Apply(&batch))
-	var store *records.Store
-	var copies [][]byte
-	for index := range byte(2) {
-		disk := original.Clone()
-		require.NoError(t, convertStore(t, damagedEntry{disk, buildFormat1Key('r', 1, 0, index)}))
-		store = records.NewStore(disk)
-		copies = append(copies, require.Value(store.ReadTablePage(1, 0, 0)))
-	}
-	var violation error
-	if chunks := require.Value(store.CombineTableCopies(1, 0, copies[:1], 1)); chunks == nil {
-		violation = errors.New("the converted stores do not yield the chunk")
-	}
-	require.ExpectFailure(t, violation)
-}

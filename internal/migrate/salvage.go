@@ -1,11 +1,14 @@
 package migrate
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sort"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
 )
@@ -17,6 +20,8 @@ const (
 	// failuresPerDoubling is the number of consecutive failed scans after which a scan skips twice as many heights.
 	failuresPerDoubling = 256
 	maxSalvagedHeight   = 1 << 40
+	// maxSearchedKeyBytes is the length of a namespace and the longest key.
+	maxSearchedKeyBytes = 1 + ledger.MaxKeyBytes
 )
 
 // salvageBlocks returns the collection to its genesis, and keeps every readable block record as salvage. The value log
@@ -55,7 +60,7 @@ func (c *conversion) scanReadableBlocks(ctx context.Context, height uint64, visi
 	return nil
 }
 
-// salvageGenesis keeps the readable chunks that convertGenesis has not installed.
+// salvageGenesis keeps the readable records of the chunks that convertGenesis has not installed.
 func (c *conversion) salvageGenesis(ctx context.Context) error {
 	return c.store.SalvageGenesisChunks(c.collection, func(index int, add func(records.GenesisRecord) error) error {
 		// The value is the length of the chunk's first key, that key, and the last one.
@@ -65,6 +70,41 @@ func (c *conversion) salvageGenesis(ctx context.Context) error {
 		}
 		prefix, keys := c.buildKey(format1Record), bounds.Value[4:]
 		length := min(int(binary.BigEndian.Uint32(bounds.Value)), len(keys))
-		return c.scanGenesis(ctx, slices.Concat(prefix, keys[:length]), slices.Concat(prefix, keys[length:], []byte{0}), add)
+		start, end := slices.Concat(prefix, keys[:length]), slices.Concat(prefix, keys[length:], []byte{0})
+		if err := c.scanGenesis(ctx, start, end, add); !errors.Is(err, kv.ErrCorrupt) {
+			return err
+		}
+		if start, err = c.findEndOfDamage(ctx, start, end); err != nil || bytes.Compare(start, end) >= 0 {
+			return err
+		}
+		return c.scanGenesis(ctx, start, end, add)
 	})
+}
+
+// findEndOfDamage returns the lowest key from which the records are readable up to end. Those from start are not.
+// The damage hides its keys, so this finds each byte of the last unreadable one by bisection.
+func (c *conversion) findEndOfDamage(ctx context.Context, start, end []byte) ([]byte, error) {
+	var scanError error
+	isReadableFrom := func(key []byte) bool {
+		if bytes.Compare(key, start) <= 0 {
+			return false
+		}
+		if scanError != nil || bytes.Compare(key, end) >= 0 {
+			return true
+		}
+		err := c.scanEntries(ctx, key, end, func(kv.Entry) error { return nil })
+		if !errors.Is(err, kv.ErrCorrupt) {
+			scanError = err
+		}
+		return err == nil
+	}
+	unreadable := c.buildKey(format1Record)
+	for range maxSearchedKeyBytes {
+		next := sort.Search(256, func(value int) bool { return isReadableFrom(append(unreadable, byte(value))) })
+		if next == 0 || scanError != nil {
+			return append(unreadable, 0), scanError
+		}
+		unreadable = append(unreadable, byte(next-1))
+	}
+	return kv.GetPrefixEnd(unreadable), nil
 }

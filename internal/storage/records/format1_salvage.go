@@ -2,9 +2,11 @@ package records
 
 import (
 	"errors"
+	"fmt"
 
 	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/table"
 )
 
 // The conversion of a damaged store of format 1 keeps what it can still read as salvage.
@@ -40,10 +42,11 @@ func (s *Store) SalvageBlockRecords(collection uint64, visitRecords func(add fun
 	return writeSegment()
 }
 
-// ChunkReader adds the records of one chunk of a genesis, in ascending order.
+// ChunkReader adds the readable records of one chunk of a genesis, in ascending order.
 type ChunkReader func(index int, add func(GenesisRecord) error) error
 
-// SalvageGenesisChunks keeps the chunks that an incomplete genesis lacks, and that readChunk yields intact, as salvage.
+// SalvageGenesisChunks keeps the chunks that an incomplete genesis lacks as salvage, as far as readChunk yields them.
+// CombineTableCopies completes a partial chunk from the copies of other stores.
 func (s *Store) SalvageGenesisChunks(collection uint64, readChunk ChunkReader) error {
 	list, err := s.GetIncompleteChunkList(collection)
 	if errors.Is(err, ErrNoGenesis) {
@@ -60,25 +63,30 @@ func (s *Store) SalvageGenesisChunks(collection uint64, readChunk ChunkReader) e
 
 func (s *Store) writeSalvagedTable(collection uint64, list ChunkList, firstChunk int, readChunk ChunkReader) error {
 	var batch kv.Batch
-	var chunks [][]byte
+	readable := recordSet{}
 	for index := firstChunk; index < min(firstChunk+chunksPerTable, list.GetChunkCount()); index++ {
 		var chunk []byte
 		err := readChunk(index, func(record GenesisRecord) error {
-			chunk = appendRecord(chunk, record.Namespace, record.Key, record.Value)
+			if chunk = appendRecord(chunk, record.Namespace, record.Key, record.Value); len(chunk) > MaxChunkBytes {
+				return fmt.Errorf("%w: genesis chunk %d exceeds %d bytes", kv.ErrCorrupt, index, MaxChunkBytes)
+			}
+			readable[string(append([]byte{byte(record.Namespace)}, record.Key...))] = append([]byte{tagData}, record.Value...)
 			return nil
 		})
 		if ignoreCorruption(err) != nil {
 			return err
 		}
 		if bounds, err := validateChunk(chunk); err == nil && list.matchesChunk(index, chunk) {
-			chunks = append(chunks, chunk)
 			batch.Set(buildSalvagedBoundsKey(collection, index), 0, bounds.encode())
 		}
 	}
-	if len(chunks) == 0 {
+	if len(readable) == 0 {
 		return nil
 	}
-	if err := writeGenesisTable(s.backend.GetFiles(), formatSalvagedTableName(collection, firstChunk), chunks); err != nil {
+	err := writeTable(s.backend.GetFiles(), formatSalvagedTableName(collection, firstChunk), false, func(writer *table.Writer) error {
+		return readable.visitEntries(writer.AddEntry)
+	})
+	if err != nil {
 		return err
 	}
 	return s.commitMetadata(&batch)

@@ -9,6 +9,7 @@ import (
 )
 
 // A table's bytes are a function of its records, so the intact frames of several damaged copies can form a whole table.
+// A copy from SalvageGenesisChunks is an intact table that lacks records, so those copies are merged by record.
 
 const (
 	// TablePageBytes is the length of every result of ReadTablePage but a table's last.
@@ -53,7 +54,7 @@ func (s *Store) readTableCopy(collection uint64, chunkIndex int, offset, maxByte
 }
 
 // CombineTableCopies returns the verified chunks, by index, of the genesis table with chunkIndex, from the store's own
-// copy and the untrusted copies of its peers. It returns nil if they lack a frame, or if more than faultBound are forged.
+// copy and the untrusted copies of its peers. It returns nil if they lack a record, or if more than faultBound are forged.
 func (s *Store) CombineTableCopies(collection uint64, chunkIndex int, copies [][]byte, faultBound int) (map[int][]byte, error) {
 	list, err := s.GetIncompleteChunkList(collection)
 	if err != nil {
@@ -68,6 +69,9 @@ func (s *Store) CombineTableCopies(collection uint64, chunkIndex int, copies [][
 	// The own copy may be omitted too, since one from SalvageGenesisChunks has other frames.
 	visitSubsets(nil, append(slices.Clip(copies), ownCopy), faultBound+1, func(subset [][]byte) bool {
 		chunks, err := readListedChunks(newMemorySource(kindGenesis, combineFrames(subset)), kindGenesis, list, firstChunk)
+		if err != nil {
+			chunks, err = cutListedChunks(mergeRecords(subset).visitEntries, list, firstChunk)
+		}
 		if err != nil {
 			return true
 		}
@@ -121,7 +125,11 @@ func findIntactFrame(data []byte) []byte {
 }
 
 // readListedChunks returns the chunks of a table, or an error unless they are those of list from firstChunk on.
-func readListedChunks(directory files.Directory, name string, list ChunkList, firstChunk int) (chunks [][]byte, err error) {
+func readListedChunks(directory files.Directory, name string, list ChunkList, firstChunk int) ([][]byte, error) {
+	return cutListedChunks(func(visit func(*kv.Entry) error) error { return visitTable(directory, name, visit) }, list, firstChunk)
+}
+
+func cutListedChunks(readTable func(visit func(*kv.Entry) error) error, list ChunkList, firstChunk int) (chunks [][]byte, err error) {
 	chunker := chunker{emitChunk: func(chunk []byte) error {
 		if !list.matchesChunk(firstChunk+len(chunks), chunk) {
 			return errOtherRecords
@@ -129,7 +137,7 @@ func readListedChunks(directory files.Directory, name string, list ChunkList, fi
 		chunks = append(chunks, chunk)
 		return nil
 	}}
-	err = chunker.addTable(func(visit func(*kv.Entry) error) error { return visitTable(directory, name, visit) })
+	err = chunker.addTable(readTable)
 	if err == nil && len(chunks) != min(chunksPerTable, list.GetChunkCount()-firstChunk) {
 		err = errOtherRecords
 	}
