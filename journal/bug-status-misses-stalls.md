@@ -14,9 +14,9 @@ from `waiting_for`, on which `cordon node apply` waits. Executors already named 
 
 **Cost.** Outside the executors, a block that executes for over a second looks like a stall.
 
-**Still open.** So does a submission that does not decrypt, until the cluster's next reply in that collection
-(`TestKnownBugUndecryptableSubmissionShowsAsStall`). Honest executors release nothing for its block, exactly like stalled ones, so
-the outer tiers cannot distinguish the two. A fix needs a release without replies in the firewall's protocol, which was not tried.
+**A false alarm.** So did a faulty client's submission that does not decrypt, because executors released nothing for its block. From
+format 2 they release a bundle with one empty reply, which no receipt or proof can match. It costs a threshold signature, like any
+other block of that client. `TestUndecryptableSubmissionShowsNoStall` fails without it.
 
 **Test.** `TestStatusShowsStallInEveryTierThatHoldsTheTransaction`, all four cases of which fail without the fix. In 150 random seeds,
 no honest node was left with pending work at the end.

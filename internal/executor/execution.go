@@ -75,7 +75,7 @@ func (r *blockRun) completeBlock(incoming [][]byte, parent parentState, queued q
 	}
 	b, answerCount := r.Block, len(r.Answers)
 	r.isExecuted, r.readsEarlierBlocks = true, release.ReadsEarlierBlocks(b.Header, r.Answers[queued.sealedCount:])
-	r.parentSequence, r.sequence = parent.sequence, parent.sequence+r.worker.releases.CountReleases(b.Header, answerCount > 0)
+	r.parentSequence, r.sequence = parent.sequence, parent.sequence+r.worker.releases.CountReleases(b.Header, r.hasBundle())
 	if queued.hasJob || r.readsEarlierBlocks || answerCount-queued.sealedCount > maxInlineSeals {
 		return nil
 	}
@@ -86,9 +86,14 @@ func (r *blockRun) completeBlock(incoming [][]byte, parent parentState, queued q
 	return r.storeBlock(parent.stored)
 }
 
+// hasBundle is also true, from format 2, if none of the cluster's submissions decrypts. The outer tiers await a release for them.
+func (r *blockRun) hasBundle() bool {
+	return len(r.Answers) > 0 || r.Block.Header.GetFormat() != ledger.Format1 && r.Block.HasSubmissionTo(r.worker.cluster)
+}
+
 // signBundle may be repeated after records.ErrHistoryMissing.
 func (r *blockRun) signBundle() error {
-	if answers := r.Answers; len(answers) > 0 {
+	if answers := r.Answers; r.hasBundle() {
 		if r.readsEarlierBlocks {
 			answers = slices.Clone(answers) // Sign replaces the results of queries.
 		}

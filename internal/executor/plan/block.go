@@ -57,6 +57,12 @@ func (b *Block) noteRead(space Space) {
 	}
 }
 
+// HasSubmissionTo reports whether cluster is the replying cluster of a submission of b, even of one that does not decrypt.
+func (b *Block) HasSubmissionTo(cluster ledger.ClusterID) bool {
+	isToCluster := func(entry Submission) bool { return entry.Source.GetReplyingCluster() == cluster }
+	return slices.ContainsFunc(b.Local.submissions, isToCluster) || slices.ContainsFunc(b.Cross.submissions, isToCluster)
+}
+
 // ExcludeRevoked returns the plan in which revoked clients declare no key and take no share. That is b itself if it has
 // none of them. isRevoked must describe the state before the block, which all shards have in common.
 func (b *Block) ExcludeRevoked(isRevoked RevokedFunc) *Block {

@@ -68,7 +68,7 @@ func (b *Builder) parseStoredRecord(encoded []byte) (*Record, error) {
 	return b.ParseRecord(encoded, digest)
 }
 
-// BuildRecord returns the record, without the writes, of a completed run whose bundle is signed unless it has no answers.
+// BuildRecord returns the record, without the writes, of a completed run whose bundle, if it has one, is signed.
 // sequence is the number of releases through the block.
 func (b *Builder) BuildRecord(r *apply.Run, bundle *Bundle, parentDigest ledger.Hash, sequence uint64) *Record {
 	header, stored := r.Block.Header, &bundle.stored

@@ -73,7 +73,7 @@ func (b *Bundle) SealReplies(answers []apply.Answer) error {
 	return nil
 }
 
-// Sign completes the bundle with all of the block's answers, which must not be empty, and returns the message with this
+// Sign completes the bundle with all of the block's answers, and returns the message with this
 // executor's share. sequence is the bundle's release number. See ReadsEarlierBlocks.
 func (b *Bundle) Sign(answers []apply.Answer, sequence uint64) (*wire.Message, error) {
 	queries := listOpenQueries(answers)
@@ -99,6 +99,11 @@ func (b *Bundle) Sign(answers []apply.Answer, sequence uint64) (*wire.Message, e
 
 // groupReplies relies on a slice holding every transaction of the submissions that its shard answers.
 func (b *replyBuffers) groupReplies(answers []apply.Answer) *wire.Bundle {
+	if len(answers) == 0 {
+		// A statement without replies is a checkpoint, so the bundle has an empty reply that belongs to no submission.
+		var id ledger.SubmissionID
+		return &wire.Bundle{Submissions: []*wire.SubmissionReplies{{SubmissionId: id[:], Replies: [][]byte{{}}}}}
+	}
 	b.entries, b.bundle.Submissions = slices.Grow(b.entries[:0], len(answers))[:len(answers)], b.bundle.Submissions[:0]
 	for index, answer := range answers {
 		if t := answer.Transaction; t.Index == 0 {

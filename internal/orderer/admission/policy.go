@@ -71,7 +71,7 @@ func (in *Intake) isOverloaded() bool {
 		in.verifyingCount >= maxVerifyingCount
 }
 
-// isProbeDue admits a submission of any size. A block whose submissions do not decrypt has no
+// isProbeDue admits a submission of any size. A block of format 1 whose submissions do not decrypt has no
 // bundle, and only a later submission can then show that the executors are idle.
 func (in *Intake) isProbeDue() bool {
 	return timing.GetRemaining(MaxBacklogAge, in.admittedAt, in.env.Now()) == 0

@@ -1,14 +1,12 @@
 package scenarios
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -86,7 +84,7 @@ func TestStatusShowsStallInEveryTierThatHoldsTheTransaction(t *testing.T) {
 	}
 }
 
-func TestKnownBugUndecryptableSubmissionShowsAsStall(t *testing.T) {
+func TestUndecryptableSubmissionShowsNoStall(t *testing.T) {
 	runSeed(t, 0, newTopology(1, "a"), func(s *scenario) {
 		collection, cluster := s.FindCollection("a"), ledger.ClusterID{Company: 1}
 		faulty := s.makeFaulty(cluster.Orderer(3))
@@ -96,15 +94,12 @@ func TestKnownBugUndecryptableSubmissionShowsAsStall(t *testing.T) {
 		faulty.InjectSubmission(collection, faulty.RelabelSubmission(sealed.Encoded, func(e *wire.Envelope) { e.TransactionCount++ }))
 		s.runFor(time.Minute)
 		s.requireTrue(s.getTip(collection).GetLastPosition() > 0, "the submission was not ordered")
-		var violation error
-		if stalled, _ := s.listStalledNodes(cluster, collection); len(stalled) > 0 {
-			violation = fmt.Errorf("%v show a stall in an idle collection", stalled)
-		}
-		require.ExpectFailure(t, violation)
+		stalled, _ := s.listStalledNodes(cluster, collection)
+		s.requireTrue(len(stalled) == 0, "%v show a stall in an idle collection", stalled)
 
 		s.awaitReceipt(s.submitAdd(1, collection, 0))
 		s.runFor(10 * time.Second)
-		stalled, _ := s.listStalledNodes(cluster, collection)
+		stalled, _ = s.listStalledNodes(cluster, collection)
 		s.requireTrue(len(stalled) == 0, "%v show a stall after a later reply", stalled)
 	})
 }
