@@ -6,11 +6,12 @@
 
 **Cause.** It measured a buffered proposal's timestamp against the time at which it read the proposal.
 
-**Fix.** Old proposals count as skew only once they have kept arriving for 5 s, without a timely one between them.
+**Fix.** After an old proposal, the voter asks the leader for its clock. It reports skew only if the time of the answer precedes that
+of the request by over 30 s, which no delay can cause.
 
-**Cost.** An orderer whose clock is ahead reports that only at a second proposal.
+**Failed attempt.** Old proposals counted once they had kept arriving for 5 s. Two pauses without a timely proposal between them passed that.
 
-**Still open.** Two pauses without a timely proposal between them can look like skew (`TestKnownBugRepeatedPausesAreReportedAsClockSkew`).
-The proposals alone do not distinguish the two. A fix needs timestamps in a round trip, which was not tried.
+**Cost.** Two small messages for each old proposal. v0.1.0 does not know them, so an old proposal of format 1 is never reported.
+`cordon status` still compares each orderer's clock with its own.
 
-**Test.** `TestOnlyRepeatedlyLateProposalsAreReportedAsClockSkew`.
+**Tests.** `TestRepeatedPausesAreNotReportedAsClockSkew` and `TestOnlyRepeatedlyLateProposalsAreReportedAsClockSkew`.

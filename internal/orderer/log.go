@@ -171,7 +171,7 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 	case *wire.Message_BatchRequest:
 		l.mempool.NoteBatchRequest(from, body.BatchRequest.GetBatchDigests())
 		return l.handleConsensusMessage(from, message)
-	case *wire.Message_IntervalRequest, *wire.Message_Approvals:
+	case *wire.Message_IntervalRequest, *wire.Message_Approvals, *wire.Message_ClockCheck:
 		if l.voter == nil {
 			return nil // The sender may be in another epoch.
 		}

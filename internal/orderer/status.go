@@ -63,21 +63,6 @@ func (l *collectionLog) describePendingWork() string {
 	return ""
 }
 
-// observeClockOffset ignores the first seconds of a run of old proposals, such as those that arrive after a pause or a partition.
-func (v *voter) observeClockOffset(offset time.Duration, now time.Time) {
-	const minLateDuration = 5 * time.Second
-	if v.proposalClockOffset = offset; offset >= -ledger.MaxClockError {
-		v.lateSince = time.Time{}
-		return
-	}
-	if v.lateSince.IsZero() {
-		v.lateSince = now
-	}
-	if now.Sub(v.lateSince).Abs() < minLateDuration {
-		v.proposalClockOffset = 0
-	}
-}
-
 // getClockSkew returns how far the last committed block, or else the last proposal, is
 // ahead of this orderer's clock. It returns zero while both are within the limit.
 func (l *collectionLog) getClockSkew() time.Duration {

@@ -33,8 +33,8 @@ type voter struct {
 	hasDeferredBlock bool
 	// proposalClockOffset is how far the last proposal's timestamp was ahead of this orderer's clock.
 	proposalClockOffset time.Duration
-	// lateSince is when the current run of proposals that were over ledger.MaxClockError old began, or zero.
-	lateSince time.Time
+	// clockPeer is the leader whose answer to a ClockCheck replaces proposalClockOffset, or zero.
+	clockPeer ledger.NodeID
 }
 
 func newVoter(log *collectionLog) *voter {
@@ -94,6 +94,9 @@ func (v *voter) handleMessage(from ledger.NodeID, message *wire.Message) error {
 	switch body := message.Body.(type) {
 	case *wire.Message_IntervalRequest:
 		return v.log.schedule.HandleRequest(from, body.IntervalRequest, v.log.getLeader())
+	case *wire.Message_ClockCheck:
+		v.handleClockCheck(from, body.ClockCheck)
+		return nil
 	case *wire.Message_Approvals:
 		return v.changes.handleOffer(from, body.Approvals)
 	default:
@@ -149,7 +152,7 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 
 func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempool.Content, change *ledger.Change) *consensus.Block {
 	now := v.log.env.Now()
-	v.observeClockOffset(0, now)
+	v.setClockOffset(0)
 	fields := &wire.Header{Term: term, TimestampNs: ledger.ChooseTimestampNs(parent, now), Sections: content.Sections}
 	if fields.Sections == nil {
 		fields.Sections, _ = v.log.directory.SummarizeSections(nil)
@@ -166,7 +169,7 @@ func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempoo
 
 func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receivedAt time.Time) error {
 	header := block.Header
-	v.observeClockOffset(header.GetClockOffset(receivedAt), receivedAt)
+	v.observeProposalTime(header, receivedAt)
 	if err := ledger.CheckTimestamp(header, parent, receivedAt); err != nil {
 		return err
 	}

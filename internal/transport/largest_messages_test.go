@@ -96,7 +96,7 @@ func listLargestBetweenOrderers() []proto.Message {
 		&wire.CertificateRevocation{Fingerprints: make([]byte, contract.MaxRevokedClients*len(transport.Fingerprint{})), Signature: make([]byte, 64)},
 		// These have only fields of a fixed size.
 		&wire.BlockRequest{}, &wire.IntervalRequest{}, &wire.SlowOrderers{}, &wire.CatchUpRequest{}, &wire.Ping{},
-		&wire.AnchorRequest{}, &wire.HistoryRequest{}, &wire.KeyCheck{},
+		&wire.AnchorRequest{}, &wire.HistoryRequest{}, &wire.KeyCheck{}, &wire.ClockCheck{},
 	}
 }
 

@@ -109,6 +109,7 @@ type Message struct {
 	//	*Message_BlockRequest
 	//	*Message_Blocks
 	//	*Message_BatchRequest
+	//	*Message_ClockCheck
 	//	*Message_IntervalRequest
 	//	*Message_Approvals
 	//	*Message_SlowOrderers
@@ -289,6 +290,15 @@ func (x *Message) GetBatchRequest() *BatchRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Message_BatchRequest); ok {
 			return x.BatchRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetClockCheck() *ClockCheck {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ClockCheck); ok {
+			return x.ClockCheck
 		}
 	}
 	return nil
@@ -540,6 +550,10 @@ type Message_BatchRequest struct {
 	BatchRequest *BatchRequest `protobuf:"bytes,19,opt,name=batch_request,json=batchRequest,proto3,oneof"`
 }
 
+type Message_ClockCheck struct {
+	ClockCheck *ClockCheck `protobuf:"bytes,77,opt,name=clock_check,json=clockCheck,proto3,oneof"`
+}
+
 type Message_IntervalRequest struct {
 	// From any orderer of a member to the leader.
 	IntervalRequest *IntervalRequest `protobuf:"bytes,24,opt,name=interval_request,json=intervalRequest,proto3,oneof"`
@@ -655,6 +669,8 @@ func (*Message_Blocks) isMessage_Body() {}
 
 func (*Message_BatchRequest) isMessage_Body() {}
 
+func (*Message_ClockCheck) isMessage_Body() {}
+
 func (*Message_IntervalRequest) isMessage_Body() {}
 
 func (*Message_Approvals) isMessage_Body() {}
@@ -752,6 +768,68 @@ func (x *KeyCheck) GetKeyEpoch() uint32 {
 	return 0
 }
 
+// ClockCheck asks a leader for its clock, in format 2. Only the asker's status depends on the answer.
+type ClockCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The asker's clock, which the answer repeats.
+	AskedAtNs     int64 `protobuf:"fixed64,1,opt,name=asked_at_ns,json=askedAtNs,proto3" json:"asked_at_ns,omitempty"`
+	Answer        bool  `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	AnsweredAtNs  int64 `protobuf:"fixed64,3,opt,name=answered_at_ns,json=answeredAtNs,proto3" json:"answered_at_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockCheck) Reset() {
+	*x = ClockCheck{}
+	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockCheck) ProtoMessage() {}
+
+func (x *ClockCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockCheck.ProtoReflect.Descriptor instead.
+func (*ClockCheck) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockCheck) GetAskedAtNs() int64 {
+	if x != nil {
+		return x.AskedAtNs
+	}
+	return 0
+}
+
+func (x *ClockCheck) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+func (x *ClockCheck) GetAnsweredAtNs() int64 {
+	if x != nil {
+		return x.AnsweredAtNs
+	}
+	return 0
+}
+
 // Ping measures a round trip. The receiver returns it as an answer.
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -763,7 +841,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	mi := &file_cordon_v1_message_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +853,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	mi := &file_cordon_v1_message_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +866,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -816,7 +894,7 @@ type SlowOrderers struct {
 
 func (x *SlowOrderers) Reset() {
 	*x = SlowOrderers{}
-	mi := &file_cordon_v1_message_proto_msgTypes[3]
+	mi := &file_cordon_v1_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +906,7 @@ func (x *SlowOrderers) String() string {
 func (*SlowOrderers) ProtoMessage() {}
 
 func (x *SlowOrderers) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[3]
+	mi := &file_cordon_v1_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +919,7 @@ func (x *SlowOrderers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowOrderers.ProtoReflect.Descriptor instead.
 func (*SlowOrderers) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SlowOrderers) GetIndexMask() uint32 {
@@ -863,7 +941,7 @@ type CatchUpRequest struct {
 
 func (x *CatchUpRequest) Reset() {
 	*x = CatchUpRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +953,7 @@ func (x *CatchUpRequest) String() string {
 func (*CatchUpRequest) ProtoMessage() {}
 
 func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +966,7 @@ func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpRequest.ProtoReflect.Descriptor instead.
 func (*CatchUpRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatchUpRequest) GetNonce() uint64 {
@@ -932,7 +1010,7 @@ type CatchUpAnswer struct {
 
 func (x *CatchUpAnswer) Reset() {
 	*x = CatchUpAnswer{}
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1022,7 @@ func (x *CatchUpAnswer) String() string {
 func (*CatchUpAnswer) ProtoMessage() {}
 
 func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1035,7 @@ func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpAnswer.ProtoReflect.Descriptor instead.
 func (*CatchUpAnswer) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatchUpAnswer) GetNonce() uint64 {
@@ -1035,7 +1113,7 @@ type WitnessState struct {
 
 func (x *WitnessState) Reset() {
 	*x = WitnessState{}
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1125,7 @@ func (x *WitnessState) String() string {
 func (*WitnessState) ProtoMessage() {}
 
 func (x *WitnessState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1138,7 @@ func (x *WitnessState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessState.ProtoReflect.Descriptor instead.
 func (*WitnessState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WitnessState) GetRecovering() bool {
@@ -1087,7 +1165,7 @@ type ChangeApprovals struct {
 
 func (x *ChangeApprovals) Reset() {
 	*x = ChangeApprovals{}
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1177,7 @@ func (x *ChangeApprovals) String() string {
 func (*ChangeApprovals) ProtoMessage() {}
 
 func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1190,7 @@ func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApprovals.ProtoReflect.Descriptor instead.
 func (*ChangeApprovals) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
@@ -1133,7 +1211,7 @@ type IntervalRequest struct {
 
 func (x *IntervalRequest) Reset() {
 	*x = IntervalRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1223,7 @@ func (x *IntervalRequest) String() string {
 func (*IntervalRequest) ProtoMessage() {}
 
 func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1236,7 @@ func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntervalRequest.ProtoReflect.Descriptor instead.
 func (*IntervalRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IntervalRequest) GetStepCount() uint32 {
@@ -1182,7 +1260,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1272,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1285,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -1259,7 +1337,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1349,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1362,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -1375,7 +1453,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1465,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1478,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -1456,7 +1534,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[12]
+	mi := &file_cordon_v1_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1546,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[12]
+	mi := &file_cordon_v1_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1559,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -1502,7 +1580,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\x8e\x0f\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xc8\x0f\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1522,7 +1600,9 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x06status\x18\a \x01(\v2\x11.cordon.v1.StatusH\x00R\x06status\x12>\n" +
 	"\rblock_request\x18\x11 \x01(\v2\x17.cordon.v1.BlockRequestH\x00R\fblockRequest\x12+\n" +
 	"\x06blocks\x18\x12 \x01(\v2\x11.cordon.v1.BlocksH\x00R\x06blocks\x12>\n" +
-	"\rbatch_request\x18\x13 \x01(\v2\x17.cordon.v1.BatchRequestH\x00R\fbatchRequest\x12G\n" +
+	"\rbatch_request\x18\x13 \x01(\v2\x17.cordon.v1.BatchRequestH\x00R\fbatchRequest\x128\n" +
+	"\vclock_check\x18M \x01(\v2\x15.cordon.v1.ClockCheckH\x00R\n" +
+	"clockCheck\x12G\n" +
 	"\x10interval_request\x18\x18 \x01(\v2\x1a.cordon.v1.IntervalRequestH\x00R\x0fintervalRequest\x12:\n" +
 	"\tapprovals\x18\x19 \x01(\v2\x1a.cordon.v1.ChangeApprovalsH\x00R\tapprovals\x12>\n" +
 	"\rslow_orderers\x18+ \x01(\v2\x17.cordon.v1.SlowOrderersH\x00R\fslowOrderers\x12E\n" +
@@ -1551,7 +1631,12 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x04body\"G\n" +
 	"\bKeyCheck\x12\x1e\n" +
 	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x1b\n" +
-	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\"4\n" +
+	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\"j\n" +
+	"\n" +
+	"ClockCheck\x12\x1e\n" +
+	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x16\n" +
+	"\x06answer\x18\x02 \x01(\bR\x06answer\x12$\n" +
+	"\x0eanswered_at_ns\x18\x03 \x01(\x10R\fansweredAtNs\"4\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\"-\n" +
@@ -1637,92 +1722,94 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(RejectionReason)(0),          // 0: cordon.v1.RejectionReason
 	(*Message)(nil),               // 1: cordon.v1.Message
 	(*KeyCheck)(nil),              // 2: cordon.v1.KeyCheck
-	(*Ping)(nil),                  // 3: cordon.v1.Ping
-	(*SlowOrderers)(nil),          // 4: cordon.v1.SlowOrderers
-	(*CatchUpRequest)(nil),        // 5: cordon.v1.CatchUpRequest
-	(*CatchUpAnswer)(nil),         // 6: cordon.v1.CatchUpAnswer
-	(*WitnessState)(nil),          // 7: cordon.v1.WitnessState
-	(*ChangeApprovals)(nil),       // 8: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),       // 9: cordon.v1.IntervalRequest
-	(*Probe)(nil),                 // 10: cordon.v1.Probe
-	(*Ack)(nil),                   // 11: cordon.v1.Ack
-	(*Receipts)(nil),              // 12: cordon.v1.Receipts
-	(*Rejection)(nil),             // 13: cordon.v1.Rejection
-	(*CertificateRevocation)(nil), // 14: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),              // 15: cordon.v1.Proposal
-	(*Votes)(nil),                 // 16: cordon.v1.Votes
-	(*TermStart)(nil),             // 17: cordon.v1.TermStart
-	(*Status)(nil),                // 18: cordon.v1.Status
-	(*BlockRequest)(nil),          // 19: cordon.v1.BlockRequest
-	(*Blocks)(nil),                // 20: cordon.v1.Blocks
-	(*BatchRequest)(nil),          // 21: cordon.v1.BatchRequest
-	(*Batches)(nil),               // 22: cordon.v1.Batches
-	(*BatchFetch)(nil),            // 23: cordon.v1.BatchFetch
-	(*Availability)(nil),          // 24: cordon.v1.Availability
-	(*Attestations)(nil),          // 25: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),      // 26: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),         // 27: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                // 28: cordon.v1.Anchor
-	(*HistoryRequest)(nil),        // 29: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),           // 30: cordon.v1.HistoryPage
-	(*Delivery)(nil),              // 31: cordon.v1.Delivery
-	(*Release)(nil),               // 32: cordon.v1.Release
-	(*StreamedBatch)(nil),         // 33: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),       // 34: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),           // 35: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),        // 36: cordon.v1.ChangeApproval
+	(*ClockCheck)(nil),            // 3: cordon.v1.ClockCheck
+	(*Ping)(nil),                  // 4: cordon.v1.Ping
+	(*SlowOrderers)(nil),          // 5: cordon.v1.SlowOrderers
+	(*CatchUpRequest)(nil),        // 6: cordon.v1.CatchUpRequest
+	(*CatchUpAnswer)(nil),         // 7: cordon.v1.CatchUpAnswer
+	(*WitnessState)(nil),          // 8: cordon.v1.WitnessState
+	(*ChangeApprovals)(nil),       // 9: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),       // 10: cordon.v1.IntervalRequest
+	(*Probe)(nil),                 // 11: cordon.v1.Probe
+	(*Ack)(nil),                   // 12: cordon.v1.Ack
+	(*Receipts)(nil),              // 13: cordon.v1.Receipts
+	(*Rejection)(nil),             // 14: cordon.v1.Rejection
+	(*CertificateRevocation)(nil), // 15: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),              // 16: cordon.v1.Proposal
+	(*Votes)(nil),                 // 17: cordon.v1.Votes
+	(*TermStart)(nil),             // 18: cordon.v1.TermStart
+	(*Status)(nil),                // 19: cordon.v1.Status
+	(*BlockRequest)(nil),          // 20: cordon.v1.BlockRequest
+	(*Blocks)(nil),                // 21: cordon.v1.Blocks
+	(*BatchRequest)(nil),          // 22: cordon.v1.BatchRequest
+	(*Batches)(nil),               // 23: cordon.v1.Batches
+	(*BatchFetch)(nil),            // 24: cordon.v1.BatchFetch
+	(*Availability)(nil),          // 25: cordon.v1.Availability
+	(*Attestations)(nil),          // 26: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),      // 27: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),         // 28: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                // 29: cordon.v1.Anchor
+	(*HistoryRequest)(nil),        // 30: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),           // 31: cordon.v1.HistoryPage
+	(*Delivery)(nil),              // 32: cordon.v1.Delivery
+	(*Release)(nil),               // 33: cordon.v1.Release
+	(*StreamedBatch)(nil),         // 34: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),       // 35: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),           // 36: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),        // 37: cordon.v1.ChangeApproval
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	12, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	13, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	13, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	14, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
 	2,  // 2: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
-	14, // 3: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	15, // 4: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	16, // 5: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	17, // 6: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	18, // 7: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	19, // 8: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	20, // 9: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	21, // 10: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	9,  // 11: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	8,  // 12: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	4,  // 13: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	5,  // 14: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	6,  // 15: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	22, // 16: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	23, // 17: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	24, // 18: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	3,  // 19: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	25, // 20: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	26, // 21: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	27, // 22: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	28, // 23: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	29, // 24: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	30, // 25: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	31, // 26: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	32, // 27: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	10, // 28: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	11, // 29: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	33, // 30: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	34, // 31: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	35, // 32: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	26, // 33: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	7,  // 34: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	35, // 35: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	36, // 36: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	26, // 37: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	26, // 38: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	0,  // 39: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	15, // 3: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	16, // 4: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	17, // 5: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	18, // 6: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	19, // 7: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	20, // 8: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	21, // 9: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	22, // 10: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	3,  // 11: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
+	10, // 12: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	9,  // 13: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	5,  // 14: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	6,  // 15: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	7,  // 16: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	23, // 17: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	24, // 18: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	25, // 19: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	4,  // 20: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	26, // 21: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	27, // 22: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	28, // 23: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	29, // 24: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	30, // 25: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	31, // 26: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	32, // 27: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	33, // 28: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	11, // 29: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	12, // 30: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	34, // 31: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	35, // 32: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	36, // 33: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	27, // 34: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	8,  // 35: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	36, // 36: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	37, // 37: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	27, // 38: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	27, // 39: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	0,  // 40: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -1750,6 +1837,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_BlockRequest)(nil),
 		(*Message_Blocks)(nil),
 		(*Message_BatchRequest)(nil),
+		(*Message_ClockCheck)(nil),
 		(*Message_IntervalRequest)(nil),
 		(*Message_Approvals)(nil),
 		(*Message_SlowOrderers)(nil),
@@ -1778,7 +1866,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -104,24 +103,21 @@ func TestOnlyRepeatedlyLateProposalsAreReportedAsClockSkew(t *testing.T) {
 	})
 }
 
-func TestKnownBugRepeatedPausesAreReportedAsClockSkew(t *testing.T) {
+func TestRepeatedPausesAreNotReportedAsClockSkew(t *testing.T) {
 	runSeed(t, 0, newTopology(1, "a"), func(s *scenario) {
 		collection := s.FindCollection("a")
 		s.startNodes()
 		s.awaitReceipt(s.submitAdd(1, collection, 0))
 		n := s.GetNode(s.GetCommittee(collection).GetLeader(3))
-		var violation error
 		// A pause counts only if the orderer then reads the proposal before its certificate.
-		for pauseCount := 1; pauseCount <= 20 && violation == nil; pauseCount++ {
+		for pauseCount := 1; pauseCount <= 20; pauseCount++ {
 			n.Host.Pause()
 			s.awaitReceipt(s.submitAdd(1, collection, 0))
 			s.runFor(40 * time.Second)
 			n.Host.Resume()
 			s.runFor(15 * time.Second)
-			if skew := s.getStatus(n.ID, collection).ClockSkewSeconds; skew != 0 {
-				violation = fmt.Errorf("a skew of %d s is reported after %d pauses", skew, pauseCount)
-			}
+			skew := s.getStatus(n.ID, collection).ClockSkewSeconds
+			s.requireTrue(skew == 0, "a skew of %d s is reported after %d pauses", skew, pauseCount)
 		}
-		require.ExpectFailure(t, violation)
 	})
 }
