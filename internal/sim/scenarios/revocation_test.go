@@ -2,12 +2,14 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/byzantine"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -71,6 +73,7 @@ func TestRevocationRacesWithRandomFaults(t *testing.T) {
 			draft.ClockEra = s.getTip(collection).ClockEra
 			return c.sendDraft(collection, draft)
 		}
+		s.collectOmittedBodies(revokedClient, operator)
 		var payments, revocations []*submission.Sealed
 		sendPayments := func() {
 			first, second := newPayment(revokedClient.findKey(0)), newPayment(revokedClient.findKey(1))
@@ -121,6 +124,29 @@ func TestRevocationRacesWithRandomFaults(t *testing.T) {
 			}
 		}
 		s.requireTrue(refusedCount > 0, "no payment followed the revocation")
+	})
+}
+
+// collectOmittedBodies also gives clients the bundles that leave a firewall without a body, because their
+// orderer has restarted and awaits none. It takes each body from an honest executor's copy.
+func (s *scenario) collectOmittedBodies(clients ...*rawClient) {
+	bodiesByStatement := map[string][]byte{}
+	s.SendObservers = append(s.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
+		release := message.GetRelease()
+		if release == nil || s.GetNode(from).IsByzantine() {
+			return
+		}
+		if from.Role() == ledger.RoleExecutor && len(release.Body) > 0 {
+			bodiesByStatement[string(release.Statement)] = slices.Clone(release.Body)
+		}
+		if body := bodiesByStatement[string(release.Statement)]; to.Role() == ledger.RoleOrderer && len(release.Body) == 0 && body != nil {
+			delete(bodiesByStatement, string(release.Statement))
+			completed := byzantine.CloneMessage(message).GetRelease()
+			completed.Body = body
+			for _, c := range clients {
+				c.bundles = append(c.bundles, completed)
+			}
+		}
 	})
 }
 
