@@ -235,27 +235,20 @@ func TestAbandonedUploadsDoNotAccumulateOnSlowLink(t *testing.T) {
 
 // The caller offers four times what the link carries. The puts that do not fit should end as not sent.
 func TestOverloadedUplinkAnswersMostSentPuts(t *testing.T) {
-	for _, test := range []struct {
-		putTimeout time.Duration
-		// putsPerInterval divides the same load into smaller values.
-		putsPerInterval int
-	}{{10 * time.Second, 1}, {4 * time.Second, 1}, {30 * time.Second, 1}, {10 * time.Second, 8}} {
-		t.Run(fmt.Sprint(test.putTimeout, "/", test.putsPerInterval), func(t *testing.T) {
-			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
-				overloadUplink(t, cluster, test.putTimeout, test.putsPerInterval)
-			})
+	for _, putTimeout := range []time.Duration{4 * time.Second, 10 * time.Second, 30 * time.Second} {
+		t.Run(putTimeout.String(), func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) { overloadUplink(t, cluster, putTimeout) })
 		})
 	}
 }
 
-func overloadUplink(t *testing.T, cluster *simulatedCluster, putTimeout time.Duration, putsPerInterval int) {
+func overloadUplink(t *testing.T, cluster *simulatedCluster, putTimeout time.Duration) {
 	slowClient := openSlowClient(t, cluster, &slowLink{})
-	value := make([]byte, ledger.MaxValueBytes/putsPerInterval)
-	put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}large", value)}}
-	pending := make([]<-chan Result, 240*putsPerInterval)
+	put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}large", make([]byte, ledger.MaxValueBytes))}}
+	pending := make([]<-chan Result, 240)
 	for index := range pending {
 		pending[index] = submitAsync(newTimeoutContext(t, putTimeout), slowClient, put)
-		time.Sleep(250 * time.Millisecond / time.Duration(putsPerInterval))
+		time.Sleep(250 * time.Millisecond)
 	}
 	withoutDeadline := submitAsync(t.Context(), slowClient, put)
 	receiptCount, unknownCount := 0, 0

@@ -20,6 +20,9 @@ the window of large requests, a call waits while the measured throughput would n
 same simulation, 44 or 45 puts got receipts and 19 to 21 were unknown. With deadlines of 30 s they were 65 and 20. Calls that are sent
 before the first missed deadline are not protected.
 
+**Not covered.** Submissions of up to 64 KiB are outside that window. With the same load in puts of 32 KiB, typically 30% of those
+sent were unknown, and more than half in 2 of 80 runs.
+
 **Failed attempts.** Ending that mode whenever the window emptied, and estimating from the last request's latency alone, both left
 most puts unknown in some runs. A request on an idle connection overtakes the others, so its latency is too low.
 
