@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/wire"
@@ -237,18 +238,28 @@ func TestAbandonedUploadsDoNotAccumulateOnSlowLink(t *testing.T) {
 func TestOverloadedUplinkAnswersMostSentPuts(t *testing.T) {
 	for _, putTimeout := range []time.Duration{4 * time.Second, 10 * time.Second, 30 * time.Second} {
 		t.Run(putTimeout.String(), func(t *testing.T) {
-			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) { overloadUplink(t, cluster, putTimeout) })
+			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+				require.NoError(t, overloadUplink(t, cluster, putTimeout, 1))
+			})
 		})
 	}
 }
 
-func overloadUplink(t *testing.T, cluster *simulatedCluster, putTimeout time.Duration) {
-	slowClient := openSlowClient(t, cluster, &slowLink{})
-	put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}large", make([]byte, ledger.MaxValueBytes))}}
-	pending := make([]<-chan Result, 240)
+// Submissions of up to maxSmallSubmissionBytes are outside the window of large requests.
+func TestKnownBugOverloadedUplinkLeavesMostSmallPutsUnknown(t *testing.T) {
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		require.ExpectFailure(t, overloadUplink(t, cluster, 2*time.Second, 16))
+	})
+}
+
+// overloadUplink returns an error if most of the sent puts are unknown. sizeDivisor divides the load into smaller values.
+func overloadUplink(t *testing.T, cluster *simulatedCluster, putTimeout time.Duration, sizeDivisor int) error {
+	slowClient, value := openSlowClient(t, cluster, &slowLink{}), make([]byte, ledger.MaxValueBytes/sizeDivisor)
+	put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}large", value)}}
+	pending := make([]<-chan Result, 240*sizeDivisor)
 	for index := range pending {
 		pending[index] = submitAsync(newTimeoutContext(t, putTimeout), slowClient, put)
-		time.Sleep(250 * time.Millisecond)
+		time.Sleep(250 * time.Millisecond / time.Duration(sizeDivisor))
 	}
 	withoutDeadline := submitAsync(t.Context(), slowClient, put)
 	receiptCount, unknownCount := 0, 0
@@ -259,8 +270,9 @@ func overloadUplink(t *testing.T, cluster *simulatedCluster, putTimeout time.Dur
 			unknownCount++
 		}
 	}
-	if t.Logf("of %d puts, %d are unknown and %d have receipts", len(pending), unknownCount, receiptCount); unknownCount > receiptCount {
-		t.Error("most of the puts that were sent are unknown")
-	}
 	requireStatus(t, withoutDeadline, StatusApplied)
+	if unknownCount > receiptCount {
+		return fmt.Errorf("of %d puts, %d are unknown and %d have receipts", len(pending), unknownCount, receiptCount)
+	}
+	return nil
 }
