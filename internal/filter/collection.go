@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/stream"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -29,6 +30,10 @@ func newCollection(f *Filter, descriptor *ledger.Collection) *collection {
 		c.releases.noteDeliveredBlock(height)
 	})
 	c.releases = newReleaseRelay(f, descriptor.ID, outbox, c.deliveries.findDeadline)
+	c.releases.stallWatch = stream.NewStallWatch(f.env, c.releases.receiver, func() (uint64, bool) {
+		height, found := c.deliveries.findBlockWithReplies(c.releases.releasedHeight)
+		return height, found && height < c.releases.firstBodyHeight
+	})
 	return c
 }
 

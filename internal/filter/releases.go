@@ -29,6 +29,7 @@ type releaseRelay struct {
 	anomalies         *anomalyDetector
 	findBlockDeadline deadlineFinder
 	receiver          *stream.Receiver
+	stallWatch        *stream.StallWatch
 	// senders is indexed like the outer tier.
 	senders []*stream.ReleaseSender
 
@@ -106,8 +107,12 @@ func (r *releaseRelay) declineBodies() {
 			lowest, isAnyKnown = min(lowest, height), true
 		}
 	}
+	previousHeight := r.firstBodyHeight
 	if isAnyKnown {
 		r.firstBodyHeight = max(r.firstBodyHeight, min(lowest, r.deliveredEnd))
+	}
+	if r.firstBodyHeight > previousHeight {
+		r.stallWatch.ScheduleCheck()
 	}
 	if r.firstBodyHeight == lowest && lowest >= r.announcedHeight+promptDeclineBlockCount {
 		r.announcedHeight = r.firstBodyHeight

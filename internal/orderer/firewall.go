@@ -52,6 +52,7 @@ func (f *firewall) setCheckpoint(stable ledger.Checkpoint) {
 }
 
 func (f *firewall) extendWindow() {
+	f.log.releases.NoteDelivered()
 	f.senders.SetRange(f.window.Extend(f.log.checkpoints.GetStable(), f.log.env.Now()))
 }
 

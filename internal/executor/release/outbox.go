@@ -20,7 +20,7 @@ const (
 	maxReloadedBytes    = 2 << 20
 )
 
-// The delays before another attempt at a bundle after ErrDependencyBehind and errPagesDiffer.
+// The delays before another attempt at a bundle after ErrDependencyBehind or errBundleDropped, and after errPagesDiffer.
 const dependencyRetryDelay, pagesRetryDelay = 100 * time.Millisecond, 10 * time.Second
 
 // sessionTimeout ends a wait for the sessions of stored queries. Peers that have passed a checkpoint no longer help to
@@ -40,8 +40,6 @@ type Outbox struct {
 	// recent ends with the last release.
 	recent  stream.Cache[*wire.Message]
 	account *stream.Account
-	// firstStored follows the last release whose bundle was found to be dropped.
-	firstStored uint64
 	// lastStored is the last release that the store has. A bundle is sent before it is stored.
 	lastStored uint64
 	// links is indexed like the row.
@@ -59,10 +57,14 @@ type filterLink struct {
 	reloaded    stream.Cache[*wire.Message]
 	isReloading bool
 	retryTimer  node.Timer
+	// dropped is the last reload that needed a dropped bundle at once. It can succeed once the filter declines that body.
+	dropped reloadRequest
 	// sessions are those that the last reload lacked.
 	sessions       StoredSessions
 	cancelSessions func()
 }
+
+type reloadRequest struct{ sequence, firstBodyHeight uint64 }
 
 // NewOutbox returns an Outbox whose last release is lastSequence.
 func NewOutbox(
@@ -198,7 +200,7 @@ func (o *Outbox) loadMessage(link *filterLink, sequence, firstBodyHeight uint64)
 			return message
 		}
 	}
-	if !link.isReloading && sequence >= o.firstStored && sequence < o.getReloadEnd() {
+	if !link.isReloading && link.dropped != (reloadRequest{sequence, firstBodyHeight}) && sequence < o.getReloadEnd() {
 		o.startReload(link, sequence, firstBodyHeight)
 	}
 	return nil
@@ -216,11 +218,12 @@ func (o *Outbox) startReload(link *filterLink, sequence, firstBodyHeight uint64)
 		isBehind := errors.Is(err, ErrDependencyBehind) || errors.Is(err, records.ErrHistoryMissing)
 		arePagesDifferent := errors.Is(err, errPagesDiffer)
 		missing, lacksSessions := errors.AsType[*MissingSessionsError](err)
+		isDropped := errors.Is(err, errBundleDropped)
 		switch {
-		case errors.Is(err, errBundleDropped):
-			o.firstStored = max(o.firstStored, sequence+uint64(len(messages))+1)
-			o.finishReload(link)
-		case err != nil && !isBehind && !arePagesDifferent && !lacksSessions:
+		case isDropped && len(messages) == 0:
+			link.dropped = reloadRequest{sequence, firstBodyHeight}
+			link.retryTimer.Reset(dependencyRetryDelay)
+		case err != nil && !isDropped && !isBehind && !arePagesDifferent && !lacksSessions:
 			o.env.Fail(fmt.Errorf("load releases of %q: %w", o.builder.Collection.Name, err))
 		case len(messages) > 0:
 			link.reloaded.DropBefore(link.reloaded.GetEnd(), o.refundRelease)

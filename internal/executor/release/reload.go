@@ -2,6 +2,7 @@ package release
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"pinegate.example/cordon/internal/crypto/seal"
@@ -31,7 +32,10 @@ func (b *Builder) LoadReleases(first, end, firstBodyHeight uint64, ends StoredEn
 		}
 		record, err := b.parseStoredRecord(encoded)
 		if err == nil && (sequence < record.Sequence || !b.Directory.IsCheckpoint(record.ParsedHeader)) {
-			err = b.loadBundle(record)
+			// The orderers have lost their checkpoints if a filter needs the statement of a dropped bundle.
+			if err = b.loadBundle(record); errors.Is(err, errBundleDropped) && height < firstBodyHeight {
+				err = nil
+			}
 		}
 		if err != nil {
 			return loaded, fmt.Errorf("release %d: %w", sequence, err)

@@ -14,7 +14,8 @@ import (
 // the bundle's statement. The body is stored apart, deleted after the checkpoint, and never transferred.
 // The same holds for the encapsulations, since a peer that is behind that checkpoint copies records instead.
 
-// errBundleDropped means that a stable checkpoint covers the bundle. A filter that asks for it will get that checkpoint.
+// errBundleDropped means that a stable checkpoint covers the bundle. A filter that asks for it will get that checkpoint,
+// or decline the body.
 var errBundleDropped = errors.New("the bundle precedes a stable checkpoint")
 
 // separateBundle moves the fields that are not kept for good out of record.

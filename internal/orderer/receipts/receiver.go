@@ -31,6 +31,8 @@ type Waiters interface {
 	GetAnsweredHeight() uint64
 	// GetFirstAwaitedHeight returns the lowest block whose replies a client may await.
 	GetFirstAwaitedHeight() uint64
+	// FindUnansweredBlock returns the first delivered block that awaits a release.
+	FindUnansweredBlock() (height uint64, found bool)
 	// NoteBundle takes a verified bundle of byteCount bytes, whose first copy arrived at receivedAt.
 	NoteBundle(height uint64, byteCount int, receivedAt time.Time)
 }
@@ -51,6 +53,7 @@ type Receiver struct {
 	checkpoints Checkpoints
 
 	stream        *stream.Receiver
+	stallWatch    *stream.StallWatch
 	filters       []filterState
 	progressTimer node.Timer
 }
@@ -74,8 +77,15 @@ func NewReceiver(
 		return &wire.Ack{Next: r.filters[filter.Index()].nextSequence, FirstBodyHeight: r.waiters.GetFirstAwaitedHeight()}
 	})
 	r.progressTimer = env.NewTimer(r.verifyUnawaited)
+	r.stallWatch = stream.NewStallWatch(env, r.stream, func() (uint64, bool) {
+		height, found := waiters.FindUnansweredBlock()
+		return height, found && height < waiters.GetFirstAwaitedHeight()
+	})
 	return r
 }
+
+// NoteDelivered runs when further blocks may enter the firewall.
+func (r *Receiver) NoteDelivered() { r.stallWatch.ScheduleCheck() }
 
 // HandleProbe tells a filter where to resume.
 func (r *Receiver) HandleProbe(filter ledger.NodeID, probe *wire.Probe) {
