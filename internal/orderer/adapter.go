@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/orderer/rejoin"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -21,6 +22,8 @@ func (a logAdapter) FindCommittee(height uint64) *consensus.Committee {
 }
 
 func (a logAdapter) GetLeader() ledger.NodeID { return a.log.getLeader() }
+
+func (a logAdapter) GetUplinks() *mempool.Uplinks { return &a.log.uplinks }
 
 func (a logAdapter) GetCommitted() *ledger.Header { return a.log.history.committed }
 

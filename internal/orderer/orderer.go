@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/orderer/receipts"
 	"pinegate.example/cordon/internal/orderer/rejoin"
 	"pinegate.example/cordon/internal/orderer/speed"
@@ -33,6 +34,7 @@ type Orderer struct {
 	catchUpThrottle    *peers.Throttle
 	submissionVerifier *ledger.SubmissionVerifier
 	pacer              admission.Pacer
+	uplinks            mempool.Uplinks
 	prober             *speed.Prober
 	speedReports       *speed.Reports
 	releaseKey         crypto.ThresholdVerifier

@@ -86,8 +86,12 @@ type Batches struct {
 	// The origin timed out, so every voter should watch the batches.
 	Overdue bool `protobuf:"varint,2,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// The concatenated digests of further batches, which the receiver fetches if it lacks them.
-	Digests       []byte `protobuf:"bytes,4,opt,name=digests,proto3" json:"digests,omitempty"`
-	Fanout        Fanout `protobuf:"varint,5,opt,name=fanout,proto3,enum=cordon.v1.Fanout" json:"fanout,omitempty"`
+	Digests []byte `protobuf:"bytes,4,opt,name=digests,proto3" json:"digests,omitempty"`
+	Fanout  Fanout `protobuf:"varint,5,opt,name=fanout,proto3,enum=cordon.v1.Fanout" json:"fanout,omitempty"`
+	// The ID of a submission that the sender, an orderer of the receiver's cluster, has begun to upload to other members.
+	UploadingSubmissionId []byte `protobuf:"bytes,6,opt,name=uploading_submission_id,json=uploadingSubmissionId,proto3" json:"uploading_submission_id,omitempty"`
+	// The origin may still be sending these fanned-out batches to other members, so a leader does not propose them yet.
+	EarlyCopy     bool `protobuf:"varint,7,opt,name=early_copy,json=earlyCopy,proto3" json:"early_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +152,20 @@ func (x *Batches) GetFanout() Fanout {
 		return x.Fanout
 	}
 	return Fanout_FANOUT_UNSPECIFIED
+}
+
+func (x *Batches) GetUploadingSubmissionId() []byte {
+	if x != nil {
+		return x.UploadingSubmissionId
+	}
+	return nil
+}
+
+func (x *Batches) GetEarlyCopy() bool {
+	if x != nil {
+		return x.EarlyCopy
+	}
+	return false
 }
 
 // BatchFetch asks for batches by digest.
@@ -640,12 +658,15 @@ var File_cordon_v1_mempool_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/mempool.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\"\x88\x01\n" +
+	"\x17cordon/v1/mempool.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\"\xdf\x01\n" +
 	"\aBatches\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x18\n" +
 	"\aoverdue\x18\x02 \x01(\bR\aoverdue\x12\x18\n" +
 	"\adigests\x18\x04 \x01(\fR\adigests\x12)\n" +
-	"\x06fanout\x18\x05 \x01(\x0e2\x11.cordon.v1.FanoutR\x06fanoutJ\x04\b\x03\x10\x04\"\x80\x01\n" +
+	"\x06fanout\x18\x05 \x01(\x0e2\x11.cordon.v1.FanoutR\x06fanout\x126\n" +
+	"\x17uploading_submission_id\x18\x06 \x01(\fR\x15uploadingSubmissionId\x12\x1d\n" +
+	"\n" +
+	"early_copy\x18\a \x01(\bR\tearlyCopyJ\x04\b\x03\x10\x04\"\x80\x01\n" +
 	"\n" +
 	"BatchFetch\x12'\n" +
 	"\x0foffered_digests\x18\x01 \x01(\fR\x0eofferedDigests\x12\x18\n" +

@@ -65,7 +65,7 @@ func (m *Mempool) serveFetch(from ledger.NodeID, request *wire.BatchFetch, finis
 		}
 	}
 	if from.Cluster().Company != m.Self.Cluster().Company {
-		unordered = m.getResponseQueue(from).addRequests(unordered, request.Overdue)
+		unordered = m.getResponseQueue(from).addRequests(m, unordered, request.Overdue)
 	}
 	m.sendBodies(ledger.EncodeBatches(unordered), request.Overdue, from)
 	if len(heights) == 0 {

@@ -61,6 +61,7 @@ func newTestVoter(collectionName string) *testVoter {
 }
 
 func (v *testVoter) GetCommittee() *consensus.Committee            { return v.committee }
+func (v *testVoter) GetUplinks() *mempool.Uplinks                  { return &mempool.Uplinks{} }
 func (v *testVoter) GetLeader() ledger.NodeID                      { return v.leader }
 func (v *testVoter) GetCommitted() *ledger.Header                  { return v.tip }
 func (v *testVoter) GetDelivered() *ledger.Header                  { return v.tip }
@@ -95,7 +96,8 @@ func (v *testVoter) parseBatch(encoded []byte) *ledger.Batch {
 func (v *testVoter) buildBatch(cluster ledger.ClusterID, baseHeight uint64, minimums ...*wire.MinimumPosition) *ledger.Batch {
 	v.batchCount++
 	envelope := &wire.Envelope{
-		Collection: uint64(v.Collection.ID), Company: 1, Shard: uint32(cluster.Shard), TransactionCount: 1, Minimums: minimums,
+		Collection: uint64(v.Collection.ID), Company: uint32(cluster.Company), Shard: uint32(cluster.Shard),
+		TransactionCount: 1, Minimums: minimums,
 	}
 	submission := ledgertest.BuildSubmission(v.Directory.Suite, envelope, v.batchCount, make([]byte, cmp.Or(v.ciphertextBytes, 1<<10)))
 	return v.parseBatch(wire.Encode(&wire.Batch{

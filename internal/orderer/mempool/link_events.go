@@ -12,7 +12,7 @@ const (
 	// backlogPeriod follows the reconnection or the congestion of a member. A faulty fetcher can delay
 	// an attempt, so at all other times each voter asks each offerer.
 	backlogPeriod = 90 * time.Second
-	// A link counts as congested if a requested body has not crossed it after congestionThreshold.
+	// A link counts as congested if a body has not crossed it after congestionThreshold.
 	congestionThreshold = time.Second
 )
 
@@ -20,28 +20,42 @@ const (
 // on f+1 links to one cluster, since a faulty peer can cause any event on its own link.
 type linkEvents struct {
 	*member
-	timeByPeer  map[ledger.NodeID]time.Time
-	confirmedAt time.Time
+	*eventTimes
 }
 
-func newLinkEvents(m *member) *linkEvents {
-	return &linkEvents{member: m, timeByPeer: map[ledger.NodeID]time.Time{}}
+// eventTimes has the last event of each link, and the last time at which f+1 links to each member had one.
+type eventTimes struct {
+	timeByPeer  map[ledger.NodeID]time.Time
+	confirmedAt map[ledger.CompanyID]time.Time
 }
+
+func newLinkEvents(m *member) *linkEvents { return &linkEvents{m, &eventTimes{}} }
 
 func (l *linkEvents) addEvent(peer ledger.NodeID) {
 	if peer.Cluster().Company == l.Self.Cluster().Company {
 		return
 	}
-	now := l.env.Now()
-	l.timeByPeer[peer] = now
-	recent := slices.DeleteFunc(l.Directory.ListOrderers(peer.Cluster()), func(id ledger.NodeID) bool {
-		return timing.GetRemaining(maxAttemptTimeout, l.timeByPeer[id], now) == 0
-	})
-	if len(recent) > l.Directory.OrdererFaults {
-		l.confirmedAt = now
+	if l.timeByPeer == nil {
+		l.timeByPeer, l.confirmedAt = map[ledger.NodeID]time.Time{}, map[ledger.CompanyID]time.Time{}
+	}
+	if l.timeByPeer[peer] = l.env.Now(); l.isConfirmed(peer.Cluster(), maxAttemptTimeout) {
+		l.confirmedAt[peer.Cluster().Company] = l.env.Now()
 	}
 }
 
+// isConfirmed reports whether f+1 links to cluster have each had an event within period.
+func (l *linkEvents) isConfirmed(cluster ledger.ClusterID, period time.Duration) bool {
+	linkCount := 0
+	for index := range l.Directory.OrdererCount() {
+		if timing.GetRemaining(period, l.timeByPeer[cluster.Orderer(index)], l.env.Now()) > 0 {
+			linkCount++
+		}
+	}
+	return linkCount > l.Directory.OrdererFaults
+}
+
 func (l *linkEvents) isInBacklogPeriod() bool {
-	return timing.GetRemaining(backlogPeriod, l.confirmedAt, l.env.Now()) > 0
+	return slices.ContainsFunc(l.Collection.Committee, func(seat ledger.ClusterID) bool {
+		return timing.GetRemaining(backlogPeriod, l.confirmedAt[seat.Company], l.env.Now()) > 0
+	})
 }

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ type Log interface {
 	GetLeader() ledger.NodeID
 	GetCommitted() *ledger.Header
 	GetDelivered() *ledger.Header
+	// GetUplinks returns the same value for all collections of this orderer.
+	GetUplinks() *Uplinks
 	// HoldsMinimum reports whether a block proposed now could record position of a larger collection.
 	HoldsMinimum(id ledger.CollectionID, position uint64) bool
 	// CanVouch reports whether this orderer has recovered from any loss of its disk or key.
@@ -85,7 +88,6 @@ type Mempool struct {
 	peerBatches *peerBatches
 	// waitingDigests holds the offered bodies that each peer has requested since it was last served.
 	waitingDigests map[ledger.NodeID][]byte
-	responseQueues map[ledger.NodeID]*responseQueue
 	// pool and checker are set while this orderer is a voter.
 	pool    *pool
 	checker *blockChecker
@@ -99,8 +101,7 @@ func New(env node.Env, config Config, log Log, snapshot Snapshot) *Mempool {
 	}
 	m.shardPool, m.fetcher = newShardPool(m.member, snapshot.Unordered), newFetcher(m.member)
 	m.offered, m.waitingDigests = newOfferedBodies(m.member), map[ledger.NodeID][]byte{}
-	m.responseQueues = map[ledger.NodeID]*responseQueue{}
-	m.outbox, m.peerBatches = newOutbox(m.member, m.offerBatches), newPeerBatches(m.member)
+	m.outbox, m.peerBatches = newOutbox(m.member, m.offerBatches, m.findUploadedBatch), newPeerBatches(m.member)
 	return m
 }
 
@@ -131,7 +132,7 @@ func (m *Mempool) RemoveReplica() {
 // SubmitBatch has verified submissions of one section ordered, and calls onDelivered with the height of their block.
 // The height is zero if all of them have expired first.
 func (m *Mempool) SubmitBatch(submissions []*ledger.Submission, onDelivered func(height uint64)) {
-	if batch := m.findUploadedBatch(submissions); batch != nil {
+	if batch := cmp.Or(m.findUploadedBatch(submissions), m.outbox.findUploadingBatch(submissions)); batch != nil {
 		m.outbox.adoptBatch(batch, onDelivered)
 	} else {
 		m.outbox.submitNew(submissions, onDelivered)

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"fmt"
+	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -17,11 +18,11 @@ const (
 
 // offer is a parsed wire.Batches, or this orderer's own batches.
 type offer struct {
-	sender    ledger.NodeID
-	batches   []*ledger.Batch
-	digests   []ledger.Hash
-	isOverdue bool
-	fanout    wire.Fanout
+	sender                 ledger.NodeID
+	batches                []*ledger.Batch
+	digests                []ledger.Hash
+	isOverdue, isEarlyCopy bool
+	fanout                 wire.Fanout
 }
 
 // HandleMessage processes a message of a member's orderer, and returns an error if the sender misbehaved.
@@ -42,6 +43,9 @@ func (m *Mempool) HandleMessage(from ledger.NodeID, message *wire.Message) error
 }
 
 func (m *Mempool) handleBatches(from ledger.NodeID, message *wire.Batches) (err error) {
+	if len(message.UploadingSubmissionId) > 0 {
+		return m.outbox.peerUploads.addNotice(from, message.UploadingSubmissionId)
+	}
 	received := offer{sender: from, isOverdue: message.Overdue, fanout: message.Fanout}
 	if received.digests, err = ledger.ParseDigests(message.Digests); err != nil {
 		return err
@@ -51,6 +55,10 @@ func (m *Mempool) handleBatches(from ledger.NodeID, message *wire.Batches) (err 
 	}
 	received.batches = m.fetcher.takeMissing(from, received.batches)
 	isFromOtherMember := from.Cluster().Company != m.Self.Cluster().Company
+	// A voter that has offered a batch may already be timing the leader on it.
+	received.isEarlyCopy = message.EarlyCopy && !slices.ContainsFunc(received.batches, func(batch *ledger.Batch) bool {
+		return m.offered.byDigest[batch.Digest] != nil
+	})
 	if m.offered.removeArrived(received.batches) && isFromOtherMember {
 		received.fanout = wire.Fanout_FANOUT_TO_RELAY
 	}

@@ -36,8 +36,11 @@ type sentBatch struct {
 	// sentAt is the time of the first offer, and timedFrom the start of the current timeout.
 	sentAt, timedFrom time.Time
 	overdueCount      int
-	// isUploading precedes the first offer.
-	isUploading bool
+	// isUploading precedes the first offer, and isWaiting the first copy of the upload.
+	isUploading, isWaiting bool
+	// submissionID is set if a retry can match the batch. yieldedAt is when it first waited for a peer's upload.
+	submissionID []byte
+	yieldedAt    time.Time
 	// isAdopted means that another origin made the first offer, before sentAt.
 	isAdopted bool
 }
@@ -46,12 +49,15 @@ type sentBatch struct {
 type outbox struct {
 	*member
 	// offerBatches takes batches of one section.
-	offerBatches func([]*ledger.Batch, offerAttempt)
-	uploader     *uploader
+	offerBatches      func([]*ledger.Batch, offerAttempt)
+	findUploadedBatch func([]*ledger.Submission) *ledger.Batch
+	peerUploads       *peerUploads
 
 	queue        []*sentBatch
 	sentByDigest map[ledger.Hash]*sentBatch
 	usage        usage
+	// uploadUsage counts the batches whose upload has started and not finished.
+	uploadUsage usage
 	// latency is the time from a batch's first offer to its delivery.
 	latency timing.LatencyEstimator
 	// lowestLatency is the lowest sample, which no later leader can raise.
@@ -60,11 +66,14 @@ type outbox struct {
 	timer         node.Timer
 }
 
-func newOutbox(m *member, offerBatches func([]*ledger.Batch, offerAttempt)) *outbox {
+func newOutbox(
+	m *member, offerBatches func([]*ledger.Batch, offerAttempt), findUploadedBatch func([]*ledger.Submission) *ledger.Batch,
+) *outbox {
 	o := &outbox{
 		member: m, offerBatches: offerBatches, sentByDigest: map[ledger.Hash]*sentBatch{}, lowestLatency: maxOverdueTimeout,
+		findUploadedBatch: findUploadedBatch, peerUploads: newPeerUploads(m),
 	}
-	o.uploader, o.timer = newUploader(m), m.env.NewTimer(o.handleTimeout)
+	o.timer = m.env.NewTimer(o.handleTimeout)
 	return o
 }
 
@@ -83,6 +92,13 @@ func (o *outbox) getTimeout() time.Duration {
 }
 
 func (o *outbox) submitNew(submissions []*ledger.Submission, callbacks ...func(height uint64)) {
+	if batch := o.formBatch(submissions); batch != nil {
+		o.submit(batch, callbacks...)
+	}
+}
+
+// formBatch returns nil if the node has failed.
+func (o *outbox) formBatch(submissions []*ledger.Submission) *ledger.Batch {
 	fields := &wire.Batch{
 		Origin: uint32(o.Self), CrossShard: submissions[0].Envelope.CrossShard, BaseHeight: o.log.GetDelivered().Height,
 		Submissions: make([][]byte, len(submissions)),
@@ -93,9 +109,9 @@ func (o *outbox) submitNew(submissions []*ledger.Submission, callbacks ...func(h
 	batch, err := o.Directory.ParseBatch(o.Collection, wire.Encode(fields))
 	if err != nil {
 		o.env.Fail(fmt.Errorf("form a batch of admitted submissions: %w", err))
-		return
+		return nil
 	}
-	o.submit(batch, callbacks...)
+	return batch
 }
 
 // addBatch returns nil if the outbox already holds batch.
@@ -112,8 +128,8 @@ func (o *outbox) addBatch(batch *ledger.Batch, callbacks ...func(height uint64))
 }
 
 // adoptBatch takes another origin's batch, which this orderer offers only by digest.
-func (o *outbox) adoptBatch(batch *ledger.Batch, callback func(height uint64)) {
-	if sent := o.addBatch(batch, callback); sent != nil {
+func (o *outbox) adoptBatch(batch *ledger.Batch, callbacks ...func(height uint64)) {
+	if sent := o.addBatch(batch, callbacks...); sent != nil {
 		sent.isAdopted = true
 		node.StartTimer(o.timer, o.getTimeout())
 	}
@@ -126,7 +142,7 @@ func (o *outbox) submit(batch *ledger.Batch, callbacks ...func(height uint64)) {
 	}
 	sent.isUploading = true
 	if o.isShared() && o.isLarge(&batch.BatchSummary) {
-		o.uploader.uploadBatch(batch, func() { o.offerFirst(sent) })
+		o.uploadBatch(sent)
 	} else {
 		o.offerFirst(sent)
 	}
@@ -207,6 +223,7 @@ func (o *outbox) dropExpired() {
 }
 
 func (o *outbox) noteDelivered(header *ledger.Header, batches []*ledger.Batch) {
+	o.replaceDeliveredRetries(batches)
 	for _, batch := range batches {
 		if sent := o.sentByDigest[batch.Digest]; sent != nil {
 			delete(o.sentByDigest, batch.Digest)
@@ -225,7 +242,7 @@ func (o *outbox) noteDelivered(header *ledger.Header, batches []*ledger.Batch) {
 	var expired []*sentBatch
 	o.queue = slices.DeleteFunc(o.queue, func(sent *sentBatch) bool {
 		if o.sentByDigest[sent.Digest] != nil {
-			if !sent.IsExpiredAfter(header.Height, epochStart) {
+			if sent.isWaiting || !sent.IsExpiredAfter(header.Height, epochStart) {
 				return false
 			}
 			delete(o.sentByDigest, sent.Digest)

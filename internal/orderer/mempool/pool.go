@@ -112,6 +112,7 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 	var added, unverified []*ledger.Batch
 	noteOffered := func(e *entry, isUrgent bool) {
 		e.isUrgent, e.mayBeUploading = e.isUrgent || isUrgent, e.mayBeUploading && !isUrgent
+		e.isEarlyCopy = e.isEarlyCopy && e.mayBeUploading && received.fanout != wire.Fanout_FANOUT_UNSPECIFIED
 		if e.state == stateDeferred && received.fanout == wire.Fanout_FANOUT_UNSPECIFIED {
 			p.countOfferer(e, received.sender)
 		}
@@ -134,6 +135,7 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 			e = &entry{BatchSummary: &batch.BatchSummary, body: batch, account: owner}
 			e.isFannedOut = received.fanout != wire.Fanout_FANOUT_UNSPECIFIED
 			e.mayBeUploading = e.isFannedOut && batch.Origin.Cluster().Company != p.Self.Cluster().Company
+			e.isEarlyCopy = e.mayBeUploading && received.isEarlyCopy
 			p.insert(e)
 			added = append(added, batch)
 			if p.isExempt(batch) {
@@ -159,6 +161,7 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 	}
 	if received.fanout == wire.Fanout_FANOUT_TO_RELAY && received.sender != p.Self && p.isShared() {
 		relayed := &wire.Batches{Batches: ledger.EncodeBatches(added), Overdue: received.isOverdue, Fanout: wire.Fanout_FANOUT_FROM_RELAY}
+		relayed.EarlyCopy = received.isEarlyCopy
 		p.sendBatches(relayed, p.clusterPeers...)
 	}
 	p.verification.addBatches(owner, unverified)

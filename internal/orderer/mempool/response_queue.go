@@ -18,17 +18,19 @@ const (
 )
 
 type queuedRequest struct {
+	mempool     *Mempool
 	digest      ledger.Hash
 	isOverdue   bool
 	requestedAt time.Time
 }
 
-// responseQueue sends large requested bodies to one orderer of another member at the rate of its link. A link
-// cannot cancel a message, so redundant copies that it queued during congestion would delay all later batches.
+// responseQueue sends large requested bodies of all collections to one orderer of another member at the rate of its link.
+// A link cannot cancel a message, so redundant copies that it queued during congestion would delay all later batches.
 type responseQueue struct {
-	mempool   *Mempool
-	requester ledger.NodeID
-	requests  []queuedRequest
+	env        node.Env
+	congestion *linkEvents
+	requester  ledger.NodeID
+	requests   []queuedRequest
 	// getProgress tracks the bodies with sentDigests, which the link got at sentAt. It is nil if there are none.
 	getProgress node.TransmissionTracker
 	sentDigests []ledger.Hash
@@ -37,18 +39,17 @@ type responseQueue struct {
 }
 
 func (m *Mempool) getResponseQueue(requester ledger.NodeID) *responseQueue {
-	q := m.responseQueues[requester]
-	if q == nil {
-		q = &responseQueue{mempool: m, requester: requester}
-		q.timer, m.responseQueues[requester] = m.env.NewTimer(q.sendResponses), q
-	}
-	return q
+	return getOrCreate(&m.uplinks.responseQueues, requester, func() *responseQueue {
+		q := &responseQueue{env: m.env, congestion: m.congestion, requester: requester}
+		q.timer = m.env.NewTimer(q.sendResponses)
+		return q
+	})
 }
 
 // addRequests queues the large ones of batches, and returns the others.
-func (q *responseQueue) addRequests(batches []*ledger.Batch, isOverdue bool) (small []*ledger.Batch) {
+func (q *responseQueue) addRequests(m *Mempool, batches []*ledger.Batch, isOverdue bool) (small []*ledger.Batch) {
 	for _, batch := range batches {
-		request := queuedRequest{batch.Digest, isOverdue, q.mempool.env.Now()}
+		request := queuedRequest{m, batch.Digest, isOverdue, q.env.Now()}
 		if batch.ByteCount <= maxSharedBodyBytes {
 			small = append(small, batch)
 		} else if index := slices.IndexFunc(q.requests, func(each queuedRequest) bool { return each.digest == batch.Digest }); index >= 0 {
@@ -69,14 +70,14 @@ func (q *responseQueue) isWindowFull() (isPending bool) {
 }
 
 func (q *responseQueue) sendResponses() {
-	m, now := q.mempool, q.mempool.env.Now()
+	now := q.env.Now()
 	q.requests = slices.DeleteFunc(q.requests, func(each queuedRequest) bool {
 		return timing.GetRemaining(queuedRequestTimeout, each.requestedAt, now) == 0
 	})
 	if !q.isWindowFull() {
 		q.fillWindow()
 	} else if timing.GetRemaining(congestionThreshold, q.sentAt, now) == 0 {
-		m.congestion.addEvent(q.requester)
+		q.congestion.addEvent(q.requester)
 		if len(q.requests) == 0 {
 			return
 		}
@@ -87,9 +88,9 @@ func (q *responseQueue) sendResponses() {
 }
 
 func (q *responseQueue) fillWindow() {
-	m := q.mempool
-	q.getProgress, q.sentDigests, q.sentAt = nil, nil, m.env.Now()
+	q.getProgress, q.sentDigests, q.sentAt = nil, nil, q.env.Now()
 	for byteCount := 0; len(q.requests) > 0 && (byteCount < responseWindowBytes || !q.isWindowFull()); q.requests = q.requests[1:] {
+		m := q.requests[0].mempool
 		if batch := m.findUnordered(q.requester, q.requests[0].digest); batch != nil {
 			m.sendBodies([][]byte{batch.Encoded}, q.requests[0].isOverdue, q.requester)
 			q.sentDigests = append(q.sentDigests, batch.Digest)

@@ -11,10 +11,7 @@ import (
 // findUploadedBatch returns a large shared batch of this cluster with exactly these submissions, or nil. During an
 // outage a client sends its submission to each orderer in turn, and each new batch would cross the slowest links again.
 func (m *Mempool) findUploadedBatch(submissions []*ledger.Submission) *ledger.Batch {
-	isMatch := func(batch *ledger.Batch) bool {
-		return batch.Origin.Cluster() == m.Self.Cluster() && m.isLarge(&batch.BatchSummary) &&
-			slices.EqualFunc(batch.Submissions, submissions, func(a, b *ledger.Submission) bool { return bytes.Equal(a.Encoded, b.Encoded) })
-	}
+	isMatch := func(batch *ledger.Batch) bool { return m.canReplaceUpload(batch, submissions) }
 	switch {
 	case !m.isShared():
 	case m.pool == nil:
@@ -27,6 +24,12 @@ func (m *Mempool) findUploadedBatch(submissions []*ledger.Submission) *ledger.Ba
 		}
 	}
 	return nil
+}
+
+// canReplaceUpload reports whether batch is a large one of this cluster with exactly these submissions.
+func (m *member) canReplaceUpload(batch *ledger.Batch, submissions []*ledger.Submission) bool {
+	return batch.Origin.Cluster() == m.Self.Cluster() && m.isLarge(&batch.BatchSummary) &&
+		slices.EqualFunc(batch.Submissions, submissions, func(a, b *ledger.Submission) bool { return bytes.Equal(a.Encoded, b.Encoded) })
 }
 
 // peerBatches holds the large shared batches that the orderers of a cluster outside the seat have uploaded. A faulty
@@ -48,8 +51,8 @@ func newPeerBatches(m *member) *peerBatches {
 }
 
 // isEligible selects the batches that a retry can match. It arrives without the other submissions of its first batch.
-func (p *peerBatches) isEligible(batch *ledger.Batch) bool {
-	return p.isShared() && batch.Origin.Cluster() == p.Self.Cluster() && len(batch.Submissions) == 1 && batch.ByteCount > maxSharedBodyBytes
+func (m *member) isEligible(batch *ledger.Batch) bool {
+	return m.isShared() && batch.Origin.Cluster() == m.Self.Cluster() && len(batch.Submissions) == 1 && batch.ByteCount > maxSharedBodyBytes
 }
 
 func (p *peerBatches) addOffer(received offer) {

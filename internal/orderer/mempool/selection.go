@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -52,7 +53,9 @@ func (p *pool) selectEntries(ancestors chain) (selected []*entry) {
 	var candidates []candidate
 	bytesByAccount := map[account]int{}
 	for _, e := range p.queue {
-		if e.state == stateOrderable && p.canOrder(e, ancestors) {
+		// The origin of an early copy offers it again once every member has it.
+		isInTransit := e.isEarlyCopy && timing.GetRemaining(uploadGracePeriod, e.arrivedAt, p.env.Now()) > 0
+		if e.state == stateOrderable && !isInTransit && p.canOrder(e, ancestors) {
 			candidates = append(candidates, candidate{e, bytesByAccount[e.account]})
 			bytesByAccount[e.account] += computeBlockShare(e.BatchSummary)
 		}
@@ -112,11 +115,11 @@ func (p *pool) distributeBodies(selected []*entry) (inline []*ledger.Batch) {
 			inline, byteCount = append(inline, e.body), byteCount+e.ByteCount
 		}
 	}
+	if byteCount > maxCongestedInlineBytes && p.congestion.isInBacklogPeriod() {
+		inline = slices.DeleteFunc(inline, func(batch *ledger.Batch) bool { return batch.ByteCount > maxSharedBodyBytes })
+	}
 	// With up to three members a quorum needs every cluster, so a faulty relay would delay the block.
 	if len(p.Collection.Committee) <= 3 || byteCount*(len(p.log.GetCommittee().Voters)-1) <= maxProposalTrafficBytes {
-		if byteCount > maxCongestedInlineBytes && p.congestion.isInBacklogPeriod() {
-			return slices.DeleteFunc(inline, func(batch *ledger.Batch) bool { return batch.ByteCount > maxSharedBodyBytes })
-		}
 		return inline
 	}
 	p.fanOut(inline)

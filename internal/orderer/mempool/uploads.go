@@ -5,145 +5,157 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/timing"
 )
 
-const (
-	// Copies of up to maxUnawaitedBytes in all are not awaited on idle links.
-	maxUnawaitedBytes = 64 << 10
-	// A copy is no longer awaited once its link has sent nothing for linkStallTimeout, or after
-	// that time plus what all awaited copies take at minUploadBytesPerSecond.
-	linkStallTimeout        = 500 * time.Millisecond
-	minUploadBytesPerSecond = 125_000
-	// maxRelayBacklog is the age of an unsent copy from which later batches prefer another relay.
-	maxRelayBacklog = time.Second
+// Copies of up to maxUnawaitedBytes in all are not awaited on idle links.
+const maxUnawaitedBytes = 64 << 10
 
-	minUploadPollPeriod, maxUploadPollPeriod = time.Millisecond, 10 * time.Millisecond
-)
+// A collection starts no upload while its unfinished ones have reached both values of uploadQuota.
+// Otherwise a member with a faster link would hold its copies for longer than uploadGracePeriod.
+var uploadQuota = usage{batchCount: 4, byteCount: 1 << 20}
 
-// upload is a batch of this origin whose copies are on their way to the relays of the other members.
-type upload struct {
-	copies []relayCopy
+// uploadStage is a set of copies of one batch, for different members, that may travel at the same time.
+type uploadStage struct {
+	outbox *outbox
+	batch  *sentBatch
+	// isEarly is false for the copy that completes the upload.
+	isEarly bool
 	// optionalCount is the number of copies that a quorum does not need.
-	optionalCount int
-	byteCount     int
-	startedAt     time.Time
-	timeout       time.Duration
-	onUploaded    func()
+	unfinishedCount, optionalCount int
+	startedAt                      time.Time
+	// timeout applies once only optional copies are unfinished.
+	timeout    time.Duration
+	onUploaded func()
 }
 
-type relayCopy struct {
-	relay       ledger.NodeID
-	getProgress node.TransmissionTracker
-}
-
-type linkProgress struct {
-	sentBytes uint64
-	changedAt time.Time
-}
-
-// uploader sends this origin's large shared batches to the relays, and reports when they have left. No voter
-// of this company has such a batch earlier, so none proposes, forwards or offers a body that is still in transit.
-type uploader struct {
-	*member
-	uploads         []*upload
-	progressByRelay map[ledger.NodeID]linkProgress
-	timer           node.Timer
-}
-
-func newUploader(m *member) *uploader {
-	u := &uploader{member: m, progressByRelay: map[ledger.NodeID]linkProgress{}}
-	u.timer = m.env.NewTimer(u.pollUploads)
-	return u
-}
-
-// uploadBatch calls onUploaded now or later. The leader's member gets its copy last, since the voters
-// that lack a proposed body would all ask the leader for it.
-func (u *uploader) uploadBatch(batch *ledger.Batch, onUploaded func()) {
-	relays := u.selectRelays(u.isBacklogged)
-	if batch.ByteCount*len(relays) <= maxUnawaitedBytes && !slices.ContainsFunc(relays, u.isLinkBusy) {
-		u.sendToRelays([]*ledger.Batch{batch}, relays)
-		onUploaded()
+// uploadBatch sends a large shared batch to a relay of each other member, and offers it once the copies have left. No voter
+// of this company has it earlier, so none proposes, forwards or offers a body that is still in transit. The
+// leader's member gets its copy last, since the voters that lack a proposed body would all ask the leader for it.
+func (o *outbox) uploadBatch(sent *sentBatch) {
+	relays := o.selectRelays(func(ledger.NodeID) bool { return false })
+	if sent.ByteCount*len(relays) <= maxUnawaitedBytes && !slices.ContainsFunc(relays, o.isLinkBusy) {
+		o.sendToRelays([]*ledger.Batch{sent.Batch}, relays)
+		o.offerFirst(sent)
 		return
 	}
-	leaderSeat := u.log.GetLeader().Cluster()
-	relays = slices.DeleteFunc(relays, func(relay ledger.NodeID) bool { return relay.Cluster() == leaderSeat })
-	u.sendCopies(batch, relays, func() {
-		if leaderSeat.Company == u.Self.Cluster().Company {
-			onUploaded()
-		} else {
-			u.sendCopies(batch, []ledger.NodeID{u.selectRelay(leaderSeat, u.isBacklogged)}, onUploaded)
-		}
-	})
-}
-
-func (u *uploader) sendCopies(batch *ledger.Batch, relays []ledger.NodeID, onUploaded func()) {
-	u.sendToRelays([]*ledger.Batch{batch}, relays)
-	added := &upload{
-		byteCount: batch.ByteCount * len(relays), startedAt: u.env.Now(), timeout: linkStallTimeout, onUploaded: onUploaded,
-		optionalCount: min((len(u.Collection.Committee)-1)/3, len(relays)-1),
-	}
+	var firstSeats, lastSeats []ledger.ClusterID
 	for _, relay := range relays {
-		added.copies = append(added.copies, relayCopy{relay, u.env.TrackTransmission(u.Collection.ID, relay)})
+		if seat := relay.Cluster(); seat == o.log.GetLeader().Cluster() {
+			lastSeats = append(lastSeats, seat)
+		} else {
+			firstSeats = append(firstSeats, seat)
+		}
 	}
-	if added.copies = slices.DeleteFunc(added.copies, u.isSentOrStalled); len(added.copies) == 0 {
-		onUploaded()
-		return
+	if sent.isWaiting = true; o.isEligible(sent.Batch) {
+		id := ledger.ComputeSubmissionID(sent.Submissions[0].Encoded)
+		sent.submissionID = id[:]
 	}
-	u.uploads = append(u.uploads, added)
-	for _, each := range u.uploads {
-		added.timeout += time.Duration(each.byteCount) * time.Second / minUploadBytesPerSecond
-	}
-	node.StartTimer(u.timer, minUploadPollPeriod)
+	last := &uploadStage{outbox: o, batch: sent, onUploaded: func() {
+		o.uploadUsage = o.uploadUsage.subtract(&sent.BatchSummary)
+		o.offerFirst(sent)
+	}}
+	first := &uploadStage{outbox: o, batch: sent, isEarly: true, onUploaded: func() { last.queueCopies(lastSeats) }}
+	first.queueCopies(firstSeats)
 }
 
-func (u *uploader) isLinkBusy(relay ledger.NodeID) bool {
-	_, isPending := u.env.TrackTransmission(u.Collection.ID, relay)()
+func (o *outbox) isLinkBusy(relay ledger.NodeID) bool {
+	_, isPending := o.env.TrackTransmission(o.Collection.ID, relay)()
 	return isPending
 }
 
-// isBacklogged keeps a relay that reads slowly from delaying more than a second's batches at a time.
-func (u *uploader) isBacklogged(relay ledger.NodeID) bool {
-	return slices.ContainsFunc(u.uploads, func(each *upload) bool {
-		return timing.GetRemaining(maxRelayBacklog, each.startedAt, u.env.Now()) == 0 &&
-			slices.ContainsFunc(each.copies, func(unsent relayCopy) bool { return unsent.relay == relay })
-	})
+func (s *uploadStage) queueCopies(seats []ledger.ClusterID) {
+	if len(seats) == 0 {
+		s.onUploaded()
+		return
+	}
+	s.startedAt, s.unfinishedCount = s.outbox.env.Now(), len(seats)
+	s.optionalCount = min((len(s.outbox.Collection.Committee)-1)/3, len(seats)-1)
+	for _, seat := range seats {
+		s.outbox.getCopyQueue(seat).addCopy(s)
+	}
 }
 
-func (u *uploader) isSentOrStalled(awaited relayCopy) bool {
-	sentBytes, isPending := awaited.getProgress()
-	last, isKnown := u.progressByRelay[awaited.relay]
-	switch {
-	case !isPending:
-		delete(u.progressByRelay, awaited.relay)
+// finishCopy gives the slower members half as long again once a quorum has the batch.
+func (s *uploadStage) finishCopy() {
+	if s.unfinishedCount--; s.unfinishedCount == 0 {
+		s.onUploaded()
+	} else if s.unfinishedCount == s.optionalCount {
+		s.timeout = s.outbox.env.Now().Sub(s.startedAt) * 3 / 2
+	}
+}
+
+func (s *uploadStage) hasTimedOut(now time.Time) bool {
+	return s.unfinishedCount <= s.optionalCount && timing.GetRemaining(s.timeout, s.startedAt, now) <= 0
+}
+
+// isCanceled reports whether the batch left the outbox before its first copy was sent.
+func (s *uploadStage) isCanceled() bool {
+	return s.batch.isWaiting && s.outbox.sentByDigest[s.batch.Digest] != s.batch
+}
+
+// startUpload runs when a link could take a copy of sent, and reports whether to send it. It can cancel the upload.
+func (o *outbox) startUpload(sent *sentBatch) bool {
+	if !sent.isWaiting {
 		return true
-	case !isKnown || sentBytes != last.sentBytes:
-		u.progressByRelay[awaited.relay] = linkProgress{sentBytes, u.env.Now()}
+	}
+	if o.uploadUsage.batchCount >= uploadQuota.batchCount && o.uploadUsage.byteCount >= uploadQuota.byteCount {
 		return false
-	default:
-		return timing.GetRemaining(linkStallTimeout, last.changedAt, u.env.Now()) == 0
+	}
+	if uploaded := o.findUploadedBatch(sent.Submissions); uploaded != nil {
+		o.replaceBatch(sent, uploaded)
+		return false
+	}
+	if o.peerUploads.shouldYield(sent) {
+		return false
+	}
+	// The wait in the queue must not use up the batch's lifetime, which counts blocks.
+	if sent.BaseHeight < o.log.GetDelivered().Height && !sent.IsRecovery {
+		renewed := o.formBatch(sent.Submissions)
+		if renewed == nil {
+			return false
+		}
+		if o.sentByDigest[renewed.Digest] != nil {
+			o.replaceBatch(sent, renewed)
+			return false
+		}
+		delete(o.sentByDigest, sent.Digest)
+		o.usage = o.usage.subtract(&sent.BatchSummary).add(&renewed.BatchSummary)
+		sent.Batch, o.sentByDigest[renewed.Digest] = renewed, sent
+	}
+	sent.isWaiting, o.uploadUsage = false, o.uploadUsage.add(&sent.BatchSummary)
+	o.peerUploads.sendNotice(sent)
+	return true
+}
+
+// replaceBatch cancels the upload of sent, and adopts a batch with the same submissions.
+func (o *outbox) replaceBatch(sent *sentBatch, replacement *ledger.Batch) {
+	delete(o.sentByDigest, sent.Digest)
+	o.queue = slices.DeleteFunc(o.queue, func(each *sentBatch) bool { return each == sent })
+	o.usage = o.usage.subtract(&sent.BatchSummary)
+	o.adoptBatch(replacement, sent.callbacks...)
+}
+
+// replaceDeliveredRetries cancels the waiting uploads whose submissions are in delivered batches.
+func (o *outbox) replaceDeliveredRetries(delivered []*ledger.Batch) {
+	for index := len(o.queue) - 1; index >= 0; index-- {
+		sent := o.queue[index]
+		if !sent.isWaiting {
+			continue
+		}
+		isMatch := func(batch *ledger.Batch) bool { return o.canReplaceUpload(batch, sent.Submissions) }
+		if match := slices.IndexFunc(delivered, isMatch); match >= 0 {
+			o.replaceBatch(sent, delivered[match])
+		}
 	}
 }
 
-func (u *uploader) pollUploads() {
-	now := u.env.Now()
-	var callbacks []func()
-	u.uploads = slices.DeleteFunc(u.uploads, func(each *upload) bool {
-		// Once a quorum has the batch, slower members get only half as long again.
-		if each.copies = slices.DeleteFunc(each.copies, u.isSentOrStalled); len(each.copies) <= each.optionalCount {
-			each.timeout = min(each.timeout, now.Sub(each.startedAt)*3/2)
+// findUploadingBatch returns this origin's unfinished upload with exactly these submissions, or nil.
+func (o *outbox) findUploadingBatch(submissions []*ledger.Submission) *ledger.Batch {
+	for _, sent := range o.queue {
+		if sent.isUploading && o.canReplaceUpload(sent.Batch, submissions) {
+			return sent.Batch
 		}
-		isFinished := len(each.copies) == 0 || timing.GetRemaining(each.timeout, each.startedAt, now) <= 0
-		if isFinished {
-			callbacks = append(callbacks, each.onUploaded)
-		}
-		return isFinished
-	})
-	if len(u.uploads) > 0 {
-		u.timer.Reset(min(max(now.Sub(u.uploads[0].startedAt)/8, minUploadPollPeriod), maxUploadPollPeriod))
 	}
-	for _, onUploaded := range callbacks {
-		onUploaded()
-	}
+	return nil
 }

@@ -24,6 +24,8 @@ type watchState struct {
 	isForwarded bool
 	// mayBeUploading means that another member has fanned the batch out, and nobody has found it overdue yet.
 	mayBeUploading bool
+	// isEarlyCopy means that its origin may still be sending it to other members.
+	isEarlyCopy bool
 	// forwardedHeight was the committed height when isForwarded was set.
 	forwardedHeight uint64
 	// verificationTime extends the timeout by what the leader needs for this batch and those forwarded before it.
