@@ -171,6 +171,8 @@ func (p *pipeline) handlePeerMessage(from ledger.NodeID, message *wire.ExecutorM
 		}
 	case *wire.ExecutorMessage_SliceRequest:
 		p.exchange.HandleRequest(from, body.SliceRequest)
+	case *wire.ExecutorMessage_SliceProbeAnswer:
+		p.exchange.HandleProbeAnswer(from, body.SliceProbeAnswer)
 	case *wire.ExecutorMessage_HeightRequest:
 		p.readiness.AnswerRequest(from, body.HeightRequest, p.progress.height, p.inbox.checkpoint.Proof)
 	case *wire.ExecutorMessage_HeightReport:

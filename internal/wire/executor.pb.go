@@ -28,6 +28,7 @@ type ExecutorMessage struct {
 	//
 	//	*ExecutorMessage_SliceValues
 	//	*ExecutorMessage_SliceRequest
+	//	*ExecutorMessage_SliceProbeAnswer
 	//	*ExecutorMessage_RecordRequest
 	//	*ExecutorMessage_RecordPage
 	//	*ExecutorMessage_PartRequest
@@ -91,6 +92,15 @@ func (x *ExecutorMessage) GetSliceRequest() *SliceRequest {
 	if x != nil {
 		if x, ok := x.Body.(*ExecutorMessage_SliceRequest); ok {
 			return x.SliceRequest
+		}
+	}
+	return nil
+}
+
+func (x *ExecutorMessage) GetSliceProbeAnswer() *SliceProbeAnswer {
+	if x != nil {
+		if x, ok := x.Body.(*ExecutorMessage_SliceProbeAnswer); ok {
+			return x.SliceProbeAnswer
 		}
 	}
 	return nil
@@ -181,6 +191,10 @@ type ExecutorMessage_SliceRequest struct {
 	SliceRequest *SliceRequest `protobuf:"bytes,2,opt,name=slice_request,json=sliceRequest,proto3,oneof"`
 }
 
+type ExecutorMessage_SliceProbeAnswer struct {
+	SliceProbeAnswer *SliceProbeAnswer `protobuf:"bytes,9,opt,name=slice_probe_answer,json=sliceProbeAnswer,proto3,oneof"`
+}
+
 type ExecutorMessage_RecordRequest struct {
 	// State transfer, within a cluster.
 	RecordRequest *RecordRequest `protobuf:"bytes,3,opt,name=record_request,json=recordRequest,proto3,oneof"`
@@ -218,6 +232,8 @@ type ExecutorMessage_PartialRequest struct {
 func (*ExecutorMessage_SliceValues) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_SliceRequest) isExecutorMessage_Body() {}
+
+func (*ExecutorMessage_SliceProbeAnswer) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_RecordRequest) isExecutorMessage_Body() {}
 
@@ -523,7 +539,9 @@ type SliceRequest struct {
 	// As in the block's Header.
 	FormatVersion uint32 `protobuf:"varint,7,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The answer repeats this.
-	Replanned     bool `protobuf:"varint,8,opt,name=replanned,proto3" json:"replanned,omitempty"`
+	Replanned bool `protobuf:"varint,8,opt,name=replanned,proto3" json:"replanned,omitempty"`
+	// If not zero, this asks for a SliceProbeAnswer instead, and has no load_list.
+	ProbeNumber   uint64 `protobuf:"varint,9,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +625,66 @@ func (x *SliceRequest) GetReplanned() bool {
 	return false
 }
 
+func (x *SliceRequest) GetProbeNumber() uint64 {
+	if x != nil {
+		return x.ProbeNumber
+	}
+	return 0
+}
+
+// SliceProbeAnswer follows all values that were pushed or requested before its probe.
+type SliceProbeAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	ProbeNumber   uint64                 `protobuf:"varint,2,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SliceProbeAnswer) Reset() {
+	*x = SliceProbeAnswer{}
+	mi := &file_cordon_v1_executor_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SliceProbeAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SliceProbeAnswer) ProtoMessage() {}
+
+func (x *SliceProbeAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_executor_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SliceProbeAnswer.ProtoReflect.Descriptor instead.
+func (*SliceProbeAnswer) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SliceProbeAnswer) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *SliceProbeAnswer) GetProbeNumber() uint64 {
+	if x != nil {
+		return x.ProbeNumber
+	}
+	return 0
+}
+
 // BlockRecord is the effect of one block on one cluster. Package statedigest computes
 // the state digest from its encoding. Since format 2, bundle_body, queries and encapsulations are stored in a
 // second BlockRecord that has nothing else, and that is deleted after a stable checkpoint.
@@ -639,7 +717,7 @@ type BlockRecord struct {
 
 func (x *BlockRecord) Reset() {
 	*x = BlockRecord{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[6]
+	mi := &file_cordon_v1_executor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +729,7 @@ func (x *BlockRecord) String() string {
 func (*BlockRecord) ProtoMessage() {}
 
 func (x *BlockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[6]
+	mi := &file_cordon_v1_executor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +742,7 @@ func (x *BlockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRecord.ProtoReflect.Descriptor instead.
 func (*BlockRecord) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BlockRecord) GetHeader() []byte {
@@ -759,7 +837,7 @@ type StoredQueries struct {
 
 func (x *StoredQueries) Reset() {
 	*x = StoredQueries{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[7]
+	mi := &file_cordon_v1_executor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +849,7 @@ func (x *StoredQueries) String() string {
 func (*StoredQueries) ProtoMessage() {}
 
 func (x *StoredQueries) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[7]
+	mi := &file_cordon_v1_executor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +862,7 @@ func (x *StoredQueries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQueries.ProtoReflect.Descriptor instead.
 func (*StoredQueries) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredQueries) GetSubmission() []byte {
@@ -829,7 +907,7 @@ type RecordWrite struct {
 
 func (x *RecordWrite) Reset() {
 	*x = RecordWrite{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[8]
+	mi := &file_cordon_v1_executor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +919,7 @@ func (x *RecordWrite) String() string {
 func (*RecordWrite) ProtoMessage() {}
 
 func (x *RecordWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[8]
+	mi := &file_cordon_v1_executor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +932,7 @@ func (x *RecordWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordWrite.ProtoReflect.Descriptor instead.
 func (*RecordWrite) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordWrite) GetNamespace() uint32 {
@@ -911,7 +989,7 @@ type ExecutorProgress struct {
 
 func (x *ExecutorProgress) Reset() {
 	*x = ExecutorProgress{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[9]
+	mi := &file_cordon_v1_executor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1001,7 @@ func (x *ExecutorProgress) String() string {
 func (*ExecutorProgress) ProtoMessage() {}
 
 func (x *ExecutorProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[9]
+	mi := &file_cordon_v1_executor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1014,7 @@ func (x *ExecutorProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorProgress.ProtoReflect.Descriptor instead.
 func (*ExecutorProgress) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExecutorProgress) GetHeight() uint64 {
@@ -999,7 +1077,7 @@ type HeightRequest struct {
 
 func (x *HeightRequest) Reset() {
 	*x = HeightRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[10]
+	mi := &file_cordon_v1_executor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1089,7 @@ func (x *HeightRequest) String() string {
 func (*HeightRequest) ProtoMessage() {}
 
 func (x *HeightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[10]
+	mi := &file_cordon_v1_executor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1102,7 @@ func (x *HeightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRequest.ProtoReflect.Descriptor instead.
 func (*HeightRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeightRequest) GetNonce() uint64 {
@@ -1052,7 +1130,7 @@ type HeightReport struct {
 
 func (x *HeightReport) Reset() {
 	*x = HeightReport{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[11]
+	mi := &file_cordon_v1_executor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1142,7 @@ func (x *HeightReport) String() string {
 func (*HeightReport) ProtoMessage() {}
 
 func (x *HeightReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[11]
+	mi := &file_cordon_v1_executor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1155,7 @@ func (x *HeightReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightReport.ProtoReflect.Descriptor instead.
 func (*HeightReport) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeightReport) GetHeight() uint64 {
@@ -1128,7 +1206,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[12]
+	mi := &file_cordon_v1_executor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1218,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[12]
+	mi := &file_cordon_v1_executor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1231,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordRequest) GetHeight() uint64 {
@@ -1191,7 +1269,7 @@ type RecordPage struct {
 
 func (x *RecordPage) Reset() {
 	*x = RecordPage{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[13]
+	mi := &file_cordon_v1_executor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1281,7 @@ func (x *RecordPage) String() string {
 func (*RecordPage) ProtoMessage() {}
 
 func (x *RecordPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[13]
+	mi := &file_cordon_v1_executor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1294,7 @@ func (x *RecordPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPage.ProtoReflect.Descriptor instead.
 func (*RecordPage) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordPage) GetRequest() *RecordRequest {
@@ -1254,7 +1332,7 @@ type PartRequest struct {
 
 func (x *PartRequest) Reset() {
 	*x = PartRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[14]
+	mi := &file_cordon_v1_executor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1344,7 @@ func (x *PartRequest) String() string {
 func (*PartRequest) ProtoMessage() {}
 
 func (x *PartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[14]
+	mi := &file_cordon_v1_executor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1357,7 @@ func (x *PartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRequest.ProtoReflect.Descriptor instead.
 func (*PartRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartRequest) GetPart() uint32 {
@@ -1318,7 +1396,7 @@ type StatePart struct {
 
 func (x *StatePart) Reset() {
 	*x = StatePart{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[15]
+	mi := &file_cordon_v1_executor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1408,7 @@ func (x *StatePart) String() string {
 func (*StatePart) ProtoMessage() {}
 
 func (x *StatePart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[15]
+	mi := &file_cordon_v1_executor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1421,7 @@ func (x *StatePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatePart.ProtoReflect.Descriptor instead.
 func (*StatePart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatePart) GetPart() uint32 {
@@ -1385,10 +1463,11 @@ var File_cordon_v1_executor_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x18cordon/v1/executor.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\x1a\x18cordon/v1/snapshot.proto\x1a\x1bcordon/v1/transaction.proto\"\x93\x05\n" +
+	"\x18cordon/v1/executor.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\x1a\x18cordon/v1/snapshot.proto\x1a\x1bcordon/v1/transaction.proto\"\xe0\x05\n" +
 	"\x0fExecutorMessage\x12;\n" +
 	"\fslice_values\x18\x01 \x01(\v2\x16.cordon.v1.SliceValuesH\x00R\vsliceValues\x12>\n" +
-	"\rslice_request\x18\x02 \x01(\v2\x17.cordon.v1.SliceRequestH\x00R\fsliceRequest\x12A\n" +
+	"\rslice_request\x18\x02 \x01(\v2\x17.cordon.v1.SliceRequestH\x00R\fsliceRequest\x12K\n" +
+	"\x12slice_probe_answer\x18\t \x01(\v2\x1b.cordon.v1.SliceProbeAnswerH\x00R\x10sliceProbeAnswer\x12A\n" +
 	"\x0erecord_request\x18\x03 \x01(\v2\x18.cordon.v1.RecordRequestH\x00R\rrecordRequest\x128\n" +
 	"\vrecord_page\x18\x04 \x01(\v2\x15.cordon.v1.RecordPageH\x00R\n" +
 	"recordPage\x12;\n" +
@@ -1420,7 +1499,7 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\treplanned\x18\x04 \x01(\bR\treplanned\"^\n" +
 	"\tValueList\x12(\n" +
 	"\x06values\x18\x01 \x03(\v2\x10.cordon.v1.ValueR\x06values\x12'\n" +
-	"\x0fomitted_indexes\x18\x02 \x03(\rR\x0eomittedIndexes\"\x8c\x02\n" +
+	"\x0fomitted_indexes\x18\x02 \x03(\rR\x0eomittedIndexes\"\xaf\x02\n" +
 	"\fSliceRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x121\n" +
@@ -1428,7 +1507,11 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\x12\x1b\n" +
 	"\tload_list\x18\x06 \x01(\fR\bloadList\x12%\n" +
 	"\x0eformat_version\x18\a \x01(\rR\rformatVersion\x12\x1c\n" +
-	"\treplanned\x18\b \x01(\bR\treplannedJ\x04\b\x04\x10\x05\"\xb2\x03\n" +
+	"\treplanned\x18\b \x01(\bR\treplanned\x12!\n" +
+	"\fprobe_number\x18\t \x01(\x04R\vprobeNumberJ\x04\b\x04\x10\x05\"M\n" +
+	"\x10SliceProbeAnswer\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
+	"\fprobe_number\x18\x02 \x01(\x04R\vprobeNumber\"\xb2\x03\n" +
 	"\vBlockRecord\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12'\n" +
 	"\x0fprevious_digest\x18\x02 \x01(\fR\x0epreviousDigest\x12.\n" +
@@ -1511,7 +1594,7 @@ func file_cordon_v1_executor_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_executor_proto_rawDescData
 }
 
-var file_cordon_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cordon_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cordon_v1_executor_proto_goTypes = []any{
 	(*ExecutorMessage)(nil),  // 0: cordon.v1.ExecutorMessage
 	(*PartialValues)(nil),    // 1: cordon.v1.PartialValues
@@ -1519,42 +1602,44 @@ var file_cordon_v1_executor_proto_goTypes = []any{
 	(*SliceValues)(nil),      // 3: cordon.v1.SliceValues
 	(*ValueList)(nil),        // 4: cordon.v1.ValueList
 	(*SliceRequest)(nil),     // 5: cordon.v1.SliceRequest
-	(*BlockRecord)(nil),      // 6: cordon.v1.BlockRecord
-	(*StoredQueries)(nil),    // 7: cordon.v1.StoredQueries
-	(*RecordWrite)(nil),      // 8: cordon.v1.RecordWrite
-	(*ExecutorProgress)(nil), // 9: cordon.v1.ExecutorProgress
-	(*HeightRequest)(nil),    // 10: cordon.v1.HeightRequest
-	(*HeightReport)(nil),     // 11: cordon.v1.HeightReport
-	(*RecordRequest)(nil),    // 12: cordon.v1.RecordRequest
-	(*RecordPage)(nil),       // 13: cordon.v1.RecordPage
-	(*PartRequest)(nil),      // 14: cordon.v1.PartRequest
-	(*StatePart)(nil),        // 15: cordon.v1.StatePart
-	(*Value)(nil),            // 16: cordon.v1.Value
-	(*SnapshotSchedule)(nil), // 17: cordon.v1.SnapshotSchedule
-	(*StableCheckpoint)(nil), // 18: cordon.v1.StableCheckpoint
+	(*SliceProbeAnswer)(nil), // 6: cordon.v1.SliceProbeAnswer
+	(*BlockRecord)(nil),      // 7: cordon.v1.BlockRecord
+	(*StoredQueries)(nil),    // 8: cordon.v1.StoredQueries
+	(*RecordWrite)(nil),      // 9: cordon.v1.RecordWrite
+	(*ExecutorProgress)(nil), // 10: cordon.v1.ExecutorProgress
+	(*HeightRequest)(nil),    // 11: cordon.v1.HeightRequest
+	(*HeightReport)(nil),     // 12: cordon.v1.HeightReport
+	(*RecordRequest)(nil),    // 13: cordon.v1.RecordRequest
+	(*RecordPage)(nil),       // 14: cordon.v1.RecordPage
+	(*PartRequest)(nil),      // 15: cordon.v1.PartRequest
+	(*StatePart)(nil),        // 16: cordon.v1.StatePart
+	(*Value)(nil),            // 17: cordon.v1.Value
+	(*SnapshotSchedule)(nil), // 18: cordon.v1.SnapshotSchedule
+	(*StableCheckpoint)(nil), // 19: cordon.v1.StableCheckpoint
 }
 var file_cordon_v1_executor_proto_depIdxs = []int32{
 	3,  // 0: cordon.v1.ExecutorMessage.slice_values:type_name -> cordon.v1.SliceValues
 	5,  // 1: cordon.v1.ExecutorMessage.slice_request:type_name -> cordon.v1.SliceRequest
-	12, // 2: cordon.v1.ExecutorMessage.record_request:type_name -> cordon.v1.RecordRequest
-	13, // 3: cordon.v1.ExecutorMessage.record_page:type_name -> cordon.v1.RecordPage
-	14, // 4: cordon.v1.ExecutorMessage.part_request:type_name -> cordon.v1.PartRequest
-	15, // 5: cordon.v1.ExecutorMessage.state_part:type_name -> cordon.v1.StatePart
-	10, // 6: cordon.v1.ExecutorMessage.height_request:type_name -> cordon.v1.HeightRequest
-	11, // 7: cordon.v1.ExecutorMessage.height_report:type_name -> cordon.v1.HeightReport
-	1,  // 8: cordon.v1.ExecutorMessage.partial_values:type_name -> cordon.v1.PartialValues
-	2,  // 9: cordon.v1.ExecutorMessage.partial_request:type_name -> cordon.v1.PartialRequest
-	16, // 10: cordon.v1.ValueList.values:type_name -> cordon.v1.Value
-	8,  // 11: cordon.v1.BlockRecord.writes:type_name -> cordon.v1.RecordWrite
-	7,  // 12: cordon.v1.BlockRecord.queries:type_name -> cordon.v1.StoredQueries
-	17, // 13: cordon.v1.BlockRecord.snapshots:type_name -> cordon.v1.SnapshotSchedule
-	18, // 14: cordon.v1.HeightReport.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	12, // 15: cordon.v1.RecordPage.request:type_name -> cordon.v1.RecordRequest
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 2: cordon.v1.ExecutorMessage.slice_probe_answer:type_name -> cordon.v1.SliceProbeAnswer
+	13, // 3: cordon.v1.ExecutorMessage.record_request:type_name -> cordon.v1.RecordRequest
+	14, // 4: cordon.v1.ExecutorMessage.record_page:type_name -> cordon.v1.RecordPage
+	15, // 5: cordon.v1.ExecutorMessage.part_request:type_name -> cordon.v1.PartRequest
+	16, // 6: cordon.v1.ExecutorMessage.state_part:type_name -> cordon.v1.StatePart
+	11, // 7: cordon.v1.ExecutorMessage.height_request:type_name -> cordon.v1.HeightRequest
+	12, // 8: cordon.v1.ExecutorMessage.height_report:type_name -> cordon.v1.HeightReport
+	1,  // 9: cordon.v1.ExecutorMessage.partial_values:type_name -> cordon.v1.PartialValues
+	2,  // 10: cordon.v1.ExecutorMessage.partial_request:type_name -> cordon.v1.PartialRequest
+	17, // 11: cordon.v1.ValueList.values:type_name -> cordon.v1.Value
+	9,  // 12: cordon.v1.BlockRecord.writes:type_name -> cordon.v1.RecordWrite
+	8,  // 13: cordon.v1.BlockRecord.queries:type_name -> cordon.v1.StoredQueries
+	18, // 14: cordon.v1.BlockRecord.snapshots:type_name -> cordon.v1.SnapshotSchedule
+	19, // 15: cordon.v1.HeightReport.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	13, // 16: cordon.v1.RecordPage.request:type_name -> cordon.v1.RecordRequest
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_executor_proto_init() }
@@ -1568,6 +1653,7 @@ func file_cordon_v1_executor_proto_init() {
 	file_cordon_v1_executor_proto_msgTypes[0].OneofWrappers = []any{
 		(*ExecutorMessage_SliceValues)(nil),
 		(*ExecutorMessage_SliceRequest)(nil),
+		(*ExecutorMessage_SliceProbeAnswer)(nil),
 		(*ExecutorMessage_RecordRequest)(nil),
 		(*ExecutorMessage_RecordPage)(nil),
 		(*ExecutorMessage_PartRequest)(nil),
@@ -1583,7 +1669,7 @@ func file_cordon_v1_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_executor_proto_rawDesc), len(file_cordon_v1_executor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

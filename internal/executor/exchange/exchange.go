@@ -29,6 +29,8 @@ type sibling struct {
 	// executedHeight is its latest unverified claim.
 	executedHeight uint64
 	requests       requestQueue
+	// sentRequests holds, by height, the last request for values that it was sent.
+	sentRequests map[uint64]sentRequest
 }
 
 type receivedValues struct {
@@ -74,6 +76,8 @@ type Exchange struct {
 	pushed  []pushedValues
 	timer   node.Timer
 	backoff timing.Backoff
+	// probeNumber is that of the last probe.
+	probeNumber uint64
 }
 
 // New returns the exchange of an executor of cluster that has executed the blocks through height.
@@ -226,8 +230,10 @@ func (e *Exchange) DropThrough(height uint64) {
 			s := &siblings[index]
 			if height == e.baseHeight+1 {
 				s.dropValues(height)
+				delete(s.sentRequests, height)
 				continue
 			}
+			clear(s.sentRequests)
 			for storedHeight := range s.values {
 				if storedHeight <= height {
 					s.dropValues(storedHeight)

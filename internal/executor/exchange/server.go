@@ -64,7 +64,8 @@ func (e *Exchange) HandleRequest(from ledger.NodeID, request *wire.SliceRequest)
 	}
 	queue := &sender.requests
 	isRepetition := func(queued queuedRequest) bool {
-		return queued.Height == request.Height && queued.Replanned == request.Replanned
+		return queued.Height == request.Height && queued.Replanned == request.Replanned &&
+			(queued.ProbeNumber == 0) == (request.ProbeNumber == 0)
 	}
 	if !e.isStored(request) && e.findPushedValues(from, request) == nil || slices.ContainsFunc(queue.entries, isRepetition) ||
 		len(queue.entries) >= maxQueuedRequests || queue.byteCount >= maxQueuedRequestBytes {
@@ -109,7 +110,10 @@ func (e *Exchange) answerFirstRequest(peer ledger.NodeID, queue *requestQueue) {
 	request := queue.entries[0]
 	queue.entries, queue.byteCount = slices.Delete(queue.entries, 0, 1), queue.byteCount-request.SizeVT()
 	queue.unchargedBytes = requestCostBytes + len(request.LoadList)
-	if values := e.findPushedValues(peer, request.SliceRequest); values != nil {
+	if request.ProbeNumber != 0 {
+		answer := &wire.SliceProbeAnswer{Height: request.Height, ProbeNumber: request.ProbeNumber}
+		e.sendMessage(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_SliceProbeAnswer{SliceProbeAnswer: answer}}, peer)
+	} else if values := e.findPushedValues(peer, request.SliceRequest); values != nil {
 		e.sendValues(values, peer)
 		queue.unchargedBytes += len(values.Values)
 	} else if e.isStored(request.SliceRequest) {
