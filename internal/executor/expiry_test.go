@@ -83,6 +83,36 @@ func TestOutcomeIsAbsentExactlyAfterItsExpiry(t *testing.T) {
 	}
 }
 
+func TestRefusalOfReusedKeyOutlastsTheFirstOutcome(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker)
+	first, second := newAdd(formatKeyOnShard(w, 0, 0), 1), newAdd(formatKeyOnShard(w, 1, 1), 1)
+	var payments, reuses []*contract.Transaction
+	for _, operations := range [][]*wire.Operation{{first, first}, {second, first}} {
+		payment := w.all.newTransaction(first)
+		reuse := wire.Encode(&wire.Transaction{IdempotencyKey: payment.IdempotencyKey, Operations: operations})
+		payments, reuses = append(payments, payment), append(reuses, require.Value(contract.Parse(reuse)))
+		w.requireApplied("the payment", w.executeBlock(w.all, w.all.sealAtCurrentTime(payment))[0])
+	}
+	for _, elapsedTime := range []time.Duration{lastOutcomeTime - time.Hour, lastOutcomeTime + time.Hour} {
+		w.advanceLogTime(elapsedTime, 0)
+		for _, result := range w.executeBlock(w.all, w.all.sealAtCurrentTime(reuses[0]), w.all.sealAtCurrentTime(reuses[1])) {
+			w.requireResult("the reuse after "+elapsedTime.String(), result, wire.Verdict_VERDICT_REFUSED, wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED)
+		}
+	}
+	for index, payment := range payments {
+		lookup := require.Value(contract.Parse(wire.Encode(&wire.Transaction{
+			IdempotencyKey: []byte("lookup"),
+			Query:          &wire.Query{Kind: &wire.Query_Outcome{Outcome: &wire.OutcomeQuery{IdempotencyKey: payment.IdempotencyKey}}},
+		})))
+		var page wire.QueryPage
+		var outcome wire.Outcome
+		require.NoError(t, page.UnmarshalVT(w.executeBlock(w.all, w.all.sealAtCurrentTime(lookup))[0].Values[0].Data))
+		if require.NoError(t, outcome.UnmarshalVT(page.Outcome)); outcome.Position != uint64(index+1) {
+			t.Errorf("the outcome of position %d now has position %d", index+1, outcome.Position)
+		}
+	}
+}
+
 func TestReadMarkerOutlivesItsSubmission(t *testing.T) {
 	w := newWorld(t, getFixture(), 1, maker)
 	read := w.all.sealAtCurrentTime(w.all.newTransaction(newGet(0, formatKeyOnShard(w, 0, 0))))

@@ -32,6 +32,33 @@ func (s *Snapshot) hideExpired(keys []plan.Key, values []*wire.Value) {
 	}
 }
 
+// extendOutcomes keeps the outcome records and fences that refuse t for as long as t may be repeated, since the refusal
+// has no record of its own. It reports false, and writes nothing, if they exceed the write budget.
+func (r *Run) extendOutcomes(s *sectionRun, t *plan.Transaction) bool {
+	expirySeconds, byteCount := r.computeOutcomeExpiry(t), 0
+	var slots []int32
+	for _, slot := range append([]int32{t.RepeatSlot}, t.CheckedCopySlots...) {
+		stored := s.values[slot]
+		if storedSeconds, _ := records.CutExpiry(stored.GetData()); stored.GetExists() && storedSeconds < expirySeconds {
+			// Each slot is on another shard.
+			slots, byteCount = append(slots, slot), max(byteCount, valueChargeBytes+len(s.Keys[slot].Name)+len(stored.Data))
+		}
+	}
+	if len(slots) > 0 && !r.takeWriteBytes(s, t, byteCount) {
+		return false
+	}
+	for _, slot := range slots {
+		stored := s.values[slot]
+		_, encoded := records.CutExpiry(stored.Data)
+		outcome := wire.Outcome{Position: stored.Position}
+		if outcome.UnmarshalVTUnsafe(encoded) == nil { // decodeOutcome reports a corrupt record.
+			data := wire.AppendEncoded(records.AppendExpiry(nil, expirySeconds), &outcome)
+			r.setValue(s, slot, &wire.Value{Exists: true, Data: data, Position: t.Position})
+		}
+	}
+	return true
+}
+
 // loadUnexpiredRecord returns an expiring record as a block with the log time logSeconds reads it at position.
 func (l Loader) loadUnexpiredRecord(name []byte, position, logSeconds uint64) (records.Value, error) {
 	stored, err := l.Store.GetRecord(uint64(l.Collection), records.NamespaceExpiring, name, position)

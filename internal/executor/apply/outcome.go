@@ -24,7 +24,7 @@ import (
 // ErrOutsideScope means that a stored outcome comes from a transaction that read what the asking credential may not.
 var ErrOutsideScope = errors.New("the outcome depends on a collection outside the credential's scope")
 
-// encodeOutcome omits the position, which is the record's version and determines the dependency vector.
+// encodeOutcome omits the position, which is the record's version until extendOutcomes rewrites it.
 // The result is valid until the next transaction.
 func (r *Run) encodeOutcome(t *plan.Transaction, result *wire.Result) []byte {
 	outcome := &r.outcome
@@ -49,9 +49,12 @@ func (r *Run) encodeOutcome(t *plan.Transaction, result *wire.Result) []byte {
 
 // encodeExpiringOutcome returns the data of a record of format 2. It is valid until the next one is encoded.
 func (r *Run) encodeExpiringOutcome(t *plan.Transaction, outcome *wire.Outcome) []byte {
-	expirySeconds := r.convertExpiry(t) + uint64(ledger.OutcomeRetention/time.Second)
-	r.repeatData = wire.AppendEncoded(records.AppendExpiry(r.repeatData[:0], expirySeconds), outcome)
+	r.repeatData = wire.AppendEncoded(records.AppendExpiry(r.repeatData[:0], r.computeOutcomeExpiry(t)), outcome)
 	return r.repeatData
+}
+
+func (r *Run) computeOutcomeExpiry(t *plan.Transaction) (logSeconds uint64) {
+	return r.convertExpiry(t) + uint64(ledger.OutcomeRetention/time.Second)
 }
 
 // appliedResultBytes is the encoded size of a result that has only its verdict.

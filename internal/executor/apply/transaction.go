@@ -44,11 +44,16 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 			return Answer{t, effect.Result, t.Position}, err
 		}
 		r.writeFences(s, t, effect.Result)
+		r.extendOutcomes(s, t) // Only the replying shard gets past the next check.
 	}
 	if stored, isComplete := r.listRepeatRecords(s, t); !isComplete {
 		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
 	} else if len(stored) > 0 {
-		return r.answerRepetition(t, stored)
+		answer, err := r.answerRepetition(t, stored)
+		if answer.Result.GetReason() == wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED && !r.environment.IsFormat1 && !r.extendOutcomes(s, t) {
+			answer = buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE)
+		}
+		return answer, err
 	}
 	if t.Body.FenceShard != nil {
 		r.writeFences(s, t, nil)
