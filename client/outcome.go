@@ -25,6 +25,8 @@ type Outcome struct {
 	// That covers the copies signed so far: if the timestamp steps back, all of them expire.
 	// A copy also expires one minute after it was signed.
 	Time time.Time
+	// hasFence means that a queried shard has a fence under the key.
+	hasFence bool
 }
 
 // Execution is how a transaction ended, as in its Receipt.
@@ -82,7 +84,7 @@ func (c *Client) queryOutcome(ctx context.Context, collection string, idempotenc
 		result, executions := stored.Result, &outcome.Executions
 		if stored.IsFence {
 			fenceCounts[string(stored.UnboundDigest)]++
-			executions = &fencedRefusal
+			executions, outcome.hasFence = &fencedRefusal, true
 		}
 		if result == nil {
 			continue

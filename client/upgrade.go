@@ -206,6 +206,10 @@ type follower struct {
 	wasValid bool
 	// unusedShards has a bit for each shard that has answered that the key has no outcome.
 	unusedShards uint64
+	// hasEarlierFence is set once a replaced version's shard has shown a fence, which the current encoding may not check.
+	hasEarlierFence bool
+	// mayHaveOwnOutcome is set once a refusal has stated that another encoding may have executed.
+	mayHaveOwnOutcome bool
 }
 
 func (f *follower) noteResult(encoding *contract.Transaction, result Result) {
@@ -214,6 +218,9 @@ func (f *follower) noteResult(encoding *contract.Transaction, result Result) {
 	f.mayHaveExecuted = f.mayHaveExecuted || result.Receipt == nil || result.Receipt.Reason != ReasonContractUpgraded
 	if unknown, isUnknown := errors.AsType[*UnknownError](result.Err); isUnknown {
 		f.reason = unknown.Reason
+	}
+	if receipt := result.Receipt; receipt != nil && receipt.reply.Result.Provisional && receipt.Reason == ReasonIdempotencyKeyReused {
+		f.mayHaveOwnOutcome = true
 	}
 }
 
@@ -282,10 +289,12 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 	}
 }
 
-// isFenced reports whether a fence has stopped current, whose versions were still installed after its result.
+// isFenced reports whether a fence has stopped current, whose versions were still installed after its result,
+// or may stand for the final refusal of an earlier encoding.
 func (f *follower) isFenced(current *contract.Transaction) bool {
 	receipt := f.results[current.Digest].Receipt
-	return receipt != nil && receipt.reply.Result.Provisional && receipt.Reason == ReasonContractUpgraded
+	return receipt != nil && receipt.reply.Result.Provisional && receipt.Reason == ReasonContractUpgraded ||
+		f.hasEarlierFence && !f.mayHaveOwnOutcome
 }
 
 func (f *follower) loadPrograms(body *wire.Transaction, snapshot *contractSnapshot, position uint64) error {
@@ -394,6 +403,7 @@ func (f *follower) findOutcomePosition(shard int, known map[int]uint64) (uint64,
 	}
 	c := f.call
 	outcome, err := c.owner.queryOutcome(c.ctx, c.target.Name, c.transaction.IdempotencyKey, []int{shard})
+	f.hasEarlierFence = f.hasEarlierFence || err == nil && outcome.hasFence
 	switch {
 	case getQueryReason(err) == ReasonUnauthorized:
 		known[shard] = undisclosedPosition

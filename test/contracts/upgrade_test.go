@@ -86,6 +86,9 @@ func (c consortium) testRefusalSurvivesRollback(t *testing.T) {
 	approveContract(t, admin, "b", "rollback", buildKeyDeclaration(formatShardWrite(0)+", "+formatShardWrite(1)))
 	repeat := client.Transaction{Collection: "b", IdempotencyKey: "rollback3", Operations: []client.Operation{run}, IsFirstAttempt: true}
 	requireSameReceipt(t, require.Value(c.openClient(t, "b", 0).Submit(newContext(t), repeat)), applied)
+
+	approveContract(t, admin, "b", "rollback", buildKeyDeclaration(`read("rollback")`))
+	requireSameReceipt(t, submitOperations(t, c.openClient(t, "b", 0), "b", "rollback2", run), refused)
 }
 
 // testReusedKeyStaysRefusedAfterUpgrade moves a refused call's key away from the shard with the key's outcome.
