@@ -72,7 +72,8 @@ func (s *reuseSearch) waitForBusyShards(ctx context.Context, routes []*route, st
 // queryKeyUse counts an outcome that the profile may not read as a use.
 func (c *call) queryKeyUse(ctx context.Context, shard int) reuseAnswer {
 	outcome, err := c.owner.queryOutcome(ctx, c.target.Name, c.transaction.IdempotencyKey, []int{shard})
-	if err != nil && getQueryReason(err) != ReasonUnauthorized {
+	failure, _ := errors.AsType[*QueryError](err)
+	if isOutsideScope := failure != nil && failure.isRefusal && failure.Reason == ReasonUnauthorized; err != nil && !isOutsideScope {
 		return reuseAnswer{shard: shard, err: err}
 	}
 	c.target.routes[shard].size.reuseAnswerCount.Add(1)

@@ -27,6 +27,8 @@ type QueryError struct {
 	Reason Reason
 	// Cause is nil if Reason is why the client stopped.
 	Cause error
+	// isRefusal means that the executors admitted the query, and then refused it with Reason.
+	isRefusal bool
 }
 
 func (e *QueryError) Error() string {

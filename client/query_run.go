@@ -237,7 +237,7 @@ func (c *call) getBudgetShortageTime() time.Time {
 
 func (r *queryRun) parseAnswer(receipt *Receipt) (query.Answer, error) {
 	if receipt.Status != StatusApplied {
-		return query.Answer{}, &QueryError{Reason: receipt.Reason}
+		return query.Answer{}, &QueryError{Reason: receipt.Reason, isRefusal: true}
 	}
 	page := &wire.QueryPage{}
 	unmarshalPage := page.UnmarshalVTUnsafe

@@ -57,14 +57,9 @@ func TestStoredOutcomeRespectsTheNewScope(t *testing.T) {
 		identity := w.issueIdentity(byte(len(dependencies)), provision.ClientSpec{Name: "client", Scopes: scopes})
 		return w.executeBlock(w.private, w.private.sealDraftAs(identity, first.draft), w.private.sealDraftAs(identity, lookup))
 	}
-	for _, result := range executeWithScope() {
-		w.requireResult(
-			"a profile without the dependency",
-			result,
-			wire.Verdict_VERDICT_NOT_EXECUTED,
-			wire.Reason_REASON_UNAUTHORIZED,
-		)
-	}
+	results := executeWithScope()
+	w.requireResult("a retry without the dependency", results[0], wire.Verdict_VERDICT_NOT_EXECUTED, wire.Reason_REASON_UNAUTHORIZED)
+	w.requireResult("a lookup without the dependency", results[1], wire.Verdict_VERDICT_REFUSED, wire.Reason_REASON_UNAUTHORIZED)
 	var page wire.QueryPage
 	var outcome wire.Outcome
 	require.NoError(t, page.UnmarshalVT(executeWithScope("all")[1].Values[0].Data))

@@ -46,6 +46,9 @@ func (c consortium) testKeyReusedOnOtherShardIsRefused(t *testing.T) {
 			t.Errorf("%s: got the ID %v and %d executions, expected only %v", name, retryID, len(executions), id)
 		}
 	}
+	// A reissued profile may not read the outcome.
+	requireReason(t, c.openClient(t, "a:a+b"), "scoped", "", client.GetFrom("a+b", "price"), payment)
+	requireReason(t, c.openClient(t, "a"), "scoped", client.ReasonIdempotencyKeyReused, client.Add(findPaymentKey(1), 1))
 }
 
 func (c consortium) testSearchForReusedKeyOutlivesClose(t *testing.T) {

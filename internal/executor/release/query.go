@@ -68,7 +68,8 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 		}
 		a.Result, err = budget.SelectBudget(request, reserve).Answer(request, source)
 		if errors.Is(err, apply.ErrOutsideScope) {
-			a.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_NOT_EXECUTED, Reason: wire.Reason_REASON_UNAUTHORIZED}
+			// The verdict tells this from an invalid credential, which says nothing about the idempotency key.
+			a.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: wire.Reason_REASON_UNAUTHORIZED}
 		} else if err != nil {
 			return fmt.Errorf("query at position %d: %w", a.Position, err)
 		}
