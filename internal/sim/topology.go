@@ -37,13 +37,18 @@ func NewTopology(shardCount, f, g, h int, collections ...string) Topology {
 }
 
 // String identifies the topology.
+// String seeds the topology's keys, so a change to its result changes every simulation.
 func (t Topology) String() string {
+	var collections []string
+	for _, collection := range t.Collections {
+		collections = append(collections, fmt.Sprintf("{%s %v}", collection.Name, collection.Members))
+	}
 	var late string
 	if len(t.LateCollections) > 0 {
 		late = fmt.Sprintf(" late_collections=%v", t.LateCollections)
 	}
 	return fmt.Sprintf("shards=%d f=%d g=%d h=%d checkpoint_bytes=%d companies=%v collections=%v%s",
-		t.ShardCount, t.OrdererFaults, t.ExecutorFaults, t.FilterFaults, t.CheckpointBytes, t.Companies, t.Collections, late)
+		t.ShardCount, t.OrdererFaults, t.ExecutorFaults, t.FilterFaults, t.CheckpointBytes, t.Companies, collections, late)
 }
 
 func (t Topology) countNodes() int {
