@@ -100,6 +100,7 @@ func (r *Replica) noteIncarnations(from ledger.NodeID, status *wire.Status) erro
 		return nil
 	}
 	for _, voter := range voters {
+		delete(r.joining.isRequestRepeated, voter)
 		if delete(r.quorumLoss.answers, voter); !r.joining.hasQuorum {
 			r.joining.answers.DeleteAnswer(voter)
 		}

@@ -177,6 +177,27 @@ func TestStartWaitsUntilWitnessesHaveSyncedIncarnation(t *testing.T) {
 	}
 }
 
+// Neither voter's answers count, as when they come from superseded disks.
+func TestStartingVotersDoNotAnswerRequestsWithRequestsForever(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	requestCount := 0
+	w.OnDeliver = func(_, _ *simnet.Host, message *wire.Message) bool {
+		if message.GetStatus().GetRequest() != 0 {
+			requestCount++
+		}
+		return message.GetStatus().GetAnswerTo() == 0
+	}
+	for _, v := range []*testVoter{w.getLeader(3), w.getLeader(4)} {
+		w.restartVoter(v.Self, v.durableRecord)
+	}
+	// The gossip of two voters asks three peers four times a second. One request per round trip would give thousands.
+	const maxRequestCount = 100
+	requestCount = 0
+	if w.RunFor(time.Second); requestCount == 0 || requestCount > maxRequestCount {
+		t.Errorf("%d requests in one second, expected 1 to %d", requestCount, maxRequestCount)
+	}
+}
+
 func TestPaddingOfIncarnationIsNotStored(t *testing.T) {
 	w := newWorld(t, newFixture(1))
 	witness, faulty := w.getLeader(1), w.getLeader(2)

@@ -60,6 +60,8 @@ type joiningState struct {
 	burstRestoredAt time.Time
 	// endedTerms holds, by origin, the terms that its recovery batches have made this replica complain about.
 	endedTerms map[ledger.NodeID][]uint64
+	// isRequestRepeated holds the peers that repeatJoinRequest has asked since their latest incarnation.
+	isRequestRepeated map[ledger.NodeID]bool
 }
 
 func (r *Replica) needsAnswers() bool { return !r.joining.hasQuorum || r.needsWitnesses() }
@@ -86,7 +88,7 @@ func (r *Replica) IsRecovering() bool { return r.joining.isRecovering }
 func (r *Replica) initializeJoining() {
 	j := &r.joining
 	j.nonce, j.answers = catchup.DrawRequestNonce(r.env), catchup.NewTracker(r.committee.Voters, r.committee.ContainsQuorum)
-	j.endedTerms = map[ledger.NodeID][]uint64{}
+	j.endedTerms, j.isRequestRepeated = map[ledger.NodeID][]uint64{}, map[ledger.NodeID]bool{}
 	r.recordOwnAnswer()
 }
 
@@ -122,8 +124,11 @@ func (r *Replica) noteJoinStatus(from ledger.NodeID, status *wire.Status) {
 }
 
 // repeatJoinRequest saves a gossip period if peer has just entered the epoch, or has voided its answer with a new incarnation.
+// It does so once, since two voters whose answers do not count would otherwise answer requests with requests without end.
 func (r *Replica) repeatJoinRequest(peer ledger.NodeID) {
-	if _, hasAnswered := r.quorumLoss.answers[peer]; !hasAnswered && r.needsWitnesses() && !r.joining.isRecovering {
+	j := &r.joining
+	if _, hasAnswered := r.quorumLoss.answers[peer]; !hasAnswered && r.needsWitnesses() && !j.isRecovering && !j.isRequestRepeated[peer] {
+		j.isRequestRepeated[peer] = true
 		r.requestJoinStatus(peer)
 	}
 }
