@@ -7,15 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/records"
 )
 
 var measureFreeBytes = func(path string) (uint64, error) {
-	var fileSystem syscall.Statfs_t
-	err := syscall.Statfs(path, &fileSystem)
-	return fileSystem.Bavail * uint64(fileSystem.Bsize), err
+	return files.NewDiskDirectory(path).MeasureFreeBytes()
 }
 
 // listEntries omits what it cannot read.

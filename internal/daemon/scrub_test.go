@@ -84,6 +84,21 @@ func TestCopyOfCorruptStoreKeepsNoSpaceOfSalvage(t *testing.T) {
 	n.stopProcess(process)
 }
 
+// The orderer fetches its whole log again, for which a full disk has room only without the old segments.
+func TestKnownBugKeptStoreOfOrdererTakesTheSpaceOfItsLog(t *testing.T) {
+	n := provisionNode(t, maker.Orderer(0))
+	n.writeMarker()
+	requireNoError(t, os.WriteFile(n.getPath("data/batches-0000000001.cordon"), make([]byte, 1<<20), 0o600))
+	requireNoError(t, os.Remove(require.Value(filepath.Glob(n.getPath("data/marker.manifest.*")))[0]))
+	n.stopProcess(n.startProcess(scrubOnFullDisk))
+	n.expectQuarantineCount(1)
+	var violation error
+	if kept := require.Value(filepath.Glob(n.getPath("data.corrupt-*/batches-*"))); len(kept) > 0 {
+		violation = errors.New("the old segments still fill the disk")
+	}
+	require.ExpectFailure(t, violation)
+}
+
 func TestNodeStopsInsteadOfKeepingNinthCorruptStore(t *testing.T) {
 	n := provisionNode(t, maker.Orderer(0))
 	n.writeMarker()

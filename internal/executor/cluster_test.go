@@ -55,6 +55,8 @@ type world struct {
 	oldConfigs map[ledger.NodeID]*wire.NodeConfig
 	// writeObservers holds the functions that precede each write and sync of an executor, from its next start on.
 	writeObservers map[ledger.NodeID]func()
+	// freeBytes, if positive, is the free disk space that an executor measures, from its next start on.
+	freeBytes uint64
 }
 
 func newWorld(t reporter, f *fixture, seed uint64, companies ...ledger.CompanyID) *world {
@@ -97,6 +99,9 @@ func (w *world) addCluster(cluster ledger.ClusterID) {
 		w.network.AddHost(id, func(env node.Env) (node.Machine, error) {
 			if config := w.oldConfigs[id]; config != nil {
 				return New(env, config, require.Value(ledger.NewDirectory(config.Directory, w.suite)), w.stores[id])
+			}
+			if w.freeBytes > 0 {
+				return New(env, w.findConfig(id), directory, smallDisk{w.stores[id], w.stores[id].GetFiles(), w.freeBytes})
 			}
 			if beforeWrite := w.writeObservers[id]; beforeWrite != nil {
 				return New(env, w.findConfig(id), directory, &kvtest.ObservedStore{Store: w.stores[id], BeforeWrite: beforeWrite})

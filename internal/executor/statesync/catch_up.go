@@ -29,7 +29,7 @@ type CatchUp struct {
 	Sink             RecordSink
 }
 
-// FetchState copies the checkpoint's record, then the snapshot that it certifies if that saves work, and then the
+// FetchState copies the checkpoint's record, then the snapshot that it certifies if that saves work and fits, and then the
 // records after the snapshot or after the progress. If no peer supplies the snapshot, it calls done without a
 // commit, and the caller must start again with its latest checkpoint.
 func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
@@ -43,8 +43,9 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 		certified := probe.schedule.GetCertified()
 		installedHeight := r.scope.getHistoryGap().GetSnapshot().GetHeight()
 		isSmaller := c.Stored.Height == 0 || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
+		hasSpace := r.scope.store.HasSpaceForSnapshot(certified, max(probe.schedule.GetLogCost(), c.StoredLogCost)-c.StoredLogCost)
 		switch {
-		case certified.GetHeight() > max(c.Stored.Height, installedHeight) && isSmaller && r.abandonedCount < maxSnapshotAttempts:
+		case certified.GetHeight() > max(c.Stored.Height, installedHeight) && isSmaller && hasSpace && r.abandonedCount < maxSnapshotAttempts:
 			r.fetchSnapshot(c, certified)
 		case c.Stored.Height < installedHeight && installedHeight < c.CheckpointHeight:
 			// A crash came between the installation and the commit.

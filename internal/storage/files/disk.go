@@ -30,6 +30,13 @@ func NewDiskDirectory(path string) *DiskDirectory { return &DiskDirectory{path: 
 
 func (d *DiskDirectory) getPath(name string) string { return filepath.Join(d.path, name+diskSuffix) }
 
+// MeasureFreeBytes returns the space that the process may still use in the directory's file system.
+func (d *DiskDirectory) MeasureFreeBytes() (uint64, error) {
+	var fileSystem syscall.Statfs_t
+	err := syscall.Statfs(d.path, &fileSystem)
+	return fileSystem.Bavail * uint64(fileSystem.Bsize), err
+}
+
 // Create implements Directory.
 func (d *DiskDirectory) Create(name string) (File, error) {
 	// Truncating an existing file would also change its other hard links.

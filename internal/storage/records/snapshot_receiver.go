@@ -33,6 +33,19 @@ type SnapshotReceiver struct {
 	isWritten []bool
 }
 
+// HasSpaceForSnapshot reports whether the disk holds certified beside missing blocks of missingLogCost, since a received
+// snapshot stays until the history is complete. It is true if the free space is unknown.
+func (s *Store) HasSpaceForSnapshot(certified *wire.Snapshot, missingLogCost uint64) bool {
+	// bytesPerCost allows for the index and its compactions.
+	const bytesPerCost = 2
+	disk, isMeasurable := s.backend.GetFiles().(interface{ MeasureFreeBytes() (uint64, error) })
+	if !isMeasurable {
+		return true
+	}
+	freeBytes, err := disk.MeasureFreeBytes()
+	return err != nil || freeBytes >= bytesPerCost*(certified.GetCost()+missingLogCost)
+}
+
 // NewSnapshotReceiver starts or resumes receiving the trusted snapshot, and deletes any other that is not
 // installed. It returns ErrInvalidChunk unless the untrusted list has the snapshot's root. At most one receiver per
 // collection may be in use.

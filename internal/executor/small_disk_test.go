@@ -1,0 +1,35 @@
+package executor
+
+import (
+	"testing"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// smallDisk is a store whose directory reports freeBytes.
+type smallDisk struct {
+	kv.Store
+	files.Directory
+	freeBytes uint64
+}
+
+func (d smallDisk) GetFiles() files.Directory         { return d }
+func (d smallDisk) MeasureFreeBytes() (uint64, error) { return d.freeBytes, nil }
+
+func TestExecutorFetchesSnapshotOnlyIfItFitsBesideTheHistory(t *testing.T) {
+	for _, logCopyCount := range []uint64{1, 10} {
+		w, hasFetchedSnapshot := newRejoinWorld(t, 400), false
+		w.editMessage = func(_ ledger.NodeID, message *wire.Message) bool {
+			hasFetchedSnapshot = hasFetchedSnapshot || message.GetExecutor().GetStatePart().GetHeight() > 0
+			return true
+		}
+		w.freeBytes = logCopyCount * w.getSchedule(w.emptied).LogCost
+		w.emptyDisk()
+		if w.checkAgainstModel(); hasFetchedSnapshot != (logCopyCount > 1) {
+			t.Errorf("hasFetchedSnapshot is %v with space for %d copies of the log", hasFetchedSnapshot, logCopyCount)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# A node could not recover on a disk that held its whole store
+
+- **Found by:** an independent model-run test of the operator's tools.
+- **Symptom:** An emptied executor whose store fills 80% of its disk exited at every start with `no space left on device`. So did an
+  orderer at 60% after the loss of Pebble's manifest.
+- **Cause:** An executor keeps a fetched snapshot until the history, which has the same values, is complete. An orderer keeps the
+  damaged store's segments while it fetches the log again.
+- **Fix:** An executor skips the snapshot unless the free space is twice the cost of the snapshot and of the missing blocks.
+- **Cost:** On such a disk it executes only once it has the whole history.
+- **Still open:** The orderer (`TestKnownBugKeptStoreOfOrdererTakesTheSpaceOfItsLog`). No fix was tried: a kept segment may be the last
+  copy of a batch, so it can go only once its blocks are fetched again. By the code, an executor checks each collection separately,
+  so the snapshots of several can still fill its disk together, and it does not discard a snapshot that it has installed.
+- **Test:** `TestExecutorFetchesSnapshotOnlyIfItFitsBesideTheHistory`. The original script passes for the executor, and fails for the orderer.
