@@ -252,7 +252,8 @@ func TestKnownBugOverloadedUplinkLeavesMostSmallPutsUnknown(t *testing.T) {
 	})
 }
 
-// overloadUplink returns an error if most of the sent puts are unknown. sizeDivisor divides the load into smaller values.
+// overloadUplink returns an error if most of the sent puts are unknown, or none has a receipt.
+// sizeDivisor divides the load into smaller values.
 func overloadUplink(t *testing.T, cluster *simulatedCluster, putTimeout time.Duration, sizeDivisor int) error {
 	slowClient, value := openSlowClient(t, cluster, &slowLink{}), make([]byte, ledger.MaxValueBytes/sizeDivisor)
 	put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}large", value)}}
@@ -271,7 +272,7 @@ func overloadUplink(t *testing.T, cluster *simulatedCluster, putTimeout time.Dur
 		}
 	}
 	requireStatus(t, withoutDeadline, StatusApplied)
-	if unknownCount > receiptCount {
+	if unknownCount > receiptCount || receiptCount == 0 {
 		return fmt.Errorf("of %d puts, %d are unknown and %d have receipts", len(pending), unknownCount, receiptCount)
 	}
 	return nil

@@ -90,7 +90,10 @@ func TestOrdererWithAnotherKeyDoesNotVote(t *testing.T) {
 	retired := second.committee.GetLeader(3)
 	second.signers[retired] = first.signers[retired]
 	w := newWorld(t, second)
-	w.commitBatch(w.getLeader(second.committee.GetFirstTerm()), w.buildBatch(1))
+	rounds := w.recordVotes(retired)
+	if w.commitBatch(w.getLeader(second.committee.GetFirstTerm()), w.buildBatch(1)); len(*rounds) > 0 {
+		t.Errorf("%s has sent votes in %v", retired, *rounds)
+	}
 	if voters := slices.DeleteFunc(slices.Clone(w.committee.Voters), func(id ledger.NodeID) bool { return w.voters[id].record.GetVotedTerm() == 0 }); len(voters) != 3 || slices.Contains(voters, retired) {
 		t.Errorf("%v have voted, expected all but %s", voters, retired)
 	}
