@@ -34,6 +34,12 @@ func (w *world) restartWithConfig(id ledger.NodeID, config *wire.NodeConfig) {
 	w.network.RunFor(time.Second)
 }
 
+func (w *world) restartWithoutSharedCollections(id ledger.NodeID) {
+	old := proto.CloneOf(w.findConfig(id))
+	old.Directory.Collections = slices.DeleteFunc(old.Directory.Collections, func(signed *wire.SignedDescriptor) bool { return len(signed.Signatures) > 1 })
+	w.restartWithConfig(id, old)
+}
+
 // expectWaitForUpdate requires that an executor is running, and stays below height in the collection "maker".
 func (w *world) expectWaitForUpdate(id ledger.NodeID, height uint64) {
 	w.t.Helper()
@@ -79,9 +85,7 @@ func TestAddedDependencyMatchesSerialModel(t *testing.T) {
 func TestExecutorWaitsForUpdateWithAddedDependency(t *testing.T) {
 	w := newWorld(t, getLateFixture(), 1, maker)
 	log, slow := w.private, getExecutorID(0, 0)
-	old := proto.CloneOf(w.findConfig(slow))
-	old.Directory.Collections = slices.DeleteFunc(old.Directory.Collections, func(signed *wire.SignedDescriptor) bool { return len(signed.Signatures) > 1 })
-	w.restartWithConfig(slow, old)
+	w.restartWithoutSharedCollections(slow)
 	log.change = &wire.Change{Collection: uint64(log.collection.ID), AddedDependency: uint64(w.all.collection.ID)}
 	w.commitBlock(log)
 	w.commitBlock(log, log.newRequest(newCopy(w.all.collection.ID, formatBalanceKey(0), formatBalanceKey(0))))

@@ -112,8 +112,11 @@ func TestReplacedCertificateIsRefused(t *testing.T) {
 	successor, err := consortium.GetMember(maker.Company).TLSAuthority.IssueNode(rand.Reader, maker.Orderer(1), 0, time.Now().Add(time.Minute))
 	requireNoError(t, err)
 	requireNoError(t, connectRaw(consortium, target, successor).Close())
-	if _, verdict, err := dialRaw(t, consortium.GetAddress(0, target.id), replaced.Tls, 9); err != nil || verdict == 0 {
-		t.Errorf("a dial with the replaced certificate has verdict %d and error %v, expected a refusal", verdict, err)
+	// The successor's greeting had sequence 10, so only the certificate explains the refusal of 11.
+	for _, sequence := range []byte{9, 11} {
+		if _, verdict, err := dialRaw(t, consortium.GetAddress(0, target.id), replaced.Tls, sequence); err != nil || verdict == 0 {
+			t.Fatalf("dial %d with the replaced certificate has verdict %d and error %v, expected a refusal", sequence, verdict, err)
+		}
 	}
 	target.expectEvent(linkDownEvent)
 
