@@ -110,6 +110,11 @@ func TestRefusalOfReusedKeyOutlastsTheFirstOutcome(t *testing.T) {
 		if require.NoError(t, outcome.UnmarshalVT(page.Outcome)); outcome.Position != uint64(index+1) {
 			t.Errorf("the outcome of position %d now has position %d", index+1, outcome.Position)
 		}
+		for _, result := range []*wire.Result{outcome.Result, w.executeBlock(w.all, w.all.sealAtCurrentTime(payment))[0]} {
+			if actual := result.Values[0].Position; actual != uint64(index+1) {
+				t.Errorf("the value in the result of position %d now has position %d", index+1, actual)
+			}
+		}
 	}
 }
 

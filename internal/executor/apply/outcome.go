@@ -154,7 +154,7 @@ func decodeOutcome(data []byte, position uint64, isFormat1 bool) (*wire.Outcome,
 	if outcome.Result == nil && !outcome.IsFence {
 		outcome.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}
 		for _, data := range outcome.WrittenValues {
-			outcome.Result.Values = append(outcome.Result.Values, &wire.Value{Exists: true, Data: data, Position: position})
+			outcome.Result.Values = append(outcome.Result.Values, &wire.Value{Exists: true, Data: data, Position: outcome.Position})
 		}
 	}
 	return outcome, nil
