@@ -290,3 +290,11 @@ the cause, but could not prove a fix.
 |---|---|
 | `TestReplacedCertificateIsRefused` ignores filters' events | A failed dial to a filter that was reported late made it time out. It now also waits for the refusal; before, it passed once with the check removed |
 | `TestKnownBugFeedPagesCountAgainstNoBudget` replaces a script that measured memory | It is deterministic. That was the last script, so their runner is deleted |
+
+## Tests that depend on their seeds
+
+| Test | Finding |
+|---|---|
+| The two `TestRivalsOrderVolumeChangesNo` tests, unchanged | With other simulated keys they failed: a sync of one collection queued behind another's in the same virtual instant, which reordered simultaneous votes. That is the documented effect of load |
+| `TestHandoverWaitsForNoTimeout` times only transactions that are answered after the first complaint | With the original keys, the earlier version also fails, on one seed, with 100.7 ms against 100 |
+| `TestRevocationRacesWithRandomFaults` also reads the bundles that leave without a body | It had missed the first revocation, and taken a later copy for it. Assertions and seeds are the same. It can still miss a body that the executors omit too. No second reader has checked this change |
