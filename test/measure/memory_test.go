@@ -12,9 +12,13 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
+	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/local"
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/require"
@@ -33,6 +37,8 @@ const (
 	// maxPeakExcessMiB is what an executor's two compactions may add for a moment. Each holds
 	// 32 KiB per 4 KiB of old versions in a 16 MiB table, and the collector doubles that.
 	maxPeakExcessMiB = 2 * 128 * 2
+	// sessionCacheMiB is the size of an executor's full cache of sessions. Ratios exclude it, since it would hide growth.
+	sessionCacheMiB = 40
 )
 
 var heapAllocPattern = regexp.MustCompile(`# HeapAlloc = (\d+)`)
@@ -45,8 +51,8 @@ type memorySeries struct {
 
 func convertToMiB(byteCount int) float64 { return float64(byteCount) / (1 << 20) }
 
-func computeGrowthRatio(series [intervalCount]float64) float64 {
-	return max(series[6], series[7]) / max(series[4], series[5])
+func computeGrowthRatio(series [intervalCount]float64, excludedMiB float64) float64 {
+	return (max(series[6], series[7]) - excludedMiB) / (max(series[4], series[5]) - excludedMiB)
 }
 
 // BenchmarkMemory records the resident memory and the live heap of the other nodes
@@ -59,29 +65,40 @@ func BenchmarkMemory(b *testing.B) {
 		b.Run(f.name, func(b *testing.B) {
 			e := prepareExperiment(b)
 			e.minimizeCaches()
-			e.start()
+			e.StartNodes(e.Nodes...)
+			e.fillSessionCaches()
+			e.load = e.StartLoad()
+			b.ReportMetric(0, "ns/op")
 			e.load.WaitForReceipts()
+			// The memory that fillSessionCaches took for a moment must not raise the floors.
+			time.Sleep(*memoryDuration / intervalCount)
 			removeFault := e.injectFault(f, e.listTargetsInEveryTier())
 			seriesByRole := e.recordMemory()
 			removeFault()
 			e.load.WaitForReceipts()
 			e.load.FinishAndCheck()
 			for role := ledger.RoleOrderer; role <= ledger.RoleExecutor; role++ {
-				series := seriesByRole[role]
+				series, excludedMiB := seriesByRole[role], 0.0
+				if role == ledger.RoleExecutor {
+					excludedMiB = sessionCacheMiB
+				}
+				if heapMiB := slices.Min(series.heapFloor[:]); heapMiB <= excludedMiB {
+					b.Fatalf("a heap of %.0f MiB cannot hold a full cache of sessions", heapMiB)
+				}
 				b.Logf("largest %s, in MiB, every %s: resident floor %.0f, heap floor %.1f, resident peak %.0f",
 					role, *memoryDuration/intervalCount, series.residentFloor, series.heapFloor, series.residentPeak)
-				reportFigure(b, computeGrowthRatio(series.residentFloor), maxGrowthRatio, role.String()+"-resident-ratio")
-				reportFigure(b, computeGrowthRatio(series.heapFloor), maxGrowthRatio, role.String()+"-heap-ratio")
+				reportFigure(b, computeGrowthRatio(series.residentFloor, excludedMiB), maxGrowthRatio, role.String()+"-resident-ratio")
+				reportFigure(b, computeGrowthRatio(series.heapFloor, excludedMiB), maxGrowthRatio, role.String()+"-heap-ratio")
 				if role == ledger.RoleExecutor {
 					peakMiB := slices.Max(series.residentPeak[:])
 					reportFigure(b, peakMiB-slices.Max(series.residentFloor[:]), maxPeakExcessMiB, "executor-peak-excess-MiB")
 					if f.name == "control" {
 						controlPeakMiB = peakMiB
 					} else if controlPeakMiB > 0 {
-						reportFigure(b, peakMiB/controlPeakMiB, maxGrowthRatio, "executor-peak-to-control")
+						reportFigure(b, (peakMiB-excludedMiB)/(controlPeakMiB-excludedMiB), maxGrowthRatio, "executor-peak-to-control")
 					}
 				} else {
-					reportFigure(b, computeGrowthRatio(series.residentPeak), maxGrowthRatio, role.String()+"-peak-ratio")
+					reportFigure(b, computeGrowthRatio(series.residentPeak, excludedMiB), maxGrowthRatio, role.String()+"-peak-ratio")
 				}
 			}
 		})
@@ -101,6 +118,37 @@ func (e *experiment) minimizeCaches() {
 			e.b.Fatal(err)
 		}
 	}
+}
+
+// fillSessionCaches fills every executor's bounded cache of sessions, which takes the load longer than the measurement.
+// A read takes one session for each seal.SessionBytes of its result.
+func (e *experiment) fillSessionCaches() {
+	const sessionCount, valueBytes = 16384, ledger.MaxValueBytes
+	var clusters errgroup.Group
+	for _, company := range e.Spec.Companies {
+		c := harness.OpenClient(e.b, e.GetClientProfilePath(company, 0))
+		collection := e.Spec.Collections[slices.IndexFunc(e.Spec.Collections, func(candidate provision.Collection) bool {
+			return slices.Contains(candidate.Members, company)
+		})]
+		for shard := range e.Spec.ShardCount {
+			key := "large"
+			for index := 0; ledger.ComputeShard([]byte(key), e.Spec.ShardCount) != shard; index++ {
+				key = "large" + strconv.Itoa(index)
+			}
+			submitOperation := func(operation client.Operation) error {
+				_, err := c.Submit(e.b.Context(), client.Transaction{Collection: collection.Name, Operations: []client.Operation{operation}})
+				return err
+			}
+			clusters.Go(func() error {
+				err := submitOperation(client.Put(key, make([]byte, valueBytes)))
+				for byteCount := 0; err == nil && byteCount < sessionCount*seal.SessionBytes; byteCount += valueBytes {
+					err = submitOperation(client.Get(key))
+				}
+				return err
+			})
+		}
+	}
+	require.NoError(e.b, clusters.Wait())
 }
 
 func (e *experiment) recordMemory() (seriesByRole [ledger.RoleExecutor + 1]memorySeries) {
