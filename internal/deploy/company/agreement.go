@@ -38,6 +38,15 @@ func (d *Directory) isAccepted(collection provision.Collection) bool {
 	return c != nil && c.IsAccepted
 }
 
+func (d *Directory) listAbandonedNames() (names []string) {
+	for _, collection := range d.state.Spec.Collections {
+		if collection.IsAbandoned {
+			names = append(names, collection.Name)
+		}
+	}
+	return names
+}
+
 // listPending returns the collections with member that are not accepted yet.
 func (d *Directory) listPending(member string) []provision.Collection {
 	return slices.DeleteFunc(d.state.Spec.ListCollections(member), d.isAccepted)
@@ -66,7 +75,8 @@ func (d *Directory) ReplaceCollections(spec provision.Spec) error {
 // terms, also while the consortium file omits it.
 func (d *Directory) Propose(exchangeDirectory string) error {
 	pending := d.listPending(d.getName())
-	if len(pending) == 0 && len(d.state.Collections) == len(d.state.Spec.Collections) {
+	// The consortium file's list of abandoned collections may be the only change to save.
+	if len(pending) == 0 && len(d.state.Collections) == len(d.state.Spec.Collections) && len(d.listAbandonedNames()) == 0 {
 		return errAccepted
 	}
 	if err := d.checkSignedTerms(); err != nil {
@@ -274,7 +284,7 @@ func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, er
 func (d *Directory) replaceUnneededMessageKey() error {
 	member, err := d.join()
 	if err != nil || len(d.listPending(d.getName())) > 0 || slices.ContainsFunc(member.Directory.Collections, func(c *ledger.Collection) bool {
-		return !c.IsFormatApproved() && c.Committee[0].Company != member.GetID()
+		return !c.IsFormatApproved() && c.Committee[0].Company != member.GetID() && !slices.Contains(d.listAbandonedNames(), c.Name)
 	}) {
 		return err
 	}

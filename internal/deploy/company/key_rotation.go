@@ -19,6 +19,9 @@ import (
 // A rotation needs one message. The orderers commit only a key that every member has approved,
 // so a sender that gives the members different secrets changes nothing.
 
+// ErrNoSharedKey means that a message has keys only for collections that its recipient does not share with its sender.
+var ErrNoSharedKey = errors.New("the message has no other key, so delete it")
+
 // KeyRotation is an approved key of a collection.
 type KeyRotation struct {
 	Collection string
@@ -93,6 +96,7 @@ func (d *Directory) RotateKeys(exchangeDirectory string, names []string) ([]KeyR
 // AcceptKeys approves the keys in sender's message in exchangeDirectory, and deletes that. Unless
 // an agreement or a format change is in progress, it also replaces the message key, as Accept does.
 // A key with an unacceptable epoch does not block the others. The error then names each such collection.
+// Nor does the key of a collection that this company has not accepted, which causes a warning.
 func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation, error) {
 	member, err := d.joinForRotation()
 	if err != nil {
@@ -120,16 +124,23 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 		}
 		return nil, err
 	}
-	var epochErr error
+	var epochErr, unsharedErr error
 	for _, name := range slices.Sorted(maps.Keys(secrets)) {
 		collection := member.Directory.FindCollection(member.Parameters.ComputeCollectionID(name))
 		if collection == nil || !collection.HasMember(d.state.Spec.GetCompanyID(sender)) || ledger.CollectionID(secrets[name].GetCollection()) != collection.ID {
-			return nil, fmt.Errorf("%s has a key for %.80q, which this company does not share with %q", path, name, sender)
-		}
-		if err := cmp.Or(member.CheckKeyEpoch(collection, secrets[name]), d.checkUnreserved(name, secrets[name].KeyEpoch)); err != nil {
+			unsharedErr = errors.Join(unsharedErr, fmt.Errorf("%s has a key for %.80q, which this company does not share with %q; "+
+				"if it accepts that collection later, the sender must run \"cordon collection rotate-keys\" for it", path, name, sender))
+			delete(secrets, name)
+		} else if err := cmp.Or(member.CheckKeyEpoch(collection, secrets[name]), d.checkUnreserved(name, secrets[name].KeyEpoch)); err != nil {
 			epochErr = errors.Join(epochErr, err)
 			delete(secrets, name)
 		}
+	}
+	if unsharedErr != nil {
+		if epochErr == nil && len(secrets) == 0 {
+			return nil, errors.Join(unsharedErr, ErrNoSharedKey)
+		}
+		d.warnings = append(d.warnings, unsharedErr.Error())
 	}
 	if epochErr != nil && len(secrets) == 0 {
 		return nil, errors.Join(epochErr, os.Remove(path))
@@ -182,14 +193,14 @@ func (d *Directory) approveKeys(member *provision.Member, secrets map[string]*wi
 	return rotations, nil
 }
 
-// CheckFormatApproved returns an error that names each collection whose format change the company has not approved.
-func (d *Directory) CheckFormatApproved() error {
+// CheckFormatApproved returns an error that names each collection in ids whose format change the company has not approved.
+func (d *Directory) CheckFormatApproved(ids ...ledger.CollectionID) error {
 	member, err := d.join()
 	if err != nil {
 		return err
 	}
 	for _, collection := range member.Directory.Collections {
-		if !collection.IsFormatApproved() {
+		if !collection.IsFormatApproved() && slices.Contains(ids, collection.ID) {
 			err = errors.Join(err, fmt.Errorf("collection %q: %q has approved no key of format %d; it must start the next rotation itself",
 				collection.Name, d.getName(), ledger.CurrentFormat))
 		}

@@ -1,7 +1,11 @@
 package company
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -56,7 +60,53 @@ func TestFormatCheckFailsUntilRotation(t *testing.T) {
 		collection.Agreement.Descriptor = &wire.SignedDescriptor{EncodedDescriptor: encoded, Signatures: [][]byte{signature}}
 		return d.saveState()
 	})
-	c.requireError(c.runStep("a", (*Directory).CheckFormatApproved), `collection "a": "a" has approved no key`)
+	checkFormat := func(d *Directory) error { return d.CheckFormatApproved(d.company.Parameters.ComputeCollectionID("a")) }
+	c.requireError(c.runStep("a", checkFormat), `collection "a": "a" has approved no key`)
 	c.requireNoError(c.rotateKeys("a", "a"))
-	c.runSteps("a", (*Directory).CheckFormatApproved)
+	c.runSteps("a", checkFormat)
+}
+
+func TestKeyOfAbandonedCollectionDoesNotBlockOtherKeysOfMessage(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign)
+	c.runSteps("a", c.accept)
+	c.requireNoError(c.rotateKeys("a"))
+	c.runSteps("c", func(d *Directory) error {
+		rotations, err := d.AcceptKeys(c.exchange, "a")
+		if !slices.Equal(rotations, []KeyRotation{{"all", 1}}) || !strings.Contains(strings.Join(d.warnings, ""), `"a+c"`) {
+			t.Errorf("the rotations are %v and the warnings %q, expected epoch 1 of all and a warning about a+c", rotations, d.warnings)
+		}
+		return err
+	})
+
+	// A member that accepts late gets the next key.
+	c.requireNoError(c.rotateKeys("a", "a+c"))
+	require.ErrorIs(t, c.acceptKeys("c", "a"), ErrNoSharedKey)
+	c.runSteps("c", c.accept)
+	c.requireNoError(os.Remove(filepath.Join(c.exchange, formatMessageName(keyRound, "a", "c"))))
+	c.requireNoError(c.rotateKeys("a", "a+c"))
+	c.requireNoError(c.acceptKeys("c", "a"))
+}
+
+func TestAbandonedCollectionOfFormat1DoesNotRetainMessageKey(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
+	c.requireError(c.runStep("c", c.accept), "still need their format change")
+	c.runSteps("c", func(d *Directory) error {
+		spec := d.state.Spec
+		spec.Collections = slices.Clone(spec.Collections)
+		for index := range spec.Collections {
+			spec.Collections[index].IsAbandoned = spec.Collections[index].Name == "a+c"
+		}
+		return errors.Join(d.ReplaceCollections(spec), c.propose(d))
+	})
+	c.requireNoError(c.rotateKeys("b", "all"))
+	manifestPath := filepath.Join(c.exchange, "c.manifest.json")
+	manifest := require.Value(os.ReadFile(manifestPath))
+	c.requireNoError(c.acceptKeys("c", "b"))
+	if slices.Equal(manifest, require.Value(os.ReadFile(manifestPath))) {
+		t.Error("the manifest is unchanged, expected a new message key")
+	}
 }

@@ -22,10 +22,9 @@ const upgradeDirectoryName = "upgrade"
 // format. The orderers then commit the format change. A call after an interruption continues with the remaining steps.
 func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err error) {
 	workDirectory := filepath.Join(d.Directory, upgradeDirectoryName)
-	if durable.IsAbsent(workDirectory) {
-		if isApproved, err := d.isFormatApproved(); isApproved || err != nil {
-			return false, err
-		}
+	unapproved, err := d.listUnapprovedCollections()
+	if err != nil || len(unapproved) == 0 && durable.IsAbsent(workDirectory) {
+		return false, err
 	}
 	// A company replaces its message key in each agreement, so its partners' copies of its manifest may be stale.
 	exchangeDirectory := filepath.Join(workDirectory, "exchange")
@@ -46,7 +45,7 @@ func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err er
 	}
 	// An earlier call may have consumed a message with a key that its recipient refused.
 	for _, name := range d.Spec.Companies {
-		if err := d.useCompany(name, (*company.Directory).CheckFormatApproved); err != nil {
+		if err := d.useCompany(name, func(directory *company.Directory) error { return directory.CheckFormatApproved(unapproved...) }); err != nil {
 			return false, fmt.Errorf("approve the format change: %w", err)
 		}
 	}
@@ -68,22 +67,28 @@ func (d *Deployment) listClientProfilePaths(company string) (paths []string) {
 	}
 }
 
-// isFormatApproved reads the configuration of one node of each company.
-func (d *Deployment) isFormatApproved() (bool, error) {
+// listUnapprovedCollections returns the collections whose format change a member's nodes lack. It reads the
+// configuration of one node of each company, and omits a collection that a member has never started.
+func (d *Deployment) listUnapprovedCollections() (ids []ledger.CollectionID, err error) {
+	memberCounts, isUnapproved := map[ledger.CollectionID]int{}, map[ledger.CollectionID]bool{}
 	for _, node := range slices.CompactFunc(slices.Clone(d.Nodes), func(a, b Node) bool { return a.Company == b.Company }) {
 		nodeConfig, err := config.ReadNodeConfig(node.GetConfigPath())
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		directory, err := ledger.NewDirectory(nodeConfig.Directory, crypto.NewSuite())
 		if err != nil {
-			return false, fmt.Errorf("%s: %w", node.GetConfigPath(), err)
+			return nil, fmt.Errorf("%s: %w", node.GetConfigPath(), err)
 		}
-		if slices.ContainsFunc(directory.Collections, func(c *ledger.Collection) bool { return !c.IsFormatApproved() }) {
-			return false, nil
+		for _, c := range directory.Collections {
+			memberCounts[c.ID]++
+			isUnapproved[c.ID] = isUnapproved[c.ID] || !c.IsFormatApproved()
+			if isUnapproved[c.ID] && memberCounts[c.ID] == len(c.Committee) {
+				ids = append(ids, c.ID)
+			}
 		}
 	}
-	return true, nil
+	return ids, nil
 }
 
 // exchangeKeys makes sender propose its new keys, and every recipient accept them.
@@ -99,6 +104,9 @@ func (d *Deployment) exchangeKeys(exchangeDirectory, sender string) error {
 		err = d.useCompany(recipient, func(directory *company.Directory) (err error) {
 			if directory.HasKeyMessage(exchangeDirectory, sender) {
 				_, err = directory.AcceptKeys(exchangeDirectory, sender)
+			}
+			if errors.Is(err, company.ErrNoSharedKey) {
+				return nil
 			}
 			return err
 		})
