@@ -8,7 +8,7 @@ each other.
 **Cause.** Both versions negotiated the TLS application protocol `cordon/1`.
 
 **Fix.** A link between nodes requires `cordon/2`. The upgraded node names the peer that still runs v0.1.0. Connections of
-clients are unchanged.
+clients are [another bug](bug-new-client-times-out-at-old-nodes.md).
 
 **Cost.** None.
 

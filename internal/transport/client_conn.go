@@ -75,7 +75,12 @@ func dialOrdererSession(ctx context.Context, profile *wire.ClientProfile, authen
 	if index < 0 || !authenticator.directory.IsPathAllowed(authenticator.self, orderer) {
 		return nil, errors.New("the client profile does not list it as an orderer of its company")
 	}
-	return authenticator.dialSession(ctx, orderer, nil, profile.Orderers[index].Address, greeting{})
+	s, err := authenticator.dialSession(ctx, orderer, nil, profile.Orderers[index].Address, greeting{})
+	if err == nil && s.tls.ConnectionState().NegotiatedProtocol == format1ProtocolName {
+		_ = s.socket.Conn.Close()
+		return nil, errors.New("it still runs v0.1.0, so use a client of that version until its upgrade; see docs/upgrade.md")
+	}
+	return s, err
 }
 
 // Send encodes and queues message without blocking. Messages that are queued
