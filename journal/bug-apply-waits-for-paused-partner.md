@@ -10,6 +10,6 @@ process keeps its connections.
 **Fix.** A node reports the peers that accept a TCP connection and never answer the handshake. `apply` also ignores the outage if the reload
 has lost only such peers.
 
-**Cost.** `apply` takes the handshake's timeout of 10 s. It still waits if the partner fails in another way during the reload.
+**Cost.** `apply` takes the handshake's timeout of 10 s. A crash during the reload is [another bug](bug-apply-waits-for-crashed-partner.md).
 
 **Test.** `TestReloadWaitsForNoPausedPartner`. The original script passes.

@@ -97,7 +97,7 @@ func (n *Network) finishDial(l *link, s *session, err error) {
 		l.lastDialError = text
 		n.logger.Info("dial failed; retrying", "peer", n.directory.FormatNodeName(l.peer), "cause", err)
 	}
-	l.isUnresponsive = errors.Is(err, errHandshakeTimeout)
+	l.isUnresponsive = errors.Is(err, errHandshakeTimeout) || errors.Is(err, syscall.ECONNREFUSED) || isUnreachableError(err)
 	if isUnreachableError(err) {
 		l.redialDelay = min(l.redialDelay, probeInterval/2) // A longer backoff would outlast the partition.
 	}

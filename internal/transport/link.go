@@ -31,7 +31,7 @@ type link struct {
 	redialDelay time.Duration
 	// lastDialError keeps repeated failures out of the log.
 	lastDialError string
-	// isUnresponsive means that the last dial ended with errHandshakeTimeout.
+	// isUnresponsive means that no process answered the last dial.
 	isUnresponsive bool
 }
 

@@ -17,7 +17,7 @@ type Statistics struct {
 	InnerConnectionCount int `json:"inner_connection_count"`
 	// DownPeers names the nodes whose link is down.
 	DownPeers []string `json:"down_peers,omitempty"`
-	// UnresponsivePeers names those of them that accept a TCP connection and then do not answer, as a paused process does.
+	// UnresponsivePeers names those of them at whose address no process answers: it is paused, stopped or unreachable.
 	UnresponsivePeers []string `json:"unresponsive_peers,omitempty"`
 	// Traffic is keyed by the name of the field in Message.body.
 	Traffic map[string]Traffic `json:"traffic"`

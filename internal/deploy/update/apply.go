@@ -60,6 +60,8 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		return "", err
 	}
 	merged, approvals := stored, extractExecutorApprovals(update)
+	interrupted, _ := loadPendingReload(updateDirectory) // Only a repetition finds the file.
+	movedPeers := interrupted.MovedPeers
 	if !isMerged(stored, update.Config) {
 		var newCollections []uint64
 		if merged, err = mergeConfig(stored, update, approvals); err == nil {
@@ -75,8 +77,9 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		if err := incoming.writeCollections(newCollections); err != nil {
 			return "", errors.Join(err, incoming.removeCollections(newCollections))
 		}
+		movedPeers = listMovedPeers(stored, merged)
 		// This file distinguishes a repetition from a copy of an update that was applied.
-		pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision}.saveFile(updateDirectory)
+		pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision, MovedPeers: movedPeers}.saveFile(updateDirectory)
 		if err := config.RewriteNodeConfig(configPath, merged); err != nil {
 			return "", err
 		}
@@ -90,7 +93,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	if err != nil {
 		return "", fmt.Errorf("%w; repeat this command", err)
 	}
-	pending := pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision, Before: before}
+	pending := pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision, Before: before, MovedPeers: movedPeers}
 	pending.NeedsExecutors = retiresInnerCertificates(stored, merged)
 	isLoaded := before != nil && merged == stored && before.Revision == stored.Revision && durable.IsAbsent(getPendingReloadPath(updateDirectory))
 	if before != nil && !isLoaded {

@@ -22,6 +22,8 @@ type pendingReload struct {
 	Before *host.Status `json:"before"`
 	// NeedsExecutors is set if the node cannot work until the other nodes have their updates too.
 	NeedsExecutors bool `json:"needs_executors"`
+	// MovedPeers is the result of listMovedPeers, which a repetition cannot compute.
+	MovedPeers []string `json:"moved_peers,omitempty"`
 }
 
 func getPendingReloadPath(updateDirectory string) string {
@@ -42,6 +44,14 @@ func (p pendingReload) saveFile(updateDirectory string) {
 	}
 }
 
+func loadPendingReload(updateDirectory string) (pending pendingReload, err error) {
+	content, err := os.ReadFile(getPendingReloadPath(updateDirectory))
+	if err == nil {
+		err = json.Unmarshal(content, &pending)
+	}
+	return pending, err
+}
+
 // awaitOutcome waits until the node works again, and then deletes the file of saveFile.
 func (p pendingReload) awaitOutcome(ctx context.Context, socketPath, updateDirectory string) (Outcome, error) {
 	outcome, before := OutcomeLoaded, *p.Before
@@ -50,7 +60,7 @@ func (p pendingReload) awaitOutcome(ctx context.Context, socketPath, updateDirec
 	} else if p.NeedsExecutors {
 		outcome, before.Collections, before.Network.InnerConnectionCount = OutcomeNeedsExecutors, nil, 0
 	}
-	if err := awaitReload(ctx, socketPath, p.Revision, &before, p.Node.Role()); err != nil {
+	if err := awaitReload(ctx, socketPath, p.Revision, &before, p.Node.Role(), p.MovedPeers); err != nil {
 		return outcome, err
 	}
 	return outcome, os.RemoveAll(getPendingReloadPath(updateDirectory))
@@ -58,12 +68,8 @@ func (p pendingReload) awaitOutcome(ctx context.Context, socketPath, updateDirec
 
 // resumeReload finishes a call of Apply that was interrupted, or timed out, after it had deleted the update.
 func resumeReload(ctx context.Context, configPath, updateDirectory string) (Outcome, error) {
-	var pending pendingReload
 	path := getPendingReloadPath(updateDirectory)
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(content, &pending)
-	}
+	pending, err := loadPendingReload(updateDirectory)
 	if err != nil {
 		return "", fmt.Errorf("load %s: %w", path, err)
 	}

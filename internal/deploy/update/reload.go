@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
+	"pinegate.example/cordon/internal/wire"
 )
 
 const pollPeriod = 20 * time.Millisecond
@@ -24,8 +25,9 @@ func startReload(ctx context.Context, pid int, socketPath string) (*host.Status,
 }
 
 // awaitReload waits until the node, whose status was before, has loaded revision and works again.
-func awaitReload(ctx context.Context, socketPath string, revision uint64, before *host.Status, role ledger.Role) error {
+func awaitReload(ctx context.Context, socketPath string, revision uint64, before *host.Status, role ledger.Role, movedPeers []string) error {
 	tracker, wait := newReloadTracker(before, role), "it to load the configuration; see its log"
+	tracker.movedPeers = movedPeers
 	for ctx.Err() == nil {
 		status, err := host.FetchStatus(ctx, socketPath)
 		// A resharing changes the configuration, but not its revision.
@@ -49,6 +51,8 @@ type reloadTracker struct {
 	lackedPartners map[string]bool
 	// earlierDownPeers is Network.DownPeers from before the reload.
 	earlierDownPeers []string
+	// movedPeers is the result of listMovedPeers.
+	movedPeers []string
 }
 
 func newReloadTracker(before *host.Status, role ledger.Role) *reloadTracker {
@@ -83,7 +87,7 @@ func (t *reloadTracker) observeStatus(status *host.Status) (wait string) {
 	for _, collection := range status.Collections {
 		height, isAwaited := t.heights[collection.Name]
 		// A follower names no leader. It has no links to the partners that its reload could have broken.
-		if collection.LacksPartners && (t.lackedPartners[collection.Name] || collection.Leader == "" || t.hasLostOnlyPausedPeers(status)) {
+		if collection.LacksPartners && (t.lackedPartners[collection.Name] || collection.Leader == "" || t.hasLostOnlyFailedPeers(status)) {
 			isAwaited = false
 		}
 		if !t.hasObservedStatus {
@@ -100,11 +104,30 @@ func (t *reloadTracker) observeStatus(status *host.Status) (wait string) {
 	return wait
 }
 
-// hasLostOnlyPausedPeers detects an outage that the earlier status could not show, since a paused peer keeps its
-// connections. A wrong address or certificate in the update would fail a dial in another way.
-func (t *reloadTracker) hasLostOnlyPausedPeers(status *host.Status) bool {
+// hasLostOnlyFailedPeers detects an outage that the earlier status could not show, since it began later or a paused peer
+// kept its connections. An update can make a peer unresponsive only by changing its address.
+func (t *reloadTracker) hasLostOnlyFailedPeers(status *host.Status) bool {
 	unresponsive := status.Network.UnresponsivePeers
 	return len(unresponsive) > 0 && !slices.ContainsFunc(status.Network.DownPeers, func(peer string) bool {
-		return !slices.Contains(unresponsive, peer) && !slices.Contains(t.earlierDownPeers, peer)
+		hasFailed := slices.Contains(unresponsive, peer) && !slices.Contains(t.movedPeers, peer)
+		return !hasFailed && !slices.Contains(t.earlierDownPeers, peer)
 	})
+}
+
+// listMovedPeers names the peers that have another address in later than in earlier.
+func listMovedPeers(earlier, later *wire.NodeConfig) (names []string) {
+	addresses, companyNames := map[uint32]string{}, map[ledger.CompanyID]string{}
+	for _, peer := range earlier.Peers {
+		addresses[peer.GetNode()] = peer.GetAddress()
+	}
+	for _, company := range later.Directory.GetCompanies() {
+		companyNames[ledger.CompanyID(company.GetId())] = company.GetName()
+	}
+	for _, peer := range later.Peers {
+		if address, isKnown := addresses[peer.GetNode()]; isKnown && address != peer.GetAddress() {
+			id := ledger.NodeID(peer.GetNode())
+			names = append(names, id.FormatName(companyNames[id.Cluster().Company]))
+		}
+	}
+	return names
 }

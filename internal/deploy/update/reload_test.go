@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
+	"pinegate.example/cordon/internal/wire"
 )
 
 func buildStatus(height uint64, waitingFor string, innerConnectionCount int) *host.Status {
@@ -63,6 +64,25 @@ func TestReloadWaitsForNoPausedPartner(t *testing.T) {
 		before.Network.DownPeers, after.Network.DownPeers, after.Network.UnresponsivePeers = peers[2:], peers, peers[:pausedCount]
 		if wait := newReloadTracker(before, ledger.RoleOrderer).observeStatus(after); (wait != "") != expectsWait {
 			t.Errorf("%d of the 2 lost peers are paused, and the node waits for %q", pausedCount, wait)
+		}
+	}
+}
+
+func TestReloadWaitsForUnresponsivePartnerOnlyAtNewAddress(t *testing.T) {
+	buildConfig := func(address string) *wire.NodeConfig {
+		return &wire.NodeConfig{
+			Directory: &wire.Directory{Companies: []*wire.Company{{Id: 2, Name: "b"}}},
+			Peers:     []*wire.Endpoint{{Node: uint32(ledger.ClusterID{Company: 2}.Orderer(0)), Address: address}},
+		}
+	}
+	for address, expectsWait := range map[string]bool{"127.0.0.1:1": false, "127.0.0.1:2": true} {
+		before, after := buildStatus(10, "", 1), buildStatus(10, "a quorum of votes", 1)
+		after.Collections[0].LacksPartners, after.Collections[0].Leader = true, "a-s0-orderer0"
+		after.Network.DownPeers, after.Network.UnresponsivePeers = []string{"b-s0-orderer0"}, []string{"b-s0-orderer0"}
+		tracker := newReloadTracker(before, ledger.RoleOrderer)
+		tracker.movedPeers = listMovedPeers(buildConfig("127.0.0.1:1"), buildConfig(address))
+		if wait := tracker.observeStatus(after); (wait != "") != expectsWait {
+			t.Errorf("the partner's address is %s, and the node waits for %q", address, wait)
 		}
 	}
 }
