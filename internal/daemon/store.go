@@ -177,7 +177,8 @@ func (d *daemon) discardFile(discard func(kv.Store) error, keepsCopy bool) (dest
 func (d *daemon) quarantineStore(cause error) error {
 	destination, err := moveDirectoryAside(d.config.DataDirectory, d.salvageFiles)
 	if err != nil {
-		return fmt.Errorf("%w; empty %s to recover from the peers, since moving it failed: %w", cause, d.config.DataDirectory, err)
+		return fmt.Errorf("%w; keep %s, which may have the last copies of records or votes, and start the node again once it can move that aside: %w",
+			cause, d.config.DataDirectory, err)
 	}
 	d.logger.Error("store is corrupt; continuing from an empty one", "cause", cause, "moved_to", destination)
 	return nil

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -83,4 +85,16 @@ func TestQuarantineKeepsIntactChunksOfDamagedGenesis(t *testing.T) {
 		require.NoError(t, checkIntactChunks(t, path, chunkCount))
 		sourcePath = path
 	}
+}
+
+func TestFailedQuarantineAsksToKeepTheStore(t *testing.T) {
+	d, causes, _ := createDamagedGenesis(t)
+	for index := range maxQuarantineCount {
+		require.NoError(t, os.Mkdir(fmt.Sprint(d.config.DataDirectory, quarantineInfix, index), 0o700))
+	}
+	if err := d.quarantineStore(causes[0]); err == nil || !strings.Contains(err.Error(), "keep "+d.config.DataDirectory) {
+		t.Errorf("the error is %v, expected one that asks to keep the data directory", err)
+	}
+	require.NoError(t, os.Remove(d.config.DataDirectory+quarantineInfix+"0"))
+	require.NoError(t, d.quarantineStore(causes[0]))
 }
