@@ -7,11 +7,13 @@ they were accepted. An orderer and an executor converted each other's stores too
 
 **Cause.** The check before the conversion read only block 1 and the collection IDs, which all shards share.
 
-**Fix.** It also reads the cluster in the stored checkpoints, and looks for keys of the other role.
+**Fix.** It also reads the cluster in the stored checkpoints, and looks for keys of the other role. Without a checkpoint it reads the blocks of
+epoch 0: a voter stored the certificate and every section, a follower only its shard's, and both their own company's attestations.
 
-**Cost.** A few reads at the first start.
+**Cost.** A few reads at the first start. Without a checkpoint, up to 256 MiB of each log.
 
-**Open.** Before its first checkpoint, the store has no record that names its cluster (`TestKnownBugStoreWithoutCheckpointFitsAnyShard`).
-The sections of a follower's blocks could show it, but not a voter's, which has all sections. That was not attempted.
+**Open.** Stores that differ in none of these, such as those without a block or of one cluster, name no owner
+(`TestKnownBugStoreWithoutBlockFitsAnyShard`). Blocks of later epochs are not inspected.
 
-**Test.** `TestForeignStoreOfFormat1IsRefusedUnchanged`.
+**Tests.** `TestForeignStoreOfFormat1IsRefusedUnchanged`, `TestStoreWithoutCheckpointFitsOnlyItsCluster`. Both original scripts pass. With the
+block check forced on, both fixtures of v0.1.0 still opened.

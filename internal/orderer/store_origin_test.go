@@ -42,8 +42,52 @@ func TestUnverifiableStoredCheckpointIsNoCorruption(t *testing.T) {
 	}
 }
 
+// buildFormat1Store returns v0.1.0's store of an orderer of cluster, with an empty block and then one with every shard's section.
+func buildFormat1Store(t *testing.T, collection *ledger.Collection, shardCount int, cluster ledger.ClusterID) kv.Store {
+	var batch kv.Batch
+	seat := collection.Committee[cluster.Company-1]
+	for height := uint64(1); height <= 2; height++ {
+		header, block := &wire.Header{Height: height}, &wire.Block{}
+		for shard := range shardCount {
+			header.Sections = append(header.Sections, &wire.SectionSummary{TransactionCount: uint32(height - 1)})
+			if origin := (ledger.ClusterID{Company: 1, Shard: shard}); height == 2 && (cluster == seat || shard == cluster.Shard) {
+				block.Batches = append(block.Batches, wire.Encode(&wire.Batch{Origin: uint32(origin.Orderer(0)), Submissions: [][]byte{{1}}}))
+			}
+		}
+		header.Sections = append(header.Sections, &wire.SectionSummary{})
+		block.Header = wire.Encode(header)
+		parsed := &ledger.Header{Header: wire.Header{Height: height}, Hash: ledger.ComputeHash("header", block.Header)}
+		key := recordReader{collection: collection}.buildBlockKey(parsed)
+		batch.Set(key, versionBlockContent, wire.Encode(block))
+		if cluster == seat {
+			batch.Set(key, versionBlockCertificate, wire.Encode(&wire.Votes{}))
+		}
+		batch.Set(buildKey(keyCommit, collection.ID), height, block.Header)
+		attestations := []*wire.Signature{{Signer: uint32(seat.Orderer(0))}}
+		batch.Set(buildKey(keyAttestations, collection.ID), height, wire.Encode(&wire.Delivery{Attestations: attestations}))
+	}
+	store := memorykv.New()
+	require.NoError(t, store.Apply(&batch))
+	return store
+}
+
+func TestStoreWithoutCheckpointFitsOnlyItsCluster(t *testing.T) {
+	const shardCount = 3
+	collection := &ledger.Collection{ID: 1, Committee: []ledger.ClusterID{{Company: 1}, {Company: 2}}}
+	directory := &ledger.Directory{Collections: []*ledger.Collection{collection}}
+	clusters := []ledger.ClusterID{{Company: 1}, {Company: 1, Shard: 1}, {Company: 1, Shard: 2}, {Company: 2}}
+	for _, owner := range clusters {
+		store := buildFormat1Store(t, collection, shardCount, owner)
+		for _, cluster := range clusters {
+			if err := CheckStoredCluster(store, directory, cluster); cluster == owner && err != nil || cluster != owner && !errors.Is(err, kv.ErrForeignStore) {
+				t.Errorf("the store of cluster %v at cluster %v: the error is %v", owner, cluster, err)
+			}
+		}
+	}
+}
+
 // Version 0.1.0 recorded no owner, and a voting record names no cluster.
-func TestKnownBugStoreWithoutCheckpointFitsAnyShard(t *testing.T) {
+func TestKnownBugStoreWithoutBlockFitsAnyShard(t *testing.T) {
 	store, directory := memorykv.New(), &ledger.Directory{Collections: []*ledger.Collection{{ID: 1}}}
 	var batch kv.Batch
 	batch.Set(buildKey(keyVotingRecord, 1), 0, wire.Encode(&wire.VotingRecord{Term: 2}))
