@@ -81,3 +81,33 @@ func TestReplayingClusterIsNotReadyBeforeItsEarlierHeight(t *testing.T) {
 	}))
 	require.NoError(t, w.Finish())
 }
+
+func TestSingleExecutorRecoversDiscardedBlocks(t *testing.T) {
+	require.SkipIfShort(t)
+	for name, hasSalvage := range map[string]bool{"from its salvage": true, "by a replay": false} {
+		t.Run(name, func(t *testing.T) {
+			w := startWorld(t, NewTopology(2, 0, 0, 0, "a+b", "a"))
+			require.NoError(t, w.runLoad(4*MinTransactionCount))
+			require.NoError(t, w.AwaitConvergence())
+			executor := w.GetNode(firstCluster.Executor(0))
+			executor.Crash(KillProcess)
+			require.NoError(t, daemon.RewindStore(executor.Store, ledger.RoleExecutor, executor.Directory))
+			if !hasSalvage {
+				require.NoError(t, executor.Store.GetFiles().Remove(require.Value(executor.Store.GetFiles().List("salvaged"))[0]))
+				w.restartNodes()
+				if require.NoError(t, w.RunFor(time.Minute)); executor.GetStatus().Ready {
+					t.Fatal("the executor is ready, although no disk has its first segment")
+				}
+				for _, n := range w.ListNodes(func(n *Node) bool { return n.ID.Cluster() == firstCluster }) {
+					if n.Crash(KillProcess); n.ID.Role() != ledger.RoleFilter {
+						require.NoError(t, daemon.RewindStore(n.Store, n.ID.Role(), n.Directory))
+					}
+				}
+			}
+			w.restartNodes()
+			require.NoError(t, w.AwaitConvergence())
+			require.NoError(t, w.runLoad(MinTransactionCount))
+			require.NoError(t, w.Finish())
+		})
+	}
+}

@@ -38,6 +38,10 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 		r.isFetching = false
 		done(isCommitted)
 	}
+	if len(r.scope.peers) == 0 {
+		r.restoreSalvage(c)
+		return
+	}
 	probe := &scheduleSink{RecordSink: c.Sink}
 	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, func() {
 		certified := probe.schedule.GetCertified()

@@ -117,7 +117,7 @@ func (r *Replica) IsFetching() bool { return r.isFetching }
 // DescribeSource names the peer that a transfer asks.
 func (r *Replica) DescribeSource() string {
 	if len(r.scope.peers) == 0 {
-		return "a backup, since the cluster has no other executor"
+		return "its salvage, a backup or a replay, since the cluster has no other executor"
 	}
 	return r.scope.directory.FormatNodeName(r.source.current)
 }
