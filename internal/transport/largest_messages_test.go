@@ -113,6 +113,7 @@ func listLargestBetweenExecutors() []proto.Message {
 	omitted := &wire.ValueList{OmittedIndexes: repeatElement[uint32](ledger.MaxBlockBytes/3, ledger.MaxBlockBytes/3)}
 	return []proto.Message{
 		&wire.SliceValues{Values: make([]byte, apply.LoadBudgetBytes+omitted.SizeVT())},
+		&wire.SliceProbeAnswer{Height: math.MaxUint64, ProbeNumber: math.MaxUint64},
 		&wire.SliceRequest{
 			DependencyPositions: repeatElement[uint64](math.MaxUint64, maxVectorLength),
 			AddedDependencies:   make([]uint64, ledger.MaxAddedDependencies), LoadList: buildLargestLoadList(),

@@ -50,6 +50,8 @@ func TestRevocationNoticeReachesEveryOrdererAndOutlastsRestart(t *testing.T) {
 	if first = startConfiguredNode(t, config, directory); !isRejected(dialOrderer(0)) {
 		t.Error("the restarted orderer accepts the client")
 	}
-	connectNodes(first, startNode(t, consortium, maker.Orderer(1)), consortium.Private)
+	secondConfig := consortium.BuildNodeConfig(t, maker.Orderer(1))
+	secondConfig.DataDirectory = filepath.Join(t.TempDir(), "data")
+	connectNodes(first, startConfiguredNode(t, secondConfig, directory), consortium.Private)
 	transporttest.WaitUntil(t, "the orderer that was down rejects the client", func() bool { return isRejected(dialOrderer(1)) })
 }
