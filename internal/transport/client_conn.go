@@ -77,7 +77,7 @@ func dialOrdererSession(ctx context.Context, profile *wire.ClientProfile, authen
 	}
 	s, err := authenticator.dialSession(ctx, orderer, nil, profile.Orderers[index].Address, greeting{})
 	if err == nil && s.tls.ConnectionState().NegotiatedProtocol == format1ProtocolName {
-		_ = s.socket.Conn.Close()
+		_ = s.socket.Close()
 		return nil, errors.New("it still runs v0.1.0, so use a client of that version until its upgrade; see docs/upgrade.md")
 	}
 	return s, err
