@@ -31,6 +31,9 @@ type sibling struct {
 	requests       requestQueue
 	// sentRequests holds, by height, the last request for values that it was sent.
 	sentRequests map[uint64]sentRequest
+	// lastValueBytes is the size of the values that it sent last.
+	lastValueBytes int
+	lag            lagTracker
 }
 
 type receivedValues struct {
@@ -120,7 +123,10 @@ func (e *Exchange) StartRound(b *plan.Block, outgoing [][]byte) {
 		if b.Targets.HasShard(shard) {
 			values := &wire.SliceValues{Height: b.Header.Height, Values: outgoing[shard], Replanned: b.Cross.IsReplanned}
 			e.pushed = append(e.pushed, pushedValues{shard, values})
-			e.sendValues(values, executors...)
+			receivers := slices.DeleteFunc(slices.Clone(executors), func(id ledger.NodeID) bool {
+				return e.siblings[shard][id.Index()].lag.addValues(values.Height, len(values.Values), e.env.Now())
+			})
+			e.sendValues(values, receivers...)
 		}
 	}
 	if b.Sources != 0 {
@@ -157,7 +163,12 @@ func (e *Exchange) HandleValues(from ledger.NodeID, message *wire.SliceValues) (
 		}
 		sender.dropValues(height)
 	}
-	byteCount := sender.byteCount + earlyValueChargeBytes + len(message.GetValues())
+	sender.lastValueBytes = len(message.GetValues())
+	chargeBytes := earlyValueChargeBytes + sender.lastValueBytes
+	if _, isRequested := sender.sentRequests[height]; isRequested && height > nextHeight && sender.byteCount+chargeBytes > MaxEarlyBytes {
+		sender.evictValuesAfter(height, chargeBytes)
+	}
+	byteCount := sender.byteCount + chargeBytes
 	if height < nextHeight || height > nextHeight && byteCount > MaxEarlyBytes {
 		return false
 	}

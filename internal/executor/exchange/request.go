@@ -22,7 +22,7 @@ type sentRequest struct {
 func (e *Exchange) RequestOverdueValues(b *plan.Block) {
 	for _, peer := range e.listAwaitedPeers(b) {
 		s := e.findSibling(peer)
-		if s.executedHeight < b.Header.Height {
+		if s.executedHeight < b.Header.Height || b != e.round && !s.canRequestEarly() {
 			continue
 		}
 		_, hasValues := s.findValues(b)

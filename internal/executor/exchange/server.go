@@ -62,6 +62,7 @@ func (e *Exchange) HandleRequest(from ledger.NodeID, request *wire.SliceRequest)
 		e.env.ReportMisbehavior(from, err)
 		return
 	}
+	sender.lag.noteRequest(request.Height, e.env.Now())
 	queue := &sender.requests
 	isRepetition := func(queued queuedRequest) bool {
 		return queued.Height == request.Height && queued.Replanned == request.Replanned &&
