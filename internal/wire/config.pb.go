@@ -1220,7 +1220,7 @@ type NodeConfig struct {
 	RevokedCertificates []byte `protobuf:"bytes,40,opt,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
 	// Executors only. The time of the company directory's last recovery before that update, or zero.
 	RecoveryTimeNs int64 `protobuf:"varint,32,opt,name=recovery_time_ns,json=recoveryTimeNs,proto3" json:"recovery_time_ns,omitempty"`
-	// Orderers only. One secret from the first update after the upgrade and after each recovery. With it, the company
+	// Orderers only. The secrets from the first update after the upgrade and after each recovery. With them, the company
 	// directory obtains that update's IssuedKeys, encrypted to the executors' release shares.
 	EscrowSecrets [][]byte `protobuf:"bytes,33,rep,name=escrow_secrets,json=escrowSecrets,proto3" json:"escrow_secrets,omitempty"`
 	// Only in the file: the SHA-256 of a NodeConfig with just directory, signing_seed, release_share and update_secret.
@@ -1529,7 +1529,7 @@ type NodeUpdate struct {
 	IssuedKeys [][]byte `protobuf:"bytes,5,rep,name=issued_keys,json=issuedKeys,proto3" json:"issued_keys,omitempty"`
 	// For a survivor of that resharing, the plaintext of its ReshareEntry.encrypted_salt.
 	RecoverySalt []byte `protobuf:"bytes,6,opt,name=recovery_salt,json=recoverySalt,proto3" json:"recovery_salt,omitempty"`
-	// An orderer below this revision, or without escrow secrets, stores the one in config.
+	// An orderer below this revision, or without escrow secrets, stores those in config.
 	FirstEscrowRevision uint64 `protobuf:"varint,7,opt,name=first_escrow_revision,json=firstEscrowRevision,proto3" json:"first_escrow_revision,omitempty"`
 	// An orderer below that revision refuses the update, which approves a key that may be lost.
 	NeedsEarlierEscrowSecret bool `protobuf:"varint,8,opt,name=needs_earlier_escrow_secret,json=needsEarlierEscrowSecret,proto3" json:"needs_earlier_escrow_secret,omitempty"`

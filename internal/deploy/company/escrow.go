@@ -44,10 +44,11 @@ func (d *Directory) generateEscrowKey() (key escrowKey, err error) {
 	return key, err
 }
 
-// addEscrowSecret changes only an orderer's update.
+// addEscrowSecret changes only an orderer's update. It includes the secrets from LoadEscrowSecrets, because key
+// decrypts no earlier update, and the orderer may have skipped those.
 func (d *Directory) addEscrowSecret(update *wire.NodeUpdate, key escrowKey) {
 	if key.secret != nil && ledger.NodeID(update.Config.Node).Role() == ledger.RoleOrderer {
-		update.Config.EscrowSecrets = [][]byte{key.secret}
+		update.Config.EscrowSecrets = append(slices.Clone(d.escrowSecrets), key.secret)
 		update.FirstEscrowRevision, update.NeedsEarlierEscrowSecret = d.state.Escrow.FirstRevision, d.state.Escrow.HasRotation
 	}
 }
@@ -85,6 +86,8 @@ func (d *Directory) LoadEscrowSecrets(configPaths []string) error {
 	for _, file := range files {
 		d.escrowSecrets = append(d.escrowSecrets, file.EscrowSecrets...)
 	}
+	slices.SortFunc(d.escrowSecrets, bytes.Compare)
+	d.escrowSecrets = slices.CompactFunc(d.escrowSecrets, bytes.Equal)
 	if len(files) > 0 && len(d.escrowSecrets) == 0 {
 		return fmt.Errorf("no escrow secret is in %q; expected an orderer that has applied an update since the upgrade or recovery", configPaths)
 	}

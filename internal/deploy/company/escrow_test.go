@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/internal/deploy/update"
+	"pinegate.example/cordon/internal/require"
 )
 
 func (c ceremony) acceptWithEscrow(d *Directory) error {
@@ -15,10 +16,14 @@ func (c ceremony) acceptWithEscrow(d *Directory) error {
 	return c.accept(d)
 }
 
-func (c ceremony) writeUpdatesWithEscrow(output string) {
+func (c ceremony) writeUpdatesWithEscrow(output string, orderers ...string) {
 	c.Helper()
+	var paths []string
+	for _, orderer := range orderers {
+		paths = append(paths, c.getConfigPath(orderer))
+	}
 	c.runSteps("a", func(d *Directory) error {
-		loadErr := d.LoadEscrowSecrets([]string{c.getConfigPath(firstOrderer)})
+		loadErr := d.LoadEscrowSecrets(paths)
 		_, err := d.WriteUpdates(UpdateOptions{OutputDirectory: filepath.Join(c.root, output)})
 		return errors.Join(loadErr, err)
 	})
@@ -36,7 +41,7 @@ func TestLostFirstUpdateIsRestoredFromOrderer(t *testing.T) {
 		}
 		c.updateNodes("later", firstOrderer)
 		c.requireError(c.applyUpdate("later", firstExecutor), "cordon company update --from")
-		c.writeUpdatesWithEscrow("restored")
+		c.writeUpdatesWithEscrow("restored", firstOrderer)
 		for _, node := range append(allExecutors[:3:3], allOrderers...) {
 			c.requireNoError(c.applyUpdate("restored", node))
 		}
@@ -78,7 +83,7 @@ func TestTwoLostUpdatesKeepKeyOfNewCollection(t *testing.T) {
 	c.updateNodes("lost-at-executors", firstOrderer)
 	c.runSteps("a", c.acceptWithEscrow)
 	c.requireNoError(c.writeUpdates("lost-collection"))
-	c.writeUpdatesWithEscrow("restored")
+	c.writeUpdatesWithEscrow("restored", firstOrderer)
 	c.requireNoError(c.applyAfterLoss("restored", firstExecutor))
 	c.requireKeysOf("lost-collection")
 }
@@ -105,4 +110,52 @@ func TestExecutorIgnoresIssuedKeyThatRecoveryAbandoned(t *testing.T) {
 	c.updateNodes("recovered", firstExecutor)
 	c.requireError(c.applyUpdate("recovered", allExecutors[1]), `key epoch 1 of collection "a" is in an earlier update`)
 	c.requireNoError(errors.Join(c.applyUpdate("current", allExecutors[1]), c.applyUpdate("recovered", allExecutors[1])))
+}
+
+func TestUpdateForwardsLoadedEscrowSecrets(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("a", removeExecutorKeys)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.updateNodes("lost-first", firstOrderer)
+	c.writeUpdatesWithEscrow("lost-second", firstOrderer)
+	c.requireNoError(c.applyUpdate("lost-second", allOrderers[1]))
+	c.writeUpdatesWithEscrow("restored", allOrderers[1])
+	c.requireNoError(c.applyUpdate("restored", firstExecutor))
+	c.requireKeysOf("lost-first")
+}
+
+func TestKnownBugLaterEscrowSecretRestoresNoEarlierKey(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("a", removeExecutorKeys)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.updateNodes("lost", firstOrderer)
+	c.runSteps("ac", c.proposePair, c.sign)
+	c.runSteps("a", c.acceptWithEscrow)
+	c.updateNodes("later", allOrderers[1:]...)
+	c.writeUpdatesWithEscrow("incomplete", allOrderers[1:]...)
+	require.ExpectFailure(t, c.applyAfterLoss("incomplete", firstExecutor))
+
+	c.writeUpdatesWithEscrow("restored", allOrderers...)
+	c.requireNoError(c.applyAfterLoss("restored", firstExecutor))
+	c.requireKeysOf("lost")
+}
+
+func TestKnownBugLostOrdererAndFirstUpdatesBlockLaterUpdates(t *testing.T) {
+	t.Parallel()
+	c, survivors := startBundledCeremony(t), allOrderers[:3]
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.runSteps("a", removeExecutorKeys)
+	c.replaceTree(backupPath, companyPath)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.updateNodes("lost", allExecutors...)
+	c.requireNoError(c.writeUpdates("later"))
+	c.requireError(c.recoverFromNodes(survivors...), "including a-s0-orderer3")
+	require.ExpectFailure(t, c.applyUpdate("later", firstOrderer))
+
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(c.recoverFromNodes(survivors...))
+	c.updateNodes("recovered", survivors...)
+	c.requireRotationAndResharing()
 }

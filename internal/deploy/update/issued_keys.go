@@ -17,7 +17,7 @@ import (
 
 const (
 	lostUpdateRemedy = "apply that one first or, if it is lost, write another with \"cordon company update --from\" " +
-		"and the configuration of an orderer that has applied an earlier one"
+		"and the configuration of each orderer that has applied an earlier one"
 	lostRotationRemedy = lostUpdateRemedy + "; if none has, withdraw the key with \"cordon company recover\" " +
 		"and the configurations of all orderers"
 )
