@@ -1,0 +1,35 @@
+package compatibility
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/test/harness"
+)
+
+func TestKnownBugSiblingProfileRepeatsTransactionOfFormat1(t *testing.T) {
+	f := openFixture(t, "testdata/v0.1.0.zip")
+	f.StartNodes(f.Nodes...)
+	f.upgradeFormat(t)
+	companyDirectory := filepath.Join(f.Directory, "companies", "maker")
+	retryWithNewProfile := func() error {
+		profilePath := filepath.Join(t.TempDir(), "profile.json")
+		harness.RunCommand(t, "client", "issue", "--dir", companyDirectory, "--name", "maker/0", "--output", profilePath)
+		ctx, maker := openClient(t, profilePath)
+		transaction := newTransaction("maker", client.Transfer("stock/basel", 5, "stock/lyon", "stock/porto", "stock/turin"))
+		transaction.IdempotencyKey = "shipment-1"
+		if balance := string(require.Value(maker.Submit(ctx, transaction)).Values[0].Data); balance != "85" {
+			return fmt.Errorf("the retry returned the balance %s, expected 85", balance)
+		}
+		return nil
+	}
+	require.NoError(t, retryWithNewProfile())
+
+	// Without the client records, a profile lists no other key of its name, like each one that v0.1.0 issued.
+	require.NoError(t, os.RemoveAll(filepath.Join(companyDirectory, "clients")))
+	require.ExpectFailure(t, retryWithNewProfile())
+}
