@@ -100,6 +100,10 @@ func (p *Pacer) countBlock(batchCount, transactionCount int, now time.Time) {
 	}
 	// The previous estimate has the weight of one period, so a long pause replaces it.
 	elapsed := max(now.Sub(p.countedSince), costPeriod)
+	if p.cluster != nil {
+		// The assumed collections cannot take more time than has elapsed. The interval would overshoot when a load starts.
+		p.countedCost = min(p.countedCost, elapsed)
+	}
 	busySeconds := p.utilization*costPeriod.Seconds() + p.countedCost.Seconds()
 	p.utilization = min(busySeconds/(costPeriod.Seconds()+elapsed.Seconds()), maxUtilization)
 	p.countedCost, p.countedSince = 0, now

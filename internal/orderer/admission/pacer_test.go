@@ -42,6 +42,20 @@ func TestIntervalsFollowTheDeliveredCost(t *testing.T) {
 	}
 }
 
+// Each block follows the interval, as the leader's do.
+func TestSharedIntervalDoesNotOvershootAtStartOfLoad(t *testing.T) {
+	p, now := new(Pacer).NewSharedPacer(), getTestTime(0)
+	var interval, longestInterval time.Duration
+	for ; now.Before(getTestTime(5000)); now = now.Add(interval) {
+		p.countBlock(4, 4, now)
+		interval = p.GetBlockInterval(true)
+		longestInterval = max(longestInterval, interval)
+	}
+	if longestInterval > interval*3/2 {
+		t.Errorf("the interval rose to %v, and settled at %v", longestInterval, interval)
+	}
+}
+
 func TestPauseResetsTheCost(t *testing.T) {
 	p := &Pacer{}
 	deliverLoad(p, 100, 40_000)
