@@ -31,22 +31,30 @@ func TestAnswerFromSupersededDiskCompletesNoQuorum(t *testing.T) {
 	}
 }
 
-// An answer to another nonce may precede the votes that the recovering voters have forgotten.
-func TestRecoveryIgnoresAnswerToAnotherStart(t *testing.T) {
-	w := newWorld(t, newFixture(1))
-	w.commitBatch(w.getLeader(1), w.buildBatch(1))
-	w.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
-		if status := message.GetStatus(); from.GetID() == w.committee.GetLeader(1) && status.GetAnswerTo() > 1 {
-			status.AnswerTo++
-		}
-		return true
-	}
-	w.crashVoter(w.committee.GetLeader(4))
-	first, second := w.restartVoter(w.committee.GetLeader(3), nil), w.restartVoter(w.committee.GetLeader(4), nil)
-	if w.RunFor(20 * time.Second); !first.IsRecovering() || !second.IsRecovering() {
-		t.Fatal("a voter has recovered without the witness's answer to its nonce")
-	}
-	if w.OnDeliver = nil; !w.RunUntil(time.Minute, func() bool { return first.IsVoting() && second.IsVoting() }) {
-		t.Errorf("the voters wait for %q and %q", first.DescribeWait(), second.DescribeWait())
+// Two voters have lost their records, so each needs a sufficient answer from both witnesses.
+func TestRecoveryIgnoresInsufficientAnswer(t *testing.T) {
+	for name, changeAnswer := range map[string]func(*wire.Status){
+		"answer to another start": func(status *wire.Status) { status.AnswerTo++ },
+		"unsynced rejoin term":    func(status *wire.Status) { status.SyncedTerm = 1 },
+		"unknown notarization":    func(status *wire.Status) { status.NotarizedHeight++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newFixture(1))
+			w.commitBatch(w.getLeader(1), w.buildBatch(1))
+			w.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+				if status := message.GetStatus(); from.GetID() == w.committee.GetLeader(1) && status.GetAnswerTo() > 1 {
+					changeAnswer(status)
+				}
+				return true
+			}
+			w.crashVoter(w.committee.GetLeader(4))
+			first, second := w.restartVoter(w.committee.GetLeader(3), nil), w.restartVoter(w.committee.GetLeader(4), nil)
+			if w.RunFor(20 * time.Second); !first.IsRecovering() || !second.IsRecovering() {
+				t.Fatal("a voter has recovered with the witness's insufficient answer")
+			}
+			if w.OnDeliver = nil; !w.RunUntil(time.Minute, func() bool { return first.IsVoting() && second.IsVoting() }) {
+				t.Errorf("the voters wait for %q and %q", first.DescribeWait(), second.DescribeWait())
+			}
+		})
 	}
 }

@@ -33,3 +33,15 @@ func TestInboxBuffersNoBlockThatNeedsUpdate(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckpointOfUnknownKeyEpochStartsNoTransfer(t *testing.T) {
+	for keyEpoch, expected := range []bool{true, false} {
+		w := newWorld(t, getFixture(), 1, maker)
+		w.waitUntilIdle()
+		p := w.network.FindHost(getExecutorID(0, 0)).GetMachine().(*Executor).pipelinesByID[w.private.collection.ID]
+		p.inbox.checkpoint.Height, p.inbox.checkpoint.KeyEpoch, p.isStalled = 100, uint32(keyEpoch), true
+		if p.followCheckpoint(); p.replica.IsFetching() != expected {
+			t.Errorf("IsFetching is %t for key epoch %d, expected %t", !expected, keyEpoch, expected)
+		}
+	}
+}
