@@ -296,5 +296,40 @@ the cause, but could not prove a fix.
 | Test | Finding |
 |---|---|
 | The two `TestRivalsOrderVolumeChangesNo` tests, unchanged | With other simulated keys they failed: a sync of one collection queued behind another's in the same virtual instant, which reordered simultaneous votes. That is the documented effect of load |
-| `TestHandoverWaitsForNoTimeout` times only transactions that are answered after the first complaint | With the original keys, the earlier version also fails, on one seed, with 100.7 ms against 100 |
-| `TestRevocationRacesWithRandomFaults` also reads the bundles that leave without a body | It had missed the first revocation, and taken a later copy for it. Assertions and seeds are the same. It can still miss a body that the executors omit too. No second reader has checked this change |
+
+# Review of the changes after 2b731e0
+
+An independent model-written review. Its author wrote none of the reviewed changes, and wrote the repairs. A verdict rests on
+reading, except where it names a run.
+
+## Less strict, or a bug that remains
+
+| Change | Verdict |
+|---|---|
+| `TestHandoverWaitsForNoTimeout` timed only the handover (9e538c0) | It had been narrowed after a failure. Restored, with [a fix of the pacer](bug-shared-interval-overshoots.md) |
+| The uplink test lost its new case of 32 KiB (f606274) | That case failed because the bug remains for small puts, which is now a known issue with a test. The remaining cases passed if no put was sent, and now need a receipt |
+| `TestOrdererWithAnotherKeyDoesNotVote` allows a written record | Every start now writes one. The test now also checks the sent votes |
+| The simulator's readiness check exempts an unstarted collection | It follows a deliberate change of readiness, and still checks the heights of 2f+1 of the seat. It skips the check of the orderer's key there: readiness no longer guards against `TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting`. Not restored |
+| `BenchmarkMemory` fills the session cache first, and starts one interval later | The heap's ratio excludes the cache, and allows about the same growth. The resident ratios exclude only its live size, so they may allow more. Not run or restored; it is still a known issue |
+| `TestKnownBugAcceptedCollectionCannotBeWithdrawn` was deleted | There is still no withdrawal. Its effects on readiness and on later agreements are fixed and tested |
+| The two expected failures of lost first updates were replaced | A routine update is still refused after the loss. The keys are no longer lost, but restoring them takes `--from`, and two further cases are known issues |
+| The expected failure of a mistyped key was replaced | The file is still written. The command reports an unknown outcome instead of success, which the new test requires |
+
+## As strict as before
+
+| Change | Verdict |
+|---|---|
+| The revocation race reads bundles without a body (4a94ae7) | The test was wrong: it missed the first revocation, and took a later copy for it. The original fails on seed 0. The same assertions now cover more replies; a body that the executors omit too is still missed |
+| The twins hide each other's incarnations | Needed for the same attack: in a run without it, they did not equivocate. `TestTwinsVariantEquivocates` now checks that for the variant of the random runs |
+| `TestFeedPagesCountAgainstBudget` | Stricter, since it bounds the held pages. It failed in a run without the budget |
+| Tests of revocations remove the notice to the orderers | They keep testing the executors' check, and hide no failure. With the notice, the three process tests and the promise check's round `revoke-client` each passed once. `TestOperationsInRandomOrder` was not run |
+| The wildcard test uses issued credentials | The old one used a development credential, for which the manual of v0.1.0 promised that access |
+| The kept corrupt store is tested on a full disk | That was the known issue's trigger |
+| The tests of provisioned disks and incarnations | A provisioned disk is now detected, which replaces both tests. Abstention is checked with a record of the same run |
+| An outcome's lookup outside the scope is refused | The reason is the same, and the verdict follows a fix |
+| The other expected failures that became plain tests: recalls, false positions, seat moves, the member without votes, pauses, undecryptable submissions and damaged chunks | Each keeps its trigger, and asserts the correct result |
+| The check for double votes | Stricter: it lost its exemption |
+
+Nine mutations failed no assertion, or only caused panics. Each was seen to fail one of `TestAnswerFromSupersededDiskCompletesNoQuorum`,
+`TestRecoveryIgnoresInsufficientAnswer`, `TestInboxBuffersNoBlockThatNeedsUpdate`, `TestCheckpointOfUnknownKeyEpochStartsNoTransfer`,
+`TestDialerMustBeListedAndAdjacent` and `TestReplacedCertificateIsRefused`. The last had been refused for its older greeting.
