@@ -226,7 +226,8 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, error) {
 	pending := d.listPending(d.getName())
 	if len(pending) == 0 {
-		return nil, errAccepted
+		// An interrupted call may have saved the new message key without publishing it.
+		return nil, errors.Join(errAccepted, writeJSON(getManifestPath(exchangeDirectory, d.getName()), d.state.Manifest, 0o644))
 	}
 	if d.isPartlyBundled() {
 		return nil, errors.New("only some nodes have a bundle, and they would never get the new collections; finish \"cordon company bundle\" first")

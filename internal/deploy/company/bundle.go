@@ -133,7 +133,8 @@ func (d *Directory) rebuildConfig(member *provision.Member, plan *wiring.Plan, p
 		return nil, fmt.Errorf("%s is of an executor whose replacement is not finished", path)
 	}
 	nodeConfig.Revision, nodeConfig.Reshare, nodeConfig.UpdateSecret = earlier.Revision, earlier.Reshare, earlier.UpdateSecret
-	nodeConfig.EscrowSecrets = earlier.EscrowSecrets
+	nodeConfig.EscrowSecrets, nodeConfig.RevokedCertificates = earlier.EscrowSecrets, earlier.RevokedCertificates
+	nodeConfig.RecoveryTimeNs = earlier.RecoveryTimeNs
 	return []*wire.NodeConfig{nodeConfig}, reshare.SwitchShare(nodeConfig)
 }
 

@@ -202,11 +202,17 @@ func (c IssuedClient) hasSimilarKey(key string) bool {
 	return false
 }
 
-// addRevokedCertificates lists the revoked clients in an orderer's configuration.
-func (d *Directory) addRevokedCertificates(nodeConfig *wire.NodeConfig) (err error) {
-	if ledger.NodeID(nodeConfig.Node).Role() == ledger.RoleOrderer {
-		nodeConfig.RevokedCertificates, err = d.encodeFingerprints(func(client IssuedClient) bool { return !client.RevokedAt.IsZero() })
+// addRevokedCertificates adds the revoked clients to those in an orderer's configuration.
+func (d *Directory) addRevokedCertificates(nodeConfig *wire.NodeConfig) error {
+	if ledger.NodeID(nodeConfig.Node).Role() != ledger.RoleOrderer {
+		return nil
 	}
+	recorded, err := d.encodeFingerprints(func(client IssuedClient) bool { return !client.RevokedAt.IsZero() })
+	if err != nil {
+		return err
+	}
+	revoked, err := transport.ParseFingerprints(slices.Concat(nodeConfig.RevokedCertificates, recorded))
+	nodeConfig.RevokedCertificates = revoked.Encode()
 	return err
 }
 

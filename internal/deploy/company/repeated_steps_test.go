@@ -1,0 +1,50 @@
+package company
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/require"
+)
+
+// After a recovery, an orderer can list revoked certificates that the directory lacks.
+func TestSecondBundleKeepsRevocationsAndRecoveryTime(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	for _, node := range []string{firstOrderer, firstExecutor} {
+		earlier := c.readConfig(node)
+		if node == firstOrderer {
+			earlier.RevokedCertificates = bytes.Repeat([]byte{1}, 16)
+		} else {
+			earlier.RecoveryTimeNs = 1
+		}
+		c.requireNoError(config.RewriteNodeConfig(c.getConfigPath(node), earlier))
+		output := filepath.Join(c.root, "second-"+node)
+		c.runSteps("a", func(d *Directory) error {
+			_, err := d.WriteBundles(BundleOptions{Inventory: &wiring.Inventory{}, OutputDirectory: output, ReusedConfigPath: c.getConfigPath(node)})
+			return err
+		})
+		later := require.Value(config.ReadNodeConfig(filepath.Join(output, node, "config.json")))
+		if !bytes.Equal(later.RevokedCertificates, earlier.RevokedCertificates) || later.RecoveryTimeNs != earlier.RecoveryTimeNs {
+			t.Errorf("%s has the revoked certificates %x and the recovery time %d, expected %x and %d",
+				node, later.RevokedCertificates, later.RecoveryTimeNs, earlier.RevokedCertificates, earlier.RecoveryTimeNs)
+		}
+	}
+}
+
+func TestRepeatedAcceptWritesManifestOfInterruptedCall(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign)
+	path := getManifestPath(c.exchange, "a")
+	staleManifest := require.Value(os.ReadFile(path))
+	c.runSteps("ca", c.accept)
+	c.requireNoError(os.WriteFile(path, staleManifest, 0o600))
+	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
+	c.requireNoError(c.rotateKeys("c", "a+c"))
+	c.requireNoError(c.acceptKeys("a", "c"))
+}
