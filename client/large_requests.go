@@ -20,6 +20,8 @@ const (
 	sampleDecayDivisor = 8
 	// overloadIdleTime bounds how long an estimate that is too high can leave the link idle.
 	overloadIdleTime = 500 * time.Millisecond
+	// maxOverloadTime bounds how long such an estimate can delay calls after the last missed deadline.
+	maxOverloadTime = time.Minute
 )
 
 // largeRequests tracks those requests in a route's window whose transactions and reservations exceed
@@ -30,9 +32,10 @@ type largeRequests struct {
 	// answeredBytes covers the time since periodStart, and previousAnsweredBytes the period before it.
 	periodStart                          time.Time
 	answeredBytes, previousAnsweredBytes int
-	// hasMissedDeadline is set if a call of an entry has timed out since entries was last empty for overloadIdleTime.
-	hasMissedDeadline bool
+	// missedDeadlineAt is when a call of an entry last timed out. It is reset once entries was empty for overloadIdleTime.
+	missedDeadlineAt  time.Time
 	removedAt         time.Time
+	lastAnsweredBytes int
 	// Entries of sampledBytes were answered in sampledTime, which ends at sampledAt and omits the times without an entry.
 	sampledBytes int
 	sampledTime  time.Duration
@@ -62,7 +65,7 @@ func (l *largeRequests) addRequest(r *request) {
 	}
 	if l.byteCount == 0 {
 		if l.sampledAt = time.Now(); l.sampledAt.Sub(l.removedAt) >= overloadIdleTime {
-			l.hasMissedDeadline, l.sampledBytes, l.sampledTime = false, 0, 0
+			l.missedDeadlineAt, l.sampledBytes, l.sampledTime = time.Time{}, 0, 0
 		}
 	}
 	l.byteCount += byteCount
@@ -85,17 +88,18 @@ func (l *largeRequests) recordAnswer(r *request, now time.Time) {
 		l.answeredBytes += entry.byteCount
 		l.sampledBytes += entry.byteCount - l.sampledBytes/sampleDecayDivisor
 		l.sampledTime += now.Sub(l.sampledAt) - l.sampledTime/sampleDecayDivisor
-		l.sampledAt = now
+		l.sampledAt, l.lastAnsweredBytes = now, entry.byteCount
 	}
 }
 
-func (l *largeRequests) recordMissedDeadline(r *request) {
-	_, isLarge := l.entries[r]
-	l.hasMissedDeadline = l.hasMissedDeadline || isLarge
+func (l *largeRequests) recordMissedDeadline(r *request, now time.Time) {
+	if _, isLarge := l.entries[r]; isLarge {
+		l.missedDeadlineAt = now
+	}
 }
 
 func (l *largeRequests) isOverloaded(now time.Time) bool {
-	return l.hasMissedDeadline && (l.byteCount > 0 || now.Sub(l.removedAt) < overloadIdleTime)
+	return now.Sub(l.missedDeadlineAt) < maxOverloadTime && (l.byteCount > 0 || now.Sub(l.removedAt) < overloadIdleTime)
 }
 
 // estimateLatency returns the time until a further request of byteCount would be answered.

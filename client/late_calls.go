@@ -23,7 +23,9 @@ func (t *route) delayLateCalls(r *request, now time.Time) {
 		if deadline, hasDeadline := pending.ctx.Deadline(); hasDeadline {
 			remaining = min(remaining, deadline.Sub(now))
 		}
-		if total := byteCount + countTransferBytes(pending); large.estimateLatency(total) <= remaining {
+		// The samples may measure latency instead of transfer time, so they are not extrapolated to a larger call.
+		callBytes := min(countTransferBytes(pending), large.lastAnsweredBytes)
+		if total := byteCount + callBytes; large.estimateLatency(total) <= remaining {
 			timelyCalls, byteCount, minRemaining = append(timelyCalls, pending), total, remaining
 		} else {
 			lateCalls = append(lateCalls, pending)

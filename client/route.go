@@ -343,7 +343,7 @@ func (t *route) stopCalls(r *request, now time.Time) (stoppedCount int) {
 		if cause := pending.findStopCause(now); cause != nil {
 			stoppedCount++
 			if errors.Is(cause, context.DeadlineExceeded) {
-				t.window.large.recordMissedDeadline(r)
+				t.window.large.recordMissedDeadline(r, now)
 			}
 			if !pending.hasEnded() {
 				t.workers.post(func() { pending.abandon(cause) })
