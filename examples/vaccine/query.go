@@ -117,6 +117,8 @@ func describeEvent(event eventstore.TraceEvent) string {
 	switch {
 	case event.IsUnconfirmedRecall:
 		description += " (unconfirmed recall; the lot is released)"
+	case event.IsPartnerRecall:
+		description += " (recalled; unconfirmed by the maker)"
 	case event.UnconfirmedLot != "":
 		_, lotNumber, _ := epcis.SplitGTIN(event.UnconfirmedLot)
 		description += " (lot " + lotNumber + " is recalled; unconfirmed that the pack belongs to it)"

@@ -70,4 +70,12 @@ func TestEventAttachesRecallOfAnotherLot(t *testing.T) {
 	captureEvent("maker", `"type":"ObjectEvent","action":"OBSERVE","disposition":"recalled","epcList":["`+pack+`?10=9"]`)
 	claimLot("supplier-a", pack, shipment.Lot)
 	checkRecall(pack, confirmed, "distributor-b")
+
+	// A partner's recall is not confirmed by a lot that it invents.
+	pack = shipment.Lot.GetPackID("1-4")
+	captureEvent("supplier-a", `"type":"ObjectEvent","action":"OBSERVE","disposition":"recalled","epcList":["`+pack+`?10=8"]`)
+	checkRecall(pack, "(unconfirmed recall; the lot is released)", "maker", "distributor-a")
+	checkRecall(pack, "(recalled; unconfirmed by the maker)", "distributor-b")
+	claimLot("distributor-a", pack, shipment.Lot)
+	checkRecall(pack, "(recalled; unconfirmed by the maker)", "distributor-b")
 }

@@ -108,6 +108,7 @@ func (v *View) applyLotStatuses(ctx context.Context, t *tracer) error {
 		event := t.history[id]
 		if lot, exists := recalledLots[id]; !exists {
 			event.IsUnconfirmedRecall = isReleased
+			event.IsPartnerRecall = !isReleased && !isRecalled && !slices.Contains(event.Companies, makerCompany)
 		} else if !t.packLots[lot] {
 			event.UnconfirmedLot = lot
 		}

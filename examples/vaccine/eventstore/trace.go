@@ -24,6 +24,9 @@ type TraceEvent struct {
 	PartOfLot *epcis.Quantity
 	// IsUnconfirmedRecall is set if the event claims a recall while the contract lots has the pack's lot as released.
 	IsUnconfirmedRecall bool
+	// IsPartnerRecall is set if the event claims a recall that the maker has not captured, and that the contract lots
+	// neither confirms nor refutes.
+	IsPartnerRecall bool
 	// UnconfirmedLot is set if the event recalls that lot, as the contract lots confirms, but only an unverified event
 	// links the pack to it.
 	UnconfirmedLot string
