@@ -8,6 +8,7 @@ import (
 
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/pagebudget"
 	"pinegate.example/cordon/internal/query"
 )
 
@@ -16,6 +17,8 @@ type querySlots struct {
 	pages, streams *semaphore.Weighted
 	// streamFetches bounds the streams that are waiting for pages, whose sizes are not yet known.
 	streamFetches *semaphore.Weighted
+	// streamReserve is used once gateway.streamPages is exhausted while a fetch is stalled.
+	streamReserve *semaphore.Weighted
 	// Once gateway.responseBytes is exhausted, /values uses valueBytes, and transactions and /outcome use outcomeBytes.
 	valueBytes, outcomeBytes *semaphore.Weighted
 	// bodyReserve is used once gateway.bodyBytes is exhausted. It holds the largest body.
@@ -31,6 +34,7 @@ func newQuerySlots() querySlots {
 		pages: semaphore.NewWeighted(maxPageCount), streams: semaphore.NewWeighted(maxStreamCount),
 		valueBytes: semaphore.NewWeighted(reservedResponseBytes), outcomeBytes: semaphore.NewWeighted(reservedResponseBytes),
 		bodyReserve: semaphore.NewWeighted(clientjson.MaxOperationsBytes), streamFetches: semaphore.NewWeighted(maxPageCount),
+		streamReserve: semaphore.NewWeighted(pagebudget.ReserveBytes),
 	}
 }
 
@@ -60,7 +64,7 @@ func (e *exchange) getQuerySlots() querySlots {
 	if slots, isKnown := e.slotsByCollection[cmp.Or(e.parameters.Get("via"), e.collection)]; isKnown {
 		if shard, isSingle := e.findSingleShard(len(slots.byShard)); isSingle {
 			slots.pages, slots.streams = slots.byShard[shard].pages, slots.byShard[shard].streams
-			slots.streamFetches = slots.byShard[shard].streamFetches
+			slots.streamFetches, slots.streamReserve = slots.byShard[shard].streamFetches, slots.byShard[shard].streamReserve
 		} else if len(slots.byShard) > 0 && len(e.parameters["key"]) > 1 {
 			slots.pages = slots.crossShardPages
 		}

@@ -42,7 +42,9 @@ func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
 		return nil, newProblem(codeOverloaded, "the open streams have reached the limit of %d", maxStreamCount)
 	}
 	s := &stream{writer: e.writer, keepAlive: keepAlive, buffer: bufio.NewWriterSize(deadlineWriter{e.writer}, writeChunkBytes)}
-	account := &pagebudget.Account{Budget: e.streamPages, FetchSlots: slots.streamFetches, Disconnect: s.interruptWrite}
+	account := &pagebudget.Account{
+		Budget: e.streamPages, FetchSlots: slots.streamFetches, Reserve: slots.streamReserve, Disconnect: s.interruptWrite,
+	}
 	s.ctx, s.cancel = context.WithCancel(pagebudget.WithAccount(e.request.Context(), account))
 	unregister := context.AfterFunc(e.stopping, s.cancel)
 	s.release = func() {

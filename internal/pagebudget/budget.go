@@ -2,6 +2,7 @@
 //
 // A round of pages holds a fetch slot while it waits for the ledger, and its size in bytes until its consumer is done.
 // After slowReadTime it moves to a second budget, so that slow consumers cannot hold the one for which others wait.
+// While a fetch is stalled, a round may also use its account's reserve, so that an outage delays no other nodes' streams.
 package pagebudget
 
 import (
@@ -18,13 +19,17 @@ const (
 	minChargedBytes = 64 << 10
 	slowReadTime    = 5 * time.Second
 	recheckInterval = time.Second
+	// A round is stalled if it has held bytes for stalledFetchTime and its fetch has not finished.
+	stalledFetchTime = time.Second
+	// ReserveBytes is the size of Account.Reserve. A larger round takes all of it.
+	ReserveBytes = 16 << 20
 )
 
 // Budget is shared by all streams.
 type Budget struct {
-	limit                  int64
-	recentBytes, slowBytes *semaphore.Weighted
-	waiterCount            atomic.Int64
+	limit                     int64
+	recentBytes, slowBytes    *semaphore.Weighted
+	waiterCount, stalledCount atomic.Int64
 }
 
 // NewBudget allows limit bytes of rounds that are younger than slowReadTime, and as many of older ones.
@@ -43,8 +48,8 @@ func (b *Budget) computeCharge(byteCount int64) int64 {
 // Account is the share of one iterator.
 type Account struct {
 	Budget *Budget
-	// FetchSlots is shared by the iterators that depend on the same nodes.
-	FetchSlots *semaphore.Weighted
+	// FetchSlots and Reserve are shared by the iterators that depend on the same nodes.
+	FetchSlots, Reserve *semaphore.Weighted
 	// Disconnect must make a blocked consumer end the iteration. It is called only while a round is unreleased.
 	Disconnect func()
 
@@ -73,7 +78,9 @@ type Reservation struct {
 	pool      *semaphore.Weighted
 	byteCount int64
 	hasSlot   bool
-	timer     *time.Timer
+	// stopStallTimer ends the effect of startStallTimer. It is idempotent.
+	stopStallTimer func()
+	timer          *time.Timer
 }
 
 // ReserveRound takes expectedBytes and a fetch slot. Before any wait it calls discardPages, which must drop the
@@ -86,15 +93,17 @@ func (a *Account) ReserveRound(ctx context.Context, expectedBytes int64, discard
 		// An iterator that is only reading ahead must neither delay nor disconnect another.
 		a.unreleased.Wait()
 		b.waiterCount.Add(1)
-		err := r.pool.Acquire(ctx, r.byteCount)
+		err := r.acquireBytes(ctx)
 		if b.waiterCount.Add(-1); err != nil {
 			return nil, err
 		}
 	}
+	r.startStallTimer()
 	if !a.FetchSlots.TryAcquire(1) {
 		discardPages()
 		if err := a.FetchSlots.Acquire(ctx, 1); err != nil {
-			r.pool.Release(r.byteCount)
+			r.stopStallTimer()
+			r.releaseBytes()
 			return nil, err
 		}
 	}
@@ -103,13 +112,69 @@ func (a *Account) ReserveRound(ctx context.Context, expectedBytes int64, discard
 	return r, nil
 }
 
+// acquireBytes waits for byteCount in recentBytes or, once any round is stalled, in the reserve. It sets pool.
+func (r *Reservation) acquireBytes(ctx context.Context) error {
+	b, reserve, reserveCharge := r.account.Budget, r.account.Reserve, min(r.byteCount, ReserveBytes)
+	ctx, cancel := context.WithCancel(ctx)
+	reserveResult := make(chan error, 1)
+	go func() {
+		defer cancel()
+		for b.stalledCount.Load() <= 0 {
+			select {
+			case <-time.After(recheckInterval):
+			case <-ctx.Done():
+				reserveResult <- ctx.Err()
+				return
+			}
+		}
+		reserveResult <- reserve.Acquire(ctx, reserveCharge)
+	}()
+	err := b.recentBytes.Acquire(ctx, r.byteCount)
+	cancel()
+	reserveErr := <-reserveResult
+	if err != nil {
+		r.pool = reserve
+		return reserveErr
+	}
+	if reserveErr == nil {
+		reserve.Release(reserveCharge)
+	}
+	return nil
+}
+
+// computePoolCharge returns what byteCount takes of pool.
+func (r *Reservation) computePoolCharge(byteCount int64) int64 {
+	if r.pool == r.account.Reserve {
+		return min(byteCount, ReserveBytes)
+	}
+	return byteCount
+}
+
+func (r *Reservation) releaseBytes() { r.pool.Release(r.computePoolCharge(r.byteCount)) }
+
+// startStallTimer includes r in stalledCount after stalledFetchTime.
+func (r *Reservation) startStallTimer() {
+	if r.byteCount == 0 {
+		r.stopStallTimer = func() {}
+		return
+	}
+	stalledCount := &r.account.Budget.stalledCount
+	timer := time.AfterFunc(stalledFetchTime, func() { stalledCount.Add(1) })
+	r.stopStallTimer = sync.OnceFunc(func() {
+		if !timer.Stop() {
+			stalledCount.Add(-1)
+		}
+	})
+}
+
 // FinishFetch returns the fetch slot, and resizes r to the round's actual byteCount. If that is unavailable, it
 // releases r and returns false, and the caller must drop the round.
 func (r *Reservation) FinishFetch(byteCount int64) bool {
+	r.stopStallTimer()
 	charge := r.account.Budget.computeCharge(byteCount)
-	if charge <= r.byteCount {
-		r.pool.Release(r.byteCount - charge)
-	} else if !r.pool.TryAcquire(charge - r.byteCount) {
+	if growth := r.computePoolCharge(charge) - r.computePoolCharge(r.byteCount); growth <= 0 {
+		r.pool.Release(-growth)
+	} else if !r.pool.TryAcquire(growth) {
 		r.Release()
 		return false
 	}
@@ -128,7 +193,7 @@ func (r *Reservation) moveToSlowBytes() {
 	switch b := r.account.Budget; {
 	case r.pool == nil:
 	case b.slowBytes.TryAcquire(r.byteCount):
-		r.pool.Release(r.byteCount)
+		r.releaseBytes()
 		r.pool = b.slowBytes
 	default:
 		if b.waiterCount.Load() > 0 {
@@ -151,7 +216,8 @@ func (r *Reservation) Release() {
 	if r.hasSlot {
 		r.account.FetchSlots.Release(1)
 	}
-	r.pool.Release(r.byteCount)
+	r.stopStallTimer()
+	r.releaseBytes()
 	r.pool = nil
 	r.account.unreleased.Done()
 }

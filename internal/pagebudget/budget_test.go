@@ -55,3 +55,40 @@ func TestSlowConsumerIsDisconnectedOnlyForWaitingRound(t *testing.T) {
 		}
 	})
 }
+
+func TestStalledFetchesDoNotBlockOtherCollection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, fetchTimeout = 4 * ReserveBytes, time.Minute
+		budget, sharedSlots, sharedReserve := NewBudget(limit), semaphore.NewWeighted(2), semaphore.NewWeighted(ReserveBytes)
+		sharedCtx, cancel := context.WithCancel(t.Context())
+		for range 40 {
+			go func() {
+				shared := Account{Budget: budget, FetchSlots: sharedSlots, Reserve: sharedReserve}
+				if reservation, err := shared.ReserveRound(sharedCtx, limit/8, func() {}); err == nil {
+					time.Sleep(fetchTimeout)
+					reservation.Release()
+				}
+			}()
+		}
+		synctest.Wait()
+		private := Account{Budget: budget, FetchSlots: semaphore.NewWeighted(1), Reserve: semaphore.NewWeighted(ReserveBytes)}
+		for _, byteCount := range []int64{minChargedBytes, ReserveBytes, 2 * ReserveBytes} {
+			startedAt := time.Now()
+			reservation := require.Value(private.ReserveRound(t.Context(), byteCount, func() {}))
+			if delay := time.Since(startedAt); delay > stalledFetchTime+recheckInterval {
+				t.Errorf("a private round of %d bytes waited for %s", byteCount, delay)
+			}
+			if !reservation.FinishFetch(2 * byteCount) {
+				t.Fatalf("a private round could not grow to %d bytes", 2*byteCount)
+			}
+			time.Sleep(2 * slowReadTime)
+			reservation.Release()
+		}
+		cancel()
+		time.Sleep(2 * fetchTimeout)
+		if !budget.recentBytes.TryAcquire(limit) || !budget.slowBytes.TryAcquire(limit) || budget.stalledCount.Load() != 0 ||
+			!sharedReserve.TryAcquire(ReserveBytes) || !private.Reserve.TryAcquire(ReserveBytes) {
+			t.Error("bytes or a stalled round remain counted after the last release")
+		}
+	})
+}
