@@ -33,8 +33,10 @@ type rowFilter struct {
 	possibleTitleLine, titleRowCount int
 	// titleLine is the line of a repeated title that no header has followed yet, and otherwise 0.
 	titleLine int
-	// exportLine is the line of the last byte-order mark if its row was taken for a record, and otherwise 0.
+	// exportLine is the line of the first nonempty row since the last byte-order mark if it was taken for a record, and otherwise 0.
 	exportLine int
+	// isExportEmpty means that all rows since a byte-order mark were empty.
+	isExportEmpty bool
 	// followsSingleCell means that the last record has only a key, in another format than the record before it.
 	followsSingleCell, followsEmptyRow, hasRecord bool
 }
@@ -79,7 +81,9 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	if index := f.keyIndexes[0]; index < len(cells) {
 		key = bytes.TrimSpace(cells[index])
 	}
-	startsExport := bytes.HasPrefix(row, byteOrderMark)
+	hasMark := bytes.HasPrefix(row, byteOrderMark)
+	startsExport := hasMark || f.isExportEmpty
+	f.isExportEmpty = startsExport && cellCount == 0
 	if startsExport {
 		f.exportLine = 0
 	} else if isHeader && f.exportLine > 0 && line-f.exportLine < maxHeaderLine {
@@ -103,7 +107,7 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	case f.titleLine > 0:
 		return false, fmt.Errorf("expected the header, because line %d repeats a title; delete that line or, %s",
 			f.titleLine, recordRemedy)
-	case f.resemblesHeader(cells, line, isHeaderLikely) && !f.continuesSeries(key), startsExport && hasAnyName(cells, f.columns):
+	case f.resemblesHeader(cells, line, isHeaderLikely) && !f.continuesSeries(key), hasMark && hasAnyName(cells, f.columns):
 		return false, f.newAmbiguousHeaderError(line)
 	default:
 		if f.observeRecord(line, key, cells, cellCount); startsExport {

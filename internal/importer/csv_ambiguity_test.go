@@ -122,3 +122,18 @@ func TestKnownBugRecordNamedTotalAboveSparseRecordsIsRefused(t *testing.T) {
 	_, err := readRecords(writeFiles(t, idKey, "a.csv", "id,a,b,c\nShell,1,2,3\nTotal,4,5,6\nValero Energy,7,8,\n"))
 	require.ExpectFailure(t, err)
 }
+
+func TestTitleAfterByteOrderMarkAndEmptyRowsIsRefused(t *testing.T) {
+	const firstExport = "id,value\nAda King,1\n\uFEFF"
+	for _, emptyRows := range []string{"\n", ",\r\n", ",\n\n,\n"} {
+		records, err := readRecords(writeFiles(t, idKey, "a.csv", firstExport+emptyRows+"Lyon Staff,\nid,value\nCy Lo,3\n"))
+		expected := fmt.Sprintf("line %d, above this repeated header, looks like a title", 3+strings.Count(emptyRows, "\n"))
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the empty rows %q give the records %q and the error %v, expected %q", emptyRows, records, err, expected)
+		}
+		records, err = readRecords(writeFiles(t, idKey, "a.csv", firstExport+emptyRows+"id,value\nBob Ray,2\nid,value\nCy Lo,3\n"))
+		if records != "Ada King=1\nBob Ray=2\nCy Lo=3\n" || err != nil {
+			t.Errorf("without a title, the records are %q and the error is %v, expected three records", records, err)
+		}
+	}
+}
