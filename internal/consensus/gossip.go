@@ -139,11 +139,11 @@ func getStatedProgress(status *wire.Status) progress {
 	return progress{status.Term, status.CommittedHeight, Round{status.NotarizedTerm, status.NotarizedHeight}}
 }
 
-func (r *Replica) answerStatus(from ledger.NodeID, status *wire.Status) {
+func (r *Replica) answerStatus(from ledger.NodeID, request uint64, stated progress) {
 	answer := r.buildStatus()
-	answer.AnswerTo, answer.Certificates = status.Request, r.selectCertificates(getStatedProgress(status))
+	answer.AnswerTo, answer.Certificates = request, r.selectCertificates(stated)
 	answer.RejoinTerm = r.joining.rejoinTerm
-	if hasNonce := status.Request > 1; hasNonce {
+	if hasNonce := request > 1; hasNonce {
 		answer.Incarnations = r.incarnations.synced
 	}
 	r.send(&wire.Message{Body: &wire.Message_Status{Status: answer}}, from)
@@ -172,7 +172,7 @@ func (r *Replica) handleStatus(from ledger.NodeID, status *wire.Status) error {
 		}
 	}
 	if status.Request != 0 {
-		r.answerStatus(from, status)
+		r.answerStatus(from, status.Request, getStatedProgress(status))
 	}
 	r.noteJoinStatus(from, status)
 	r.noteRecoveryStatus(from, status)

@@ -112,9 +112,10 @@ func (r *Replica) noteIncarnations(from ledger.NodeID, status *wire.Status) erro
 		r.scheduleGossip()
 		return nil
 	}
+	request, stated := status.Request, getStatedProgress(status) // The callback must not retain the frame.
 	r.saveRecord(func() {
-		if status.Request != 0 && slices.Contains(voters, from) {
-			r.answerStatus(from, status)
+		if request != 0 && slices.Contains(voters, from) {
+			r.answerStatus(from, request, stated)
 		}
 	})
 	return nil
