@@ -33,30 +33,24 @@ func (s *Snapshot) hideExpired(keys []plan.Key, values []*wire.Value) {
 }
 
 // extendOutcomes keeps the outcome records and fences that refuse t for as long as t may be repeated, since the refusal
-// has no record of its own. It reports false, and writes nothing, if they exceed the write budget.
-func (r *Run) extendOutcomes(s *sectionRun, t *plan.Transaction) bool {
-	expirySeconds, byteCount := r.computeOutcomeExpiry(t), 0
-	var slots []int32
+// has no record of its own. It reports false if one exceeds the write budget.
+func (r *Run) extendOutcomes(s *sectionRun, t *plan.Transaction) (isComplete bool) {
+	expirySeconds, isComplete := r.computeOutcomeExpiry(t), true
+	// Each slot is on another shard, and is charged alone, since the members' executors may know different ones.
 	for _, slot := range append([]int32{t.RepeatSlot}, t.CheckedCopySlots...) {
 		stored := s.values[slot]
-		if storedSeconds, _ := records.CutExpiry(stored.GetData()); stored.GetExists() && storedSeconds < expirySeconds {
-			// Each slot is on another shard.
-			slots, byteCount = append(slots, slot), max(byteCount, valueChargeBytes+len(s.Keys[slot].Name)+len(stored.Data))
-		}
-	}
-	if len(slots) > 0 && !r.takeWriteBytes(s, t, byteCount) {
-		return false
-	}
-	for _, slot := range slots {
-		stored := s.values[slot]
-		_, encoded := records.CutExpiry(stored.Data)
-		outcome := wire.Outcome{Position: stored.Position}
-		if outcome.UnmarshalVTUnsafe(encoded) == nil { // decodeOutcome reports a corrupt record.
+		storedSeconds, encoded := records.CutExpiry(stored.GetData())
+		outcome := wire.Outcome{Position: stored.GetPosition()}
+		switch {
+		case !stored.GetExists() || storedSeconds >= expirySeconds:
+		case !r.takeWriteBytes(s, t, valueChargeBytes+len(s.Keys[slot].Name)+len(stored.Data)):
+			isComplete = false
+		case outcome.UnmarshalVTUnsafe(encoded) == nil: // decodeOutcome reports a corrupt record.
 			data := wire.AppendEncoded(records.AppendExpiry(nil, expirySeconds), &outcome)
 			r.setValue(s, slot, &wire.Value{Exists: true, Data: data, Position: t.Position})
 		}
 	}
-	return true
+	return isComplete
 }
 
 // loadUnexpiredRecord returns an expiring record as a block with the log time logSeconds reads it at position.
