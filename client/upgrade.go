@@ -339,6 +339,13 @@ func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 				unresolved = c.buildUnknownError(ReasonContractUpgraded, errProfileOutdated, cmp.Or(f.sentAt, time.Now()))
 			}
 		}
+		if invalid != nil && current != nil && current.IsReadOnly() {
+			// That version may have refused the call with a fence on every shard.
+			homeShard, _ := current.Locate(len(c.target.routes))
+			if _, err := f.findOutcomePosition(homeShard, outcomePositions); err != nil {
+				return nil, err
+			}
+		}
 		if invalid != nil || earlier.IsReadOnly() {
 			continue
 		}
@@ -362,6 +369,9 @@ func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 	}
 	if unresolved != nil || reuseRefusal == nil {
 		return nil, unresolved
+	}
+	if current != nil && current.IsReadOnly() {
+		return reuseRefusal, nil
 	}
 	// If current finds an outcome, which may be its own, it cannot execute again.
 	currentShards := uint64(math.MaxUint64) // The encoding of a rejected call checks all shards.

@@ -89,6 +89,14 @@ func (c consortium) testRefusalSurvivesRollback(t *testing.T) {
 
 	approveContract(t, admin, "b", "rollback", buildKeyDeclaration(`read("rollback")`))
 	requireSameReceipt(t, submitOperations(t, c.openClient(t, "b", 0), "b", "rollback2", run), refused)
+
+	read := client.Call("reader", "run", nil)
+	approveContract(t, admin, "b", "reader", buildKeyDeclaration(`read("rollback")`))
+	requireEqual(t, submitOperations(t, cached, "b", "reader1", read).Status, client.StatusApplied)
+	approveContract(t, admin, "b", "reader", "# run is suspended\n")
+	refused = submitOperations(t, cached, "b", "reader2", read)
+	approveContract(t, admin, "b", "reader", buildKeyDeclaration(`read("rollback")`))
+	requireSameReceipt(t, submitOperations(t, c.openClient(t, "b", 0), "b", "reader2", read), refused)
 }
 
 // testReusedKeyStaysRefusedAfterUpgrade moves a refused call's key away from the shard with the key's outcome.
@@ -110,5 +118,13 @@ func (c consortium) testReusedKeyStaysRefusedAfterUpgrade(t *testing.T) {
 	for _, keys := range []string{formatShardWrite(1) + ", " + formatShardWrite(0), formatShardWrite(1)} {
 		approveContract(t, admin, "b", "reused", buildKeyDeclaration(keys))
 		requireEqual(t, submitOperations(t, c.openClient(t, "b", 0), "b", "reused2", run).Reason, client.ReasonIdempotencyKeyReused)
+	}
+
+	// This outcome is on both shards, and the last version looks for none.
+	requireEqual(t, submitOperations(t, admin, "b", "reused3", put, client.Put(findShardKey("note", 1), nil)).Status, client.StatusApplied)
+	for _, keys := range []string{formatShardWrite(0), fmt.Sprintf("read(%q)", findShardKey("note", 1))} {
+		approveContract(t, admin, "b", "moved", buildKeyDeclaration(keys))
+		refusal := submitOperations(t, c.openClient(t, "b", 0), "b", "reused3", client.Call("moved", "run", nil))
+		requireEqual(t, refusal.Reason, client.ReasonIdempotencyKeyReused)
 	}
 }
