@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -176,8 +178,29 @@ func flipTableBytes(t *testing.T, dataDirectory string) {
 // flipLogBytes damages records that were synced.
 func flipLogBytes(t *testing.T, dataDirectory string) {
 	for _, path := range requireFiles(t, dataDirectory, "*.log") {
-		rewriteFile(t, path, func(content []byte) []byte { return flipByte(content, len(content)/4) })
+		syncedLength := readSyncedLength(t, path)
+		rewriteFile(t, path, func(content []byte) []byte { return flipByte(content, cmp.Or(syncedLength, len(content))/4) })
 	}
+}
+
+// readSyncedLength returns the length that SYNCED-PREFIXES lists for the write-ahead log at path, or 0.
+func readSyncedLength(t *testing.T, path string) int {
+	var sector struct {
+		Checksum uint32
+		Prefixes [24]struct {
+			IsManifest     bool
+			Number, Length uint64
+			Checksum       uint32
+		}
+	}
+	_, err := binary.Decode(require.Value(os.ReadFile(filepath.Join(filepath.Dir(path), "SYNCED-PREFIXES"))), binary.LittleEndian, &sector)
+	require.NoError(t, err)
+	for _, prefix := range sector.Prefixes {
+		if !prefix.IsManifest && fmt.Sprintf("%06d.log", prefix.Number) == filepath.Base(path) {
+			return int(prefix.Length)
+		}
+	}
+	return 0
 }
 
 // truncateLog cuts the newest log, possibly before its last sync.
