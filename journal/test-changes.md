@@ -328,8 +328,11 @@ reading, except where it names a run.
 | The tests of provisioned disks and incarnations | A provisioned disk is now detected, which replaces both tests. Abstention is checked with a record of the same run |
 | An outcome's lookup outside the scope is refused | The reason is the same, and the verdict follows a fix |
 | The other expected failures that became plain tests: recalls, false positions, seat moves, the member without votes, pauses, undecryptable submissions and damaged chunks | Each keeps its trigger, and asserts the correct result |
+| The test of a damaged log flips a synced byte (ca7414c) | The test was wrong: its byte could be unsynced, where damage is a torn write. It now trusts the store's own synced length. `TestDamageToLastSyncedBatchIsDetectedAfterPowerLoss` covers that, and failed in a run with a stale length |
+| The format check's argument, the revocation notice's directory, and the name of `TestKnownBugStoreWithoutBlockFitsAnyShard` | The same assertions |
 | The check for double votes | Stricter: it lost its exemption |
 
-Nine mutations failed no assertion, or only caused panics. Each was seen to fail one of `TestAnswerFromSupersededDiskCompletesNoQuorum`,
+Ten mutations failed no assertion, or only caused panics. Each was seen to fail one of `TestAnswerFromSupersededDiskCompletesNoQuorum`,
 `TestRecoveryIgnoresInsufficientAnswer`, `TestInboxBuffersNoBlockThatNeedsUpdate`, `TestCheckpointOfUnknownKeyEpochStartsNoTransfer`,
-`TestDialerMustBeListedAndAdjacent` and `TestReplacedCertificateIsRefused`. The last had been refused for its older greeting.
+`TestRestoreDiscardsEveryStableCheckpoint`, `TestDialerMustBeListedAndAdjacent` and `TestReplacedCertificateIsRefused`.
+The dial of the last had been refused for its older greeting.
