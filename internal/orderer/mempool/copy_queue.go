@@ -81,6 +81,14 @@ func (q *copyQueue) addCopy(stage *uploadStage) {
 	collection := stage.outbox.Collection.ID
 	added := &transfer{stage: stage, startOffset: max(q.sentOffset, q.endOffsetByCollection[collection]), isAwaited: true}
 	q.endOffsetByCollection[collection] = added.startOffset + stage.batch.ByteCount
+	if !stage.batch.isWaiting {
+		// Other members hold early copies, so this one precedes the collection's uploads that have not started.
+		for _, each := range q.waiting {
+			if each.stage.outbox == stage.outbox && each.stage.batch.isWaiting {
+				each.stage, added.stage = added.stage, each.stage
+			}
+		}
+	}
 	index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].startOffset > added.startOffset })
 	q.waiting = slices.Insert(q.waiting, index, added)
 	q.pollCopies()
@@ -92,7 +100,7 @@ func (q *copyQueue) pollCopies() {
 	isWindowFull := q.isWindowFull()
 	q.waiting = slices.DeleteFunc(q.waiting, func(next *transfer) bool {
 		stage := next.stage
-		if stage.isCanceled() || isWindowFull && !stage.hasTimedOut(now) || !stage.outbox.startUpload(stage.batch) {
+		if stage.isCanceled() || isWindowFull && !stage.hasTimedOut(stage.startedAt) || !stage.outbox.startUpload(stage) {
 			return stage.isCanceled()
 		}
 		if !isWindowFull {
@@ -165,8 +173,11 @@ func (q *copyQueue) removeFinished() (finished []*uploadStage) {
 		canRepeat := !isCongested && each.copyCount <= q.congestion.Directory.OrdererFaults
 		switch {
 		case !each.isAwaited:
-		case !isPending || each.stage.hasTimedOut(q.env.Now()) || hasFailed && !canRepeat:
+		case !isPending || each.stage.hasTimedOut(each.sentAt) || hasFailed && !canRepeat:
 			each.isAwaited, finished = false, append(finished, each.stage)
+			if isPending {
+				each.stage.failedCount++
+			}
 		case hasFailed:
 			// Either the next relay takes the batch, or its link confirms the congestion.
 			each.isReplaced, repeated = true, append(repeated, each.transfer)

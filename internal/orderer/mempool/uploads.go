@@ -23,8 +23,11 @@ type uploadStage struct {
 	isEarly bool
 	// optionalCount is the number of copies that a quorum does not need.
 	unfinishedCount, optionalCount int
-	startedAt                      time.Time
-	// timeout applies once only optional copies are unfinished.
+	// failedCount is the number of copies that have timed out.
+	failedCount int
+	// startedAt excludes the time before the upload started.
+	startedAt time.Time
+	// timeout applies once only optional copies are unfinished: to their time in the queue, and again to that on the link.
 	timeout    time.Duration
 	onUploaded func()
 }
@@ -55,7 +58,13 @@ func (o *outbox) uploadBatch(sent *sentBatch) {
 		o.uploadUsage = o.uploadUsage.subtract(&sent.BatchSummary)
 		o.offerFirst(sent)
 	}}
-	first := &uploadStage{outbox: o, batch: sent, isEarly: true, onUploaded: func() { last.queueCopies(lastSeats) }}
+	optionalCount := (len(o.Collection.Committee) - 1) / 3
+	first := &uploadStage{outbox: o, batch: sent, isEarly: true, optionalCount: optionalCount}
+	first.onUploaded = func() {
+		// No voter times the leader before the offer, so a quorum does not wait for the leader's member either.
+		last.optionalCount, last.timeout = optionalCount-first.failedCount, max(first.timeout, congestionThreshold)
+		last.queueCopies(lastSeats)
+	}
 	first.queueCopies(firstSeats)
 }
 
@@ -70,13 +79,12 @@ func (s *uploadStage) queueCopies(seats []ledger.ClusterID) {
 		return
 	}
 	s.startedAt, s.unfinishedCount = s.outbox.env.Now(), len(seats)
-	s.optionalCount = min((len(s.outbox.Collection.Committee)-1)/3, len(seats)-1)
 	for _, seat := range seats {
 		s.outbox.getCopyQueue(seat).addCopy(s)
 	}
 }
 
-// finishCopy gives the slower members half as long again once a quorum has the batch.
+// finishCopy sets the timeout of the other copies once a quorum has the batch.
 func (s *uploadStage) finishCopy() {
 	if s.unfinishedCount--; s.unfinishedCount == 0 {
 		s.onUploaded()
@@ -85,8 +93,8 @@ func (s *uploadStage) finishCopy() {
 	}
 }
 
-func (s *uploadStage) hasTimedOut(now time.Time) bool {
-	return s.unfinishedCount <= s.optionalCount && timing.GetRemaining(s.timeout, s.startedAt, now) <= 0
+func (s *uploadStage) hasTimedOut(since time.Time) bool {
+	return s.unfinishedCount <= s.optionalCount && timing.GetRemaining(s.timeout, since, s.outbox.env.Now()) <= 0
 }
 
 // isCanceled reports whether the batch left the outbox before its first copy was sent.
@@ -94,8 +102,9 @@ func (s *uploadStage) isCanceled() bool {
 	return s.batch.isWaiting && s.outbox.sentByDigest[s.batch.Digest] != s.batch
 }
 
-// startUpload runs when a link could take a copy of sent, and reports whether to send it. It can cancel the upload.
-func (o *outbox) startUpload(sent *sentBatch) bool {
+// startUpload runs when a link could take a copy of stage, and reports whether to send it. It can cancel the upload.
+func (o *outbox) startUpload(stage *uploadStage) bool {
+	sent := stage.batch
 	if !sent.isWaiting {
 		return true
 	}
@@ -124,6 +133,7 @@ func (o *outbox) startUpload(sent *sentBatch) bool {
 		sent.Batch, o.sentByDigest[renewed.Digest] = renewed, sent
 	}
 	sent.isWaiting, o.uploadUsage = false, o.uploadUsage.add(&sent.BatchSummary)
+	stage.startedAt = o.env.Now()
 	o.peerUploads.sendNotice(sent)
 	return true
 }

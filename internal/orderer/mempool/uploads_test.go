@@ -140,3 +140,18 @@ func TestLeaderProposesEarlyCopyOnceAnyVoterOffersIt(t *testing.T) {
 		}
 	}
 }
+
+// The leader changes after the first batch, so its last copy shares a queue with the first copies of the backlog.
+func TestLastCopyPrecedesUploadsThatHaveNotStarted(t *testing.T) {
+	v := newUploadingVoter()
+	v.limitRelays(v.Directory.OrdererCount(), 1<<20)
+	v.leader = v.Collection.Committee[1].Orderer(0)
+	v.submitBatches(1)
+	v.leader = v.Self
+	v.submitBatches(20)
+	v.network.RunFor(20 * time.Second)
+	first := v.bodiesByReceiver[v.Collection.Committee[2].Orderer(0)][0]
+	if index := slices.IndexFunc(v.listUploaded(), func(body []byte) bool { return slices.Equal(body, first) }); index < 0 || index > 3 {
+		t.Errorf("the first batch has index %d among the finished uploads, expected 0 to 3", index)
+	}
+}

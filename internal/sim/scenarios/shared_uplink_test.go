@@ -103,3 +103,28 @@ func TestCollectionsOnOneUplinkRecoverFromPartition(t *testing.T) {
 		load.requireRecovery(20 * time.Second)
 	})
 }
+
+// The puts need twice the downlink of the leader's member. The other three members are a quorum.
+func TestSlowDownlinkOfLeadersMemberDoesNotStallUploads(t *testing.T) {
+	require.SkipIfShort(t)
+	runSeed(t, 0, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
+		s.startNodes()
+		collection := s.FindCollection("a+b+c+d")
+		getLeaderCompany := func() ledger.CompanyID { return s.getLeader(collection, s.getTip(collection).Term).Cluster().Company }
+		if s.awaitReceipt(s.submitAdd(1, collection, 0)); getLeaderCompany() == 1 {
+			own, others := s.splitOrderers(1)
+			s.Network.Partition(own, others, simnet.PartitionNoticed)
+			s.awaitReceipt(s.submitAdd(2, collection, 0))
+			s.Network.Heal()
+		}
+		s.runFor(100 * time.Second) // The start counts as a reconnection.
+		s.requireTrue(getLeaderCompany() != 1, "the leader is in the origins' company")
+		slow, others := s.splitOrderers(getLeaderCompany())
+		downlink := s.Network.LimitBandwidth(others, slow, 2*bytesPerMegabit)
+		load := s.newLargeValueLoad(collection)
+		load.sendPuts(80, 2)
+		load.awaitAnswers()
+		s.requireTrue(load.maxLatency < 10*time.Second, "the maximum latency is %v, expected less than 10s", load.maxLatency)
+		downlink.SetBandwidth(100 * bytesPerMegabit) // The final checks require every member to catch up.
+	})
+}
