@@ -157,10 +157,13 @@ func (c *catchUp) listPending() (sources []ledger.NodeID) {
 	if c.needsHeights() {
 		sources = c.heights.ListPending(c.log.history.committed.Height)
 	}
-	if c.log.followerRecovery.needsWitnesses() {
+	switch {
+	case c.log.followerRecovery.needsWitnesses():
 		sources = append(sources, c.log.clusterPeers...)
-	} else if !c.hasCheckpointQuorum {
+	case !c.hasCheckpointQuorum:
 		sources = append(sources, c.checkpoints.ListPending(c.log.checkpoints.GetHeldHeight())...)
+	default:
+		sources = append(sources, c.log.followerRecovery.listPendingWitnesses()...)
 	}
 	return sources
 }
@@ -179,8 +182,10 @@ func (c *catchUp) sendRequests() {
 }
 
 func (c *catchUp) handleLinkUp(peer ledger.NodeID) {
-	if c.timer.IsRunning() && slices.Contains(c.listPending(), peer) {
+	delete(c.log.followerRecovery.witnesses, peer) // It may have another disk now.
+	if slices.Contains(c.listPending(), peer) {
 		c.sendRequest(c.checkpoints.GetRoundNonce(), peer)
+		node.StartTimer(c.timer, maxCatchUpPeriod)
 	}
 }
 

@@ -32,7 +32,7 @@ type followerRecovery struct {
 	synced consensus.IncarnationList
 	// isChecked means that enough orderers have answered since the start to reveal a later disk of this one.
 	isChecked bool
-	// witnesses has each peer's last answer in this epoch, which is nil from version 0.1.0.
+	// witnesses has each peer's last answer in this epoch and on its latest connection, which is nil from version 0.1.0.
 	witnesses map[ledger.NodeID]*wire.WitnessState
 	// announced is the incarnation of this recovery, from the commit of its batch until the cluster has synced it.
 	announced *wire.Incarnation

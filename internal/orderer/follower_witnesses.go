@@ -16,6 +16,15 @@ func (r *followerRecovery) needsWitnesses() bool {
 	return r.log.voter == nil && (!r.isChecked || r.announced != nil)
 }
 
+// listPendingWitnesses returns a follower's peers that have not answered on their current connections.
+// Readiness waits for only 2f answers, but any other peer may be the only one with a later incarnation of this orderer.
+func (r *followerRecovery) listPendingWitnesses() []ledger.NodeID {
+	return slices.DeleteFunc(slices.Clone(r.log.clusterPeers), func(peer ledger.NodeID) bool {
+		_, hasAnswered := r.witnesses[peer]
+		return r.log.voter != nil || hasAnswered || r.log.env.IsLinkDown(peer)
+	})
+}
+
 // getAnnouncement returns announced once it is durable, and otherwise nil.
 func (r *followerRecovery) getAnnouncement() *wire.Incarnation {
 	if r.log.voter == nil && slices.Contains(r.synced, r.announced) {
@@ -56,7 +65,7 @@ func (r *followerRecovery) handleWitnessState(from ledger.NodeID, state *wire.Wi
 	if count := len(state.GetIncarnations()); count > r.log.directory.OrdererCount() {
 		return fmt.Errorf("catch-up answer with %d incarnations for %d orderers", count, r.log.directory.OrdererCount())
 	}
-	if r.mergeIncarnations(state.GetIncarnations()...); r.needsWitnesses() {
+	if r.mergeIncarnations(state.GetIncarnations()...); r.log.voter == nil {
 		r.witnesses[from] = state
 		r.advance()
 	}

@@ -79,6 +79,8 @@ func (l *collectionLog) getClockSkew() time.Duration {
 // its cluster's fault bound, or returns "". It reports ready only in the second case.
 func (l *collectionLog) describeRecoveryWait() string {
 	switch {
+	case l.followerRecovery.getAnnouncement() != nil:
+		return "this cluster's other orderers to record its recovery, since this orderer lost its voting record"
 	case l.isRecoveringFollower():
 		return "a block with its recovery batch, since this orderer lost its voting record"
 	case !l.isKeyCommitted() || l.isKeyChangeUnsynced:

@@ -173,3 +173,75 @@ func TestPartnersNewSeatDetectsSupersededDisks(t *testing.T) {
 		s.requireReturnedDisksRecover(orderers, stores)
 	})
 }
+
+func (s *scenario) copyDisks(nodes []ledger.NodeID) (stores []*memorykv.Store) {
+	for _, id := range nodes {
+		stores = append(stores, s.GetNode(id).CopyDisk())
+	}
+	return stores
+}
+
+// returnDisksBeforeWitness restarts a following cluster, its first orderers on stores, and its last one once the others are ready.
+func (s *scenario) returnDisksBeforeWitness(orderers []ledger.NodeID, stores []*memorykv.Store) {
+	s.t.Helper()
+	for _, id := range orderers {
+		s.GetNode(id).Crash(sim.KillProcess)
+	}
+	for index, store := range stores {
+		s.GetNode(orderers[index]).Store = store
+	}
+	for _, id := range orderers[:3] {
+		s.GetNode(id).Restart()
+	}
+	s.runFor(3 * time.Second)
+	for _, id := range orderers[:3] {
+		s.requireTrue(s.GetNode(id).GetStatus().Ready, "%s is not ready without the witness", id)
+	}
+	s.GetNode(orderers[3]).Restart()
+	s.runFor(5 * time.Second)
+}
+
+// The witness's answers of its first 5 s are lost.
+func TestLateWitnessMakesReturnedFollowersRecoverBeforeSeatMove(t *testing.T) {
+	runScenario(t, newTopology(2, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		cluster := getFollowingCluster(collection)
+		orderers := s.Parameters.ListOrderers(cluster)
+		s.startNodes()
+		stores := s.copyDisks(orderers[:3])
+		s.eraseDisksInTurn(orderers[:3]...)
+		isAnswerLost := false
+		s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool {
+			return len(message.GetApprovals().GetApprovals()) > 0 ||
+				isAnswerLost && len(message.GetCatchUpAnswer().GetWitness().GetIncarnations()) > 0
+		}
+		// The update restarts the orderers, so it precedes the return of the disks.
+		s.GetOperator(1).MoveSeat(collection, cluster.Shard)
+		s.runFor(10 * time.Second)
+		isAnswerLost = true
+		s.returnDisksBeforeWitness(orderers, stores)
+		isAnswerLost = false
+		s.runFor(5 * time.Second)
+		s.requireTrue(s.GetCommittee(collection).Epoch == 0, "the seat moved without approvals")
+		claimCount := s.countRecoveryClaims(cluster)
+		s.isDropped = nil
+		s.awaitEpoch(collection, 1)
+		s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
+		s.requireTrue(*claimCount == 0, "the new voters sent %d recovery claims", *claimCount)
+	})
+}
+
+// Only orderer 3 has the incarnations of two recoveries that did not end, since orderer 2 was down.
+func TestUnfinishedRecoveriesOfFollowersBlockNoLaterReplacement(t *testing.T) {
+	runScenario(t, newTopology(2, "a"), func(s *scenario) {
+		orderers := s.Parameters.ListOrderers(getFollowingCluster(s.FindCollection("a")))
+		s.startNodes()
+		s.GetNode(orderers[2]).Crash(sim.KillProcess)
+		stores := s.copyDisks(orderers[:2])
+		for _, id := range orderers[:2] {
+			s.restartOnStore(id, memorykv.New())
+		}
+		s.returnDisksBeforeWitness(orderers, stores)
+		s.eraseDisksInTurn(orderers[2])
+	})
+}
