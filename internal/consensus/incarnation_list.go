@@ -71,6 +71,15 @@ func (l IncarnationList) DropOrderer(orderer ledger.NodeID) IncarnationList {
 	return slices.DeleteFunc(slices.Clone(l), func(i *wire.Incarnation) bool { return getIncarnationVoter(i) == orderer })
 }
 
+// DropSignatures returns a copy of l for comparisons, which retains no part of a message's frame.
+func (l IncarnationList) DropSignatures() (copies IncarnationList) {
+	for _, stated := range l {
+		signer := &wire.Signature{Signer: stated.GetSignature().GetSigner()}
+		copies = append(copies, &wire.Incarnation{Epoch: stated.GetEpoch(), Number: stated.GetNumber(), Signature: signer})
+	}
+	return copies
+}
+
 // SelectCluster returns the incarnations of the orderers of cluster.
 func (l IncarnationList) SelectCluster(cluster ledger.ClusterID) IncarnationList {
 	return slices.DeleteFunc(slices.Clone(l), func(i *wire.Incarnation) bool { return getIncarnationVoter(i).Cluster() != cluster })

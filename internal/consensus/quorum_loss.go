@@ -48,17 +48,12 @@ type witnessAnswer struct {
 
 // newWitnessAnswer retains no part of status, whose frame may be of any size.
 func newWitnessAnswer(status *wire.Status) witnessAnswer {
-	var incarnations IncarnationList
-	for _, stated := range status.Incarnations {
-		signer := &wire.Signature{Signer: stated.GetSignature().GetSigner()}
-		incarnations = append(incarnations, &wire.Incarnation{Epoch: stated.GetEpoch(), Number: stated.GetNumber(), Signature: signer})
-	}
 	return witnessAnswer{
 		isWitness: !status.Recovering || status.Salvaged, syncedTerm: status.SyncedTerm,
 		// A voter that has recovered before its RejoinTerm may have been in that term earlier.
 		term:         max(status.Term, status.RejoinTerm),
 		notarized:    Round{status.NotarizedTerm, status.NotarizedHeight},
-		incarnations: incarnations,
+		incarnations: IncarnationList(status.Incarnations).DropSignatures(),
 	}
 }
 

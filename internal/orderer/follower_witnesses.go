@@ -66,6 +66,9 @@ func (r *followerRecovery) handleWitnessState(from ledger.NodeID, state *wire.Wi
 		return fmt.Errorf("catch-up answer with %d incarnations for %d orderers", count, r.log.directory.OrdererCount())
 	}
 	if r.mergeIncarnations(state.GetIncarnations()...); r.log.voter == nil {
+		if state != nil {
+			state = &wire.WitnessState{Recovering: state.Recovering, Incarnations: consensus.IncarnationList(state.Incarnations).DropSignatures()}
+		}
 		r.witnesses[from] = state
 		r.advance()
 	}
