@@ -104,8 +104,8 @@ func TestCollectionsOnOneUplinkRecoverFromPartition(t *testing.T) {
 	})
 }
 
-// The puts need twice the downlink of the leader's member. The other three members are a quorum.
-func TestSlowDownlinkOfLeadersMemberDoesNotStallUploads(t *testing.T) {
+// runSlowDownlinkScenario puts 20 MiB at twice the downlink of the leader's member. The other three members are a quorum.
+func runSlowDownlinkScenario(t *testing.T, checkResult func(*largeValueLoad)) {
 	require.SkipIfShort(t)
 	runSeed(t, 0, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
 		s.startNodes()
@@ -124,7 +124,21 @@ func TestSlowDownlinkOfLeadersMemberDoesNotStallUploads(t *testing.T) {
 		load := s.newLargeValueLoad(collection)
 		load.sendPuts(80, 2)
 		load.awaitAnswers()
-		s.requireTrue(load.maxLatency < 10*time.Second, "the maximum latency is %v, expected less than 10s", load.maxLatency)
-		downlink.SetBandwidth(100 * bytesPerMegabit) // The final checks require every member to catch up.
+		checkResult(load)
+		downlink.SetBandwidth(1000 * bytesPerMegabit) // The final checks require every member to catch up.
+	})
+}
+
+func TestSlowDownlinkOfLeadersMemberDoesNotStallUploads(t *testing.T) {
+	runSlowDownlinkScenario(t, func(load *largeValueLoad) {
+		load.requireTrue(load.maxLatency < 10*time.Second, "the maximum latency is %v, expected less than 10s", load.maxLatency)
+	})
+}
+
+// Even one copy of every value for each of the four voters would take less than 6 minutes.
+func TestKnownBugMemberWithSlowDownlinkFetchesBlocksRepeatedly(t *testing.T) {
+	runSlowDownlinkScenario(t, func(load *largeValueLoad) {
+		load.runFor(10 * time.Minute)
+		require.ExpectFailure(t, load.AwaitConvergence())
 	})
 }
