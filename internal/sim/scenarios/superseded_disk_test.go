@@ -1,10 +1,12 @@
 package scenarios
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
@@ -243,5 +245,33 @@ func TestUnfinishedRecoveriesOfFollowersBlockNoLaterReplacement(t *testing.T) {
 		}
 		s.returnDisksBeforeWitness(orderers, stores)
 		s.eraseDisksInTurn(orderers[2])
+	})
+}
+
+// The later disks were a quorum, which may have voted in epoch 1 without the witness.
+func TestKnownBugSeatMoveBeforeWitnessReturnsHaltsReturnedDisks(t *testing.T) {
+	runSeed(t, 0, newTopology(2, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		cluster := getFollowingCluster(collection)
+		orderers := s.Parameters.ListOrderers(cluster)
+		s.startNodes()
+		stores := s.copyDisks(orderers[:3])
+		s.eraseDisksInTurn(orderers[:3]...)
+		laterStores := s.copyDisks(orderers[:3])
+		restartReturned := func(stores []*memorykv.Store) {
+			for _, id := range orderers {
+				s.GetNode(id).Crash(sim.KillProcess)
+			}
+			for index, store := range stores {
+				s.restartOnStore(orderers[index], store)
+			}
+		}
+		restartReturned(stores)
+		s.moveSeatDuringOutage(collection, cluster, orderers...)
+		for _, id := range slices.Backward(orderers) {
+			s.restartOnStore(id, s.GetNode(id).Store)
+		}
+		require.ExpectFailure(t, s.RunUntil(20*time.Second, "readiness", func() bool { return s.GetNode(orderers[0]).GetStatus().Ready }))
+		restartReturned(laterStores)
 	})
 }
