@@ -196,7 +196,7 @@ func (c *catchUp) handleRequest(from ledger.NodeID, request *wire.CatchUpRequest
 	}
 	answer := &wire.CatchUpAnswer{Nonce: request.GetNonce(), Height: log.history.committed.Height, CaughtUp: c.isCaughtUp()}
 	if from.Cluster() == log.self.Cluster() {
-		log.followerRecovery.mergeIncarnations(request.GetIncarnation())
+		log.followerRecovery.mergeIncarnations(from, request.GetIncarnation())
 		answer.Witness = log.buildWitnessState()
 		answer.Checkpoint = log.checkpoints.GetStable().Proof
 		answer.HeldCheckpointHeight, answer.CaughtUp = log.checkpoints.GetHeldHeight(), !c.isRecoveringCheckpoint

@@ -2,6 +2,7 @@ package orderer
 
 import (
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
@@ -34,13 +35,15 @@ type followerRecovery struct {
 	isChecked bool
 	// witnesses has each peer's last answer in this epoch and on its latest connection, which is nil from version 0.1.0.
 	witnesses map[ledger.NodeID]*wire.WitnessState
+	// mergedAt holds, by peer, when its message last caused a write of record.
+	mergedAt map[ledger.NodeID]time.Time
 	// announced is the incarnation of this recovery, from the commit of its batch until the cluster has synced it.
 	announced *wire.Incarnation
 }
 
 func newFollowerRecovery(log *collectionLog) *followerRecovery {
 	r := &followerRecovery{log: log, backoff: timing.Backoff{Initial: recoveryPeriod, Max: maxFollowerRecoveryPeriod}}
-	r.timer = log.env.NewTimer(r.submitBatch)
+	r.timer, r.mergedAt = log.env.NewTimer(r.submitBatch), map[ledger.NodeID]time.Time{}
 	return r
 }
 

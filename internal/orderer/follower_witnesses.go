@@ -3,14 +3,19 @@ package orderer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // The followers of a cluster witness each other's incarnations, in the messages of catchUp.
 // See docs/protocol.md, "Superseded disks".
+
+// minMergeInterval limits the syncs that a faulty peer causes by signing incarnations.
+const minMergeInterval = 100 * time.Millisecond
 
 func (r *followerRecovery) needsWitnesses() bool {
 	return r.log.voter == nil && (!r.isChecked || r.announced != nil)
@@ -42,13 +47,14 @@ func (l *collectionLog) buildWitnessState() *wire.WitnessState {
 }
 
 // mergeIncarnations does nothing at a voter, whose replica owns the voting record.
-func (r *followerRecovery) mergeIncarnations(received ...*wire.Incarnation) {
+// It returns false there, and if from has exceeded its rate of writes. Requests and answers are repeated.
+func (r *followerRecovery) mergeIncarnations(from ledger.NodeID, received ...*wire.Incarnation) (isMerged bool) {
 	if r.log.voter != nil {
-		return
+		return false
 	}
 	merged, signers := consensus.IncarnationList(r.record.Incarnations).MergeCluster(r.log.buildConsensusConfig(), received)
 	if len(signers) == 0 {
-		return
+		return true
 	}
 	if slices.Contains(signers, r.log.self) {
 		if !r.isNeeded {
@@ -56,16 +62,19 @@ func (r *followerRecovery) mergeIncarnations(received ...*wire.Incarnation) {
 		}
 		r.isNeeded, r.announced, r.record.Salvaged = true, nil, false
 		r.scheduleBatch()
+	} else if timing.GetRemaining(minMergeInterval, r.mergedAt[from], r.log.env.Now()) > 0 {
+		return false
 	}
-	r.record.Incarnations = merged
+	r.record.Incarnations, r.mergedAt[from] = merged, r.log.env.Now()
 	r.saveRecord()
+	return true
 }
 
 func (r *followerRecovery) handleWitnessState(from ledger.NodeID, state *wire.WitnessState) error {
 	if count := len(state.GetIncarnations()); count > r.log.directory.OrdererCount() {
 		return fmt.Errorf("catch-up answer with %d incarnations for %d orderers", count, r.log.directory.OrdererCount())
 	}
-	if r.mergeIncarnations(state.GetIncarnations()...); r.log.voter == nil {
+	if r.mergeIncarnations(from, state.GetIncarnations()...) {
 		if state != nil {
 			state = &wire.WitnessState{Recovering: state.Recovering, Incarnations: consensus.IncarnationList(state.Incarnations).DropSignatures()}
 		}
