@@ -13,3 +13,7 @@ Reading the incarnations in the answers to checkpoint holder requests was reject
 **Cost.** One round trip per followed collection for each new connection within the cluster. A connected peer that does not answer is asked every 400 ms.
 
 **Test.** `TestLateWitnessMakesReturnedFollowersRecoverBeforeSeatMove`. The original script passes.
+
+**Open.** The collection still halts if the seat moves before the three have heard from the witness and recovered
+(`TestKnownBugSeatMoveBeforeWitnessReturnsHaltsReturnedDisks`). They cannot wait for it, since it may be faulty. Nor can they ignore it afterwards:
+the later disks are a quorum, which may have voted in the new epoch. Returning to the later disks ends the halt.

@@ -275,3 +275,24 @@ func TestKnownBugSeatMoveBeforeWitnessReturnsHaltsReturnedDisks(t *testing.T) {
 		restartReturned(laterStores)
 	})
 }
+
+// Three voters without a voting record would halt the collection.
+func TestSeatMoveWaitsForRecoveryOfEmptiedFollowers(t *testing.T) {
+	runScenario(t, newTopology(2, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		cluster := getFollowingCluster(collection)
+		s.startNodes()
+		s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool {
+			return message.GetCatchUpRequest().GetIncarnation() != nil
+		}
+		for _, id := range s.Parameters.ListOrderers(cluster)[:3] {
+			s.restartOnStore(id, memorykv.New())
+		}
+		s.GetOperator(1).MoveSeat(collection, cluster.Shard)
+		s.runFor(15 * time.Second)
+		s.requireTrue(s.GetCommittee(collection).Epoch == 0, "the seat moved to a cluster with three recovering orderers")
+		s.isDropped = nil
+		s.awaitEpoch(collection, 1)
+		s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
+	})
+}
