@@ -18,7 +18,7 @@ forgotten finalize vote.
 | The witnesses have lost their seat | Not reproduced: the new seat copies the incarnations from the answers. It now also witnesses new ones | `TestPartnersNewSeatDetectsSupersededDisks` |
 | A snapshot from the last run | Open. [No fix exists](bug-old-disk-votes-twice.md) with 3f+1 orderers | `TestKnownBugVoterOnOldDiskReportsBelowItsFinalizeVote` |
 | More than f copies, in a quorum with orderers that missed their later starts | Open | `TestKnownBugTwoOldCopiesFormQuorumWithReturningVoter` |
-| The witnesses run v0.1.0 | Open | `TestKnownBugWitnessesOfVersion010DetectNoOldCopy` |
+| The witnesses run v0.1.0 | Cannot occur: nodes refuse a peer of that version | `TestNodeWithProtocolOfFormat1IsRefused` |
 
 The quorum of the last but one row has the same disks as in a run without those starts, in which it must proceed. Only a start that waits for more
 than a quorum separates the two, and a restart during an outage would then halt the cluster. In the last row, waiting for upgraded witnesses would halt a rolling upgrade.

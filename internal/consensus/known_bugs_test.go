@@ -65,15 +65,3 @@ func TestKnownBugTwoOldCopiesFormQuorumWithReturningVoter(t *testing.T) {
 	w.restartVoter(ids[0], w.voters[ids[0]].durableRecord)
 	require.ExpectFailure(t, checkNotVoting(w.voters[ids[2]]))
 }
-
-func TestKnownBugWitnessesOfVersion010DetectNoOldCopy(t *testing.T) {
-	w := newWorld(t, newFixture(1))
-	id := w.committee.Voters[0]
-	w.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
-		if status := message.GetStatus(); status != nil && to.GetID() == id {
-			status.SyncedTerm, status.Incarnations = 0, nil
-		}
-		return true
-	}
-	require.ExpectFailure(t, checkNotVoting(w.restartVoter(id, &wire.VotingRecord{Term: 1})))
-}
