@@ -64,6 +64,12 @@ type follower struct {
 	lagTimer                   node.Timer
 	// progressSamples is by source index.
 	progressSamples []progressSample
+
+	// throughput and exclusive are nil unless duplicate blocks may keep the follower behind.
+	throughput       *throughputSample
+	exclusive        *exclusiveSource
+	exclusiveTimer   node.Timer
+	exclusiveBackoff timing.Backoff
 }
 
 func newFollower(m *member, deliverBlock func(*ledger.Header, []*wire.Signature)) *follower {
@@ -71,6 +77,8 @@ func newFollower(m *member, deliverBlock func(*ledger.Header, []*wire.Signature)
 	f.demandTimer, f.attestationTimer = m.env.NewTimer(f.handleDemandTimeout), m.env.NewTimer(f.requestAttestations)
 	f.backups = newBackupSubscription(m)
 	f.lagTimer = m.env.NewTimer(f.handleLagTimeout)
+	f.exclusiveTimer = m.env.NewTimer(f.releaseExclusiveSource)
+	f.exclusiveBackoff = timing.Backoff{Initial: minExclusivePeriod, Max: maxExclusivePeriod}
 	f.selectSource()
 	return f
 }
@@ -82,7 +90,8 @@ func (f *follower) selectSource() bool {
 		return false
 	}
 	f.primary, f.sources = cluster.Orderer(f.Self.Index()), nil
-	f.primaryHeight = 0
+	f.primaryHeight, f.throughput, f.exclusive = 0, nil, nil
+	f.exclusiveTimer.Stop()
 	f.lagTimer.Stop()
 	if f.primary != f.Self {
 		f.sources = f.Directory.ListOrderers(cluster)
@@ -116,6 +125,9 @@ func (f *follower) isPrimaryTrusted() bool {
 // isActiveSource reports whether source should send blocks. f+1 sources include an honest one. More would multiply the
 // traffic of a voting cluster that is late because it is overloaded. See journal/critical-path.md.
 func (f *follower) isActiveSource(source ledger.NodeID) bool {
+	if f.exclusive != nil {
+		return source == f.exclusive.id
+	}
 	if source == f.primary || f.isPrimaryTrusted() {
 		return source == f.primary
 	}
@@ -144,7 +156,9 @@ func (f *follower) buildAck(source ledger.NodeID) *wire.Ack {
 }
 
 func (f *follower) handleLinkChange(peer ledger.NodeID) {
-	if peer == f.primary || peer.Cluster() == f.primary.Cluster() && !f.isPrimaryTrusted() {
+	if f.exclusive != nil && peer == f.exclusive.id {
+		f.releaseExclusiveSource()
+	} else if peer == f.primary || peer.Cluster() == f.primary.Cluster() && !f.isPrimaryTrusted() {
 		f.receiver.SendAcks()
 	}
 }
@@ -232,6 +246,9 @@ func (f *follower) handleDelivery(source ledger.NodeID, encoded *wire.Delivery) 
 	if err != nil {
 		return err
 	}
+	if f.throughput != nil {
+		f.throughput.receivedBytes[source.Index()] += encoded.SizeVT()
+	}
 	firstHeight := f.getLastAttested().Height + 1
 	if source == f.primary && header.Height <= firstHeight+uint64(len(f.unattested[source.Index()])) {
 		f.notePrimaryBlock(header.Height)
@@ -302,6 +319,7 @@ func (f *follower) acceptNext() bool {
 			node.StartTimer(f.attestationTimer, backupTimeout)
 		} else if f.log.KnowsGeneration(generation) {
 			f.attestationTimer.Stop()
+			f.recordThroughput(source, block.byteCount)
 			f.acceptBlock(block)
 			return true
 		}

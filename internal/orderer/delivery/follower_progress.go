@@ -19,23 +19,37 @@ const (
 type progressSample struct {
 	takenAt                 time.Time
 	sourceHeight, ownHeight uint64
+	// isLagging is true if ownHeight is below the source's previous claim.
+	isLagging bool
 }
 
 // checkProgress distrusts a primary source that meets the timeout of every single block, but lets the follower fall
 // behind. The follower must reach the height that source claimed before, or advance twice as fast as source.
 func (f *follower) checkProgress(source ledger.NodeID, sourceHeight uint64) {
 	previous := f.progressSamples[source.Index()]
-	current := progressSample{f.env.Now(), sourceHeight, f.getLastAttested().Height}
+	ownHeight := f.getLastAttested().Height
+	current := progressSample{f.env.Now(), sourceHeight, ownHeight, ownHeight < previous.sourceHeight}
 	if timing.GetRemaining(progressPeriod, previous.takenAt, current.takenAt) > 0 {
 		return
 	}
 	f.progressSamples[source.Index()] = current
-	isSlow := current.ownHeight < previous.sourceHeight && current.sourceHeight > previous.sourceHeight &&
+	isSlow := current.isLagging && current.sourceHeight > previous.sourceHeight &&
 		(current.ownHeight-previous.ownHeight)/2 < current.sourceHeight-previous.sourceHeight
 	// A full queue waits for bodies, which do not come from the primary source.
 	if isSlow && f.attested.hasRoom() {
 		f.handleLagTimeout()
 	}
+}
+
+// isLagConfirmed reports whether the follower lags behind f sources other than excluded. If excluded is faulty, one of them is honest.
+func (f *follower) isLagConfirmed(excluded ledger.NodeID) bool {
+	sourceCount := 0
+	for index, sample := range f.progressSamples {
+		if index != excluded.Index() && sample.isLagging && sample.sourceHeight > f.getLastAttested().Height {
+			sourceCount++
+		}
+	}
+	return sourceCount >= f.Directory.OrdererFaults
 }
 
 // probeLaggingFollower tells a follower that has paused this voter how far it lags. A stream is
