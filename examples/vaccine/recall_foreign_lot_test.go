@@ -78,4 +78,17 @@ func TestEventAttachesRecallOfAnotherLot(t *testing.T) {
 	checkRecall(pack, "(recalled; unconfirmed by the maker)", "distributor-b")
 	claimLot("distributor-a", pack, shipment.Lot)
 	checkRecall(pack, "(recalled; unconfirmed by the maker)", "distributor-b")
+
+	// A partner's released lot does not refute the maker's recall by serial number.
+	pack = recalledLot.GetPackID("unlinked")
+	captureEvent("maker", `"type":"ObjectEvent","action":"OBSERVE","disposition":"recalled","epcList":["`+pack+`"]`)
+	claimLot("supplier-a", pack, shipment.Lot)
+	checkRecall(pack, confirmed, "distributor-b")
+
+	// The contract still refutes the maker's recall of that released lot itself.
+	pack = shipment.Lot.GetPackID("partner-linked")
+	claimLot("supplier-a", pack, shipment.Lot)
+	captureEvent("maker", fmt.Sprintf(
+		`"type":"ObjectEvent","action":"OBSERVE","disposition":"recalled","quantityList":[{"epcClass":%q}]`, shipment.Lot.GetID()))
+	checkRecall(pack, "(unconfirmed recall; the lot is released)", "distributor-b")
 }

@@ -81,6 +81,7 @@ func (v *View) applyLotStatuses(ctx context.Context, t *tracer) error {
 	var isRecalled, isReleased, hasUnknownLot, hasReleasedLot bool
 	// recalledLots is indexed by event ID. A confirmed lot prevails if an event recalls several.
 	recalledLots := map[string]string{}
+	namesReleasedLot := map[string]bool{}
 	for _, lot := range slices.Sorted(maps.Keys(t.packLots)) {
 		status, err := v.getLotStatus(ctx, lot)
 		if err != nil {
@@ -98,17 +99,22 @@ func (v *View) applyLotStatuses(ctx context.Context, t *tracer) error {
 			}
 		case "released":
 			isReleased, hasReleasedLot = isReleased || isConfirmed, true
+			for _, entry := range t.cache[lot] {
+				namesReleasedLot[entry.ID] = true
+			}
 		default:
 			hasUnknownLot = true
 		}
 	}
-	// An unconfirmed lot must not refute the recall of a lot that the contract does not know.
-	isReleased = !isRecalled && (isReleased || hasReleasedLot && !hasUnknownLot)
 	for id := range t.recallClaims {
 		event := t.history[id]
 		if lot, exists := recalledLots[id]; !exists {
-			event.IsUnconfirmedRecall = isReleased
-			event.IsPartnerRecall = !isReleased && !isRecalled && !slices.Contains(event.Companies, makerCompany)
+			// An unconfirmed lot must refute neither the recall of a lot that the contract does not know, nor a recall
+			// by the maker that does not name it.
+			isMakerClaim := slices.Contains(event.Companies, makerCompany)
+			isRefuted := isReleased || hasReleasedLot && !hasUnknownLot && (!isMakerClaim || namesReleasedLot[id])
+			event.IsUnconfirmedRecall = !isRecalled && isRefuted
+			event.IsPartnerRecall = !isRecalled && !isRefuted && !isMakerClaim
 		} else if !t.packLots[lot] {
 			event.UnconfirmedLot = lot
 		}
