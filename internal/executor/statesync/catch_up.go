@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/storage/snapshot"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 		certified := probe.schedule.GetCertified()
 		installedHeight := r.scope.getHistoryGap().GetSnapshot().GetHeight()
 		isSmaller := c.Stored.Height == 0 || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
-		hasSpace := r.scope.store.HasSpaceForSnapshot(certified, max(probe.schedule.GetLogCost(), c.StoredLogCost)-c.StoredLogCost)
+		hasSpace := r.scope.store.HasSpaceForSnapshot(certified, r.estimateMissingCost(c, probe))
 		switch {
 		case certified.GetHeight() > max(c.Stored.Height, installedHeight) && isSmaller && hasSpace && r.abandonedCount < maxSnapshotAttempts:
 			r.fetchSnapshot(c, certified)
@@ -58,6 +59,16 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 			r.fetchLastRecords(recordSpan{c.Stored.Height, c.CheckpointHeight, c.Stored.Digest}, c.Sink)
 		}
 	})
+}
+
+// estimateMissingCost returns the cost of the blocks from the progress to the checkpoint that probe has read. Batches
+// of format 1 count with their whole size.
+func (r *Replica) estimateMissingCost(c CatchUp, probe *scheduleSink) uint64 {
+	logCost := probe.schedule.GetLogCost()
+	if r.scope.collection.Format == ledger.Format1 && c.StoredLogCost == 0 {
+		return logCost + snapshot.ComputeMaxFormat1Discount(r.scope.directory.Parameters, &probe.header, logCost)
+	}
+	return max(logCost, c.StoredLogCost) - c.StoredLogCost
 }
 
 func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot) {
@@ -95,15 +106,16 @@ func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, done func()) {
 	})
 }
 
-// scheduleSink reads the schedule of a checkpoint's record, and stores nothing.
+// scheduleSink reads the header and schedule of a checkpoint's record, and stores nothing.
 type scheduleSink struct {
 	RecordSink
+	header   wire.Header
 	schedule *wire.SnapshotSchedule
 }
 
 func (s *scheduleSink) StoreRecord(encoded []byte, _ ledger.Hash) (*wire.ChainPoint, error) {
 	var record wire.BlockRecord
-	if record.UnmarshalVT(encoded) != nil {
+	if record.UnmarshalVT(encoded) != nil || s.header.UnmarshalVT(record.Header) != nil {
 		return nil, fmt.Errorf("a certified block record of %d bytes cannot be decoded", len(encoded))
 	}
 	s.schedule = record.Snapshots

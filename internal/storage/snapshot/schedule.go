@@ -24,10 +24,21 @@ const (
 // block has that format. encodedBytes is the size of the block's writes and events in its record.
 func AddBlockCost(parameters ledger.Parameters, parentCost uint64, header *ledger.Header, writeCount, encodedBytes int) uint64 {
 	if parentCost == 0 && header.Height > 1 {
-		fixedCharges := header.Height * (parameters.CheckpointBytes / ledger.MaxBlocksPerCheckpoint)
-		parentCost = (header.LogBytes - fixedCharges) / uint64(parameters.ShardCount) / format1CostDivisor
+		parentCost = estimateShardBatchBytes(parameters, &header.Header) / format1CostDivisor
 	}
 	return parentCost + uint64(blockCost+entryCost*writeCount+encodedBytes)
+}
+
+// estimateShardBatchBytes returns one shard's share of the batches through the block that has header.
+func estimateShardBatchBytes(parameters ledger.Parameters, header *wire.Header) uint64 {
+	fixedCharges := header.Height * (parameters.CheckpointBytes / ledger.MaxBlocksPerCheckpoint)
+	return (header.LogBytes - fixedCharges) / uint64(parameters.ShardCount)
+}
+
+// ComputeMaxFormat1Discount returns an upper bound on what format1CostDivisor has removed from logCost, the cost of
+// the log through the block that has header. The height of the upgrade is unknown, so any batch may have format 1.
+func ComputeMaxFormat1Discount(parameters ledger.Parameters, header *wire.Header, logCost uint64) uint64 {
+	return (format1CostDivisor - 1) * min(logCost, estimateShardBatchBytes(parameters, header)/format1CostDivisor)
 }
 
 // AdvanceSchedule returns the schedule after the checkpoint with header and logCost. previous is that of the
