@@ -107,7 +107,7 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	case f.titleLine > 0:
 		return false, fmt.Errorf("expected the header, because line %d repeats a title; delete that line or, %s",
 			f.titleLine, recordRemedy)
-	case f.resemblesHeader(cells, line, isHeaderLikely) && !f.continuesSeries(key), hasMark && hasAnyName(cells, f.columns):
+	case f.resemblesHeader(cells, line, isHeaderLikely) && !f.continuesSeries(key), startsExport && hasAnyName(cells, f.columns):
 		return false, f.newAmbiguousHeaderError(line)
 	default:
 		if f.observeRecord(line, key, cells, cellCount); startsExport {

@@ -137,3 +137,12 @@ func TestTitleAfterByteOrderMarkAndEmptyRowsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestChangedHeaderAfterByteOrderMarkAndEmptyRowsIsRefused(t *testing.T) {
+	for _, emptyRows := range []string{"", "\n", ",\r\n"} {
+		content := "id,badge\nAda King,red\n\uFEFF" + emptyRows + "person,badge\nCy Lo,blue\n"
+		if records, err := readRecords(writeFiles(t, idKey, "a.csv", content)); err == nil || !strings.Contains(err.Error(), "header") {
+			t.Errorf("the empty rows %q give the records %q and the error %v, expected an ambiguous header", emptyRows, records, err)
+		}
+	}
+}
