@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ func StartDeployment(ctx context.Context, output, progressOutput io.Writer, opti
 	deployment, err := openOrPrepare(ctx, options, display)
 	isUpgraded := false
 	if err == nil {
-		isUpgraded, err = deployment.UpgradeFormat(ctx)
+		isUpgraded, err = upgradeFormat(ctx, deployment, options.Timeout)
 	}
 	if err == nil {
 		startOptions := local.StartOptions{Attached: options.Foreground, Timeout: options.Timeout, OnProgress: display.Update}
@@ -65,6 +66,17 @@ func StartDeployment(ctx context.Context, output, progressOutput io.Writer, opti
 		<-ctx.Done()
 	}
 	return errors.Join(err, StopDeployment(output, deployment))
+}
+
+// upgradeFormat waits at most timeout for running nodes to load their updates, which those of v0.1.0 never do.
+func upgradeFormat(ctx context.Context, deployment *local.Deployment, timeout time.Duration) (isUpgraded bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(timeout, local.DefaultStartTimeout))
+	defer cancel()
+	isUpgraded, err = deployment.UpgradeFormat(ctx)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w; if nodes of an earlier version are running, run \"cordon dev down\" and repeat this command", err)
+	}
+	return isUpgraded, err
 }
 
 // startAllNodes removes the namespaces that it created if the nodes fail to start.
