@@ -128,3 +128,23 @@ func (c consortium) testReusedKeyStaysRefusedAfterUpgrade(t *testing.T) {
 		requireEqual(t, refusal.Reason, client.ReasonIdempotencyKeyReused)
 	}
 }
+
+// testKnownBugRollbackAppliesReadOnlyCallWithReusedKey restores a read-only function whose call was finally refused.
+func (c consortium) testKnownBugRollbackAppliesReadOnlyCallWithReusedKey(t *testing.T) {
+	admin, cached := c.openClient(t, "b", 0), c.openClient(t, "b", 0)
+	key, run := findShardKey("note", 1), client.Call("restored", "run", nil)
+	source := buildKeyDeclaration(fmt.Sprintf("read(%q)", key))
+	approveContract(t, admin, "b", "restored", source)
+	requireEqual(t, submitOperations(t, cached, "b", "restored1", run).Status, client.StatusApplied)
+	// The outcome is on both shards, so neither stores a fence.
+	puts := []client.Operation{client.Put(findShardKey("note", 0), nil), client.Put(key, nil)}
+	requireEqual(t, submitOperations(t, admin, "b", "restored2", puts...).Status, client.StatusApplied)
+	approveContract(t, admin, "b", "restored", "# run is suspended\n")
+	requireEqual(t, submitOperations(t, cached, "b", "restored2", run).Reason, client.ReasonIdempotencyKeyReused)
+	approveContract(t, admin, "b", "restored", source)
+	var violation error
+	if retry := submitOperations(t, c.openClient(t, "b", 0), "b", "restored2", run); retry.Reason != client.ReasonIdempotencyKeyReused {
+		violation = fmt.Errorf("the retry of a refused call has the status %v", retry.Status)
+	}
+	require.ExpectFailure(t, violation)
+}
