@@ -105,10 +105,11 @@ func (n *Network) finishDial(l *link, s *session, err error) {
 	n.reportLinkDown(l)
 }
 
-// isUnreachableError reports whether a dial got no answer to its connection or address resolution requests.
+// isUnreachableError reports whether a dial had no route, or got no answer to its connection or address resolution requests.
 func isUnreachableError(err error) bool {
 	operationError, ok := errors.AsType[*net.OpError](err)
-	return ok && operationError.Op == "dial" && (operationError.Timeout() || errors.Is(err, syscall.EHOSTUNREACH))
+	return ok && operationError.Op == "dial" &&
+		(operationError.Timeout() || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH))
 }
 
 // describeDialError omits the local port, which differs between attempts.
