@@ -278,41 +278,62 @@ func overloadUplink(t *testing.T, cluster *simulatedCluster, putTimeout time.Dur
 	return nil
 }
 
+// runAfterMissedDeadline runs steps after large has missed one deadline, while a writer sends smaller requests.
 // Sequential requests that do not fill the link measure its latency, and so underestimate its throughput.
+func runAfterMissedDeadline(t *testing.T, steps func(t *testing.T, client *Client, large Transaction)) {
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		cluster.runLocked(func() { cluster.getDelay = func(int) time.Duration { return 300 * time.Millisecond } })
+		large := Transaction{Collection: "maker"}
+		for index := range 7 {
+			large.Operations = append(large.Operations, Put(fmt.Sprint("{counter}", index), make([]byte, ledger.MaxValueBytes)))
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		defer cancel()
+		writer.Go(func() {
+			put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}", make([]byte, 70_000))}}
+			for ctx.Err() == nil {
+				if _, err := cluster.client.Submit(ctx, put); err != nil && ctx.Err() == nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+		cluster.SetBehavior(func(*submissiontest.Orderer, *ledger.Submission) *wire.Message { return nil })
+		if _, err := cluster.client.Submit(newTimeoutContext(t, time.Second), large); err == nil {
+			t.Fatal("silent orderers answered")
+		}
+		time.Sleep(time.Second)
+		cluster.SetBehavior(submissiontest.AnswerCorrectly)
+		steps(t, cluster.client, large)
+	})
+}
+
 func TestLargeTransactionIsSentAfterOneMissedDeadline(t *testing.T) {
 	for timeout, recoveryTime := range map[time.Duration]time.Duration{5 * time.Second: 20 * time.Second, 400 * time.Millisecond: 70 * time.Second} {
 		t.Run(timeout.String(), func(t *testing.T) {
-			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
-				cluster.runLocked(func() { cluster.getDelay = func(int) time.Duration { return 300 * time.Millisecond } })
-				large := Transaction{Collection: "maker"}
-				for index := range 7 {
-					large.Operations = append(large.Operations, Put(fmt.Sprint("{counter}", index), make([]byte, ledger.MaxValueBytes)))
-				}
-				ctx, cancel := context.WithCancel(t.Context())
-				var writer sync.WaitGroup
-				defer writer.Wait()
-				defer cancel()
-				writer.Go(func() {
-					put := Transaction{Collection: "maker", Operations: []Operation{Put("{counter}", make([]byte, 70_000))}}
-					for ctx.Err() == nil {
-						if _, err := cluster.client.Submit(ctx, put); err != nil && ctx.Err() == nil {
-							t.Error(err)
-							return
-						}
-					}
-				})
-				cluster.SetBehavior(func(*submissiontest.Orderer, *ledger.Submission) *wire.Message { return nil })
-				if _, err := cluster.client.Submit(newTimeoutContext(t, time.Second), large); err == nil {
-					t.Fatal("silent orderers answered")
-				}
-				time.Sleep(time.Second)
-				cluster.SetBehavior(submissiontest.AnswerCorrectly)
+			runAfterMissedDeadline(t, func(t *testing.T, client *Client, large Transaction) {
 				time.Sleep(recoveryTime)
 				for range 2 {
-					requireStatus(t, submitAsync(newTimeoutContext(t, timeout), cluster.client, large), StatusApplied)
+					requireStatus(t, submitAsync(newTimeoutContext(t, timeout), client, large), StatusApplied)
 					time.Sleep(10 * time.Second)
 				}
 			})
 		})
 	}
+}
+
+func TestKnownBugShortDeadlineIsNotSentAfterMissedDeadline(t *testing.T) {
+	const timeout = 400 * time.Millisecond
+	runAfterMissedDeadline(t, func(t *testing.T, client *Client, large Transaction) {
+		time.Sleep(20 * time.Second)
+		_, violation := client.Submit(newTimeoutContext(t, timeout), large)
+		require.ExpectFailure(t, violation)
+		if !errors.As(violation, new(*NotSentError)) {
+			t.Errorf("the error is %v, expected a NotSentError", violation)
+		}
+		time.Sleep(maxOverloadTime)
+		requireStatus(t, submitAsync(newTimeoutContext(t, timeout), client, large), StatusApplied)
+	})
 }

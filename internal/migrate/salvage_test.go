@@ -107,3 +107,24 @@ func TestPebbleStoresWithFlippedBitsInOneChunkAreCombined(t *testing.T) {
 func TestKnownBugConversionDropsRecordsBetweenDamagedOnes(t *testing.T) {
 	require.ExpectFailure(t, combineChunk(convertDamagedChunk(t, 0, 500, 1500), convertDamagedChunk(t, 0, 1000)))
 }
+
+// damagedLookup is a store whose Get of key fails with kv.ErrCorrupt.
+type damagedLookup struct {
+	kv.Store
+	key []byte
+}
+
+func (d damagedLookup) Get(key []byte, maxVersion uint64) (kv.Entry, bool, error) {
+	if bytes.Equal(key, d.key) {
+		return kv.Entry{}, false, kv.ErrCorrupt
+	}
+	return d.Store.Get(key, maxVersion)
+}
+
+func TestKnownBugConversionDropsChunkWithDamagedKeyRange(t *testing.T) {
+	disk := memorykv.New()
+	writeFormat1Chunk(t, disk, 0)
+	damagedRange := damagedLookup{disk, binary.BigEndian.AppendUint64(buildFormat1Key('c', 1), 0)}
+	require.NoError(t, convertStore(t, damagedEntry{damagedRange, buildFormat1Key('r', 1, buildImportedKey(500)...)}))
+	require.ExpectFailure(t, combineChunk(records.NewStore(disk), convertDamagedChunk(t, 0, 1000)))
+}

@@ -1,0 +1,51 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// checkFollowersKeepUp returns an error if a follower lags after a minute with one block of 180 KiB per second.
+// One copy of each block for each follower takes 6 Mbit/s.
+func (s *scenario) checkFollowersKeepUp(megabitsPerSecond int) error {
+	s.startNodes()
+	collection, client := s.Collections[0], s.newRawClient(1, 0)
+	followers := s.listOrdererHosts(s.getRemoteCluster(collection))
+	link := s.Network.LimitBandwidth(s.listOrdererHosts(collection.Committee[0]), followers, megabitsPerSecond*bytesPerMegabit)
+	defer link.SetBandwidth(1000 * bytesPerMegabit)
+	var puts []*wire.Operation
+	for index := range 9 {
+		put := &wire.Put{Key: fmt.Append(nil, "document", index), Value: make([]byte, 20<<10)}
+		puts = append(puts, &wire.Operation{Kind: &wire.Operation_Put{Put: put}})
+	}
+	for index := range 60 {
+		client.sendDraft(collection, client.newDraft(fmt.Sprint("put ", index), puts...))
+		s.runFor(time.Second)
+	}
+	tipHeight := s.getTip(collection).Height
+	s.requireTrue(tipHeight >= 60, "only %d blocks are delivered", tipHeight)
+	for _, follower := range followers {
+		if height := s.getStatus(follower.GetID(), collection).Height; height+10 < tipHeight {
+			return fmt.Errorf("%s is at height %d of %d", follower.GetID(), height, tipHeight)
+		}
+	}
+	return nil
+}
+
+func TestKnownBugDuplicatesOfLargeBlocksKeepFollowerBehind(t *testing.T) {
+	require.SkipIfShort(t)
+	topology := sim.NewTopology(2, 1, 0, 0, "a")
+	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
+	t.Run("bandwidth for one copy", func(t *testing.T) {
+		runScenario(t, topology, func(s *scenario) { require.ExpectFailure(s.t, s.checkFollowersKeepUp(10)) })
+	})
+	t.Run("bandwidth for four copies", func(t *testing.T) {
+		runScenario(t, topology, func(s *scenario) { require.NoError(s.t, s.checkFollowersKeepUp(25)) })
+	})
+}
