@@ -11,7 +11,8 @@
   finds by bisecting the key space. Executors merge their copies by key, and verify the chunk's hash
   (`TestConvertedCopiesOfDamagedChunkAreCombined`, `TestPebbleStoresWithFlippedBitsInOneChunkAreCombined`). This was not run on real processes.
 - **Still open:** A store with two damaged ranges in one chunk does not contribute the records between them
-  (`TestKnownBugConversionDropsRecordsBetweenDamagedOnes`), nor those of a chunk whose key range it cannot read. A failed scan does not
+  (`TestKnownBugConversionDropsRecordsBetweenDamagedOnes`), nor those of a chunk whose key range it cannot read
+  (`TestKnownBugConversionDropsChunkWithDamagedKeyRange`). A failed scan does not
   tell which range it hit, so bisection finds only the last one's end. The conversion keeps a copy of each old store.
 - **Tests:** `TestSalvageOfDamagedBlocksSurvivesPowerLossAtEveryStep` and `TestDamagedGenesisKeepsItsIntactChunks`.
   `TestBrokenChainBecomesSalvage` replaces a test that expected the quarantine. The original script passes.

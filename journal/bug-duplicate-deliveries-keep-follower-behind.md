@@ -19,7 +19,11 @@ so it missed its rate, and the simulated followers did not catch up.
 follower to 75% of the sampled rate even if the link has become faster.
 
 **Not changed.** A follower that keeps up can still get every block twice: the case used 29 to 43 Mbit/s then. Paused sources still
-transmit the windows that they have queued. From the code, no source is selected if blocks arrive more than 2 s apart.
+transmit the windows that they have queued.
+
+**Still open.** From the code, no source is selected if blocks arrive more than 2 s apart. A model-written review then simulated one
+block of 180 KiB a second on 10 Mbit/s, of which single copies need 6, without any fault. After a minute a follower had 26 of 60 blocks,
+and the four voters had sent it 27 MiB (`TestKnownBugDuplicatesOfLargeBlocksKeepFollowerBehind`). This was not run on real processes.
 
 **Tests.** Without the fix, `TestFollowersCatchUpOverSlowLinkAfterPartition` ends at height 173 of 460.
 `TestFollowerLeavesSlowExclusiveSource` fails without the required rate. In the original case, the shard catches up within 20 s of the

@@ -21,7 +21,7 @@ forgotten finalize vote.
 | The witnesses run v0.1.0 | Cannot occur: nodes refuse a peer of that version | `TestNodeWithProtocolOfFormat1IsRefused` |
 
 The quorum of the last but one row has the same disks as in a run without those starts, in which it must proceed. Only a start that waits for more
-than a quorum separates the two, and a restart during an outage would then halt the cluster. In the last row, waiting for upgraded witnesses would halt a rolling upgrade.
+than a quorum separates the two, and a restart during an outage would then halt the cluster.
 
 **Cost.** A start takes one more round trip and two more syncs, and one write of every other voter's record. A voting record has about 90 bytes for each voter.
 A private collection halts if 2f+1 of its orderers start on detected copies at once, as it does if they are restored.

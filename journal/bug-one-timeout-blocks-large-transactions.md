@@ -7,5 +7,7 @@
   until those requests paused, and never sent the one that would have corrected the estimate.
 - **Fix:** A call counts as no larger than the last answered request, and an overload ends a minute after the last missed deadline.
 - **Cost:** On a link that is really overloaded, an unusually large call may be sent too late and end as unknown. So may one
-  window of calls each time that minute ends. Within the minute, a deadline below about three times the latency can still end as not sent.
+  window of calls each time that minute ends.
+- **Still open:** Within the minute, a deadline below about three times the latency can still end as not sent
+  (`TestKnownBugShortDeadlineIsNotSentAfterMissedDeadline`).
 - **Test:** `TestLargeTransactionIsSentAfterOneMissedDeadline`.
