@@ -64,6 +64,7 @@ type follower struct {
 	lagTimer                   node.Timer
 	// progressSamples is by source index.
 	progressSamples []progressSample
+	transferTime    transferTimeEstimator
 
 	// throughput and exclusive are nil unless duplicate blocks may keep the follower behind.
 	throughput       *throughputSample
@@ -199,7 +200,7 @@ func (f *follower) handleDemandTimeout() {
 	switch {
 	case f.isPrimaryTrusted():
 		f.distrustPrimary()
-	case timing.GetRemaining(rotationPeriod, f.rotatedAt, f.env.Now()) == 0:
+	case timing.GetRemaining(f.transferTime.extendTimeout(rotationPeriod), f.rotatedAt, f.env.Now()) == 0:
 		f.rotationCount += f.Directory.OrdererFaults
 		f.distrustPrimary()
 	}
@@ -319,6 +320,7 @@ func (f *follower) acceptNext() bool {
 			node.StartTimer(f.attestationTimer, backupTimeout)
 		} else if f.log.KnowsGeneration(generation) {
 			f.attestationTimer.Stop()
+			f.transferTime.recordBlock(f.env.Now(), block.byteCount)
 			f.recordThroughput(source, block.byteCount)
 			f.acceptBlock(block)
 			return true

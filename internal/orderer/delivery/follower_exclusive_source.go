@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
 )
 
 const (
 	// A throughputSample covers at least minSampleDuration, which is below rotationPeriod, and minSampleBlocks.
 	minSampleDuration = 500 * time.Millisecond
 	minSampleBlocks   = 4
-	// maxExclusiveDelay is how far an exclusive source may fall behind its required rate.
+	// maxExclusiveDelay is how far an exclusive source may fall behind its required rate, unless transfers are slow.
 	maxExclusiveDelay = 2 * time.Second
 	// A sample expires, since the other sources may have become faster. The next one costs up to a window of
 	// duplicates, so the period doubles with each expiry until the primary source is trusted again.
@@ -32,6 +33,8 @@ type throughputSample struct {
 type exclusiveSource struct {
 	id                     ledger.NodeID
 	requiredBytesPerSecond float64
+	// maxDelay and period are fixed at the selection, so that the source cannot raise them by sending slowly.
+	maxDelay, period time.Duration
 	// Each accepted block extends deadline, up to expiresAt.
 	deadline, expiresAt time.Time
 }
@@ -41,12 +44,13 @@ func (f *follower) recordThroughput(source ledger.NodeID, byteCount int) {
 	switch {
 	case f.exclusive != nil:
 		f.extendExclusiveDeadline(time.Duration(float64(byteCount) / f.exclusive.requiredBytesPerSecond * float64(time.Second)))
-	case f.isPrimaryTrusted():
+	case f.isPrimaryTrusted() && timing.GetRemaining(f.transferTime.extendTimeout(distrustPeriod), f.distrustedAt, f.env.Now()) == 0:
+		// Trust alone may only mean that the probes which renew the distrust are queued behind a block.
 		f.throughput = nil
 		f.exclusiveBackoff.Reset()
 	case !f.isLagConfirmed(source):
 		f.throughput = nil
-	case f.throughput == nil || f.env.Now().Sub(f.throughput.updatedAt).Abs() > maxExclusiveDelay:
+	case f.throughput == nil || f.env.Now().Sub(f.throughput.updatedAt).Abs() > f.transferTime.extendTimeout(maxExclusiveDelay):
 		f.throughput = &throughputSample{
 			startedAt: f.env.Now(), updatedAt: f.env.Now(),
 			receivedBytes: make([]int, len(f.sources)), acceptedBytes: make([]int, len(f.sources)),
@@ -78,22 +82,25 @@ func (f *follower) selectExclusiveSource(sample *throughputSample, duration time
 	if 2*min(fastestBytes, receivedBytes-fastestBytes) < acceptedBytes || !f.isLagConfirmed(fastest) || f.env.IsLinkDown(fastest) {
 		return
 	}
+	// Slow transfers make the next sample longer, so the period grows in proportion.
+	maxDelay := f.transferTime.extendTimeout(maxExclusiveDelay)
+	period := min(f.exclusiveBackoff.GetDelay()*(maxDelay/maxExclusiveDelay), maxExclusivePeriod)
 	f.exclusive = &exclusiveSource{
 		id: fastest, requiredBytesPerSecond: requiredRateFraction * float64(acceptedBytes) / duration.Seconds(),
-		deadline: f.env.Now(), expiresAt: f.env.Now().Add(f.exclusiveBackoff.GetDelay()),
+		maxDelay: maxDelay, period: period, deadline: f.env.Now(), expiresAt: f.env.Now().Add(period),
 	}
-	f.extendExclusiveDeadline(maxExclusiveDelay)
+	f.extendExclusiveDeadline(f.exclusive.maxDelay)
 	f.receiver.SendAcks()
 }
 
 func (f *follower) extendExclusiveDeadline(extension time.Duration) {
 	now := f.env.Now()
 	lifetime := f.exclusive.expiresAt.Sub(now)
-	if lifetime > f.exclusiveBackoff.GetDelay() {
+	if lifetime > f.exclusive.period {
 		// The clock has stepped back.
 		lifetime = 0
 	}
-	remaining := max(0, min(f.exclusive.deadline.Sub(now)+extension, maxExclusiveDelay, lifetime))
+	remaining := max(0, min(f.exclusive.deadline.Sub(now)+extension, f.exclusive.maxDelay, lifetime))
 	f.exclusive.deadline = now.Add(remaining)
 	f.exclusiveTimer.Reset(remaining)
 }

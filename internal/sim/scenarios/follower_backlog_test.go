@@ -20,6 +20,21 @@ func (s *scenario) listOrdererHosts(cluster ledger.ClusterID) (hosts []*simnet.H
 	return hosts
 }
 
+// observeActiveSources returns a set that tracks the orderers of votingCluster that follower has not paused.
+func (s *scenario) observeActiveSources(follower ledger.NodeID, votingCluster ledger.ClusterID) map[ledger.NodeID]bool {
+	activeSources := map[ledger.NodeID]bool{}
+	s.SendObservers = append(s.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
+		switch ack := message.GetAck(); {
+		case ack == nil || from != follower || to.Cluster() != votingCluster:
+		case ack.Paused:
+			delete(activeSources, to)
+		default:
+			activeSources[to] = true
+		}
+	})
+	return activeSources
+}
+
 // followerBacklog is a load of cross-shard transactions. One copy of each block for each follower takes about 60%
 // of link, so two copies exceed it.
 type followerBacklog struct {
@@ -83,16 +98,7 @@ func TestFollowerLeavesSlowExclusiveSource(t *testing.T) {
 		t.Run(fmt.Sprint(blocksPerSecond, " blocks per second"), func(t *testing.T) {
 			runFollowerBacklog(t, func(b *followerBacklog) {
 				collection, follower := b.Collections[0], b.followers[0].GetID()
-				activeSources := map[ledger.NodeID]bool{}
-				b.SendObservers = append(b.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
-					switch ack := message.GetAck(); {
-					case ack == nil || from != follower || to.Cluster() != collection.Committee[0]:
-					case ack.Paused:
-						delete(activeSources, to)
-					default:
-						activeSources[to] = true
-					}
-				})
+				activeSources := b.observeActiveSources(follower, collection.Committee[0])
 				b.runLoad(17 * time.Second)
 				b.requireTrue(len(activeSources) == 1, "the active sources are %v, expected one", activeSources)
 				slowSources, slowedAt := maps.Clone(activeSources), b.Network.GetElapsed()

@@ -2,12 +2,14 @@ package scenarios
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -38,14 +40,53 @@ func (s *scenario) checkFollowersKeepUp(megabitsPerSecond int) error {
 	return nil
 }
 
-func TestKnownBugDuplicatesOfLargeBlocksKeepFollowerBehind(t *testing.T) {
+func TestFollowersKeepUpWithLargeBlocksOverSlowLink(t *testing.T) {
 	require.SkipIfShort(t)
 	topology := sim.NewTopology(2, 1, 0, 0, "a")
 	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
 	t.Run("bandwidth for one copy", func(t *testing.T) {
-		runScenario(t, topology, func(s *scenario) { require.ExpectFailure(s.t, s.checkFollowersKeepUp(10)) })
+		runScenario(t, topology, func(s *scenario) { require.NoError(s.t, s.checkFollowersKeepUp(10)) })
 	})
 	t.Run("bandwidth for four copies", func(t *testing.T) {
 		runScenario(t, topology, func(s *scenario) { require.NoError(s.t, s.checkFollowersKeepUp(25)) })
 	})
+}
+
+func TestFollowerLeavesSlowExclusiveSourceOfLargeBlocks(t *testing.T) {
+	require.SkipIfShort(t)
+	topology := sim.NewTopology(2, 1, 0, 0, "a")
+	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
+	for _, blocksPerSecond := range []float64{0, 0.1} {
+		t.Run(fmt.Sprint(blocksPerSecond, " blocks per second"), func(t *testing.T) {
+			runScenario(t, topology, func(s *scenario) {
+				collection, original := s.Collections[0], s.Network.OnDeliver
+				follower := s.getRemoteCluster(collection).Orderer(0)
+				activeSources := s.observeActiveSources(follower, collection.Committee[0])
+				var slowSources map[ledger.NodeID]bool
+				var firstHeight, laterHeight uint64
+				s.Network.Schedule(20*time.Second, func() {
+					slowSources, firstHeight = maps.Clone(activeSources), s.getTip(collection).Height
+					slowedAt := s.Network.GetElapsed()
+					s.Network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
+						if to.GetID() != follower || message.GetDelivery() == nil || from.GetID().Cluster() != collection.Committee[0] {
+							return true
+						}
+						elapsed := s.Network.GetElapsed() - slowedAt
+						height := require.Value(s.Parameters.ParseHeader(collection, message.GetDelivery().Header)).Height
+						if slowSources[from.GetID()] {
+							return height <= firstHeight+uint64(elapsed.Seconds()*blocksPerSecond)
+						}
+						if elapsed < 8*time.Second {
+							laterHeight = max(laterHeight, height)
+						}
+						return true
+					}
+				})
+				require.NoError(s.t, s.checkFollowersKeepUp(10))
+				s.requireTrue(len(slowSources) == 1, "the active sources were %v, expected one", slowSources)
+				s.requireTrue(laterHeight > firstHeight, "no other source has sent block %d within 8 s", firstHeight+1)
+				s.Network.OnDeliver = original
+			})
+		})
+	}
 }
