@@ -21,10 +21,31 @@ follower to 75% of the sampled rate even if the link has become faster.
 **Not changed.** A follower that keeps up can still get every block twice: the case used 29 to 43 Mbit/s then. Paused sources still
 transmit the windows that they have queued.
 
-**Still open.** From the code, no source is selected if blocks arrive more than 2 s apart. A model-written review then simulated one
-block of 180 KiB a second on 10 Mbit/s, of which single copies need 6, without any fault. After a minute a follower had 26 of 60 blocks,
-and the four voters had sent it 27 MiB (`TestKnownBugDuplicatesOfLargeBlocksKeepFollowerBehind`). This was not run on real processes.
-
 **Tests.** Without the fix, `TestFollowersCatchUpOverSlowLinkAfterPartition` ends at height 173 of 460.
 `TestFollowerLeavesSlowExclusiveSource` fails without the required rate. In the original case, the shard catches up within 20 s of the
 partition's end, with values of 18 KiB and of 80 KiB.
+
+## Large blocks
+
+**Found by** a model-written review of that fix, which simulated one block of 180 KiB a second on 10 Mbit/s without any fault. Single
+copies need 6 Mbit/s. After a minute a follower had 26 of 60 blocks.
+
+**Cause.** The follower's fixed timeouts were shorter than the transfer of one block. It rotated its further source every second, so all
+four voters sent every block. Blocks then arrived over 2 s apart, which discarded each throughput sample.
+
+**Fix.** The follower estimates a block's transfer time, limited to its size at 16 KiB/s and to 8 s. The rotation period, the gap in a
+sample and the exclusive source's delay are at least twice that. The exclusive period grows in proportion, still up to 4 minutes.
+
+**Failed attempt.** With only those three timeouts scaled, a block every 3 s on 3 Mbit/s still fell behind: the distrust expired between
+two blocks, and most of an exclusive period went to duplicates that were already queued.
+
+**Cost.** After large blocks that arrived far apart, a silent further or exclusive source is left after up to 16 s instead of 1 or 2 s.
+A trusted primary source is left as quickly as before.
+
+**Tests.** `TestFollowersKeepUpWithLargeBlocksOverSlowLink` fails without the fix. Run for 180 blocks, that load ended 102 blocks behind,
+and now ends at the tip. `TestFollowerLeavesSlowExclusiveSourceOfLargeBlocks` fails without the exclusive source's deadline. This load
+was not run on real processes.
+
+**Still open.** Each expiry of the exclusive source costs duplicates of the backlog. With single copies at 85% of 2 Mbit/s, a follower
+was 189 of 400 blocks behind (`TestKnownBugDuplicatesKeepFollowerBehindOnNearlyFullLink`). It kept up at 85% of 7 Mbit/s, and at 60% of
+1, 2, 5 and 10 Mbit/s.

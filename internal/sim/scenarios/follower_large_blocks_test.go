@@ -13,9 +13,9 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// checkFollowersKeepUp returns an error if a follower lags after a minute with one block of 180 KiB per second.
-// One copy of each block for each follower takes 6 Mbit/s.
-func (s *scenario) checkFollowersKeepUp(megabitsPerSecond int) error {
+// checkFollowersKeepUp returns an error if a follower lags after blockCount blocks of 180 KiB, one per interval.
+// One copy of a block for each follower takes 6 Mbit.
+func (s *scenario) checkFollowersKeepUp(megabitsPerSecond, blockCount int, interval time.Duration) error {
 	s.startNodes()
 	collection, client := s.Collections[0], s.newRawClient(1, 0)
 	followers := s.listOrdererHosts(s.getRemoteCluster(collection))
@@ -26,12 +26,12 @@ func (s *scenario) checkFollowersKeepUp(megabitsPerSecond int) error {
 		put := &wire.Put{Key: fmt.Append(nil, "document", index), Value: make([]byte, 20<<10)}
 		puts = append(puts, &wire.Operation{Kind: &wire.Operation_Put{Put: put}})
 	}
-	for index := range 60 {
+	for index := range blockCount {
 		client.sendDraft(collection, client.newDraft(fmt.Sprint("put ", index), puts...))
-		s.runFor(time.Second)
+		s.runFor(interval)
 	}
 	tipHeight := s.getTip(collection).Height
-	s.requireTrue(tipHeight >= 60, "only %d blocks are delivered", tipHeight)
+	s.requireTrue(tipHeight >= uint64(blockCount), "only %d blocks are delivered", tipHeight)
 	for _, follower := range followers {
 		if height := s.getStatus(follower.GetID(), collection).Height; height+10 < tipHeight {
 			return fmt.Errorf("%s is at height %d of %d", follower.GetID(), height, tipHeight)
@@ -45,10 +45,10 @@ func TestFollowersKeepUpWithLargeBlocksOverSlowLink(t *testing.T) {
 	topology := sim.NewTopology(2, 1, 0, 0, "a")
 	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
 	t.Run("bandwidth for one copy", func(t *testing.T) {
-		runScenario(t, topology, func(s *scenario) { require.NoError(s.t, s.checkFollowersKeepUp(10)) })
+		runScenario(t, topology, func(s *scenario) { require.NoError(s.t, s.checkFollowersKeepUp(10, 60, time.Second)) })
 	})
 	t.Run("bandwidth for four copies", func(t *testing.T) {
-		runScenario(t, topology, func(s *scenario) { require.NoError(s.t, s.checkFollowersKeepUp(25)) })
+		runScenario(t, topology, func(s *scenario) { require.NoError(s.t, s.checkFollowersKeepUp(25, 60, time.Second)) })
 	})
 }
 
@@ -82,11 +82,21 @@ func TestFollowerLeavesSlowExclusiveSourceOfLargeBlocks(t *testing.T) {
 						return true
 					}
 				})
-				require.NoError(s.t, s.checkFollowersKeepUp(10))
+				require.NoError(s.t, s.checkFollowersKeepUp(10, 60, time.Second))
 				s.requireTrue(len(slowSources) == 1, "the active sources were %v, expected one", slowSources)
 				s.requireTrue(laterHeight > firstHeight, "no other source has sent block %d within 8 s", firstHeight+1)
 				s.Network.OnDeliver = original
 			})
 		})
 	}
+}
+
+// Single copies take 85% of the link. Each expiry of the exclusive source costs more than the rest can recover.
+func TestKnownBugDuplicatesKeepFollowerBehindOnNearlyFullLink(t *testing.T) {
+	require.SkipIfShort(t)
+	topology := sim.NewTopology(2, 1, 0, 0, "a")
+	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
+	runScenario(t, topology, func(s *scenario) {
+		require.ExpectFailure(s.t, s.checkFollowersKeepUp(2, 200, 3500*time.Millisecond))
+	})
 }
