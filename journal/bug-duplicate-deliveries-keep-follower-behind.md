@@ -43,8 +43,10 @@ two blocks, and most of an exclusive period went to duplicates that were already
 A trusted primary source is left as quickly as before.
 
 **Tests.** `TestFollowersKeepUpWithLargeBlocksOverSlowLink` fails without the fix. Run for 180 blocks, that load ended 102 blocks behind,
-and now ends at the tip. `TestFollowerLeavesSlowExclusiveSourceOfLargeBlocks` fails without the exclusive source's deadline. This load
-was not run on real processes.
+and now ends at the tip. `TestFollowerLeavesSlowExclusiveSourceOfLargeBlocks` fails without the exclusive source's deadline.
+
+An independent model-run test showed the bug on real processes, with 250 KiB every 2.5 s on 10 Mbit/s: after a partition of 25 s, the lag
+grew from 69 to 428 blocks. In one run with the fix, the shard caught up within 60 s.
 
 **Still open.** Each expiry of the exclusive source costs duplicates of the backlog. With single copies at 85% of 2 Mbit/s, a follower
 was 189 of 400 blocks behind (`TestKnownBugDuplicatesKeepFollowerBehindOnNearlyFullLink`). It kept up at 85% of 7 Mbit/s, and at 60% of
