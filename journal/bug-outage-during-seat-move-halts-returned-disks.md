@@ -14,5 +14,8 @@ Ignoring the incarnations of earlier epochs was rejected on paper. Two returned 
 without a witness. Disks that a follower's recovery had superseded already escaped in that way, since nobody had synced its incarnation.
 
 **Cost.** A follower's recovery takes one more round trip and two more syncs. Each change of epoch pauses voting for two round trips and two syncs.
+Every start exchanges an incarnation per collection and voter. With 2,048 collections of 13 companies, on a machine with a load average of about 150,
+the nodes were ready after 37 s instead of 6.5 s, and in another run not within 100 s. Asking only the peers that had yet to witness took 47 s and 14 s
+in two runs, and was not kept.
 
 **Tests.** `TestOutageDuringSeatMoveDoesNotHaltReturnedDisks` and `TestFollowerThatMissedSeatMoveDetectsSupersededDisks`. The original script passes.
