@@ -10,4 +10,5 @@
 
 **Cost.** Such a refusal writes a record, and counts against the write budget. A key that is reused every day stays refused, as in v0.1.0.
 
-**Test.** `TestRefusalOfReusedKeyOutlastsTheFirstOutcome`.
+**Test.** `TestRefusalOfReusedKeyOutlastsTheFirstOutcome`. The first fix charged all shards' records together, although the members'
+executors may know different ones (`TestExtensionOfOutcomeIsIndependentOfOtherSlots`).

@@ -62,6 +62,29 @@ func TestStalledUploadsBlockNoOtherRequest(t *testing.T) {
 	}
 }
 
+// With the collection's reserve taken, two incomplete bodies must not divide the space of one.
+func TestIncompleteBodyLeavesHeadroom(t *testing.T) {
+	const bodyBytes = clientjson.MaxOperationsBytes
+	g := openTestGateway(t, time.Millisecond)
+	require.NoError(t, g.bodyBytes.Acquire(t.Context(), maxPendingBodyBytes-bodyBytes))
+	require.NoError(t, g.slotsByCollection["maker"].bodyReserve.Acquire(t.Context(), bodyBytes))
+	data, responses := make([]byte, bodyBytes/2), make(chan *httptest.ResponseRecorder, 2)
+	var writers []*io.PipeWriter
+	for range cap(responses) {
+		reader, writer := io.Pipe()
+		go func() {
+			responses <- postBody(g, reader)
+			reader.Close()
+		}()
+		defer writer.Close()
+		_, _ = writer.Write(data)
+		writers = append(writers, writer)
+	}
+	if _, err := writers[0].Write(data); err != nil {
+		t.Errorf("the first upload got %s, expected space for the rest of its body", (<-responses).Body)
+	}
+}
+
 // The uploads advance in turns, so that they reach the limit together while all are incomplete.
 func TestUploadsPastTheLimitDoNotDeadlock(t *testing.T) {
 	const uploadCount, uploadBytes = 8, clientjson.MaxOperationsBytes
