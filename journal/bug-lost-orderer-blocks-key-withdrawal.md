@@ -1,4 +1,4 @@
-# The loss of the orderers' first updates and of one orderer blocks later updates (open)
+# The loss of the orderers' first updates and of one orderer blocks later updates (partly open)
 
 **Found by** a model, as a lead about the [escrow keys](../docs/keys.md#update-keys), and reproduced in a Go test.
 
@@ -8,11 +8,14 @@ orderers refuse every later update, even if all executors have the keys, and `co
 **Cause.** The directory can exclude neither that an executor lacks the keys, nor that the lost orderer has put their approval into a log.
 Dropping either check could leave a collection with a key that no executor has.
 
-**Design, not attempted.** Let `company update --from` also read the revision and the TLS certificate of every executor. If each certificate is
-from an update since the upgrade or recovery, the executors can decrypt all issued keys, and the orderers need no escrow secret. The directory
-must record those certificates, since a restored copy of it can repeat a revision. If the executors' updates are lost too, a withdrawal needs
-evidence from each log that it has not ordered the approval.
+**Fix, if the executors have the keys.** `company update --from` also reads each executor's TLS certificate, from a configuration without its
+secrets. If all are from updates since the upgrade or recovery, the executors can decrypt every issued key, and the orderers need no escrow
+secret. The directory records a digest of each such certificate, since a restored copy of it can repeat a revision.
 
-**Workaround.** Restore a backup of the company directory from before the rotation, and recover it from f+1 surviving orderers.
+**Still open, if the executors' updates are lost too.** The lost orderer may have offered the approval, and a faulty leader may have committed
+it. The directory and the surviving configurations are the same in both cases, so no offline command can tell that a withdrawal is safe.
+Evidence from each log was not attempted. The workaround takes that risk: restore a backup of the company directory from before the
+rotation, and recover it from f+1 surviving orderers.
 
-**Test.** `TestKnownBugLostOrdererAndFirstUpdatesBlockLaterUpdates`, an expected failure, which also checks the workaround.
+**Tests.** `TestUpdatedExecutorsMakeEscrowSecretUnnecessary` has the original trigger, and `TestUpdateOfAnotherDirectoryCopyConfirmsNoExecutor`
+the repeated revision. `TestKnownBugLostOrdererBlocksWithdrawalOfLostKeys` is the expected failure, and also checks the workaround.

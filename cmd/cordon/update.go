@@ -33,7 +33,8 @@ func newUpdateCommand() *cobra.Command {
 	command.Flags().DurationVar(&options.CertificateLifetime, "certificate-lifetime", transport.DefaultCertificateLifetime,
 		"how long the new certificates, and those of replacements until the next update, are valid")
 	command.Flags().StringVar(&options.ExchangeDirectory, "exchange", "", "`directory` with newer manifests of partners (default: the last one used)")
-	command.Flags().StringArrayVar(&configPaths, "from", nil, "an orderer's current configuration `file`, to restore the keys of a lost update")
+	command.Flags().StringArrayVar(&configPaths, "from", nil, "an orderer's current configuration `file`, to restore the keys of a lost update; "+
+		"or, repeated, the public fields of each executor's, to confirm that they have those keys")
 	return command
 }
 

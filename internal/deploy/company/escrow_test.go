@@ -5,8 +5,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/update"
+	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
 )
 
 func (c ceremony) acceptWithEscrow(d *Directory) error {
@@ -125,32 +128,157 @@ func TestUpdateForwardsLoadedEscrowSecrets(t *testing.T) {
 	c.requireKeysOf("lost-first")
 }
 
-func TestKnownBugLaterEscrowSecretRestoresNoEarlierKey(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	c.runSteps("a", removeExecutorKeys)
-	c.requireNoError(c.rotateKeys("a", "a"))
-	c.updateNodes("lost", firstOrderer)
-	c.runSteps("ac", c.proposePair, c.sign)
-	c.runSteps("a", c.acceptWithEscrow)
-	c.updateNodes("later", allOrderers[1:]...)
-	c.writeUpdatesWithEscrow("incomplete", allOrderers[1:]...)
-	require.ExpectFailure(t, c.applyAfterLoss("incomplete", firstExecutor))
+// confirmExecutors writes updates from the fields of the executors' configurations that update.ExecutorConfirmationRemedy selects.
+func (c ceremony) confirmExecutors(output string, executors ...string) error {
+	var paths []string
+	for _, executor := range executors {
+		full, path := c.readConfig(executor), filepath.Join(c.root, output+"-"+executor+".json")
+		c.requireNoError(config.SaveNodeConfig(path, &wire.NodeConfig{
+			Node: full.Node, Revision: full.Revision, Directory: full.Directory, Tls: &wire.TlsIdentity{Certificate: full.Tls.Certificate},
+		}))
+		paths = append(paths, path)
+	}
+	return c.runStep("a", func(d *Directory) (err error) {
+		if err = d.LoadEscrowSecrets(paths); err == nil {
+			_, err = d.WriteUpdates(UpdateOptions{OutputDirectory: filepath.Join(c.root, output)})
+		}
+		return err
+	})
+}
 
-	c.writeUpdatesWithEscrow("restored", allOrderers...)
+// requireRestorationFrom requires that the configuration of orderer restores the keys of update "lost".
+func (c ceremony) requireRestorationFrom(orderer string) {
+	c.Helper()
+	c.writeUpdatesWithEscrow("restored", orderer)
 	c.requireNoError(c.applyAfterLoss("restored", firstExecutor))
 	c.requireKeysOf("lost")
 }
 
-func TestKnownBugLostOrdererAndFirstUpdatesBlockLaterUpdates(t *testing.T) {
+const escrowRefusal = "it approves a key rotation that is in an earlier update"
+
+func TestOrdererAcceptsOnlyKeysThatItCanRestore(t *testing.T) {
+	t.Parallel()
+	for name, loseUpdate := range map[string]func(ceremony){
+		"rotation before the confirmation": func(c ceremony) {
+			c.requireNoError(c.rotateKeys("a", "a"))
+			c.updateNodes("lost", firstOrderer)
+			c.runSteps("ac", c.proposePair, c.sign)
+			c.runSteps("a", c.acceptWithEscrow)
+		},
+		"collection after the confirmation": func(c ceremony) {
+			c.updateNodes("first", firstOrderer)
+			c.runSteps("ac", c.proposePair, c.sign)
+			c.runSteps("a", c.acceptWithEscrow)
+			c.requireNoError(c.writeUpdates("lost"))
+		},
+		"withdrawal of a later rotation": func(c ceremony) {
+			c.requireNoError(c.rotateKeys("a", "a"))
+			c.updateNodes("lost", firstOrderer)
+			c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("withdrawn"), c.recoverFromNodes(allOrderers...)))
+		},
+		"secret of a replacement": func(c ceremony) {
+			c.requireNoError(c.rotateKeys("a", "a"))
+			c.updateNodes("lost", firstOrderer)
+			c.replaceMachine(allOrderers[3], &wiring.Inventory{})
+			c.updateNodes("routine", allOrderers[3])
+			c.writeUpdatesWithEscrow("incomplete", allOrderers[3])
+			c.requireError(c.applyUpdate("incomplete", allOrderers[1]), escrowRefusal)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startBundledCeremony(t)
+			c.runSteps("a", removeExecutorKeys)
+			loseUpdate(c)
+			c.requireNoError(c.writeUpdates("later"))
+			c.requireError(c.applyAfterLoss("later", allOrderers[1]), escrowRefusal)
+			c.writeUpdatesWithEscrow("forwarded", firstOrderer)
+			c.requireNoError(c.applyAfterLoss("forwarded", allOrderers[1]))
+			c.requireRestorationFrom(allOrderers[1])
+		})
+	}
+}
+
+func TestUpdatedExecutorsMakeEscrowSecretUnnecessary(t *testing.T) {
+	t.Parallel()
+	c, survivors := startBundledCeremony(t), allOrderers[:3]
+	c.runSteps("a", removeExecutorKeys)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.updateNodes("lost", allExecutors[:2]...)
+	c.requireError(c.confirmExecutors("early", allExecutors...), "TLS certificate of a-s0-executor2")
+	c.requireNoError(errors.Join(c.applyUpdate("lost", allExecutors[2]), c.writeUpdates("later")))
+	c.requireError(c.applyUpdate("later", firstOrderer), update.ExecutorConfirmationRemedy)
+	c.requireError(c.confirmExecutors("incomplete", allExecutors[1:]...), "TLS certificate of a-s0-executor0")
+	c.requireNoError(c.confirmExecutors("confirmed", allExecutors...))
+	c.updateNodes("routine", survivors...)
+	c.replaceOrderers(allOrderers[3])
+}
+
+func TestUpdateOfAnotherDirectoryCopyConfirmsNoExecutor(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.runSteps("a", removeExecutorKeys)
+	c.replaceTree(backupPath, companyPath)
+	c.updateNodes("first", allExecutors...)
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("lost")))
+	c.requireError(c.confirmExecutors("later", allExecutors...), "TLS certificate of a-s0-executor0")
+}
+
+func TestReplacedOrdererRestoresKeys(t *testing.T) {
+	t.Parallel()
+	t.Run("of a later update", func(t *testing.T) {
+		c := startBundledCeremony(t)
+		c.runSteps("a", removeExecutorKeys)
+		c.replaceOrderers(firstOrderer)
+		c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("lost")))
+		c.updateNodes("later", firstOrderer)
+		c.requireRestorationFrom(firstOrderer)
+	})
+	t.Run("with a forwarded secret", func(t *testing.T) {
+		c := startBundledCeremony(t)
+		c.runSteps("a", removeExecutorKeys)
+		c.requireNoError(c.rotateKeys("a", "a"))
+		c.updateNodes("lost", allOrderers...)
+		c.replaceOrderers(firstOrderer)
+		c.updateNodes("later", firstOrderer)
+		c.writeUpdatesWithEscrow("forwarded", allOrderers[1])
+		c.requireNoError(c.applyUpdate("forwarded", firstOrderer))
+		c.requireRestorationFrom(firstOrderer)
+	})
+}
+
+func TestReplacementsKeepEscrowSecretUntilExecutorsAreUpdated(t *testing.T) {
+	t.Parallel()
+	for _, isRecovered := range []bool{false, true} {
+		c := startBundledCeremony(t)
+		c.runSteps("a", removeExecutorKeys)
+		c.requireNoError(c.rotateKeys("a", "a"))
+		c.updateNodes("lost", allOrderers...)
+		c.replaceOrderers(allOrderers[:2]...)
+		if isRecovered {
+			c.requireNoError(c.recoverFromNodes(allOrderers[2:]...))
+		}
+		c.requireError(c.runStep("a", func(d *Directory) error {
+			_, err := d.ReplaceNode(BundleOptions{Inventory: &wiring.Inventory{}, NodeNames: allOrderers[2:3], OutputDirectory: filepath.Join(c.root, "refused")})
+			return err
+		}), "too few orderers may have the escrow secrets")
+		c.requireRestorationFrom(allOrderers[3])
+		c.requireNoError(errors.Join(c.applyUpdate("restored", allExecutors[1]), c.applyUpdate("restored", allExecutors[2])))
+		c.requireNoError(c.confirmExecutors("confirmed", allExecutors...))
+		c.replaceOrderers(allOrderers[2:]...)
+	}
+}
+
+// No remaining node has the rotation, and the lost orderer may have put its approval into the log.
+func TestKnownBugLostOrdererBlocksWithdrawalOfLostKeys(t *testing.T) {
 	t.Parallel()
 	c, survivors := startBundledCeremony(t), allOrderers[:3]
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	c.runSteps("a", removeExecutorKeys)
 	c.replaceTree(backupPath, companyPath)
 	c.requireNoError(c.rotateKeys("a", "a"))
-	c.updateNodes("lost", allExecutors...)
-	c.requireNoError(c.writeUpdates("later"))
+	c.requireNoError(errors.Join(c.writeUpdates("lost"), c.writeUpdates("later")))
 	c.requireError(c.recoverFromNodes(survivors...), "including a-s0-orderer3")
 	require.ExpectFailure(t, c.applyUpdate("later", firstOrderer))
 

@@ -46,6 +46,9 @@ func (d *Directory) withdrawLostKeys(orderers []configFile) error {
 	}
 	d.warnings = append(d.warnings, fmt.Sprintf("withdrew key rotations of %q; delete the unapplied updates, and run "+
 		"\"cordon collection rotate-keys\" for these collections", slices.Compact(names)))
-	d.state.Escrow.HasRotation = false
+	// An orderer with one of the escrowed updates may approve a key that remains.
+	if !slices.ContainsFunc(orderers, func(file configFile) bool { return file.Revision >= d.state.Escrow.FirstRevision }) {
+		d.state.Escrow.HasRotation = false
+	}
 	return d.saveState()
 }

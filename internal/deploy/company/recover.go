@@ -62,7 +62,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	d.state.ReshareSerial = max(d.state.ReshareSerial, uint32(d.env.Now.Unix())) + uint32(d.state.Revision)
 	d.state.ReshareRequest, d.state.Inventory, d.state.ReshareInventory = nil, nil, nil
 	maps.DeleteFunc(d.state.ExecutorKeys, func(_ uint32, keys executorKeys) bool { return keys.IsFromUpdate })
-	d.state.Escrow = escrowState{}
+	d.state.Escrow = escrowState{HadRotation: d.state.Escrow.HasRotation || d.state.Escrow.HadRotation}
 	if _, err := d.join(); err != nil {
 		return 0, err
 	}

@@ -126,17 +126,24 @@ func (d *Directory) ReplaceNode(options BundleOptions) (needsUpdatesFirst bool, 
 	if node.Role() == ledger.RoleExecutor {
 		return false, errors.New("an executor's share must be reshared; run \"cordon company replace-executor\"")
 	}
+	isOrderer := node.Role() == ledger.RoleOrderer
+	if isOrderer {
+		if err := d.checkEscrowHolders(member, node); err != nil {
+			return false, err
+		}
+	}
 	generation := ledger.FindCertificateGeneration(member.Manifest.CertificateGenerations, node) + 1
 	if err := errors.Join(d.issueCertificate(nodeConfig, generation), d.retireCertificates(node, generation)); err != nil {
 		return false, err
 	}
-	isOrderer := node.Role() == ledger.RoleOrderer
 	if isOrderer {
 		if member, err = d.replaceOrdererKey(member, nodeConfig); err != nil {
 			return false, err
 		}
 	}
-	_, err = d.WriteUpdates(UpdateOptions{Inventory: options.Inventory, OutputDirectory: options.OutputDirectory, replaced: node, writeBundle: writeBundle})
+	_, err = d.WriteUpdates(UpdateOptions{
+		Inventory: options.Inventory, OutputDirectory: options.OutputDirectory, replaced: node, writeBundle: writeBundle, bundleConfig: nodeConfig,
+	})
 	return isOrderer, err
 }
 

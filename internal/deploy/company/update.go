@@ -31,6 +31,8 @@ type UpdateOptions struct {
 	// replaced gets the files of writeBundle instead of an update, unless it is zero.
 	replaced    ledger.NodeID
 	writeBundle func(stagingDirectory string) error
+	// bundleConfig is the configuration that writeBundle writes. It gets the update's escrow secret.
+	bundleConfig *wire.NodeConfig
 }
 
 // WriteUpdates writes, for each node, the company's collections and partners, the secrets that it
@@ -85,6 +87,9 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	if err != nil {
 		return 0, err
 	}
+	if options.bundleConfig != nil {
+		d.addEscrowSecret(&wire.NodeUpdate{Config: options.bundleConfig}, escrow)
+	}
 	return d.state.Revision, d.commitOutput(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, node := range nodes {
 			if node == options.replaced {
@@ -100,6 +105,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			update, err := d.buildUpdate(member, nodePlan, node)
 			if err == nil {
 				d.addEscrowSecret(update, escrow)
+				d.recordExecutorCertificate(update.Config)
 				err = d.issueKeys(update.Config, escrow)
 			}
 			if err == nil && len(update.Config.UpdateSecret) > 0 {
@@ -113,7 +119,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 				return err
 			}
 		}
-		if escrow.secret != nil && !d.state.Escrow.IsConfirmed && d.hasUnissuedCollections() {
+		if escrow.secret != nil && !d.state.Escrow.IsApplied && d.hasUnissuedCollections() {
 			d.state.Escrow.HasRotation = true
 		}
 		d.eraseCollectionSecrets()

@@ -22,15 +22,27 @@ const (
 		"and the configurations of all orderers"
 )
 
+// ExecutorConfirmationRemedy says how to show the company directory that the executors need no escrow secret.
+// The filter keeps each executor's shares on its machine.
+const ExecutorConfirmationRemedy = "run \"cordon company update\" with a --from for each executor's output of " +
+	"jq '{format_version, node, revision, directory, tls: {certificate: .tls.certificate}}' config.json"
+
 // mergeEscrowSecrets keeps an orderer from approving a key that neither an executor nor an escrow secret may provide.
 // merged must still have the node's current revision.
 func mergeEscrowSecrets(merged *wire.NodeConfig, update *wire.NodeUpdate) error {
 	isFirstUpdate := merged.Revision < update.FirstEscrowRevision
 	if isFirstUpdate && update.NeedsEarlierEscrowSecret {
-		return errors.New("it approves a key rotation that is in an earlier update; " + lostRotationRemedy)
+		return errors.New("it approves a key rotation that is in an earlier update, or has a collection of one; " + lostRotationRemedy +
+			"; if every executor has applied an update since the upgrade or recovery, instead " + ExecutorConfirmationRemedy)
 	}
-	if isFirstUpdate || len(merged.EscrowSecrets) == 0 {
-		merged.EscrowSecrets = append(merged.EscrowSecrets, update.Config.EscrowSecrets...)
+	secrets := update.Config.EscrowSecrets
+	if !isFirstUpdate && len(merged.EscrowSecrets) > 0 && len(secrets) > 0 {
+		secrets = secrets[:len(secrets)-1] // The last one is the update's own, which restores no more than a stored one.
+	}
+	for _, secret := range secrets {
+		if !slices.ContainsFunc(merged.EscrowSecrets, func(stored []byte) bool { return bytes.Equal(stored, secret) }) {
+			merged.EscrowSecrets = append(merged.EscrowSecrets, secret)
+		}
 	}
 	return nil
 }
