@@ -105,6 +105,31 @@ func (s *blockSummary) decode(data []byte) error {
 	return nil
 }
 
+// findRun returns the index of the last run that starts at or before position, or -1.
+func (s *blockSummary) findRun(position uint64) int {
+	return sort.Search(len(s.runs), func(index int) bool { return s.runs[index].position > position }) - 1
+}
+
+// BlockAuthors holds the authors in a block's summary. The zero value has none.
+type BlockAuthors struct{ summary blockSummary }
+
+// DecodeAuthors takes the data from ChangeLog.BuildSummary, which the result aliases.
+func DecodeAuthors(data []byte) (authors BlockAuthors, err error) {
+	err = authors.summary.decode(data)
+	return authors, err
+}
+
+// FindAuthor returns the author of the transaction at position. hasWrite states that it wrote a record on the summary's
+// shard. Otherwise it is found only at the start of a run, since a run also spans the transactions that were not added.
+func (a *BlockAuthors) FindAuthor(position uint64, hasWrite bool) (company uint32, clientName string, found bool) {
+	index := a.summary.findRun(position)
+	if index < 0 || !hasWrite && a.summary.runs[index].position != position {
+		return 0, "", false
+	}
+	run := a.summary.runs[index]
+	return uint32(run.company), string(run.clientName), true
+}
+
 // authorKey is the comparable form of a wire.Author.
 type authorKey struct {
 	company    uint64
@@ -113,7 +138,7 @@ type authorKey struct {
 
 // addOrigin adds the block and the author of the transaction at position to the page's tables.
 func (p *pageBuilder) addOrigin(summary *blockSummary, position uint64) (origin, error) {
-	index := sort.Search(len(summary.runs), func(index int) bool { return summary.runs[index].position > position }) - 1
+	index := summary.findRun(position)
 	if index < 0 {
 		return origin{}, fmt.Errorf("%w: block summary has no author for position %d", kv.ErrCorrupt, position)
 	}

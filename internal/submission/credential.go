@@ -78,10 +78,12 @@ func (s credentialScope) coversCollection(collection *ledger.Collection) bool {
 	return s == 0 && collection.Format == ledger.Format1 || ledger.CollectionID(s) == collection.ID
 }
 
-// computeNameHash identifies the client across all of its profiles.
-func (c *credential) computeNameHash() ledger.Hash {
-	return ledger.ComputeHash("client-name", append(binary.BigEndian.AppendUint32(nil, c.Company), c.ClientName...))
+// ComputeNameHash identifies a client across all of its profiles.
+func ComputeNameHash(company uint32, clientName string) ledger.Hash {
+	return ledger.ComputeHash("client-name", append(binary.BigEndian.AppendUint32(nil, company), clientName...))
 }
+
+func (c *credential) computeNameHash() ledger.Hash { return ComputeNameHash(c.Company, c.ClientName) }
 
 // hasWildcard reports whether c does not list its dependencies. Only v0.1.0 issued such a credential, so it
 // predates every collection that started in format 2.

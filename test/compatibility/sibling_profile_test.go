@@ -11,7 +11,7 @@ import (
 	"pinegate.example/cordon/test/harness"
 )
 
-func TestKnownBugSiblingProfileRepeatsTransactionOfFormat1(t *testing.T) {
+func TestSiblingProfileFindsOutcomeOfFormat1(t *testing.T) {
 	f := openFixture(t, "testdata/v0.1.0.zip")
 	f.StartNodes(f.Nodes...)
 	f.upgradeFormat(t)
@@ -31,5 +31,25 @@ func TestKnownBugSiblingProfileRepeatsTransactionOfFormat1(t *testing.T) {
 
 	// Without the client records, a profile lists no other key of its name, like each one that v0.1.0 issued.
 	require.NoError(t, os.RemoveAll(filepath.Join(companyDirectory, "clients")))
-	require.ExpectFailure(t, retryWithNewProfile())
+	require.NoError(t, retryWithNewProfile())
+}
+
+// The first query is in the block that writes the client index.
+func TestOutcomeOfFormat1BelongsToTheClientsName(t *testing.T) {
+	f := openFixture(t, "testdata/v0.1.0.zip")
+	f.StartNodes(f.Nodes...)
+	f.upgradeFormat(t)
+	companyDirectory := filepath.Join(f.Directory, "companies", "maker")
+	require.NoError(t, os.RemoveAll(filepath.Join(companyDirectory, "clients")))
+	for _, profile := range []struct {
+		name          string
+		expectedCount int
+	}{{"maker/0", 1}, {"other", 0}} {
+		profilePath := filepath.Join(t.TempDir(), "profile.json")
+		harness.RunCommand(t, "client", "issue", "--dir", companyDirectory, "--name", profile.name, "--output", profilePath)
+		ctx, maker := openClient(t, profilePath)
+		if count := len(require.Value(maker.GetOutcome(ctx, "maker", "shipment-1")).Executions); count != profile.expectedCount {
+			t.Errorf("client %q finds %d executions, expected %d", profile.name, count, profile.expectedCount)
+		}
+	}
 }

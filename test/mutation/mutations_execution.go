@@ -4,15 +4,16 @@ func init() {
 	const apply, plan, prepare = "internal/executor/apply/", "internal/executor/plan/", "internal/executor/prepare/"
 	mutations = append(mutations, []mutation{
 		{"Outcome: belongs to the client's name", plan + "repeat_keys.go", "opened.GetNameHash()", "opened.ClientHash"},
-		{"Outcome: belongs to the company", "internal/submission/credential.go", "(nil, c.Company)", "(nil, 0)"},
+		{"Outcome: belongs to the company", "internal/submission/credential.go", "(nil, company)", "(nil, 0)"},
 		disable("Outcome: within the new scope", apply+"outcome.go", "!opened.CanReadDependency(ledger.CollectionID(id))"),
 		{"Outcome: of format 1", apply + "outcome.go", "range t.Format1OutcomeSlots", "range t.Format1OutcomeSlots[:0]"},
 		{"Outcome: under an earlier key", "internal/deploy/company/client.go", "|| isSurplus ||", "|| isSurplus || true ||"},
 		disable("Outcome: scope of an earlier key's", apply+"outcome.go", "index > 0"),
+		disable("Outcome: no query in the client index's block", apply+"transaction.go", "r.hasIndexedClients"),
 		{"Outcome: a replayed read", apply + "transaction.go", "r.setReadMarker(s, t)", ""},
 
 		{"Approval: writes of earlier sections", apply + "contracts.go", "marker.Position)", "0)"},
-		{"Approval: writes of the shard section", apply + "state.go", "r.loader.includeWrites(r)", "r.loader"},
+		{"Approval: writes of the shard section", apply + "state.go", "r.loader.includeWrites(r).loadValues(list", "r.loader.loadValues(list"},
 		{"Approval: writes of its own section", apply + "contracts.go", "return search.lastPosition", "return 0"},
 
 		disable("Approval: a tentative one does not count", "internal/contract/approval.go", "a.Tentative"),

@@ -118,6 +118,13 @@ func (l Loader) loadBatch(keys []plan.Key, values []*wire.Value, state Snapshot)
 	for index, key := range keys {
 		if key.Need == plan.NeedNothing {
 			values[index] = skippedValue
+		} else if lookup, isLookup := plan.ParseSiblingLookup(key); isLookup {
+			// The client index may have the section's first position.
+			stored, err := l.loadSiblingOutcome(lookup, state.Position+1, state.Position)
+			if err != nil {
+				return err
+			}
+			values[index] = &wire.Value{Exists: stored.Exists, Data: stored.Data, Position: stored.Position}
 		} else if _, isDependency := key.Space.GetDependency(); !isDependency {
 			if write, found := l.findUnstoredWrite(key.Space.GetNamespace(), key.Name); found {
 				values[index] = &wire.Value{Exists: write.Exists, Data: write.Data, Position: write.Position}

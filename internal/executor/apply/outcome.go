@@ -207,25 +207,34 @@ func (l Loader) LoadOutcome(
 		if err != nil {
 			return nil, err
 		}
-		if !stored.Exists {
-			continue
+		if stored.Exists {
+			return decodeFormat1OutcomeInScope(stored, header, opened, index > 0)
 		}
-		// A record of format 1 does not say what its transaction read, so one of another key needs every dependency.
-		isOfAnotherKey := index > 0
-		isUnreadable := func(id ledger.CollectionID) bool { return !opened.CanReadDependency(id) }
-		if isOfAnotherKey && slices.ContainsFunc(header.Dependencies, isUnreadable) {
-			return nil, ErrOutsideScope
-		}
-		return decodeOutcome(stored.Data, stored.Position, true)
 	}
 	if header.GetFormat() == ledger.Format1 {
 		return nil, nil
 	}
-	stored, err := l.loadUnexpiredRecord(plan.BuildOutcomeKey(opened, idempotencyKey), position, header.GetLogSeconds())
+	stored, err := l.loadSiblingOutcome(plan.NewSiblingLookup(opened, idempotencyKey), header.FirstPosition-1, position)
+	if err != nil {
+		return nil, err
+	}
+	if stored.Exists {
+		return decodeFormat1OutcomeInScope(stored, header, opened, true)
+	}
+	stored, err = l.loadUnexpiredRecord(plan.BuildOutcomeKey(opened, idempotencyKey), position, header.GetLogSeconds())
 	if err != nil || !stored.Exists {
 		return nil, err
 	}
 	return decodeOutcomeInScope(stored, opened)
+}
+
+func decodeFormat1OutcomeInScope(stored records.Value, header *ledger.Header, opened *submission.Opened, isOfAnotherKey bool) (*wire.Outcome, error) {
+	// A record of format 1 does not say what its transaction read, so one of another key needs every dependency.
+	isUnreadable := func(id ledger.CollectionID) bool { return !opened.CanReadDependency(id) }
+	if isOfAnotherKey && slices.ContainsFunc(header.Dependencies, isUnreadable) {
+		return nil, ErrOutsideScope
+	}
+	return decodeOutcome(stored.Data, stored.Position, true)
 }
 
 func decodeOutcomeInScope(stored records.Value, opened *submission.Opened) (*wire.Outcome, error) {

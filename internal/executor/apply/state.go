@@ -62,6 +62,8 @@ type Run struct {
 	replyBudget Budget
 	// addedRevocations holds the clients that the block has added to state.revocations.
 	addedRevocations []*wire.Revocation
+	// hasIndexedClients is true if the block has written a client index that is not empty.
+	hasIndexedClients bool
 
 	// The remaining fields save allocations.
 	arguments  []*wire.Value
@@ -111,6 +113,9 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 	for _, earlier := range unstored {
 		r.loader = r.loader.includeWrites(earlier)
 	}
+	if err := r.writeClientIndex(unstored); err != nil {
+		return nil, err
+	}
 	err := r.executeShardSection(parent)
 	if err == nil {
 		err = r.loadCrossValues(parent)
@@ -127,7 +132,7 @@ func (r *Run) executeShardSection(state Snapshot) error {
 	if len(b.Local.Transactions) == 0 {
 		return nil
 	}
-	values, err := r.loader.loadValues(b.ListLocalLoads(), state)
+	values, err := r.loader.includeWrites(r).loadValues(b.ListLocalLoads(), state)
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,10 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	if r.state.revocations.isRevoked(t.Opened) {
 		return buildNotExecuted(t, wire.Reason_REASON_UNAUTHORIZED), nil
 	}
+	if r.hasIndexedClients && t.Body.Query.GetOutcome() != nil {
+		// A query reads the state before its block, which lacks the client index. Clients repeat it after this reason.
+		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
+	}
 	if t.Body.HasUnboundCall() {
 		// The installed versions alone refuse it, so all shards have the same result.
 		effect, err := r.executeBody(s, t, 0)

@@ -74,7 +74,7 @@ func (s *Section) declareKeys(b *Block, meteredCount int) {
 			keyCount, systemKeyCount = keyCount+len(t.Body.Keys), systemKeyCount+outcomeCount
 			s.EncodedBytes += len(t.Body.Encoded)
 			if b.HasFormat1Outcomes {
-				systemKeyCount += outcomeCount * len(t.Opened.ListFormat1ClientIDs())
+				systemKeyCount += outcomeCount * (len(t.Opened.ListFormat1ClientIDs()) + 1)
 			}
 			if t.Body.Approval != nil {
 				systemKeyCount += b.ShardCount

@@ -11,6 +11,9 @@ const (
 	format1OutcomeTag = 'o'
 	shardDebtTag      = 'd'
 	crossDebtTag      = 'x'
+	clientIndexTag    = 'i'
+	// No record has a key with siblingLookupTag.
+	siblingLookupTag = 'n'
 )
 
 // prefixBytes is the length of a system key's tag and client.
