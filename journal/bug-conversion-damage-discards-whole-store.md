@@ -10,9 +10,12 @@
 - **Damage in the same chunk:** The salvage also has a damaged chunk's records before and after the damage, whose end the conversion
   finds by bisecting the key space. Executors merge their copies by key, and verify the chunk's hash
   (`TestConvertedCopiesOfDamagedChunkAreCombined`, `TestPebbleStoresWithFlippedBitsInOneChunkAreCombined`). This was not run on real processes.
-- **Still open:** A store with two damaged ranges in one chunk does not contribute the records between them
-  (`TestKnownBugConversionDropsRecordsBetweenDamagedOnes`), nor those of a chunk whose key range it cannot read
-  (`TestKnownBugConversionDropsChunkWithDamagedKeyRange`). A failed scan does not
-  tell which range it hit, so bisection finds only the last one's end. The conversion keeps a copy of each old store.
+- **Several damaged ranges in a chunk:** Bisection found only the last one's end, and dropped the records between them. It now compares the
+  errors, which name a file and an offset (`TestConversionKeepsRecordsBetweenDamagedOnes`, `TestPebbleStoresWithAlternatingDamageAreCombined`).
+  After 1,024 damaged ranges in a genesis it again skips to each chunk's last one, to bound the time.
+- **An unreadable key range:** The whole chunk was dropped. The conversion now reads the genesis once more, finds the intact chunks by their
+  hashes, and gives the others the keys between them (`TestConversionKeepsChunkWithDamagedKeyRange`, `TestConversionWithoutKeyRangesKeepsEveryTable`).
+  That hashes 1 MiB for each record of a damaged chunk. If the chunks on both sides of a table's boundary lack records and ranges, the later
+  table's copy lacks its first records too. Neither fix was run on real processes. The conversion keeps a copy of each old store.
 - **Tests:** `TestSalvageOfDamagedBlocksSurvivesPowerLossAtEveryStep` and `TestDamagedGenesisKeepsItsIntactChunks`.
   `TestBrokenChainBecomesSalvage` replaces a test that expected the quarantine. The original script passes.

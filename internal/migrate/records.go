@@ -182,17 +182,20 @@ func (c *conversion) convertGenesis(ctx context.Context, root []byte) error {
 var errWrongGenesis = errors.New("the records at position 0 are not the agreed ones")
 
 func (c *conversion) scanGenesis(ctx context.Context, start, end []byte, add func(records.GenesisRecord) error) error {
-	prefix := c.buildKey(format1Record)
-	return c.scanEntries(ctx, start, end, func(entry kv.Entry) error {
-		switch key := entry.Key[len(prefix):]; {
-		case entry.Version != 0:
-			return nil
-		case len(key) == 0 || len(entry.Value) == 0:
-			return records.ErrInvalidChunk
-		default:
-			return add(records.GenesisRecord{Namespace: records.Namespace(key[0]), Key: key[1:], Value: entry.Value[1:]})
-		}
-	})
+	return c.scanEntries(ctx, start, end, func(entry kv.Entry) error { return addGenesisEntry(entry, add) })
+}
+
+// addGenesisEntry passes a record version at position 0 to add, and skips any other.
+func addGenesisEntry(entry kv.Entry, add func(records.GenesisRecord) error) error {
+	const prefixBytes = 9
+	switch key := entry.Key[prefixBytes:]; {
+	case entry.Version != 0:
+		return nil
+	case len(key) == 0 || len(entry.Value) == 0:
+		return records.ErrInvalidChunk
+	default:
+		return add(records.GenesisRecord{Namespace: records.Namespace(key[0]), Key: key[1:], Value: entry.Value[1:]})
+	}
 }
 
 // convertBlocks appends the block records through the stored progress to the value log. They hold every

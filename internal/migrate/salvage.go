@@ -2,11 +2,13 @@ package migrate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
 	"sort"
+	"sync"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
@@ -22,6 +24,8 @@ const (
 	maxSalvagedHeight   = 1 << 40
 	// maxSearchedKeyBytes is the length of a namespace and the longest key.
 	maxSearchedKeyBytes = 1 + ledger.MaxKeyBytes
+	// maxExactSearches bounds the damaged ranges of a genesis whose ends are searched separately.
+	maxExactSearches = 1024
 )
 
 // salvageBlocks returns the collection to its genesis, and keeps every readable block record as salvage. The value log
@@ -62,41 +66,90 @@ func (c *conversion) scanReadableBlocks(ctx context.Context, height uint64, visi
 
 // salvageGenesis keeps the readable records of the chunks that convertGenesis has not installed.
 func (c *conversion) salvageGenesis(ctx context.Context) error {
+	prefix, searchCount := c.buildKey(format1Record), 0
+	recoverRanges := sync.OnceValues(func() ([]records.KeyRange, error) {
+		return c.store.RecoverChunkRanges(c.collection, func(add func(records.GenesisRecord) error) error {
+			return c.scanReadableGenesis(ctx, prefix, kv.GetPrefixEnd(prefix), new(0), add)
+		})
+	})
 	return c.store.SalvageGenesisChunks(c.collection, func(index int, add func(records.GenesisRecord) error) error {
-		// The value is the length of the chunk's first key, that key, and the last one.
-		bounds, _, err := c.backend.Get(binary.BigEndian.AppendUint64(c.buildKey(format1ChunkBounds), uint64(index)), 0)
-		if err != nil || len(bounds.Value) < 4 {
+		keys, err := c.readChunkRange(index)
+		if errors.Is(err, kv.ErrCorrupt) {
+			var ranges []records.KeyRange
+			if ranges, err = recoverRanges(); err == nil {
+				keys = c.alignWithNeighbors(index, ranges[index])
+			}
+		}
+		if err != nil || keys.Start == nil || keys.End == nil {
 			return err
 		}
-		prefix, keys := c.buildKey(format1Record), bounds.Value[4:]
-		length := min(int(binary.BigEndian.Uint32(bounds.Value)), len(keys))
-		start, end := slices.Concat(prefix, keys[:length]), slices.Concat(prefix, keys[length:], []byte{0})
-		if err := c.scanGenesis(ctx, start, end, add); !errors.Is(err, kv.ErrCorrupt) {
-			return err
-		}
-		if start, err = c.findEndOfDamage(ctx, start, end); err != nil || bytes.Compare(start, end) >= 0 {
-			return err
-		}
-		return c.scanGenesis(ctx, start, end, add)
+		return c.scanReadableGenesis(ctx, slices.Concat(prefix, keys.Start), slices.Concat(prefix, keys.End), &searchCount, add)
 	})
 }
 
-// findEndOfDamage returns the lowest key from which the records are readable up to end. Those from start are not.
+// readChunkRange returns the zero value if no range is stored for index.
+func (c *conversion) readChunkRange(index int) (records.KeyRange, error) {
+	// The value is the length of the chunk's first key, that key, and the last one.
+	bounds, _, err := c.backend.Get(binary.BigEndian.AppendUint64(c.buildKey(format1ChunkBounds), uint64(index)), 0)
+	if err != nil || len(bounds.Value) < 4 {
+		return records.KeyRange{}, err
+	}
+	keys := bounds.Value[4:]
+	length := min(int(binary.BigEndian.Uint32(bounds.Value)), len(keys))
+	return records.KeyRange{Start: keys[:length], End: slices.Concat(keys[length:], []byte{0})}, nil
+}
+
+// alignWithNeighbors corrects the recovered range of the chunk at index with the adjacent stored ranges that are readable.
+func (c *conversion) alignWithNeighbors(index int, keys records.KeyRange) records.KeyRange {
+	if previous, _ := c.readChunkRange(index - 1); previous.End != nil {
+		keys.Start = previous.End
+	}
+	if next, _ := c.readChunkRange(index + 1); next.Start != nil {
+		keys.End = next.Start
+	}
+	return keys
+}
+
+// scanReadableGenesis is scanGenesis that continues after each damaged range. It adds those to searchCount.
+func (c *conversion) scanReadableGenesis(ctx context.Context, start, end []byte, searchCount *int, add func(records.GenesisRecord) error) error {
+	for bytes.Compare(start, end) < 0 {
+		var next []byte
+		var addError error
+		err := c.scanEntries(ctx, start, end, func(entry kv.Entry) error {
+			next, addError = append(append(next[:0], entry.Key...), 0), addGenesisEntry(entry, add)
+			return addError
+		})
+		if addError != nil || !errors.Is(err, kv.ErrCorrupt) {
+			return err
+		}
+		if next == nil {
+			*searchCount++
+			if next, err = c.findEndOfDamage(ctx, start, end, err, *searchCount > maxExactSearches); err != nil {
+				return err
+			}
+		}
+		start = next
+	}
+	return nil
+}
+
+// findEndOfDamage returns the lowest key after the damaged range at start, whose scan fails with damage. The error's
+// text, which names a file and an offset, distinguishes the ranges. With skipsLaterRanges, no damage follows the result.
 // The damage hides its keys, so this finds each byte of the last unreadable one by bisection.
-func (c *conversion) findEndOfDamage(ctx context.Context, start, end []byte) ([]byte, error) {
+func (c *conversion) findEndOfDamage(ctx context.Context, start, end []byte, damage error, skipsLaterRanges bool) ([]byte, error) {
 	var scanError error
 	isReadableFrom := func(key []byte) bool {
 		if bytes.Compare(key, start) <= 0 {
 			return false
 		}
-		if scanError != nil || bytes.Compare(key, end) >= 0 {
+		if scanError = cmp.Or(scanError, ctx.Err()); scanError != nil || bytes.Compare(key, end) >= 0 {
 			return true
 		}
-		err := c.scanEntries(ctx, key, end, func(kv.Entry) error { return nil })
+		err := c.backend.Scan(key, end, func(kv.Entry) bool { return skipsLaterRanges && ctx.Err() == nil })
 		if !errors.Is(err, kv.ErrCorrupt) {
 			scanError = err
 		}
-		return err == nil
+		return err == nil || !skipsLaterRanges && err.Error() != damage.Error()
 	}
 	unreadable := c.buildKey(format1Record)
 	for range maxSearchedKeyBytes {

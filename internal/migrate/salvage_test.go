@@ -76,36 +76,44 @@ func TestConvertedCopiesOfDamagedChunkAreCombined(t *testing.T) {
 	}
 }
 
-func TestPebbleStoresWithFlippedBitsInOneChunkAreCombined(t *testing.T) {
-	var stores []*records.Store
-	for _, damagedIndex := range []int{500, 1500} {
-		directory := t.TempDir()
-		disk := require.Value(pebblekv.Open(directory, pebblekv.RecordOptions()))
-		value := writeFormat1Chunk(t, disk, 0)[damagedIndex].Value
-		require.NoError(t, disk.Close())
-		// Opening a store moves its write-ahead log to a table.
-		require.NoError(t, require.Value(pebblekv.Open(directory, pebblekv.RecordOptions())).Close())
-		for _, path := range require.Value(filepath.Glob(filepath.Join(directory, "*.sst"))) {
-			content := require.Value(os.ReadFile(path))
-			if offset := bytes.Index(content, value[100:116]); offset >= 0 {
+func convertPebbleStoreWithFlippedBits(t *testing.T, damagedIndexes ...int) *records.Store {
+	directory := t.TempDir()
+	disk := require.Value(pebblekv.Open(directory, pebblekv.RecordOptions()))
+	genesis := writeFormat1Chunk(t, disk, 0)
+	require.NoError(t, disk.Close())
+	// Opening a store moves its write-ahead log to a table.
+	require.NoError(t, require.Value(pebblekv.Open(directory, pebblekv.RecordOptions())).Close())
+	for _, path := range require.Value(filepath.Glob(filepath.Join(directory, "*.sst"))) {
+		content := require.Value(os.ReadFile(path))
+		for _, index := range damagedIndexes {
+			if offset := bytes.Index(content, genesis[index].Value[100:116]); offset >= 0 {
 				content[offset] ^= 1
 				require.NoError(t, os.WriteFile(path, content, 0o600))
 			}
 		}
-		disk = require.Value(pebblekv.Open(directory, pebblekv.RecordOptions()))
-		t.Cleanup(func() { require.NoError(t, disk.Close()) })
-		require.NoError(t, convertStore(t, disk))
-		store := records.NewStore(disk)
-		if _, err := store.ReadChunkOfIncompleteGenesis(1, 0); !errors.Is(err, records.ErrNoGenesis) {
-			t.Fatalf("the damaged chunk gives the error %v, expected %v", err, records.ErrNoGenesis)
-		}
-		stores = append(stores, store)
 	}
-	require.NoError(t, combineChunk(stores[0], stores[1]))
+	disk = require.Value(pebblekv.Open(directory, pebblekv.RecordOptions()))
+	t.Cleanup(func() { require.NoError(t, disk.Close()) })
+	require.NoError(t, convertStore(t, disk))
+	store := records.NewStore(disk)
+	if _, err := store.ReadChunkOfIncompleteGenesis(1, 0); !errors.Is(err, records.ErrNoGenesis) {
+		t.Fatalf("the damaged chunk gives the error %v, expected %v", err, records.ErrNoGenesis)
+	}
+	return store
 }
 
-func TestKnownBugConversionDropsRecordsBetweenDamagedOnes(t *testing.T) {
-	require.ExpectFailure(t, combineChunk(convertDamagedChunk(t, 0, 500, 1500), convertDamagedChunk(t, 0, 1000)))
+func TestPebbleStoresWithFlippedBitsInOneChunkAreCombined(t *testing.T) {
+	require.NoError(t, combineChunk(convertPebbleStoreWithFlippedBits(t, 500), convertPebbleStoreWithFlippedBits(t, 1500)))
+}
+
+// A block of a table has about 19 records.
+func TestPebbleStoresWithAlternatingDamageAreCombined(t *testing.T) {
+	store := convertPebbleStoreWithFlippedBits(t, 30, 500, 520, 600, 1000, 1100, chunkRecordCount-1)
+	require.NoError(t, combineChunk(store, convertPebbleStoreWithFlippedBits(t, 100, 560, 800, 1050, 1500)))
+}
+
+func TestConversionKeepsRecordsBetweenDamagedOnes(t *testing.T) {
+	require.NoError(t, combineChunk(convertDamagedChunk(t, 0, 500, 1500), convertDamagedChunk(t, 0, 1000)))
 }
 
 // damagedLookup is a store whose Get of key fails with kv.ErrCorrupt.
@@ -121,10 +129,50 @@ func (d damagedLookup) Get(key []byte, maxVersion uint64) (kv.Entry, bool, error
 	return d.Store.Get(key, maxVersion)
 }
 
-func TestKnownBugConversionDropsChunkWithDamagedKeyRange(t *testing.T) {
+func TestConversionKeepsChunkWithDamagedKeyRange(t *testing.T) {
 	disk := memorykv.New()
 	writeFormat1Chunk(t, disk, 0)
 	damagedRange := damagedLookup{disk, binary.BigEndian.AppendUint64(buildFormat1Key('c', 1), 0)}
 	require.NoError(t, convertStore(t, damagedEntry{damagedRange, buildFormat1Key('r', 1, buildImportedKey(500)...)}))
-	require.ExpectFailure(t, combineChunk(records.NewStore(disk), convertDamagedChunk(t, 0, 1000)))
+	require.NoError(t, combineChunk(records.NewStore(disk), convertDamagedChunk(t, 0, 1000)))
+}
+
+// Each chunk has 4 records, and a table has 16 chunks.
+func TestConversionWithoutKeyRangesKeepsEveryTable(t *testing.T) {
+	const chunkCount, recordCount = 19, 19*4 - 1
+	convertWithDamage := func(damagedIndexes ...int) *records.Store {
+		var batch kv.Batch
+		var genesis []records.GenesisRecord
+		for index := range recordCount {
+			genesis = append(genesis, records.GenesisRecord{Key: buildImportedKey(index)[1:], Value: make([]byte, 256<<10)})
+			batch.Set(buildFormat1Key('r', 1, buildImportedKey(index)...), 0, append([]byte{1}, genesis[index].Value...))
+		}
+		reference, disk := records.NewStore(memorykv.New()), memorykv.New()
+		root := require.Value(reference.InstallGenesisRecords(1, genesis))
+		batch.Set(buildFormat1Key('g', 1), 0, root[:])
+		batch.Set(buildFormat1Key('l', 1), 0, require.Value(reference.GetChunkList(1)))
+		var damaged kv.Store = disk
+		for index := range uint64(chunkCount) {
+			damaged = damagedLookup{damaged, binary.BigEndian.AppendUint64(buildFormat1Key('c', 1), index)}
+		}
+		for _, index := range damagedIndexes {
+			damaged = damagedEntry{damaged, buildFormat1Key('r', 1, buildImportedKey(index)...)}
+		}
+		require.NoError(t, errors.Join(disk.Apply(&batch), convertStore(t, damaged)))
+		return records.NewStore(disk)
+	}
+	// The peer takes record 64, the first of the second table, for a part of the first.
+	store, peer := convertWithDamage(1, 69), convertWithDamage(5, 62, 67)
+	for _, chunkIndex := range []int{1, 16, 18} {
+		require.Value(store.ReadChunkOfIncompleteGenesis(1, chunkIndex))
+	}
+	for firstChunk, expectedCount := range map[int]int{0: 16, 16: 3} {
+		var content []byte
+		for pageIndex := 0; len(content) == pageIndex*records.TablePageBytes; pageIndex++ {
+			content = append(content, require.Value(peer.ReadTablePage(1, firstChunk, pageIndex))...)
+		}
+		if chunks := require.Value(store.CombineTableCopies(1, firstChunk, [][]byte{content}, 1)); len(chunks) != expectedCount {
+			t.Errorf("the table with chunk %d has %d chunks, expected %d", firstChunk, len(chunks), expectedCount)
+		}
+	}
 }

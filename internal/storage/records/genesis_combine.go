@@ -72,7 +72,8 @@ func (s *Store) CombineTableCopies(collection uint64, chunkIndex int, copies [][
 		if err != nil {
 			chunks, err = cutListedChunks(mergeRecords(subset).visitEntries, list, firstChunk)
 		}
-		if err != nil {
+		// After RecoverChunkRanges, a copy may end with records of the next table.
+		if err != nil && len(chunks) != chunksPerTable {
 			return true
 		}
 		chunksByIndex = map[int][]byte{}

@@ -2,9 +2,11 @@ package pebblekv
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"math/bits"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,6 +40,10 @@ type blockFile struct {
 
 func (f blockFile) ReadAt(block []byte, offset int64) (int, error) {
 	byteCount, err := f.File.ReadAt(block, offset)
+	if errors.Is(err, syscall.EIO) {
+		// The conversion of format 1 distinguishes damaged blocks by their errors.
+		return 0, files.NewCorruptionError(f.name, "%w in the block at offset %d", syscall.EIO, offset)
+	}
 	if err != nil || len(block) < minVerifiedBytes {
 		return byteCount, err
 	}
