@@ -58,7 +58,7 @@ func (d *daemon) checkFormat1Owner(ctx context.Context) error {
 			err = migrate.CheckRecordOrigin(ctx, store, d.directory, id.Cluster(), d.isForeignGenesisRoot)
 		} else {
 			err = errors.Join(d.checkStoreOwner(store), orderer.CheckStoredCollections(store, d.directory),
-				orderer.CheckStoredCluster(store, d.directory, id.Cluster()))
+				orderer.CheckStoredCluster(store, d.directory, id.Cluster()), orderer.CheckStoredVoter(store, d.directory, id))
 		}
 		err = errors.Join(err, d.checkFormat1Role(store), store.Close())
 	}

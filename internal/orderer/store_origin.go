@@ -99,13 +99,58 @@ func checkFirstBlocks(store kv.Store, collection *ledger.Collection, cluster led
 	}
 }
 
-// format1Block holds the parts of a committed block that differ between the stores of clusters.
+// maxInspectedBlockCount bounds the reads of checkLastBlocks, as does maxInspectedLogBytes.
+const maxInspectedBlockCount = 4096
+
+// CheckStoredVoter returns kv.ErrForeignStore if store, which has format 1, has the votes of another orderer of self's cluster.
+func CheckStoredVoter(store kv.Store, directory *ledger.Directory, self ledger.NodeID) error {
+	for _, collection := range directory.Collections {
+		entry, found, err := store.Get(buildKey(keyVotingRecord, collection.ID), 0)
+		var record wire.VotingRecord
+		if found && record.UnmarshalVT(entry.Value) == nil && !record.Recovering && slices.Contains(collection.Committee, self.Cluster()) {
+			err = checkLastBlocks(store, collection, self)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLastBlocks uses that a voter of v0.1.0 always stored its own attestation of a block. It stops at
+// a recovery batch of self, since the earlier blocks may come from a peer's backup. It inspects only a log in epoch 0.
+func checkLastBlocks(store kv.Store, collection *ledger.Collection, self ledger.NodeID) error {
+	last, _, err := store.Get(buildKey(keyCommit, collection.ID), kv.LatestVersion)
+	if err != nil {
+		return err
+	}
+	isOwn := func(attestation *wire.Signature) bool { return ledger.NodeID(attestation.GetSigner()) == self }
+	var logBytes uint64
+	for offset := range min(last.Version, maxInspectedBlockCount) {
+		block, err := readFormat1Block(store, collection.ID, last.Version-offset)
+		if err != nil || block == nil || len(block.header.SeatVersions) > 0 || slices.Contains(block.recoveryOrigins, self) {
+			return err
+		}
+		if attestations := block.delivery.Attestations; block.isDelivered && !slices.ContainsFunc(attestations, isOwn) {
+			return fmt.Errorf("%w: block %d of collection %q was stored by another orderer", kv.ErrForeignStore, last.Version-offset, collection.Name)
+		}
+		if logBytes = max(logBytes, block.header.LogBytes); logBytes-block.header.LogBytes > maxInspectedLogBytes {
+			break
+		}
+	}
+	return nil
+}
+
+// format1Block holds the parts of a committed block that differ between the stores of orderers.
 type format1Block struct {
 	header         wire.Header
 	delivery       wire.Delivery
 	hasCertificate bool
 	// hasSection is keyed by shard.
 	hasSection map[int]bool
+	// isDelivered is false if delivery is that of an earlier block, or empty.
+	isDelivered     bool
+	recoveryOrigins []ledger.NodeID
 }
 
 // isStoredBy applies the rules of v0.1.0: a voter stores the certificate and every section, and a follower only its own
@@ -133,6 +178,7 @@ func readFormat1Block(store kv.Store, collection ledger.CollectionID, height uin
 	certificate, _, certificateErr := store.Get(key, versionBlockCertificate)
 	attestations, _, attestationsErr := store.Get(buildKey(keyAttestations, collection), height)
 	block := &format1Block{hasCertificate: certificate.Version == versionBlockCertificate, hasSection: map[int]bool{}}
+	block.isDelivered = attestations.Version == height
 	var stored wire.Block
 	err = errors.Join(contentErr, certificateErr, attestationsErr, block.header.UnmarshalVT(commit.Value),
 		stored.UnmarshalVTUnsafe(content.Value), block.delivery.UnmarshalVT(attestations.Value))
@@ -140,6 +186,9 @@ func readFormat1Block(store kv.Store, collection ledger.CollectionID, height uin
 		var batch wire.Batch
 		if err = errors.Join(err, batch.UnmarshalVTUnsafe(encoded)); !batch.CrossShard {
 			block.hasSection[ledger.NodeID(batch.Origin).Cluster().Shard] = true
+		}
+		if len(batch.RecoveryNonce) > 0 {
+			block.recoveryOrigins = append(block.recoveryOrigins, ledger.NodeID(batch.Origin))
 		}
 	}
 	if err != nil || !found {

@@ -86,6 +86,31 @@ func TestStoreWithoutCheckpointFitsOnlyItsCluster(t *testing.T) {
 	}
 }
 
+func TestVotesOfFormat1FitOnlyAnAttester(t *testing.T) {
+	seat := ledger.ClusterID{Company: 1}
+	collection := &ledger.Collection{ID: 1, Committee: []ledger.ClusterID{seat}}
+	directory, store := &ledger.Directory{Collections: []*ledger.Collection{collection}}, buildFormat1Store(t, collection, 2, seat)
+	setEntry := func(key []byte, version uint64, value []byte) {
+		var batch kv.Batch
+		batch.Set(key, version, value)
+		require.NoError(t, store.Apply(&batch))
+	}
+	// Orderer 1 was restored from a backup of orderer 0, and then started.
+	require.NoError(t, CheckStoredVoter(store, directory, seat.Orderer(1)))
+	setEntry(buildKey(keyVotingRecord, 1), 0, wire.Encode(&wire.VotingRecord{Term: 1, Recovering: true}))
+	require.NoError(t, CheckStoredVoter(store, directory, seat.Orderer(1)))
+
+	setEntry(buildKey(keyVotingRecord, 1), 0, wire.Encode(&wire.VotingRecord{Term: 2}))
+	require.ErrorIs(t, CheckStoredVoter(store, directory, seat.Orderer(1)), kv.ErrForeignStore)
+
+	header, recovery := wire.Encode(&wire.Header{Height: 3}), wire.Encode(&wire.Batch{Origin: uint32(seat.Orderer(1)), RecoveryNonce: []byte{1}})
+	key := recordReader{collection: collection}.buildBlockKey(&ledger.Header{Header: wire.Header{Height: 3}, Hash: ledger.ComputeHash("header", header)})
+	setEntry(key, versionBlockContent, wire.Encode(&wire.Block{Header: header, Batches: [][]byte{recovery}}))
+	setEntry(buildKey(keyCommit, 1), 3, header)
+	require.NoError(t, errors.Join(CheckStoredVoter(store, directory, seat.Orderer(0)), CheckStoredVoter(store, directory, seat.Orderer(1))))
+	require.ErrorIs(t, CheckStoredVoter(store, directory, seat.Orderer(2)), kv.ErrForeignStore)
+}
+
 // Version 0.1.0 recorded no owner, and a voting record names no cluster.
 func TestKnownBugStoreWithoutBlockFitsAnyShard(t *testing.T) {
 	store, directory := memorykv.New(), &ledger.Directory{Collections: []*ledger.Collection{{ID: 1}}}

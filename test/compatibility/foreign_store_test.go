@@ -32,6 +32,7 @@ func TestForeignStoreOfFormat1IsRefusedUnchanged(t *testing.T) {
 	f := openFixture(t, "testdata/v0.1.0.zip")
 	cluster := ledger.ClusterID{Company: f.ListCompanyNodes("maker")[0].ID.Cluster().Company}
 	executor, orderer := f.GetNode(cluster.Executor(0)), f.GetNode(cluster.Orderer(0))
+	peer := f.GetNode(cluster.Orderer(3))
 	cluster.Shard = 1
 	for name, c := range map[string]struct {
 		archivePath         string
@@ -41,6 +42,7 @@ func TestForeignStoreOfFormat1IsRefusedUnchanged(t *testing.T) {
 		"executor of another ledger": {"testdata/interrupted/v0.1.0.zip", executor, executor},
 		"orderer of another ledger":  {"testdata/interrupted/v0.1.0.zip", orderer, orderer},
 		"orderer of another shard":   {"testdata/v0.1.0.zip", f.GetNode(cluster.Orderer(0)), orderer},
+		"orderer of the same shard":  {"testdata/v0.1.0.zip", peer, orderer},
 		"orderer at an executor":     {"testdata/v0.1.0.zip", orderer, executor},
 		"executor at an orderer":     {"testdata/v0.1.0.zip", executor, orderer},
 	} {
