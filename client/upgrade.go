@@ -207,6 +207,7 @@ type follower struct {
 	// unusedShards has a bit for each shard that has answered that the key has no outcome.
 	unusedShards uint64
 	// hasEarlierFence is set once a replaced version's shard has shown a fence, which the current encoding may not check.
+	// For a read-only encoding, an outcome that would have taken the place of a fence counts too.
 	hasEarlierFence bool
 	// mayHaveOwnOutcome is set once a refusal has stated that another encoding may have executed.
 	mayHaveOwnOutcome bool
@@ -275,7 +276,7 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 		}
 		if result, isAnswered := f.results[current.Digest]; isAnswered {
 			if receipt := result.Receipt; receipt != nil && receipt.reply.Result.Provisional {
-				return nil, c.buildUnknownError(receipt.Reason, nil, f.sentAt)
+				return f.resolveProvisionalRefusal(body, snapshot, receipt.Reason)
 			}
 			return result.Receipt, result.Err
 		}
@@ -287,6 +288,16 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 		}
 		notBefore = f.answeredAt
 	}
+}
+
+// resolveProvisionalRefusal ends a transaction whose last encoding has a provisional refusal with reason.
+func (f *follower) resolveProvisionalRefusal(body *wire.Transaction, snapshot *contractSnapshot, reason Reason) (*Receipt, error) {
+	if reason == ReasonIdempotencyKeyReused {
+		if receipt, err := f.resolveFormat1Outcome(body, snapshot); receipt != nil || err != nil {
+			return receipt, err
+		}
+	}
+	return nil, f.call.buildUnknownError(reason, nil, f.sentAt)
 }
 
 // isFenced reports whether a fence has stopped current, whose versions were still installed after its result,
@@ -340,11 +351,13 @@ func (f *follower) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 			}
 		}
 		if invalid != nil && current != nil && current.IsReadOnly() {
-			// That version may have refused the call with a fence on every shard.
+			// That version may have refused the call, with a fence on every shard that had no other transaction's outcome.
 			homeShard, _ := current.Locate(len(c.target.routes))
-			if _, err := f.findOutcomePosition(homeShard, outcomePositions); err != nil {
+			hasOutcome, err := f.mayHaveOutcome(1<<homeShard, position, outcomePositions)
+			if err != nil {
 				return nil, err
 			}
+			f.hasEarlierFence = f.hasEarlierFence || hasOutcome
 		}
 		if invalid != nil || earlier.IsReadOnly() {
 			continue

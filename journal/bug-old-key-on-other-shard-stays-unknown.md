@@ -4,8 +4,13 @@
 - **Symptom:** Every retry ended as unknown with `idempotency_key_reused`, although the contract had one version.
 - **Cause:** A fence gave a call only a provisional refusal, and so did the outcome of format 1 for the unbound encoding that followed.
 - **Fix:** The fence of a reused key refuses a call finally if its versions are the first, or were installed over 48 hours ago.
-- **Remaining limit:** Within 48 hours of log time after an upgrade the call is still unknown, since the outcome may be its own under the replaced version.
-  `TestCallThatReusesKeyOfFormat1IsRefused/known_bug_after_an_upgrade` shows it.
+- **After a contract's upgrade:** For 48 hours the call stayed unknown, since the outcome may be its own under the replaced version. The SDK now
+  sends the encoding under the outcome's versions, which would get that receipt. It then sends those versions with a key `outcome-check/N` on each shard,
+  which the executors refuse finally (`TestCallThatReusesKeyOfFormat1IsRefused/counters_on_every_shard_after_an_upgrade`).
+  That takes up to three more round trips. The call stays unknown if those versions have expired, or the profile may not query the outcome.
+- **Open, found by reading for this fix:** Executors do not verify that the first of those two steps happened. A modified client can thus get that
+  refusal for its own applied call of format 1 (`TestKnownBugCallOfFormat1WithOtherKeysGetsFinalRefusal`). This predates the fix, which relies on it.
+  Executors would have to keep and run the key functions of replaced versions, which was not attempted.
 - **Cost:** None measured.
 - **Test:** `TestCallThatReusesKeyOfFormat1IsRefused/counters_on_every_shard` fails without the fix.
   The original script passes.

@@ -1,7 +1,6 @@
 package compatibility
 
 import (
-	"errors"
 	"testing"
 
 	"pinegate.example/cordon/client"
@@ -49,22 +48,20 @@ func TestCallThatReusesKeyOfFormat1IsRefused(t *testing.T) {
 			f.requireCounter(t, "1")
 		})
 	}
-	t.Run("known bug after an upgrade", func(t *testing.T) {
+	t.Run("counters on every shard after an upgrade", func(t *testing.T) {
 		installSource(t, "all", counterSource+"# version 4\n", "maker", "supplier")
-		var violation error
 		for _, name := range []string{"a", "b", "c", "d"} {
-			ctx, maker := openClient(t, f.GetClientProfilePath("maker", 0))
-			transaction := newTransaction("all", client.Call("counter", "increment", map[string]string{"name": name}))
-			transaction.IdempotencyKey = incrementKey
-			receipt, err := maker.Submit(ctx, transaction)
-			unknown, isUnknown := errors.AsType[*client.UnknownError](err)
-			if isUnknown && unknown.Reason == client.ReasonIdempotencyKeyReused {
-				violation = err
-			} else if err != nil || receipt.Reason != client.ReasonIdempotencyKeyReused {
-				t.Errorf("Submit = %+v, %v; expected the reason %q", receipt, err, client.ReasonIdempotencyKeyReused)
-			}
+			call := client.Call("counter", "increment", map[string]string{"name": name})
+			requireReason(t, "all", incrementKey, call, client.ReasonIdempotencyKeyReused)
 		}
-		require.ExpectFailure(t, violation)
+		requireReason(t, "all", incrementKey, client.Call("counter", "increment", map[string]string{"name": "orders"}), "")
+		f.requireCounter(t, "1")
+	})
+	t.Run("function added after the outcome", func(t *testing.T) {
+		installSource(t, "all", counterSource+"def run_keys(args): return [write(args)]\ndef run(ctx, args): pass\n", "maker", "supplier")
+		for _, key := range []string{"a", "b", "c", "d"} {
+			requireReason(t, "all", incrementKey, client.Call("counter", "run", key), client.ReasonIdempotencyKeyReused)
+		}
 	})
 	t.Run("contract installed after the outcome", func(t *testing.T) {
 		installSource(t, "maker", "def run_keys(args): return [write('stock/basel')]\ndef run(ctx, args): pass\n", "maker")

@@ -34,7 +34,7 @@ func TestContracts(t *testing.T) {
 	t.Run("upgrade during that search", c.testUpgradeDuringSearch)
 	t.Run("refusal and rollback", c.testRefusalSurvivesRollback)
 	t.Run("reused key after an upgrade", c.testReusedKeyStaysRefusedAfterUpgrade)
-	t.Run("known bug reused key after a rollback", c.testKnownBugRollbackAppliesReadOnlyCallWithReusedKey)
+	t.Run("reused key after a rollback", c.testReusedKeyStaysRefusedAfterRollback)
 	t.Run("repeat of a revoked client", c.testRepeatOfRevokedClient)
 	t.Run("upgrade that changes the required scope", c.testUpgradeChangesRequiredScope)
 	t.Run("expensive calls", c.testExpensiveCalls)

@@ -129,8 +129,8 @@ func (c consortium) testReusedKeyStaysRefusedAfterUpgrade(t *testing.T) {
 	}
 }
 
-// testKnownBugRollbackAppliesReadOnlyCallWithReusedKey restores a read-only function whose call was finally refused.
-func (c consortium) testKnownBugRollbackAppliesReadOnlyCallWithReusedKey(t *testing.T) {
+// testReusedKeyStaysRefusedAfterRollback restores a read-only function whose call was finally refused.
+func (c consortium) testReusedKeyStaysRefusedAfterRollback(t *testing.T) {
 	admin, cached := c.openClient(t, "b", 0), c.openClient(t, "b", 0)
 	key, run := findShardKey("note", 1), client.Call("restored", "run", nil)
 	source := buildKeyDeclaration(fmt.Sprintf("read(%q)", key))
@@ -142,9 +142,8 @@ func (c consortium) testKnownBugRollbackAppliesReadOnlyCallWithReusedKey(t *test
 	approveContract(t, admin, "b", "restored", "# run is suspended\n")
 	requireEqual(t, submitOperations(t, cached, "b", "restored2", run).Reason, client.ReasonIdempotencyKeyReused)
 	approveContract(t, admin, "b", "restored", source)
-	var violation error
-	if retry := submitOperations(t, c.openClient(t, "b", 0), "b", "restored2", run); retry.Reason != client.ReasonIdempotencyKeyReused {
-		violation = fmt.Errorf("the retry of a refused call has the status %v", retry.Status)
+	for _, submitter := range []*client.Client{c.openClient(t, "b", 0), cached} {
+		requireEqual(t, submitOperations(t, submitter, "b", "restored2", run).Reason, client.ReasonIdempotencyKeyReused)
+		requireEqual(t, submitOperations(t, submitter, "b", "restored1", run).Status, client.StatusApplied)
 	}
-	require.ExpectFailure(t, violation)
 }
