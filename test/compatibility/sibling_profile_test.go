@@ -34,7 +34,6 @@ func TestSiblingProfileFindsOutcomeOfFormat1(t *testing.T) {
 	require.NoError(t, retryWithNewProfile())
 }
 
-// The first query is in the block that writes the client index.
 func TestOutcomeOfFormat1BelongsToTheClientsName(t *testing.T) {
 	f := openFixture(t, "testdata/v0.1.0.zip")
 	f.StartNodes(f.Nodes...)

@@ -55,8 +55,8 @@ func (l *format1Log) appendBlock(timestamp time.Duration, transactions ...format
 	l.runs = append(l.runs, r)
 }
 
-// listFoundIDs stores the first storedCount runs, and returns the IDs whose outcomes the client ID {0} of name then finds.
-func (l *format1Log) listFoundIDs(t *testing.T, storedCount int, company uint32, name string) (ids []byte) {
+// startFormat2 stores the first storedCount runs, and returns the run that has written the client index.
+func (l *format1Log) startFormat2(t *testing.T, storedCount int) *Run {
 	r := l.startRun(1000*time.Hour, 1)
 	r.loader = Loader{Store: records.NewStore(memorykv.New()), Collection: 1}
 	for _, run := range l.runs[:storedCount] {
@@ -70,6 +70,12 @@ func (l *format1Log) listFoundIDs(t *testing.T, storedCount int, company uint32,
 		r.loader = r.loader.includeWrites(run)
 	}
 	require.NoError(t, r.writeClientIndex(l.runs[storedCount:]))
+	return r
+}
+
+// listFoundIDs returns the IDs whose outcomes the client ID {0} of name finds.
+func (l *format1Log) listFoundIDs(t *testing.T, storedCount int, company uint32, name string) (ids []byte) {
+	r := l.startFormat2(t, storedCount)
 	for id := range byte(100) {
 		lookup := plan.SiblingLookup{NameHash: submission.ComputeNameHash(company, name), IdempotencyKey: []byte{id}}
 		list := plan.LoadList{Keys: []plan.Key{{Name: lookup.EncodeKey(), Space: plan.SpaceSystem, Need: plan.NeedData}}}
@@ -106,6 +112,19 @@ func TestClientIndexKeepsLatestIDsOfName(t *testing.T) {
 	}
 	if ids := log.listFoundIDs(t, len(log.runs), maker, "app"); len(ids) != maxIndexedIDsPerName || ids[0] != 2 {
 		t.Errorf("the IDs are %v, expected the last %d", ids, maxIndexedIDsPerName)
+	}
+}
+
+func TestBlockOfClientIndexAnswersNoOutcomeQuery(t *testing.T) {
+	var log format1Log
+	log.appendBlock(0, format1Transaction{maker, "app", 1, true})
+	r := log.startFormat2(t, 1)
+	r.state = &State{}
+	// The read marker gives a query that is not deferred another reason.
+	section := &sectionRun{values: []*wire.Value{{Exists: true}}}
+	body := &contract.Transaction{Query: &wire.Query{Kind: &wire.Query_Outcome{Outcome: &wire.OutcomeQuery{}}}}
+	if result := require.Value(r.executeTransaction(section, &plan.Transaction{Body: body})).Result; result.Reason != wire.Reason_REASON_RESULT_TOO_LARGE {
+		t.Errorf("the result is %v, expected one that clients retry", result)
 	}
 }
 
