@@ -39,6 +39,7 @@ func init() {
 
 		{"Batch: not in a committed block", mempool + "chain.go", "c.committed.digests[summary.Digest]", "false"},
 		{"Batch: not in an uncommitted ancestor", mempool + "chain.go", "c.uncommitted.digests[summary.Digest]", "false"},
+		disable("Batch: limit of a whole block", mempool+"block_checker.go", "len(summaries) > ledger.MaxBatchesPerBlock"),
 		{"Batch: not twice in a block", mempool + "block_checker.go", "isInBlock[summary.Digest] ||", ""},
 		{"Batch: digests survive a restart", mempool + "mempool.go", "range snapshot.Ordered", "range snapshot.Ordered[:0]"},
 		disable("Batch: expires", "internal/ledger/batch_summary.go", "height-s.BaseHeight >= BatchLifetimeBlocks"),

@@ -82,6 +82,9 @@ func (c *blockChecker) checkContent(block *consensus.Block, ancestors chain) err
 		}
 		summaries = append(summaries, &batch.BatchSummary)
 	}
+	if len(summaries) > ledger.MaxBatchesPerBlock {
+		return fmt.Errorf("block %d has %d batches, which exceeds %d", header.Height, len(summaries), ledger.MaxBatchesPerBlock)
+	}
 	isInBlock := make(map[ledger.Hash]bool, len(summaries))
 	reservedBytes := make([]int, c.Directory.ShardCount+1)
 	for _, summary := range summaries {

@@ -102,3 +102,14 @@ func TestFormat1BlockTakesNoNewSubmission(t *testing.T) {
 	v.checkVerdict(t, v.buildBlock(v.tip, nil, v.buildBatch(v.Self.Cluster(), 0)), "format change")
 	v.checkVerdict(t, v.buildBlock(v.tip, nil, v.buildRecoveryBatch(v.Self, v.Self)), "")
 }
+
+func TestBatchLimitCoversHeldAndRemoteBatchesTogether(t *testing.T) {
+	v := newTestVoter("maker")
+	remote := v.buildBatch(v.remote, 0)
+	certificate, batches := v.buildCertificate(remote, 0, v.listQuorum()...), []*ledger.Batch{remote}
+	for range ledger.MaxBatchesPerBlock {
+		batches = append(batches, v.buildBatch(v.Self.Cluster(), 0))
+	}
+	v.checkVerdict(t, v.buildBlock(v.tip, certificate, batches[:ledger.MaxBatchesPerBlock]...), "")
+	v.checkVerdict(t, v.buildBlock(v.tip, certificate, batches...), "2049 batches")
+}
