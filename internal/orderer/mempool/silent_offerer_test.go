@@ -1,12 +1,14 @@
 package mempool_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
@@ -54,6 +56,10 @@ func TestHonestOffererIsAskedAfterSilentOne(t *testing.T) {
 // newReconnectedVoter returns a voter with another member's leader, and a batch that a third member has offered by digest.
 func newReconnectedVoter(t *testing.T, leaderIndex int) (*testVoter, *ledger.Batch) {
 	v := newTestVoter("all")
+	return v, v.receiveOfferAfterReconnection(t, leaderIndex)
+}
+
+func (v *testVoter) receiveOfferAfterReconnection(t *testing.T, leaderIndex int) *ledger.Batch {
 	v.leader = v.Collection.Committee[2].Orderer(leaderIndex)
 	offerers, batch := v.Directory.ListOrderers(v.Collection.Committee[1]), v.buildBatch(v.remote, 0)
 	for _, peer := range offerers {
@@ -61,7 +67,7 @@ func newReconnectedVoter(t *testing.T, leaderIndex int) (*testVoter, *ledger.Bat
 	}
 	offer := &wire.Message_Batches{Batches: &wire.Batches{Digests: batch.Digest[:]}}
 	require.NoError(t, v.HandleMessage(offerers[0], &wire.Message{Body: offer}))
-	return v, batch
+	return batch
 }
 
 // Another member's leader proposes a body for which the cluster's fetcher has just asked a silent offerer.
@@ -122,6 +128,33 @@ func TestKnownBugSilentLeaderDelaysNextProposalAfterReconnection(t *testing.T) {
 	var violation error
 	if remaining := v.FetchProposedBatches(batch.Digest[:]); len(remaining) == 0 && !slices.Contains(holders, v.leader) {
 		violation = fmt.Errorf("the fetcher asked %v, and not the next leader", holders)
+	}
+	require.ExpectFailure(t, violation)
+}
+
+// Voter 3 is silent. Each other voter first sees the digest under a leader that makes two of its peers ask for the body.
+func TestKnownBugVotersThatDisagreeOnFetcherDelayProposalAfterReconnection(t *testing.T) {
+	violation := errors.New("no honest voter asked the leader for the proposed body")
+	for voterIndex, firstLeaderIndex := range []int{1, 1, 2} {
+		v := newTestVoter("all")
+		if voterIndex > 0 {
+			v.Config = v.buildConfig(v.Self.Cluster().Orderer(voterIndex))
+			var script simnet.Script
+			v.network.AddHost(v.Self, script.Build)
+			v.Mempool = mempool.New(script.Env, v.Config, v, mempool.Snapshot{})
+			v.SetReplica(v)
+		}
+		batch := v.receiveOfferAfterReconnection(t, firstLeaderIndex)
+		v.leader = v.Collection.Committee[2].Orderer(2)
+		v.HandleNewLeader()
+		v.network.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {
+			if to == v.leader && slices.Equal(message.GetBatchFetch().GetOfferedDigests(), batch.Digest[:]) {
+				violation = nil
+			}
+		}
+		if remaining := v.FetchProposedBatches(batch.Digest[:]); len(remaining) > 0 {
+			violation = nil
+		}
 	}
 	require.ExpectFailure(t, violation)
 }
