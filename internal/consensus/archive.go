@@ -66,7 +66,7 @@ func (a *Archive) HandleMessage(from ledger.NodeID, message *wire.Message) error
 		a.handleStatus(from, body.Status)
 	case *wire.Message_BlockRequest:
 		a.selectThrottle(body.BlockRequest.GetFirstHeight(), a.endHeight).ServeAsync(from, func(finish func(int)) {
-			a.sendBlocks(from, body.BlockRequest.GetFirstHeight(), a.endHeight, a.proof.Blocks[1:], finish)
+			a.sendBlocks(from, body.BlockRequest, a.endHeight, a.proof.Blocks[1:], finish)
 		})
 	}
 	return nil

@@ -45,11 +45,14 @@ type fetchingState struct {
 	// waitedFor holds the time that this fetch has spent on each peer. Peers get equal times, and not equal numbers
 	// of requests, so that f slow or silent ones take about a third of it.
 	waitedFor map[ledger.NodeID]time.Duration
+	// While turns makes the requests to other members, source is a voter of this cluster.
+	turns fetchTurnState
 }
 
 func (r *Replica) initializeFetching() {
 	r.fetching.timer, r.fetching.requestedAt = r.newTimer(r.handleFetchTimeout), map[ledger.NodeID]time.Time{}
 	r.fetching.waitedFor = map[ledger.NodeID]time.Duration{}
+	r.fetching.turns.timer = r.newTimer(r.startTurn)
 }
 
 // findMissingCertificate returns the certificate of a block that the replica needs and has not linked.
@@ -85,7 +88,11 @@ func (r *Replica) scheduleFetch() {
 	f := &r.fetching
 	var target Round
 	delay := max(fetchDelay, r.timeouts.latency.GetSmoothed())
-	if certificate := r.findMissingCertificate(); certificate != nil {
+	certificate := r.findMissingCertificate()
+	if certificate == nil {
+		r.resetFetchTurns()
+	}
+	if certificate != nil {
 		target = getRound(certificate)
 	} else if e := r.findIncompleteProposal(); e != nil {
 		target = e.getRound()
@@ -112,6 +119,9 @@ func (r *Replica) handleFetchTimeout() {
 	if requestedAt, isRequested := f.requestedAt[f.source]; isRequested {
 		f.waitedFor[f.source] += r.measureWait(requestedAt)
 		f.timeout.NoteExpiry()
+		if r.isRemotePeer(f.source) {
+			r.noteRemoteExpiry()
+		}
 	}
 	if f.source != 0 {
 		f.source, f.nextHeight = 0, 0
@@ -143,24 +153,42 @@ func (r *Replica) handleFetchTimeout() {
 func (r *Replica) requestBlocks(target *wire.Votes) {
 	f := &r.fetching
 	candidates := r.peers
-	if clusterPeerCount := r.committee.getClusterSize() - 1; f.failureCount <= r.committee.faults && clusterPeerCount > 0 {
-		candidates = r.peers[:clusterPeerCount]
+	if clusterPeers := r.listClusterPeers(); r.isFetchingInTurns() || f.failureCount <= r.committee.faults && len(clusterPeers) > 0 {
+		candidates = clusterPeers
 	}
+	if f.source = r.selectSource(candidates); f.source != 0 {
+		r.sendBlockRequest(f.source, max(f.nextHeight, r.committed.Height+1), target)
+		f.timer.Reset(f.timeout.GetTimeout(r.timeouts.getLeaderTimeout()))
+	}
+}
+
+func (r *Replica) selectSource(candidates []ledger.NodeID) ledger.NodeID {
+	f := &r.fetching
 	isSkipped := func(peer ledger.NodeID) bool {
 		// A slow peer may be the only holder, so it is skipped only until the others have failed.
 		return r.env.IsLinkDown(peer) || f.failureCount == 0 && r.Speeds.IsSlow(peer)
 	}
-	f.source = f.rotation.SelectNext(candidates, func(peer ledger.NodeID) bool {
+	return f.rotation.SelectNext(candidates, func(peer ledger.NodeID) bool {
 		return isSkipped(peer) || slices.ContainsFunc(candidates, func(other ledger.NodeID) bool {
 			return !isSkipped(other) && f.waitedFor[other]+fetchDelay < f.waitedFor[peer]
 		})
 	})
-	if f.source != 0 {
-		request := &wire.BlockRequest{FirstHeight: max(f.nextHeight, r.committed.Height+1), TipHash: target.BlockHash}
-		r.send(&wire.Message{Body: &wire.Message_BlockRequest{BlockRequest: request}}, f.source)
-		f.requestedAt[f.source] = r.env.Now()
-		f.timer.Reset(f.timeout.GetTimeout(r.timeouts.getLeaderTimeout()))
+}
+
+func (r *Replica) sendBlockRequest(source ledger.NodeID, firstHeight uint64, target *wire.Votes) {
+	request := &wire.BlockRequest{FirstHeight: firstHeight, TipHash: target.BlockHash}
+	if t := &r.fetching.turns; r.isRemotePeer(source) {
+		request.ByteLimit = uint32(max(t.byteLimit, minByteLimit))
+		t.firstHeight, t.notarizedHeight = firstHeight, r.rules.Notarized.Height
 	}
+	r.send(&wire.Message{Body: &wire.Message_BlockRequest{BlockRequest: request}}, source)
+	r.fetching.requestedAt[source] = r.env.Now()
+}
+
+// deprioritizeSource gives peer no request until the fetch has spent delay more on each other candidate than on any so far.
+func (r *Replica) deprioritizeSource(peer ledger.NodeID, delay time.Duration) {
+	f := &r.fetching
+	f.waitedFor[peer] = slices.Max(slices.AppendSeq([]time.Duration{0}, maps.Values(f.waitedFor))) + delay
 }
 
 // measureWait bounds its result, since the clock may jump.
@@ -171,6 +199,10 @@ func (r *Replica) measureWait(since time.Time) time.Duration {
 // resumeFetch runs when the link to peer breaks or comes up. A request to peer is then lost, and not just slow.
 func (r *Replica) resumeFetch(peer ledger.NodeID) {
 	f := &r.fetching
+	if r.isFetchingInTurns() && f.turns.brokenLinks.AddPeer(peer, r.committee.faults) {
+		r.resetFetchTurns()
+		f.timer.Reset(fetchDelay)
+	}
 	requestedAt, isRequested := f.requestedAt[peer]
 	if !isRequested {
 		return
@@ -204,7 +236,7 @@ func (r *Replica) handleBlockRequest(from ledger.NodeID, request *wire.BlockRequ
 		}
 		tail = append(tail, block.Encode())
 	}
-	r.sendBlocks(from, request.FirstHeight, r.committed.Height, tail, finish)
+	r.sendBlocks(from, request, r.committed.Height, tail, finish)
 }
 
 func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
@@ -216,9 +248,11 @@ func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
 		return nil
 	}
 	firstHeight := max(f.nextHeight, r.committed.Height+1)
+	isInTurns := r.isFetchingInTurns() // The last block ends the fetch, and must still be forwarded.
 	var lastHeight uint64
+	var added []*wire.Block
 	for _, block := range message.Blocks {
-		height, err := r.addFetchedBlock(block)
+		height, err := r.addFetchedBlock(block, func(verified *Block) { added = append(added, verified.Encode()) })
 		if err != nil || r.hasEnded {
 			return err
 		}
@@ -227,10 +261,26 @@ func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
 		}
 		lastHeight = height
 	}
+	if message.EndsTurn && !r.isRemotePeer(from) {
+		r.notePeerTurn(from, lastHeight)
+		return nil
+	}
 	requestedAt, isRequested := f.requestedAt[from]
 	delete(f.requestedAt, from)
-	if isRequested && from == f.source {
+	isAwaited := from == f.source || from == f.turns.source
+	if isRequested && isAwaited {
 		f.waitedFor[from] += r.measureWait(requestedAt)
+	}
+	if r.isRemotePeer(from) {
+		isSample := isRequested && (isAwaited && lastHeight > 0 || len(added) > 0)
+		if isSample && r.noteRemoteResponse(message, r.env.Now().Sub(requestedAt)) && !isInTurns {
+			isInTurns, f.source, f.turns.source = true, 0, from
+			f.timer.Reset(fetchDelay)
+		}
+		if isInTurns {
+			r.finishTurn(from, added, lastHeight)
+			return nil
+		}
 	}
 	if isRequested && lastHeight >= firstHeight {
 		f.timeout.NoteResponse(r.env.Now().Sub(requestedAt))
@@ -242,9 +292,9 @@ func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
 	if lastHeight < firstHeight {
 		f.nextHeight = 0
 		f.failureCount++
-		delay := fetchDelay * time.Duration(min(f.failureCount, 50))
+		delay := computeRetryDelay(f.failureCount)
 		// A peer without the blocks is not asked again before a slow one that has them.
-		f.waitedFor[from] = slices.Max(slices.AppendSeq([]time.Duration{0}, maps.Values(f.waitedFor))) + delay
+		r.deprioritizeSource(from, delay)
 		f.timer.Reset(delay)
 	} else if f.nextHeight = lastHeight + 1; certificate != nil {
 		r.requestBlocks(certificate)
@@ -252,8 +302,13 @@ func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
 	return nil
 }
 
+func computeRetryDelay(failureCount int) time.Duration {
+	return fetchDelay * time.Duration(min(failureCount, 50))
+}
+
 // addFetchedBlock returns the block's height if it is now linked or committed, and zero otherwise.
-func (r *Replica) addFetchedBlock(block *wire.Block) (uint64, error) {
+// It calls onVerified unless the height was committed before.
+func (r *Replica) addFetchedBlock(block *wire.Block, onVerified func(*Block)) (uint64, error) {
 	header, err := r.Directory.ParseHeader(r.Collection, block.GetHeader())
 	if err != nil {
 		return 0, err
@@ -294,7 +349,9 @@ func (r *Replica) addFetchedBlock(block *wire.Block) (uint64, error) {
 			e.Batches, e.missingCount = batches, 0
 		}
 	}
+	verified := r.findEntry(header.Hash[:]).Block
 	r.acceptCertificate(certificate)
+	onVerified(verified)
 	r.Advance()
 	return header.Height, nil
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"pinegate.example/cordon/internal/crypto"
@@ -78,10 +79,12 @@ func (p *participant) selectThrottle(firstHeight, committedHeight uint64) *peers
 	return p.catchUpThrottle
 }
 
-// sendBlocks answers a request from firstHeight with the epoch's blocks through committedHeight, and
+// sendBlocks answers request with the epoch's blocks through committedHeight, and
 // then with tail, which holds their successors. It calls finish with the cost of its response in bytes.
-func (p *participant) sendBlocks(to ledger.NodeID, firstHeight, committedHeight uint64, tail []*wire.Block, finish func(int)) {
-	firstHeight = max(firstHeight, p.committee.Genesis.Height+1)
+func (p *participant) sendBlocks(to ledger.NodeID, request *wire.BlockRequest, committedHeight uint64, tail []*wire.Block, finish func(int)) {
+	firstHeight := max(request.GetFirstHeight(), p.committee.Genesis.Height+1)
+	byteLimit := int(min(cmp.Or(request.GetByteLimit(), maxFetchedBytes), maxFetchedBytes))
+	isResponseFull := func(blockCount, byteCount int) bool { return blockCount >= maxFetchedBlocks || byteCount >= byteLimit }
 	sendWithTail := func(blocks []*wire.Block) {
 		response := &wire.Blocks{Blocks: blocks}
 		for index, block := range tail {
@@ -102,8 +105,4 @@ func (p *participant) sendBlocks(to ledger.NodeID, firstHeight, committedHeight 
 	p.storage.ReadCommitted(firstHeight, committedHeight, func(blockCount, byteCount int) bool {
 		return isResponseFull(blockCount, byteCount) || isNearby && peers.IsCatchUpStepFull(blockCount, byteCount)
 	}, sendWithTail)
-}
-
-func isResponseFull(blockCount, byteCount int) bool {
-	return blockCount >= maxFetchedBlocks || byteCount >= maxFetchedBytes
 }

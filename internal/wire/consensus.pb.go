@@ -465,9 +465,11 @@ func (x *Block) GetRemoteDigests() [][]byte {
 // BlockRequest asks for certified blocks on the chain that ends at tip_hash or,
 // if the receiver lacks that block, at its highest notarized block.
 type BlockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstHeight   uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
-	TipHash       []byte                 `protobuf:"bytes,2,opt,name=tip_hash,json=tipHash,proto3" json:"tip_hash,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	FirstHeight uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	TipHash     []byte                 `protobuf:"bytes,2,opt,name=tip_hash,json=tipHash,proto3" json:"tip_hash,omitempty"`
+	// If nonzero, the response ends with the block that reaches this size.
+	ByteLimit     uint32 `protobuf:"varint,3,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,10 +518,19 @@ func (x *BlockRequest) GetTipHash() []byte {
 	return nil
 }
 
+func (x *BlockRequest) GetByteLimit() uint32 {
+	if x != nil {
+		return x.ByteLimit
+	}
+	return 0
+}
+
 // Blocks answers a BlockRequest, in ascending height.
 type Blocks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Blocks        []*Block               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Blocks []*Block               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// The sender forwards these blocks from another member, and the next voter of its cluster is to request their successors.
+	EndsTurn      bool `protobuf:"varint,2,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +570,13 @@ func (x *Blocks) GetBlocks() []*Block {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *Blocks) GetEndsTurn() bool {
+	if x != nil {
+		return x.EndsTurn
+	}
+	return false
 }
 
 // Status is a voter's progress, with the certificates that the receiver lacks.
@@ -1065,12 +1083,15 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\abatches\x18\x02 \x03(\fR\abatches\x122\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x10.cordon.v1.VotesR\vcertificate\x12%\n" +
-	"\x0eremote_digests\x18\x04 \x03(\fR\rremoteDigests\"L\n" +
+	"\x0eremote_digests\x18\x04 \x03(\fR\rremoteDigests\"k\n" +
 	"\fBlockRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x19\n" +
-	"\btip_hash\x18\x02 \x01(\fR\atipHash\"2\n" +
+	"\btip_hash\x18\x02 \x01(\fR\atipHash\x12\x1d\n" +
+	"\n" +
+	"byte_limit\x18\x03 \x01(\rR\tbyteLimit\"O\n" +
 	"\x06Blocks\x12(\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x10.cordon.v1.BlockR\x06blocks\"\xd6\x03\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x10.cordon.v1.BlockR\x06blocks\x12\x1b\n" +
+	"\tends_turn\x18\x02 \x01(\bR\bendsTurn\"\xd6\x03\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10committed_height\x18\x02 \x01(\x04R\x0fcommittedHeight\x12%\n" +

@@ -2,14 +2,18 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // Five puts of 256 KiB a second take about a quarter of the member's downlink.
-func TestKnownBugPartitionKeepsMemberBehindUnderLoad(t *testing.T) {
+func TestMemberCatchesUpUnderLoadAfterPartition(t *testing.T) {
 	require.SkipIfShort(t)
 	runSeed(t, 0, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
 		s.startNodes()
@@ -30,7 +34,106 @@ func TestKnownBugPartitionKeepsMemberBehindUnderLoad(t *testing.T) {
 		if lag := getLag(); lag > initialLag/2 {
 			violation = fmt.Errorf("the member lags by %d blocks after the partition, and by %d blocks 30 s later", initialLag, lag)
 		}
-		require.ExpectFailure(t, violation)
+		require.NoError(t, violation)
 		downlink.SetBandwidth(1000 * bytesPerMegabit) // The final checks require every member to catch up.
+	})
+}
+
+// memberBacklog is a load during which company 4 has missed blocks.
+type memberBacklog struct {
+	*largeValueLoad
+	member, others []*simnet.Host
+	downlink       *simnet.Bottleneck
+}
+
+// runMemberBacklogScenario calls sendBacklog while company 4 is partitioned, and then run.
+func runMemberBacklogScenario(t *testing.T, downlinkMegabits int, sendBacklog, run func(*memberBacklog)) {
+	require.SkipIfShort(t)
+	runSeed(t, 0, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
+		s.startNodes()
+		b := &memberBacklog{largeValueLoad: s.newLargeValueLoad(s.FindCollection("a+b+c+d"))}
+		s.awaitReceipt(s.submitAdd(1, b.collection, 0))
+		b.member, b.others = s.splitOrderers(4)
+		b.downlink = s.Network.LimitBandwidth(b.others, b.member, downlinkMegabits*bytesPerMegabit)
+		s.Network.Partition(b.member, b.others, simnet.PartitionNoticed)
+		sendBacklog(b)
+		s.Network.Heal()
+		run(b)
+		s.Network.Heal()
+	})
+}
+
+// checkLag returns an error if one of voters lags by more than maxLag blocks.
+func (b *memberBacklog) checkLag(voters []*simnet.Host, maxLag uint64) error {
+	for _, voter := range voters {
+		if height, tipHeight := b.getStatus(voter.GetID(), b.collection).Height, b.getTip(b.collection).Height; height+maxLag < tipHeight {
+			return fmt.Errorf("%s is at height %d of %d, and the downlink has carried %d MiB", voter.GetID(), height, tipHeight, b.downlink.TransferredBytes>>20)
+		}
+	}
+	return nil
+}
+
+// Two puts a second take about a fifth of the downlink. Each fault affects the member's first voter, or those of the other members.
+func TestMemberCatchesUpUnderLoadDespiteFaultyVoter(t *testing.T) {
+	for name, injectFault := range map[string]func(*memberBacklog){
+		"disconnected from other members": func(b *memberBacklog) { b.Network.Partition(b.member[:1], b.others, simnet.PartitionNoticed) },
+		"disconnected from all voters": func(b *memberBacklog) {
+			b.Network.Partition(b.member[:1], slices.Concat(b.others, b.member[1:]), simnet.PartitionNoticed)
+		},
+		"forwards no block": func(b *memberBacklog) {
+			b.Network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+				return from != b.member[0] || message.GetBlocks() == nil
+			}
+		},
+		"ends turns out of order": func(b *memberBacklog) {
+			var lastBlocks []*wire.Block
+			b.Network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
+				if to == b.member[0] && message.GetBlocks().GetEndsTurn() {
+					lastBlocks = message.GetBlocks().Blocks
+				} else if from == b.member[0] && slices.Contains(b.member, to) && (message.GetBlocks() != nil || message.GetBlockRequest() != nil) {
+					message.Body = &wire.Message_Blocks{Blocks: &wire.Blocks{Blocks: lastBlocks, EndsTurn: true}}
+				}
+				return true
+			}
+		},
+		"sources are silent": func(b *memberBacklog) {
+			b.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+				return to.Index() == 0 && message.GetBlockRequest() != nil
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMemberBacklogScenario(t, 20, func(b *memberBacklog) { b.sendPuts(20, 2) }, func(b *memberBacklog) {
+				original := b.Network.OnDeliver
+				injectFault(b)
+				for seconds := 0; seconds < 60 && b.checkLag(b.member[1:], 1) != nil; seconds++ {
+					b.sendPuts(2, 2)
+				}
+				t.Logf("%d puts were sent", b.sentCount)
+				require.NoError(t, b.checkLag(b.member[1:], 1))
+				b.Network.OnDeliver = original
+			})
+		})
+	}
+}
+
+// The puts take 63% of the downlink, and cross it twice: as batches, and in the fetched blocks.
+func TestKnownBugMemberStaysBehindWhileLoadTakesHalfOfDownlink(t *testing.T) {
+	const backlogCount = 15
+	runMemberBacklogScenario(t, 10, func(b *memberBacklog) { b.sendPuts(backlogCount, 3) }, func(b *memberBacklog) {
+		b.sendPuts(90, 3)
+		require.ExpectFailure(t, b.checkLag(b.member, backlogCount))
+	})
+}
+
+// The block takes 15 s on the downlink, so a copy for each of the four voters would take one minute.
+func TestKnownBugMemberFetchesLargeBlockRepeatedlyOverSlowDownlink(t *testing.T) {
+	runMemberBacklogScenario(t, 1, func(b *memberBacklog) {
+		b.sendDraft(b.collection, b.newDraft("large", buildLargePuts(7)...))
+		b.runFor(time.Second)
+	}, func(b *memberBacklog) {
+		b.runFor(3 * time.Minute)
+		require.ExpectFailure(t, b.checkLag(b.member, 0))
+		b.downlink.SetBandwidth(100 * bytesPerMegabit) // The final checks require every member to catch up.
 	})
 }

@@ -125,7 +125,7 @@ func runSlowDownlinkScenario(t *testing.T, checkResult func(*largeValueLoad)) {
 		load.sendPuts(80, 2)
 		load.awaitAnswers()
 		checkResult(load)
-		downlink.SetBandwidth(1000 * bytesPerMegabit) // The final checks require every member to catch up.
+		downlink.SetBandwidth(100 * bytesPerMegabit) // The final checks require every member to catch up.
 	})
 }
 
@@ -136,9 +136,9 @@ func TestSlowDownlinkOfLeadersMemberDoesNotStallUploads(t *testing.T) {
 }
 
 // Even one copy of every value for each of the four voters would take less than 6 minutes.
-func TestKnownBugMemberWithSlowDownlinkFetchesBlocksRepeatedly(t *testing.T) {
+func TestMemberWithSlowDownlinkCatchesUp(t *testing.T) {
 	runSlowDownlinkScenario(t, func(load *largeValueLoad) {
 		load.runFor(10 * time.Minute)
-		require.ExpectFailure(t, load.AwaitConvergence())
+		require.NoError(t, load.AwaitConvergence())
 	})
 }
