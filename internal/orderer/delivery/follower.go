@@ -58,6 +58,8 @@ type follower struct {
 	// rotationCount selects the further sources.
 	rotationCount int
 	rotatedAt     time.Time
+	// isAwaitingBlock is true from a distrust of the primary source until the next accepted block.
+	isAwaitingBlock bool
 	// primaryHeight is that of the last block from the primary source. lagTimer runs while
 	// it has yet to send timedHeight, which another source has sent or attested.
 	primaryHeight, timedHeight uint64
@@ -201,13 +203,17 @@ func (f *follower) handleDemandTimeout() {
 	case f.isPrimaryTrusted():
 		f.distrustPrimary()
 	case timing.GetRemaining(f.transferTime.extendTimeout(rotationPeriod), f.rotatedAt, f.env.Now()) == 0:
-		f.rotationCount += f.Directory.OrdererFaults
+		f.rotationCount, f.rotatedAt = f.rotationCount+f.Directory.OrdererFaults, f.env.Now()
 		f.distrustPrimary()
 	}
 }
 
 func (f *follower) distrustPrimary() {
-	f.distrustedAt, f.rotatedAt = f.env.Now(), f.env.Now()
+	// The rotation period can exceed distrustPeriod, so a renewed distrust must not restart it.
+	if !f.isAwaitingBlock {
+		f.rotatedAt = f.env.Now()
+	}
+	f.distrustedAt, f.isAwaitingBlock = f.env.Now(), true
 	f.receiver.SendAcks()
 }
 
@@ -331,6 +337,7 @@ func (f *follower) acceptNext() bool {
 
 func (f *follower) acceptBlock(block *followedBlock) {
 	f.demandTimer.Stop()
+	f.isAwaitingBlock = false
 	f.expectFromPrimary(block.header.Height)
 	f.backups.noteAttestedBlock(block.header.Height)
 	f.attested = append(f.attested, block)

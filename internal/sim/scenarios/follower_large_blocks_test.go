@@ -13,6 +13,14 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+func buildDocumentPuts() (puts []*wire.Operation) {
+	for index := range 9 {
+		put := &wire.Put{Key: fmt.Append(nil, "document", index), Value: make([]byte, 20<<10)}
+		puts = append(puts, &wire.Operation{Kind: &wire.Operation_Put{Put: put}})
+	}
+	return puts
+}
+
 // checkFollowersKeepUp returns an error if a follower lags after blockCount blocks of 180 KiB, one per interval.
 // One copy of a block for each follower takes 6 Mbit.
 func (s *scenario) checkFollowersKeepUp(megabitsPerSecond, blockCount int, interval time.Duration) error {
@@ -21,11 +29,7 @@ func (s *scenario) checkFollowersKeepUp(megabitsPerSecond, blockCount int, inter
 	followers := s.listOrdererHosts(s.getRemoteCluster(collection))
 	link := s.Network.LimitBandwidth(s.listOrdererHosts(collection.Committee[0]), followers, megabitsPerSecond*bytesPerMegabit)
 	defer link.SetBandwidth(1000 * bytesPerMegabit)
-	var puts []*wire.Operation
-	for index := range 9 {
-		put := &wire.Put{Key: fmt.Append(nil, "document", index), Value: make([]byte, 20<<10)}
-		puts = append(puts, &wire.Operation{Kind: &wire.Operation_Put{Put: put}})
-	}
+	puts := buildDocumentPuts()
 	for index := range blockCount {
 		client.sendDraft(collection, client.newDraft(fmt.Sprint("put ", index), puts...))
 		s.runFor(interval)
@@ -85,6 +89,31 @@ func TestFollowerLeavesSlowExclusiveSourceOfLargeBlocks(t *testing.T) {
 				require.NoError(s.t, s.checkFollowersKeepUp(10, 60, time.Second))
 				s.requireTrue(len(slowSources) == 1, "the active sources were %v, expected one", slowSources)
 				s.requireTrue(laterHeight > firstHeight, "no other source has sent block %d within 8 s", firstHeight+1)
+				s.Network.OnDeliver = original
+			})
+		})
+	}
+}
+
+// A large block after idle time lengthens the rotation period beyond the period in which the primary source is distrusted.
+func TestFollowerRotatesSourcesAfterLargeBlock(t *testing.T) {
+	for otherIndex := 1; otherIndex < 4; otherIndex++ {
+		t.Run(fmt.Sprint("sources 0 and ", otherIndex), func(t *testing.T) {
+			runScenario(t, sim.NewTopology(2, 1, 0, 0, "a"), func(s *scenario) {
+				s.startNodes()
+				collection, client, original := s.Collections[0], s.newRawClient(1, 0), s.Network.OnDeliver
+				follower := s.getRemoteCluster(collection).Orderer(0)
+				s.runFor(10 * time.Second)
+				client.sendDraft(collection, client.newDraft("first", buildDocumentPuts()...))
+				s.runFor(time.Second)
+				s.Network.OnDeliver = func(from, to *simnet.Host, _ *wire.Message) bool {
+					isSilent := from.GetID().Index() == 0 || from.GetID().Index() == otherIndex
+					return !isSilent || to.GetID() != follower || from.GetID().Cluster() != collection.Committee[0]
+				}
+				firstHeight := s.getTip(collection).Height
+				client.sendDraft(collection, client.newDraft("second", buildDocumentPuts()...))
+				s.runFor(20 * time.Second)
+				s.requireTrue(s.getStatus(follower, collection).Height > firstHeight, "%s has no block after %d", follower, firstHeight)
 				s.Network.OnDeliver = original
 			})
 		})
