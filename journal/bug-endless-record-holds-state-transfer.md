@@ -10,6 +10,8 @@
 - **Cost:** A record that takes over 2 s may be fetched from every peer, and each part is held in memory.
 - **Still open:** A faulty peer can delay its last 8 chunks by one timeout each, and can prolong a timeout by answering other collections.
   In `TestKnownBugFaultyPeerDelaysItsLastChunks`, an expected failure, it adds 5.6 s to a transfer of 0.24 s.
+  In `TestKnownBugPeerProlongsTimeoutThroughOtherCollection` it adds 5.9 s to one of 2.4 s. No fix was tried for that: an honest peer's answer
+  can wait as long behind the other collections' on a slow link.
 - **Failed attempt:** The timeout was not restarted once every chunk had been requested, and the test still showed the delay.
   Asking an idle peer for second copies was not tried: a request cannot be canceled, so they would cross a slow link twice.
 - **Tests:** `TestEndlessRecordGetsBoundedShareOfTransfer`, `TestChunkTransferLeavesSlowPeerAfterFailedPart` and

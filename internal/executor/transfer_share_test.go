@@ -133,3 +133,31 @@ func TestKnownBugFaultyPeerDelaysItsLastChunks(t *testing.T) {
 	}
 	require.ExpectFailure(t, violation)
 }
+
+// The faulty peer never answers the private collection. It has the faster link, so the shared collection's transfer stays with it.
+func TestKnownBugPeerProlongsTimeoutThroughOtherCollection(t *testing.T) {
+	require.SkipIfShort(t)
+	w := newRejoinWorld(t, 100)
+	w.commitLargeBlocks(12)
+	emptied := []*simnet.Host{w.network.FindHost(w.emptied)}
+	measureTransfer := func(answersSharedCollection bool) time.Duration {
+		w.editMessage = nil
+		w.waitUntilIdle()
+		w.network.LimitBandwidth([]*simnet.Host{w.network.FindHost(w.firstPeer)}, emptied, 4<<20)
+		w.network.LimitBandwidth([]*simnet.Host{w.network.FindHost(w.secondPeer)}, emptied, 1500<<10)
+		w.editMessage = func(from ledger.NodeID, message *wire.Message) bool {
+			return from != w.firstPeer || answersSharedCollection && message.Collection == uint64(w.all.collection.ID)
+		}
+		start := w.network.GetElapsed()
+		w.emptyDisk()
+		p := w.findPipeline(w.emptied, w.private)
+		w.requireWithin(time.Minute, func() bool { return p.progress.height > 0 })
+		return w.network.GetElapsed() - start
+	}
+	baseline := measureTransfer(false)
+	var violation error
+	if delay := measureTransfer(true) - baseline; delay > 3*time.Second {
+		violation = fmt.Errorf("the peer adds %v to a transfer that takes %v while it is silent", delay, baseline)
+	}
+	require.ExpectFailure(t, violation)
+}
