@@ -8,5 +8,6 @@
   seven eighths, from the checkpoint's header. No stored or signed value changes.
 - **Cost:** The header does not tell when the upgrade was. If most of the history has format 2, the executor skips the snapshot
   unless it has space for about four times the history, instead of twice.
-- **Still open, by the code:** The estimate assumes shards of equal size, and omits the reply bundles in records of format 1.
+- **Later fix:** The estimate assumes shards of equal size, and omits the reply bundles in records of format 1.
+  [The size of a peer's store](bug-snapshots-of-several-collections-fill-disk.md) covers both.
 - **Test:** `TestMissingCostCountsWholeBatchesOfFormat1`. The original script passes.

@@ -101,7 +101,7 @@ func (w *world) addCluster(cluster ledger.ClusterID) {
 				return New(env, config, require.Value(ledger.NewDirectory(config.Directory, w.suite)), w.stores[id])
 			}
 			if w.freeBytes > 0 {
-				return New(env, w.findConfig(id), directory, smallDisk{w.stores[id], w.stores[id].GetFiles(), w.freeBytes})
+				return New(env, w.findConfig(id), directory, smallDisk{w.stores[id], w.stores[id].GetFiles(), &w.freeBytes})
 			}
 			if beforeWrite := w.writeObservers[id]; beforeWrite != nil {
 				return New(env, w.findConfig(id), directory, &kvtest.ObservedStore{Store: w.stores[id], BeforeWrite: beforeWrite})

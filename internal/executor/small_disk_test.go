@@ -13,11 +13,11 @@ import (
 type smallDisk struct {
 	kv.Store
 	files.Directory
-	freeBytes uint64
+	freeBytes *uint64
 }
 
 func (d smallDisk) GetFiles() files.Directory         { return d }
-func (d smallDisk) MeasureFreeBytes() (uint64, error) { return d.freeBytes, nil }
+func (d smallDisk) MeasureFreeBytes() (uint64, error) { return *d.freeBytes, nil }
 
 func TestExecutorFetchesSnapshotOnlyIfItFitsBesideTheHistory(t *testing.T) {
 	for _, logCopyCount := range []uint64{1, 10} {

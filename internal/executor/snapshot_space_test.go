@@ -2,20 +2,30 @@ package executor
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// By the executor's estimate, the disk holds both histories, and not both snapshots beside them. The histories are
-// withheld, so a real disk would report almost the same free space to both collections.
-func TestKnownBugSnapshotsOfSeveralCollectionsExceedFreeSpace(t *testing.T) {
+// By the executor's estimate, the disk holds both histories, and not both snapshots beside them. The history before a
+// snapshot is withheld, so the free space falls only by a history that was fetched instead of a snapshot.
+func TestSnapshotsOfSeveralCollectionsFitFreeSpace(t *testing.T) {
 	const bytesPerCost = 2
 	w, hasFetchedSnapshot := newRejoinWorld(t, 400), map[uint64]bool{}
+	var diskBytes uint64
 	w.editMessage = func(_ ledger.NodeID, message *wire.Message) bool {
+		w.freeBytes = diskBytes
+		for _, log := range []*testLog{w.all, w.private} {
+			if p := w.findPipeline(w.emptied, log); p.hasWholeHistory() {
+				w.freeBytes -= min(w.freeBytes, bytesPerCost*p.progress.schedule.GetLogCost())
+			}
+		}
 		if message.GetExecutor().GetStatePart().GetHeight() > 0 {
 			hasFetchedSnapshot[message.Collection] = true
 		}
@@ -27,16 +37,92 @@ func TestKnownBugSnapshotsOfSeveralCollectionsExceedFreeSpace(t *testing.T) {
 		requiredBytes += bytesPerCost * schedule.LogCost
 		snapshotBytes[uint64(log.collection.ID)] = bytesPerCost * schedule.Certified.GetCost()
 	}
-	w.freeBytes, w.isHistoryWithheld = requiredBytes, true
+	diskBytes, w.freeBytes, w.isHistoryWithheld = requiredBytes, requiredBytes, true
 	w.emptyDisk()
 	w.network.RunFor(5 * time.Second)
 	require.NoError(t, w.network.CheckFailures())
 	for collection := range hasFetchedSnapshot {
 		requiredBytes += snapshotBytes[collection]
 	}
+	if requiredBytes > diskBytes {
+		t.Errorf("%d snapshots and the histories need %d of %d free bytes", len(hasFetchedSnapshot), requiredBytes, diskBytes)
+	}
+}
+
+// recoverEmptiedDisk reports whether the recovery fetches the shared collection's snapshot. editPage sees each RecordPage.
+func (w *rejoinWorld) recoverEmptiedDisk(editPage func(from ledger.NodeID, page *wire.RecordPage)) (hasFetchedSnapshot bool) {
+	w.editMessage = func(from ledger.NodeID, message *wire.Message) bool {
+		if page := message.GetExecutor().GetRecordPage(); page != nil {
+			editPage(from, page)
+		}
+		if message.GetExecutor().GetStatePart().GetHeight() > 0 && message.Collection == uint64(w.all.collection.ID) {
+			hasFetchedSnapshot = true
+		}
+		return true
+	}
+	w.emptyDisk()
+	w.checkAgainstModel()
+	return hasFetchedSnapshot
+}
+
+// The replies in records of format 1, or a shard that is larger than the others, make a store larger than its checkpoint tells.
+func TestOnlyStoreCostOfEveryPeerRulesOutSnapshot(t *testing.T) {
+	w := newRejoinWorld(t, 400)
+	w.freeBytes = 10 * w.getSchedule(w.emptied).LogCost
+	for _, largePeers := range [][]ledger.NodeID{{w.firstPeer}, {w.secondPeer}, {w.firstPeer, w.secondPeer}} {
+		hasFetchedSnapshot := w.recoverEmptiedDisk(func(from ledger.NodeID, page *wire.RecordPage) {
+			if slices.Contains(largePeers, from) {
+				page.StoreCost = math.MaxUint64
+			}
+		})
+		if hasFetchedSnapshot != (len(largePeers) == 1) {
+			t.Errorf("hasFetchedSnapshot is %t if %v report a store that exceeds the disk", hasFetchedSnapshot, largePeers)
+		}
+	}
+}
+
+func (w *world) measureFileBytes(id ledger.NodeID, prefixes ...string) (byteCount uint64) {
+	directory := w.stores[id].GetFiles()
+	for _, prefix := range prefixes {
+		for _, name := range require.Value(directory.List(prefix)) {
+			byteCount += uint64(require.Value(directory.Open(name)).GetSize())
+		}
+	}
+	return byteCount
+}
+
+// No log's cost includes the genesis, which is most of this store.
+func TestReportedStoreCostCoversPermanentFiles(t *testing.T) {
+	require.SkipIfShort(t)
+	w := newWorld(t, getLargeFixture(), 1, maker)
+	w.commitRandomBlocks(4)
+	w.waitUntilIdle()
+	requester, peer, reportedCost := getExecutorID(0, 0), getExecutorID(0, 1), uint64(0)
+	w.network.OnDeliver = func(_, _ *simnet.Host, message *wire.Message) bool {
+		reportedCost = max(reportedCost, message.GetExecutor().GetRecordPage().GetStoreCost())
+		return true
+	}
+	request := &wire.ExecutorMessage_RecordRequest{RecordRequest: &wire.RecordRequest{Height: 1}}
+	w.findPipeline(peer, w.all).handlePeerMessage(requester, &wire.ExecutorMessage{Body: request})
+	w.network.RunFor(time.Second)
+	if fileBytes := w.measureFileBytes(peer, "genesis", "values", "index"); reportedCost < fileBytes {
+		t.Errorf("the reported cost is %d, expected at least the %d bytes of the files", reportedCost, fileBytes)
+	}
+}
+
+// Another program fills the disk after the installation, until the history fits only without the snapshot.
+func TestKnownBugInstalledSnapshotStaysOnFullDisk(t *testing.T) {
+	w := newRejoinWorld(t, 400)
+	w.installSnapshot()
+	w.network.RunFor(time.Second)
+	missingBytes := w.measureFileBytes(w.firstPeer, "values") - w.measureFileBytes(w.emptied, "values")
+	w.freeBytes = missingBytes - 1
+	w.network.FindHost(w.emptied).Restart()
+	w.network.RunFor(5 * time.Second)
+	require.NoError(t, w.network.CheckFailures())
 	var violation error
-	if requiredBytes > w.freeBytes {
-		violation = fmt.Errorf("%d snapshots and the histories need %d of %d free bytes", len(hasFetchedSnapshot), requiredBytes, w.freeBytes)
+	if snapshotBytes := w.measureFileBytes(w.emptied, "snapshot"); snapshotBytes > 0 {
+		violation = fmt.Errorf("snapshots keep %d bytes, while the history needs %d of %d free bytes", snapshotBytes, missingBytes, w.freeBytes)
 	}
 	require.ExpectFailure(t, violation)
 }

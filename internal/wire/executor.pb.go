@@ -1262,7 +1262,9 @@ type RecordPage struct {
 	// One fragment per record. Only the first and the last can be partial.
 	Fragments [][]byte `protobuf:"bytes,2,rep,name=fragments,proto3" json:"fragments,omitempty"`
 	// The last fragment does not end its record.
-	Truncated     bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	Truncated bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// The sum, over the sender's collections, of the log's cost or the files' size, whichever is larger. It is unverified.
+	StoreCost     uint64 `protobuf:"varint,4,opt,name=store_cost,json=storeCost,proto3" json:"store_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1316,6 +1318,13 @@ func (x *RecordPage) GetTruncated() bool {
 		return x.Truncated
 	}
 	return false
+}
+
+func (x *RecordPage) GetStoreCost() uint64 {
+	if x != nil {
+		return x.StoreCost
+	}
+	return 0
 }
 
 // PartRequest asks for part 0 of a genesis or a snapshot, its chunk list, or part 1+i, chunk i.
@@ -1563,12 +1572,14 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\rRecordRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
-	"\rlowest_height\x18\x03 \x01(\x04R\flowestHeight\"|\n" +
+	"\rlowest_height\x18\x03 \x01(\x04R\flowestHeight\"\x9b\x01\n" +
 	"\n" +
 	"RecordPage\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.cordon.v1.RecordRequestR\arequest\x12\x1c\n" +
 	"\tfragments\x18\x02 \x03(\fR\tfragments\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"X\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12\x1d\n" +
+	"\n" +
+	"store_cost\x18\x04 \x01(\x04R\tstoreCost\"X\n" +
 	"\vPartRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1d\n" +

@@ -1185,6 +1185,11 @@ func (m *RecordPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreCost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreCost))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Truncated {
 		i--
 		if m.Truncated {
@@ -1848,6 +1853,9 @@ func (m *RecordPage) SizeVT() (n int) {
 	}
 	if m.Truncated {
 		n += 2
+	}
+	if m.StoreCost != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreCost))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4884,6 +4892,25 @@ func (m *RecordPage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Truncated = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreCost", wireType)
+			}
+			m.StoreCost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreCost |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8104,6 +8131,25 @@ func (m *RecordPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Truncated = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreCost", wireType)
+			}
+			m.StoreCost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreCost |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -43,15 +44,27 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 		r.restoreSalvage(c)
 		return
 	}
-	probe := &scheduleSink{RecordSink: c.Sink}
-	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, func() {
+	r.probeCheckpoint(c, nil)
+}
+
+// probeCheckpoint fetches the checkpoint's record, and continues with or without its snapshot. The sender's store cost covers
+// all collections, but is unverified. If only that cost rules the snapshot out, the peers outside askedPeers are asked too.
+func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
+	probe, store := &scheduleSink{RecordSink: c.Sink}, r.scope.store
+	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, func(transfer *recordTransfer) {
 		certified := probe.schedule.GetCertified()
 		installedHeight := r.scope.getHistoryGap().GetSnapshot().GetHeight()
 		isSmaller := c.Stored.Height == 0 || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
-		hasSpace := r.scope.store.HasSpaceForSnapshot(certified, r.estimateMissingCost(c, probe))
+		isEligible := certified.GetHeight() > max(c.Stored.Height, installedHeight) && isSmaller && r.abandonedCount < maxSnapshotAttempts &&
+			store.HasSpaceForSnapshot(certified, r.estimateMissingCost(c, probe))
+		missingStoreCost := transfer.senderStoreCost - min(transfer.senderStoreCost, r.scope.measureStoreCost())
+		askedPeers = append(askedPeers, transfer.lastSender)
 		switch {
-		case certified.GetHeight() > max(c.Stored.Height, installedHeight) && isSmaller && hasSpace && r.abandonedCount < maxSnapshotAttempts:
+		case isEligible && store.HasSpaceForSnapshot(certified, missingStoreCost):
 			r.fetchSnapshot(c, certified)
+		case isEligible && len(askedPeers) < len(r.scope.peers):
+			r.source.selectPeer(func(peer ledger.NodeID) bool { return !slices.Contains(askedPeers, peer) })
+			r.probeCheckpoint(c, askedPeers)
 		case c.Stored.Height < installedHeight && installedHeight < c.CheckpointHeight:
 			// A crash came between the installation and the commit.
 			r.fetchLastRecords(recordSpan{baseHeight: installedHeight, lastHeight: c.CheckpointHeight}, c.Sink)
@@ -92,17 +105,18 @@ func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot) {
 }
 
 func (r *Replica) fetchLastRecords(span recordSpan, sink RecordSink) {
-	r.fetchRecords(span, sink, func() {
+	r.fetchRecords(span, sink, func(*recordTransfer) {
 		r.abandonedCount = 0
 		removeAbandoned := func() error { return r.scope.store.RemoveReceivedSnapshots(r.scope.getID(), span.lastHeight) }
 		r.scope.runJob(removeAbandoned, func() { r.finishCatchUp(true) })
 	})
 }
 
-func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, done func()) {
+func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, done func(finished *recordTransfer)) {
 	r.recordTransfer = startRecordTransfer(r.source, span, sink, r.scope.runJob, func() {
+		finished := r.recordTransfer
 		r.recordTransfer = nil
-		done()
+		done(finished)
 	})
 }
 

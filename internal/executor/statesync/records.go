@@ -70,6 +70,9 @@ type recordTransfer struct {
 	partials []*partialRecord
 	// The first of pages is being stored.
 	pages []receivedPage
+	// lastSender sent the last accepted page, and reported senderStoreCost in it.
+	lastSender      ledger.NodeID
+	senderStoreCost uint64
 }
 
 // startRecordTransfer copies span to sink, in jobs that it passes to runPageJob, and then calls done.
@@ -112,6 +115,7 @@ func (t *recordTransfer) handlePage(from ledger.NodeID, page *wire.RecordPage) {
 		source.rejectPeer(from, err)
 		return
 	}
+	t.lastSender, t.senderStoreCost = from, page.StoreCost
 	var complete [][]byte
 	prefix := partial.prefix
 	for index, fragment := range page.Fragments {

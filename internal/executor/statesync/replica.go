@@ -72,6 +72,7 @@ func (s *Service) NewReplica(collection *ledger.Collection, isGenesisRoot func(r
 	for _, peer := range s.peers {
 		r.queues = append(r.queues, requestQueue{scope: r.scope, peer: peer})
 	}
+	s.replicas = append(s.replicas, r)
 	return r
 }
 

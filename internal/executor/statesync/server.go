@@ -68,7 +68,8 @@ func (s *server) addRequest(queue *requestQueue, message *wire.ExecutorMessage) 
 	var answer answerFunc
 	if r := message.GetRecordRequest(); r != nil {
 		request := &wire.RecordRequest{Height: r.Height, Offset: r.Offset, LowestHeight: r.LowestHeight}
-		answer = func() (*wire.ExecutorMessage, int, error) { return queue.loadRecordPage(request) }
+		storeCost := queue.measureStoreCost()
+		answer = func() (*wire.ExecutorMessage, int, error) { return queue.loadRecordPage(request, storeCost) }
 	} else if r := message.GetPartRequest(); r.GetTablePage() > 0 {
 		part, page := r.Part, r.TablePage
 		answer = func() (*wire.ExecutorMessage, int, error) { return queue.loadTablePage(part, page) }
@@ -131,8 +132,8 @@ func computePause(costBytes int, elapsed time.Duration) time.Duration {
 	return min(max((1+pauseFactor)*elapsed, minInterval), maxInterval) - elapsed
 }
 
-func (q *requestQueue) loadRecordPage(request *wire.RecordRequest) (_ *wire.ExecutorMessage, costBytes int, _ error) {
-	page := &wire.RecordPage{Request: request}
+func (q *requestQueue) loadRecordPage(request *wire.RecordRequest, storeCost uint64) (_ *wire.ExecutorMessage, costBytes int, _ error) {
+	page := &wire.RecordPage{Request: request, StoreCost: storeCost}
 	offset, remainingBytes := request.Offset, uint64(pageBytes)
 	for height := request.Height; height >= max(request.LowestHeight, 1) && remainingBytes > 0; height-- {
 		record, readBytes, err := q.loadRecord(height)

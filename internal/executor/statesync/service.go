@@ -14,8 +14,9 @@ type Service struct {
 	directory *ledger.Directory
 	store     *records.Store
 	// peers are the cluster's other executors, starting with the next one. There are none if g is 0.
-	peers  []ledger.NodeID
-	server *server
+	peers    []ledger.NodeID
+	server   *server
+	replicas []*Replica
 	// answerCounts counts, by peer, the answers to this executor's requests.
 	answerCounts map[ledger.NodeID]int
 	// transferCount is the number of running transfers, which share the links to the peers.
@@ -47,6 +48,18 @@ func (s *Service) AwaitRevisionAfter(revision uint64) (mustWait bool) {
 	mustWait = revision == s.revision
 	s.isAwaited = s.isAwaited || mustWait
 	return mustWait
+}
+
+// measureStoreCost returns wire.RecordPage.StoreCost. A collection with a history gap counts only with the size of its files.
+func (s *Service) measureStoreCost() (totalCost uint64) {
+	for _, r := range s.replicas {
+		cost := s.store.MeasurePermanentBytes(r.scope.getID())
+		if r.scope.getHistoryGap() == nil {
+			cost = max(cost, r.snapshots.logCost)
+		}
+		totalCost += cost
+	}
+	return totalCost
 }
 
 func (s *Service) advanceRevision() {

@@ -43,7 +43,22 @@ func (s *Store) HasSpaceForSnapshot(certified *wire.Snapshot, missingLogCost uin
 		return true
 	}
 	freeBytes, err := disk.MeasureFreeBytes()
-	return err != nil || freeBytes >= bytesPerCost*(certified.GetCost()+missingLogCost)
+	return err != nil || freeBytes >= bytesPerCost*(certified.GetCost()+min(missingLogCost, freeBytes))
+}
+
+// MeasurePermanentBytes returns the size of an open collection's value log, index and genesis, without I/O.
+func (s *Store) MeasurePermanentBytes(collection uint64) uint64 {
+	c := s.findCollection(collection)
+	if c == nil {
+		return 0
+	}
+	start, end := c.log.getRange()
+	current := c.view.Load()
+	byteCount := end - start + current.genesis.GetSize()
+	for _, indexRun := range current.runs {
+		byteCount += indexRun.tables.GetSize()
+	}
+	return uint64(byteCount)
 }
 
 // NewSnapshotReceiver starts or resumes receiving the trusted snapshot, and deletes any other that is not

@@ -10,6 +10,14 @@ import (
 // Run is a sequence of tables whose entries ascend from each table to the next.
 type Run []*Table
 
+// GetSize returns the total size of the tables' files in bytes.
+func (r Run) GetSize() (byteCount int64) {
+	for _, t := range r {
+		byteCount += t.size
+	}
+	return byteCount
+}
+
 // compareEntries is kv.CompareEntries without copying the entries.
 func compareEntries(a, b *kv.Entry) int {
 	if order := bytes.Compare(a.Key, b.Key); order != 0 {
