@@ -7,8 +7,6 @@
   damaged store's segments while it fetches the log again.
 - **Fix:** An executor skips the snapshot unless the free space is twice the cost of the snapshot and of the missing blocks.
 - **Cost:** On such a disk it executes only once it has the whole history.
-- **Still open:** The orderer (`TestKnownBugKeptStoreOfOrdererTakesTheSpaceOfItsLog`). No fix was tried: a kept segment may be the last
-  copy of a batch, so it can go only once its blocks are fetched again. An executor checks each collection separately,
-  so the snapshots of several can still fill its disk together (`TestKnownBugSnapshotsOfSeveralCollectionsExceedFreeSpace`, by its
-  own estimate of their sizes). By the code, it does not discard a snapshot that it has installed.
-- **Test:** `TestExecutorFetchesSnapshotOnlyIfItFitsBesideTheHistory`. The original script passes for the executor, and fails for the orderer.
+- **Later fixes:** [The orderer](bug-kept-store-fills-orderer-disk.md), and
+  [the snapshots of several collections](bug-snapshots-of-several-collections-fill-disk.md).
+- **Test:** `TestExecutorFetchesSnapshotOnlyIfItFitsBesideTheHistory`. The original script passes for the executor.

@@ -9,7 +9,9 @@ import (
 	"strings"
 
 	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/storage/votelog"
 )
 
 var measureFreeBytes = func(path string) (uint64, error) {
@@ -25,6 +27,31 @@ func listEntries(directory string) (infos []fs.FileInfo) {
 		}
 	}
 	return infos
+}
+
+func sumSizes(infos []fs.FileInfo) (byteCount uint64) {
+	for _, info := range infos {
+		byteCount += uint64(info.Size())
+	}
+	return byteCount
+}
+
+// adoptSegments lets an orderer's new store in path share the corrupt one's segments, unless the free space exceeds
+// that store's size by a quarter. They may hold the last copy of a batch, so they cannot be deleted to make room.
+func (d *daemon) adoptSegments(path string) error {
+	freeBytes, err := measureFreeBytes(d.config.DataDirectory)
+	lacksSpace := err == nil && freeBytes < sumSizes(listEntries(d.config.DataDirectory))*5/4
+	if !lacksSpace || d.directory.OrdererFaults == 0 {
+		return nil
+	}
+	options := pebblekv.LogOptions()
+	options.Logger = d.logger
+	store, err := pebblekv.Open(path, options)
+	if err != nil {
+		return err
+	}
+	d.logger.Warn("reading the corrupt store's segments, to reuse their space", "free_bytes", freeBytes)
+	return errors.Join(votelog.AdoptSegments(store, files.NewDiskDirectory(d.config.DataDirectory)), store.Close())
 }
 
 // shrinkKeptStores makes room for the history that an executor fetches after a repair. It runs before each start of the node.
@@ -49,12 +76,9 @@ func (d *daemon) shrinkKeptStore(path string, salvage []fs.FileInfo) {
 	isSalvaged := func(info fs.FileInfo) bool {
 		return slices.ContainsFunc(salvage, func(segment fs.FileInfo) bool { return os.SameFile(info, segment) })
 	}
-	infos, storeBytes := listEntries(path), uint64(0)
-	for _, info := range infos {
-		storeBytes += uint64(info.Size())
-	}
+	infos := listEntries(path)
 	freeBytes, err := measureFreeBytes(path)
-	if err != nil || freeBytes >= 2*storeBytes || !slices.ContainsFunc(infos, isSalvaged) {
+	if err != nil || freeBytes >= 2*sumSizes(infos) || !slices.ContainsFunc(infos, isSalvaged) {
 		return
 	}
 	// The links are deleted last, so that the next start repeats an interrupted call.

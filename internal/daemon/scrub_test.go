@@ -12,10 +12,13 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/damagetest"
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/storage/votelog"
 	"pinegate.example/cordon/internal/transport/transporttest"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -84,17 +87,50 @@ func TestCopyOfCorruptStoreKeepsNoSpaceOfSalvage(t *testing.T) {
 	n.stopProcess(process)
 }
 
-// The orderer fetches its whole log again, for which a full disk has room only without the old segments.
-func TestKnownBugKeptStoreOfOrdererTakesTheSpaceOfItsLog(t *testing.T) {
-	n := provisionNode(t, maker.Orderer(0))
-	n.writeMarker()
-	requireNoError(t, os.WriteFile(n.getPath("data/batches-0000000001.cordon"), make([]byte, 1<<20), 0o600))
-	requireNoError(t, os.Remove(require.Value(filepath.Glob(n.getPath("data/marker.manifest.*")))[0]))
-	n.stopProcess(n.startProcess(scrubOnFullDisk))
+// quarantineOrderer deletes the store's manifest, and runs the orderer until it has replaced that store.
+func (n testNode) quarantineOrderer(fault string) {
+	requireNoError(n.t, os.Remove(require.Value(filepath.Glob(n.getPath("data/marker.manifest.*")))[0]))
+	n.stopProcess(n.startProcess(fault))
 	n.expectQuarantineCount(1)
+}
+
+// The orderer fetches its whole log again, for which a full disk has room only in the old segments.
+func TestOrdererOnFullDiskSharesSegmentsWithKeptStore(t *testing.T) {
+	const segmentName = "batches-00000001.cordon"
+	body := make([]byte, 1<<20)
+	segment := append(files.AppendFrame(nil, body), "torn tail"...)
+	for fault, expectsReuse := range map[string]bool{noFault: false, scrubOnFullDisk: true} {
+		n := provisionNode(t, maker.Orderer(0))
+		n.writeMarker()
+		requireNoError(t, os.WriteFile(n.getPath("data/"+segmentName), segment, 0o600))
+		n.quarantineOrderer(fault)
+		keptPath := filepath.Join(require.Value(filepath.Glob(n.getPath("data.corrupt-*")))[0], segmentName)
+		if !slices.Equal(require.Value(os.ReadFile(keptPath)), segment) {
+			t.Errorf("fault %q: the kept segment has changed", fault)
+		}
+		adopted, err := os.Stat(n.getPath("data/" + segmentName))
+		isShared := err == nil && os.SameFile(adopted, require.Value(os.Stat(keptPath)))
+
+		store := require.Value(pebblekv.Open(n.getPath("data"), pebblekv.LogOptions()))
+		var script simnet.Script
+		simnet.New(1, ledger.Parameters{ShardCount: 1}).AddHost(maker.Orderer(0), script.Build)
+		log := require.Value(votelog.Open(script.Env, store))
+		newSegment := log.AppendBody([]byte("new")).Segment
+		if isReused := log.AppendBody(body).Segment != newSegment; isShared != expectsReuse || isReused != expectsReuse {
+			t.Errorf("fault %q: isShared is %t and isReused is %t, expected %t", fault, isShared, isReused, expectsReuse)
+		}
+		requireNoError(t, store.Close())
+	}
+}
+
+// The key-value store has the headers and certificates, and the whole blocks that v0.1.0 wrote.
+func TestKnownBugKeptKeyValueStoreOfOrdererTakesSpace(t *testing.T) {
+	n := provisionNode(t, maker.Orderer(0))
+	n.writeColdData(false)
+	n.quarantineOrderer(scrubOnFullDisk)
 	var violation error
-	if kept := require.Value(filepath.Glob(n.getPath("data.corrupt-*/batches-*"))); len(kept) > 0 {
-		violation = errors.New("the old segments still fill the disk")
+	if kept := require.Value(filepath.Glob(n.getPath("data.corrupt-*/*.sst"))); len(kept) > 0 {
+		violation = errors.New("the old tables still fill the disk")
 	}
 	require.ExpectFailure(t, violation)
 }

@@ -212,7 +212,7 @@ func chooseQuarantinePath(dataDirectory string) (directory, destination string, 
 // salvageFiles creates a store in path, with what the node's peers may need from the corrupt one.
 func (d *daemon) salvageFiles(path string) error {
 	if ledger.NodeID(d.config.Node).Role() != ledger.RoleExecutor {
-		return d.salvageVotes(path)
+		return errors.Join(d.salvageVotes(path), d.adoptSegments(path))
 	}
 	store, err := pebblekv.Open(path, pebblekv.RecordOptions())
 	if err != nil {

@@ -3,6 +3,7 @@ package orderer
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
@@ -89,7 +90,24 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	if err != nil {
 		return nil, err
 	}
+	if o.disk.HasAdoptedBodies() {
+		o.finishAdoptionOnceReady()
+	}
 	return o, nil
+}
+
+// finishAdoptionOnceReady keeps the adopted bodies available until the orderer has fetched its whole log.
+func (o *Orderer) finishAdoptionOnceReady() {
+	const pollInterval = 10 * time.Second
+	var timer node.Timer
+	timer = o.env.NewTimer(func() {
+		if o.isNodeReady() {
+			o.disk.FinishAdoption()
+		} else {
+			timer.Reset(pollInterval)
+		}
+	})
+	timer.Reset(pollInterval)
 }
 
 func (o *Orderer) loadLogs() error {

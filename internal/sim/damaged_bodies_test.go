@@ -59,14 +59,18 @@ func TestOrderersWithDamagedBodiesKeepVotingWhileTheirPeerRecovers(t *testing.T)
 		require.NoError(t, w.runLoad(20))
 		require.NoError(t, w.AwaitConvergence())
 	}
-	// The executor then computes its state from the blocks of one repaired orderer alone.
+	replayFromOneOrderer(t, w, orderers[0])
+}
+
+// replayFromOneOrderer makes the executor compute its state from the blocks of source alone, and finishes w.
+func replayFromOneOrderer(t *testing.T, w *World, source *Node) {
 	for _, n := range w.Nodes {
 		if n.Crash(KillProcess); n.Store != nil {
 			require.NoError(t, daemon.RewindStore(n.Store, n.ID.Role(), n.Directory))
 		}
 	}
 	w.Network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
-		return message.GetDelivery() == nil || from == orderers[0].Host || from.GetID().Role() != ledger.RoleOrderer
+		return message.GetDelivery() == nil || from == source.Host || from.GetID().Role() != ledger.RoleOrderer
 	}
 	w.restartNodes()
 	require.NoError(t, w.AwaitConvergence())

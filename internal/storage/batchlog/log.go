@@ -40,7 +40,10 @@ type appendedBody struct {
 	body []byte
 }
 
-const segmentNameFormat = "batches-%08d"
+const (
+	segmentNamePrefix = "batches-"
+	segmentNameFormat = segmentNamePrefix + "%08d"
+)
 
 func formatSegmentName(segment uint32) string { return fmt.Sprintf(segmentNameFormat, segment) }
 

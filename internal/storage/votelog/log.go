@@ -35,6 +35,8 @@ type Log struct {
 	copies bodyCopies
 	// closedSegmentLengths holds the synced lengths of the segments of earlier runs.
 	closedSegmentLengths []uint32
+	// adoptedBodies is empty, except between AdoptSegments and FinishAdoption.
+	adoptedBodies batchlog.BodyIndex
 	// buffer holds the records that no flush has taken, and flushing those of the running flush.
 	buffer, flushing *kv.Batch
 	isFlushing       bool
@@ -67,6 +69,9 @@ func Open(env node.Env, store kv.Store) (*Log, error) {
 		return nil, fmt.Errorf("open the batch log: %w", err)
 	}
 	l.closedSegmentLengths = lengths
+	if err := l.indexAdoptedBodies(); err != nil {
+		return nil, fmt.Errorf("index the adopted segments: %w", err)
+	}
 	l.flushTimer = env.NewTimer(func() { l.AwaitSync(l.writeCount, func() {}) })
 	return l, nil
 }
@@ -81,7 +86,11 @@ func readSegmentLengths(store kv.Store) (lengths []uint32, err error) {
 	return lengths, err
 }
 
-// SetRecord writes one version of key, which must not start with 's', 'w' or 'x'.
+func setSegmentLength(records *kv.Batch, segment, length uint32) {
+	records.Set(segmentLengthKey, uint64(segment), binary.AppendUvarint(nil, uint64(length)))
+}
+
+// SetRecord writes one version of key, which must not start with 's', 'w', 'x' or 'y'.
 func (l *Log) SetRecord(key []byte, version uint64, value []byte) {
 	l.buffer.Set(key, version, value)
 	l.writeCount++
@@ -114,6 +123,9 @@ func (l *Log) GetRecord(key []byte, version uint64) (value []byte, found bool, e
 
 // AppendBody writes a body, which is durable once the next record is.
 func (l *Log) AppendBody(body []byte) batchlog.Location {
+	if location, found := l.bodies.FindBody(l.adoptedBodies, body); found {
+		return location
+	}
 	location := l.bodies.AppendBody(body)
 	l.copies.addBody(location, body)
 	return location
@@ -179,7 +191,7 @@ func (l *Log) startFlush() {
 		bodies = l.bodies.StartFlush()
 	}
 	for segment, length := range bodies.ListSegmentLengths() {
-		records.Set(segmentLengthKey, uint64(segment), binary.AppendUvarint(nil, uint64(length)))
+		setSegmentLength(records, segment, length)
 	}
 	writeCount, needsSync, startedAt := l.writeCount, len(l.waiters) > 0, l.env.Now()
 	var err error
