@@ -39,6 +39,8 @@ const (
 	maxPeakExcessMiB = 2 * 128 * 2
 	// sessionCacheMiB is the size of an executor's full cache of sessions. Ratios exclude it, since it would hide growth.
 	sessionCacheMiB = 40
+	// residentBytesPerLiveByte is 2 because the collector lets the heap grow to twice its live size.
+	residentBytesPerLiveByte = 2
 )
 
 var heapAllocPattern = regexp.MustCompile(`# HeapAlloc = (\d+)`)
@@ -70,8 +72,6 @@ func BenchmarkMemory(b *testing.B) {
 			e.load = e.StartLoad()
 			b.ReportMetric(0, "ns/op")
 			e.load.WaitForReceipts()
-			// The memory that fillSessionCaches took for a moment must not raise the floors.
-			time.Sleep(*memoryDuration / intervalCount)
 			removeFault := e.injectFault(f, e.listTargetsInEveryTier())
 			seriesByRole := e.recordMemory()
 			removeFault()
@@ -82,12 +82,13 @@ func BenchmarkMemory(b *testing.B) {
 				if role == ledger.RoleExecutor {
 					excludedMiB = sessionCacheMiB
 				}
-				if heapMiB := slices.Min(series.heapFloor[:]); heapMiB <= excludedMiB {
-					b.Fatalf("a heap of %.0f MiB cannot hold a full cache of sessions", heapMiB)
+				excludedResidentMiB := residentBytesPerLiveByte * excludedMiB
+				if heapMiB, residentMiB := slices.Min(series.heapFloor[:]), slices.Min(series.residentFloor[:]); heapMiB <= excludedMiB || residentMiB <= excludedResidentMiB {
+					b.Fatalf("a heap of %.0f MiB with %.0f MiB resident cannot hold a full cache of sessions", heapMiB, residentMiB)
 				}
 				b.Logf("largest %s, in MiB, every %s: resident floor %.0f, heap floor %.1f, resident peak %.0f",
 					role, *memoryDuration/intervalCount, series.residentFloor, series.heapFloor, series.residentPeak)
-				reportFigure(b, computeGrowthRatio(series.residentFloor, excludedMiB), maxGrowthRatio, role.String()+"-resident-ratio")
+				reportFigure(b, computeGrowthRatio(series.residentFloor, excludedResidentMiB), maxGrowthRatio, role.String()+"-resident-ratio")
 				reportFigure(b, computeGrowthRatio(series.heapFloor, excludedMiB), maxGrowthRatio, role.String()+"-heap-ratio")
 				if role == ledger.RoleExecutor {
 					peakMiB := slices.Max(series.residentPeak[:])
@@ -95,10 +96,10 @@ func BenchmarkMemory(b *testing.B) {
 					if f.name == "control" {
 						controlPeakMiB = peakMiB
 					} else if controlPeakMiB > 0 {
-						reportFigure(b, (peakMiB-excludedMiB)/(controlPeakMiB-excludedMiB), maxGrowthRatio, "executor-peak-to-control")
+						reportFigure(b, (peakMiB-excludedResidentMiB)/(controlPeakMiB-excludedResidentMiB), maxGrowthRatio, "executor-peak-to-control")
 					}
 				} else {
-					reportFigure(b, computeGrowthRatio(series.residentPeak, excludedMiB), maxGrowthRatio, role.String()+"-peak-ratio")
+					reportFigure(b, computeGrowthRatio(series.residentPeak, excludedResidentMiB), maxGrowthRatio, role.String()+"-peak-ratio")
 				}
 			}
 		})
@@ -149,6 +150,12 @@ func (e *experiment) fillSessionCaches() {
 		}
 	}
 	require.NoError(e.b, clusters.Wait())
+	// The nodes must return the reads' garbage to the system, since it would raise the floors and the control's peak.
+	for _, node := range e.Nodes {
+		_, err := e.fetchLiveHeapBytes(node)
+		require.NoError(e.b, err)
+	}
+	time.Sleep(*memoryDuration / intervalCount)
 }
 
 func (e *experiment) recordMemory() (seriesByRole [ledger.RoleExecutor + 1]memorySeries) {
