@@ -9,7 +9,7 @@
 - **Cost:** On such a disk the orderer reads its segments twice before it starts, and once more at each start until it is ready. Until then it
   holds 16 bytes per body, for up to 16 Mi bodies, and adopts no more. Unordered bodies, and the rest of a segment after a damaged frame, stay allocated.
 - **Still open:** The key-value store is written again beside the kept one (`TestKnownBugKeptKeyValueStoreOfOrdererTakesSpace`). It was 72 of 175 MiB
-  after 9 minutes of `workloads/smoke.json`, and it has the whole blocks of v0.1.0. It may hold last copies too, so it is not deleted.
+  after about 8 minutes of `workloads/smoke.json`, and it has the whole blocks of v0.1.0. It may hold last copies too, so it is not deleted.
 - **Tests:** `TestOrdererOnFullDiskSharesSegmentsWithKeptStore`, `TestOrdererWritesNoAdoptedBodyAgain` and `TestOnlyIntactAdoptedBodiesAreReused`
   fail without the fix. The first replaces an expected failure that required an orderer without peers to delete its kept segments.
   On real processes, an orderer with 130 MiB on a tmpfs of 236 MiB exited before the fix. It now becomes ready with a peak of 148 MiB, also if
