@@ -90,6 +90,7 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 		// That row precedes the header of its own export.
 		f.possibleTitleLine, f.titleRowCount = f.exportLine, 1
 	}
+	precedesRecords := startsExport || f.exportLine > 0 && f.titleRowCount > 0 && line-f.exportLine < f.headerLine
 	switch {
 	case cellCount == 0:
 	case f.parser.hasDittoMarks(row):
@@ -107,7 +108,7 @@ func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord 
 	case f.titleLine > 0:
 		return false, fmt.Errorf("expected the header, because line %d repeats a title; delete that line or, %s",
 			f.titleLine, recordRemedy)
-	case f.resemblesHeader(cells, line, isHeaderLikely) && !f.continuesSeries(key), startsExport && hasAnyName(cells, f.columns):
+	case f.resemblesHeader(cells, line, isHeaderLikely) && !f.continuesSeries(key), precedesRecords && hasAnyName(cells, f.columns):
 		return false, f.newAmbiguousHeaderError(line)
 	default:
 		if f.observeRecord(line, key, cells, cellCount); startsExport {

@@ -146,3 +146,42 @@ func TestChangedHeaderAfterByteOrderMarkAndEmptyRowsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestChangedHeaderAfterChangedTitleIsRefused(t *testing.T) {
+	content := "Staff 2025,\nid,badge\nAda King,red\n\uFEFFStaff 2026,\nperson,badge\nCy Lo,blue\n"
+	if records, err := readRecords(writeFiles(t, idKey, "a.csv", content)); err == nil || !strings.Contains(err.Error(), "header") {
+		t.Errorf("got the records %q and the error %v, expected an ambiguous header", records, err)
+	}
+}
+
+func TestSparseRecordAboveSortedHeaderIsRefused(t *testing.T) {
+	for content, isRefused := range map[string]bool{
+		"ada,1,\nbob,2,\nid,qty,note\nzoe,3,\n":                   true,
+		"ada,1,\nid,qty,note\nyan,2,x\nzoe,3,\n":                  true,
+		"ada,1,\nbob,2,\nid,qty,note\n":                           true,
+		"A-1,1,\nid,qty,note\nz-30,3,x\n":                         true,
+		"a1\nid\nz2\n":                                            true,
+		"Stock report,2026,\nid,qty,note\nzoe,3,x\n":              false,
+		"Stock report,2026,\nid,qty,note\nzoe,3,\n":               false,
+		"Stock,1,\nid,qty,note\nzoe,3,x\nStock,1,\nid,qty,note\n": false,
+		"Date:,2026,\nid,qty,note\nzoe,3,\n":                      false,
+		"Stock,,\nid,qty,note\nZelda,,\n":                         false,
+		"Stock,2026,\n,,\nid,qty,note\nzoe,3,\n":                  false,
+		"Stock,,2026\nid,qty,note\nzoe,3,\n":                      false,
+	} {
+		records, err := readRecords(writeFiles(t, idKey, "a.csv", content))
+		if isRefused != (err != nil) || isRefused && !strings.Contains(err.Error(), "is above the header") {
+			t.Errorf("%q gives the records %q and the error %v, but isRefused is %t", content, records, err, isRefused)
+		}
+	}
+}
+
+// A valid file with the title "Ada" has the same bytes.
+func TestKnownBugUnrecognizedRecordAboveHeaderIsSkipped(t *testing.T) {
+	var violation error
+	records, err := readRecords(writeFiles(t, idKey, "a.csv", "Ada,\nid,value\nzoe,3\n"))
+	if err == nil && !strings.Contains(records, "Ada") {
+		violation = fmt.Errorf("the records %q lack the one above the header", records)
+	}
+	require.ExpectFailure(t, violation)
+}

@@ -51,7 +51,7 @@ func (o Options) readHeader(text *textReader) (*table, error) {
 	if err := cmp.Or(text.checkDecoding(head[t.startOffset:t.endOffset]), t.checkColumns()); err != nil {
 		return nil, fmt.Errorf("line %d: %w", t.headerLine, err)
 	}
-	if line := t.findRecordAbove(head[:t.startOffset]); line > 0 {
+	if line := t.findRecordAbove(head); line > 0 {
 		return nil, fmt.Errorf("line %d: it could be a record, but is above the header; move the header up or, "+
 			"to skip the lines above it, pass --header-line %d", line, t.headerLine)
 	}
@@ -66,11 +66,11 @@ func (o Options) readHeader(text *textReader) (*table, error) {
 	return t, err
 }
 
-// findRecordAbove returns the line of a row above the header that fills every column, with no empty row between the
-// two, or else 0. Sorting a file with its header leaves such rows, which must not be skipped as titles.
-func (t *table) findRecordAbove(text []byte) (recordLine int) {
+// findRecordAbove returns the line of a row above the header that fills every column or resembles a record, with no empty row
+// between the two, or else 0. Sorting a file with its header leaves such rows, which must not be skipped as titles.
+func (t *table) findRecordAbove(head []byte) (recordLine int) {
 	// A title fills the only column of a table too.
-	minCellCount := max(2, countNonemptyCells(t.columns))
+	minCellCount, text := max(2, countNonemptyCells(t.columns)), head[:t.startOffset]
 	for line := 1; len(text) > 0 && t.HeaderLine == 0; {
 		length, row, err := t.parser.splitRow(text, true)
 		cells := t.parser.cells
@@ -79,7 +79,8 @@ func (t *table) findRecordAbove(text []byte) (recordLine int) {
 			length, row, _ = splitLine(text, true) // A title need not be valid CSV.
 		case cellCount == 0:
 			recordLine = 0
-		case recordLine == 0 && cellCount >= minCellCount && t.checkCells(cells) == nil && t.parseHeader(text, line, 0) == nil:
+		case recordLine == 0 && t.checkCells(cells) == nil && t.parseHeader(text, line, 0) == nil &&
+			(cellCount >= minCellCount || t.resemblesRecordIn(cells, head[t.endOffset:])):
 			recordLine = line
 		}
 		line, text = line+countLineEndings(row), text[length:]

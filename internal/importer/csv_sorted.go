@@ -1,0 +1,39 @@
+package importer
+
+import (
+	"bytes"
+	"slices"
+)
+
+// resemblesRecordIn reports whether cells, a row above the header that passes checkCells, resembles one of the first
+// rows of text, which follows the header. Without such rows, a key and one more cell suffice.
+func (t *table) resemblesRecordIn(cells [][]byte, text []byte) (isRecord bool) {
+	key, hasValue := bytes.ToLower(bytes.TrimSpace(cells[t.keyIndexes[0]])), countNonemptyCells(cells) > 1
+	if len(key) == 0 || isLabel(cells[0]) {
+		return false
+	}
+	isEquallyFilled := func(a, b []byte) bool { return (len(bytes.TrimSpace(a)) == 0) == (len(bytes.TrimSpace(b)) == 0) }
+	parser := rowParser{separator: t.parser.separator, isPadded: t.parser.isPadded}
+	var sample recordSample
+	for rowCount := 0; rowCount < 2*maxHeaderLine && len(text) > 0; rowCount++ {
+		length, _, err := parser.splitRow(text, true)
+		if err != nil {
+			return isRecord // The import fails at this row, unless it only exceeds text.
+		}
+		if text = text[length:]; countNonemptyCells(parser.cells) == 0 || t.checkCells(parser.cells) != nil {
+			continue
+		}
+		if slices.EqualFunc(parser.cells, t.columns, matchesName) {
+			if sample.cellCount > 0 {
+				return false // The file is not sorted, and a similar row may be the title of this export.
+			}
+			continue
+		}
+		sample.setRecord(bytes.ToLower(bytes.TrimSpace(parser.cells[t.keyIndexes[0]])), parser.cells[0], countNonemptyCells(parser.cells))
+		if numberPattern.Match(key) && !yearPattern.Match(key) && sample.hasKeyFormat(key) ||
+			hasValue && !sample.hasMoreWords(cells[0]) && slices.EqualFunc(cells, parser.cells, isEquallyFilled) {
+			isRecord = isRecord || rowCount < maxHeaderLine
+		}
+	}
+	return hasValue && sample.cellCount == 0
+}
