@@ -35,5 +35,5 @@ func (t *table) resemblesRecordIn(cells [][]byte, text []byte) (isRecord bool) {
 			isRecord = isRecord || rowCount < maxHeaderLine
 		}
 	}
-	return hasValue && sample.cellCount == 0
+	return isRecord || hasValue && sample.cellCount == 0
 }
