@@ -85,6 +85,18 @@ func TestEventAttachesRecallOfAnotherLot(t *testing.T) {
 	claimLot("supplier-a", pack, shipment.Lot)
 	checkRecall(pack, confirmed, "distributor-b")
 
+	// Nor does a partner's recalled lot make it unconfirmed, if the same event recalls that lot too.
+	otherLot := s.commissionCase(t, 3, 1).Lot
+	requireNoError(t, s.quality.RecallLot(ctx, otherLot, "particles"))
+	pack = recalledLot.GetPackID("combined")
+	captureEvent("maker", fmt.Sprintf(
+		`"type":"ObjectEvent","action":"OBSERVE","disposition":"recalled","epcList":[%q],"quantityList":[{"epcClass":%q}]`, pack, otherLot.GetID()))
+	claimLot("supplier-a", pack, otherLot)
+	trace, _, err := runVaccine("trace", pack, "--as", "distributor-b", "--dir", s.directory)
+	if requireNoError(t, err); strings.Count(trace, confirmed) != 1 || strings.Count(trace, "lot 3 is recalled; unconfirmed") != 1 {
+		t.Errorf("the trace is\n%sexpected the pack's recall, and the unconfirmed one of lot 3", trace)
+	}
+
 	// The contract still refutes the maker's recall of that released lot itself.
 	pack = shipment.Lot.GetPackID("partner-linked")
 	claimLot("supplier-a", pack, shipment.Lot)

@@ -108,19 +108,31 @@ func (v *View) applyLotStatuses(ctx context.Context, t *tracer) error {
 	}
 	for id := range t.recallClaims {
 		event := t.history[id]
+		isMakerClaim := slices.Contains(event.Companies, makerCompany)
 		if lot, exists := recalledLots[id]; !exists {
 			// An unconfirmed lot must refute neither the recall of a lot that the contract does not know, nor a recall
 			// by the maker that does not name it.
-			isMakerClaim := slices.Contains(event.Companies, makerCompany)
 			isRefuted := isReleased || hasReleasedLot && !hasUnknownLot && (!isMakerClaim || namesReleasedLot[id])
 			event.IsUnconfirmedRecall = !isRecalled && isRefuted
 			event.IsPartnerRecall = !isRecalled && !isRefuted && !isMakerClaim
-		} else if !t.packLots[lot] {
+		} else if isDirect := isMakerClaim && !isReleased && t.hasConfirmedPath(id); !t.packLots[lot] && !isDirect {
 			event.UnconfirmedLot = lot
 		}
 		t.history[id] = event
 	}
 	return nil
+}
+
+// hasConfirmedPath reports whether an event names the pack, one of its containers or a confirmed lot.
+func (t *tracer) hasConfirmedPath(eventID string) bool {
+	for visited := range t.visited {
+		entries := selectEntries(t.cache[visited.identifier], visited.start, visited.end)
+		if !visited.isMaterial && (!visited.isLot || t.packLots[visited.identifier]) &&
+			slices.ContainsFunc(entries, func(entry Entry) bool { return entry.ID == eventID }) {
+			return true
+		}
+	}
+	return false
 }
 
 // getLotStatus returns the latest version of the lot's record in the contract lots, or the zero value.
