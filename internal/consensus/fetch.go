@@ -278,7 +278,7 @@ func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
 			f.timer.Reset(fetchDelay)
 		}
 		if isInTurns {
-			r.finishTurn(from, added, lastHeight)
+			r.finishTurn(from, isRequested, added, lastHeight)
 			return nil
 		}
 	}
@@ -307,7 +307,7 @@ func computeRetryDelay(failureCount int) time.Duration {
 }
 
 // addFetchedBlock returns the block's height if it is now linked or committed, and zero otherwise.
-// It calls onVerified unless the height was committed before.
+// It calls onVerified if the block was neither before.
 func (r *Replica) addFetchedBlock(block *wire.Block, onVerified func(*Block)) (uint64, error) {
 	header, err := r.Directory.ParseHeader(r.Collection, block.GetHeader())
 	if err != nil {
@@ -349,9 +349,11 @@ func (r *Replica) addFetchedBlock(block *wire.Block, onVerified func(*Block)) (u
 			e.Batches, e.missingCount = batches, 0
 		}
 	}
-	verified := r.findEntry(header.Hash[:]).Block
-	r.acceptCertificate(certificate)
-	onVerified(verified)
+	verified := r.findEntry(header.Hash[:])
+	isNew := !verified.isLinked
+	if r.acceptCertificate(certificate); isNew {
+		onVerified(verified.Block)
+	}
 	r.Advance()
 	return header.Height, nil
 }

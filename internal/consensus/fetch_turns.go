@@ -118,13 +118,15 @@ func (r *Replica) noteRemoteResponse(response *wire.Blocks, duration time.Durati
 	return duration > r.timeouts.getLeaderTimeout() || byteCount >= maxFetchedBytes && hasLagGrown
 }
 
-// finishTurn takes a response from another member that reached lastHeight, and its verified blocks that were not committed yet.
-func (r *Replica) finishTurn(from ledger.NodeID, added []*wire.Block, lastHeight uint64) {
+// finishTurn takes a response from another member that reached lastHeight, and its new, verified blocks.
+func (r *Replica) finishTurn(from ledger.NodeID, isRequested bool, added []*wire.Block, lastHeight uint64) {
 	t := &r.fetching.turns
 	endsTurn := from == t.source && !t.isSuperseded
 	switch {
+	case from != t.source && !isRequested:
+		r.noteUnrequestedHeight(lastHeight)
 	case from != t.source:
-		r.noteUnawaitedHeight(lastHeight)
+		t.nextHeight = max(t.nextHeight, lastHeight+1)
 	case lastHeight >= t.firstHeight:
 		t.source, t.nextHeight = 0, max(t.nextHeight, lastHeight+1)
 	default:
@@ -145,9 +147,9 @@ func (r *Replica) finishTurn(from ledger.NodeID, added []*wire.Block, lastHeight
 	}
 }
 
-// noteUnawaitedHeight takes the last height of blocks that do not answer this voter's turn. It ignores them from a
+// noteUnrequestedHeight takes the last height of blocks that this voter has not requested. It ignores them from a
 // failed turn until the next commit, since a faulty peer could keep sending a notarized block that was abandoned.
-func (r *Replica) noteUnawaitedHeight(lastHeight uint64) {
+func (r *Replica) noteUnrequestedHeight(lastHeight uint64) {
 	if t := &r.fetching.turns; r.committed.Height >= t.failedHeight {
 		t.nextHeight = max(t.nextHeight, lastHeight+1)
 	}
@@ -159,7 +161,7 @@ func (r *Replica) notePeerTurn(peer ledger.NodeID, lastHeight uint64) {
 	if !r.isFetchingInTurns() || lastHeight < t.firstHeight {
 		return
 	}
-	r.noteUnawaitedHeight(lastHeight)
+	r.noteUnrequestedHeight(lastHeight)
 	t.isSuperseded = true
 	if remainingCount := r.countTurnsAfter(peer); remainingCount < t.remainingCount {
 		r.scheduleTurn(remainingCount)
