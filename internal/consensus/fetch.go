@@ -45,13 +45,17 @@ type fetchingState struct {
 	// waitedFor holds the time that this fetch has spent on each peer. Peers get equal times, and not equal numbers
 	// of requests, so that f slow or silent ones take about a third of it.
 	waitedFor map[ledger.NodeID]time.Duration
+	// nextHeightByPeer replaces nextHeight for each peer that has sent no usable block since the commit of committedHeight.
+	// Only that peer's responses change it, since another may have sent a notarized block that was abandoned.
+	nextHeightByPeer map[ledger.NodeID]uint64
+	committedHeight  uint64
 	// While turns makes the requests to other members, source is a voter of this cluster.
 	turns fetchTurnState
 }
 
 func (r *Replica) initializeFetching() {
 	r.fetching.timer, r.fetching.requestedAt = r.newTimer(r.handleFetchTimeout), map[ledger.NodeID]time.Time{}
-	r.fetching.waitedFor = map[ledger.NodeID]time.Duration{}
+	r.fetching.waitedFor, r.fetching.nextHeightByPeer = map[ledger.NodeID]time.Duration{}, map[ledger.NodeID]uint64{}
 	r.fetching.turns.timer = r.newTimer(r.startTurn)
 }
 
@@ -91,6 +95,10 @@ func (r *Replica) scheduleFetch() {
 	certificate := r.findMissingCertificate()
 	if certificate == nil {
 		r.resetFetchTurns()
+	}
+	if certificate == nil || f.committedHeight != r.committed.Height {
+		f.committedHeight = r.committed.Height
+		clear(f.nextHeightByPeer)
 	}
 	if certificate != nil {
 		target = getRound(certificate)
@@ -176,6 +184,9 @@ func (r *Replica) selectSource(candidates []ledger.NodeID) ledger.NodeID {
 }
 
 func (r *Replica) sendBlockRequest(source ledger.NodeID, firstHeight uint64, target *wire.Votes) {
+	if nextHeight, hasFailed := r.fetching.nextHeightByPeer[source]; hasFailed {
+		firstHeight = max(nextHeight, r.committed.Height+1)
+	}
 	request := &wire.BlockRequest{FirstHeight: firstHeight, TipHash: target.BlockHash}
 	if t := &r.fetching.turns; r.isRemotePeer(source) {
 		request.ByteLimit = uint32(max(t.byteLimit, minByteLimit))
@@ -267,6 +278,9 @@ func (r *Replica) handleBlocks(from ledger.NodeID, message *wire.Blocks) error {
 	}
 	requestedAt, isRequested := f.requestedAt[from]
 	delete(f.requestedAt, from)
+	if _, hasFailed := f.nextHeightByPeer[from]; isRequested && (hasFailed || lastHeight == 0) {
+		f.nextHeightByPeer[from] = lastHeight + 1
+	}
 	isAwaited := from == f.source || from == f.turns.source
 	if isRequested && isAwaited {
 		f.waitedFor[from] += r.measureWait(requestedAt)

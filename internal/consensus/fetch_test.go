@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
@@ -77,5 +78,41 @@ func TestOnlyHonestReconnectionResetsFetchTimeout(t *testing.T) {
 	lagging.HandleLinkUp(w.committee.GetLeader(4))
 	if !w.RunUntil(time.Second, func() bool { return source != faulty }) {
 		t.Error("a request keeps its long timeout after both honest peers have reconnected")
+	}
+}
+
+// The faulty peer answers with a notarized block that was abandoned. Its delays keep its
+// share of the time between those of the honest peers, so it gets every second request.
+func TestVoterCatchesUpDespitePeerThatSendsAbandonedBlock(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	lagging := w.isolateVoter()
+	faulty := lagging.Self.Cluster().Orderer((lagging.Self.Index() + 2) % 4)
+	abandoned, first := w.buildBlock(1, w.getGenesis()), w.buildBlock(2, w.getGenesis())
+	second := w.buildBlock(2, first.Header)
+	abandoned.Certificate, first.Certificate = w.certifyBlock(kindNotarize, abandoned), w.certifyBlock(kindNotarize, first)
+	second.Certificate = w.certifyBlock(kindFinalize, second)
+	requestCount, faultyRequestCount := 0, 0
+	w.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {
+		request := message.GetBlockRequest()
+		if request == nil {
+			return
+		}
+		if requestCount++; requestCount == 1 {
+			return // The first request is lost.
+		}
+		block, delayMs := []*consensus.Block{first, second}[request.FirstHeight-1], 0
+		if to == faulty {
+			if block, delayMs = abandoned, min(20*faultyRequestCount, 1000); faultyRequestCount < 2 {
+				delayMs = 150 + 25*faultyRequestCount
+			}
+			faultyRequestCount++
+		}
+		w.Schedule(time.Duration(delayMs)*time.Millisecond, func() {
+			lagging.HandleMessage(to, &wire.Message{Body: &wire.Message_Blocks{Blocks: &wire.Blocks{Blocks: []*wire.Block{block.Encode()}}}})
+		})
+	}
+	lagging.HandleMessage(faulty, wrapVotes(second.Certificate))
+	if !w.RunUntil(time.Minute, func() bool { return len(lagging.committed) == 2 }) || faultyRequestCount == 0 {
+		t.Errorf("the voter has %d of 2 blocks, and the faulty peer got %d of %d requests", len(lagging.committed), faultyRequestCount, requestCount)
 	}
 }
