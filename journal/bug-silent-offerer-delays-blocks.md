@@ -26,5 +26,6 @@ bytes in all. The real partition and congestion scripts pass, one run each, with
 **Test.** `TestSilentFetcherDelaysNoProposalAfterReconnection` fails without the fix.
 
 **Still open.** A voter asks only one leader per attempt, so one that withholds a body delays the next leader's block for the rest of that attempt
-(`TestKnownBugSilentLeaderDelaysNextProposalAfterReconnection`). By the code, so can a silent fetcher if the voters first saw the digest
-under different leaders. Asking every leader was not tried: a slow link causes leader changes, and each would add f+1 copies.
+(`TestKnownBugSilentLeaderDelaysNextProposalAfterReconnection`). So can a silent fetcher if the voters first saw the digest
+under different leaders (`TestKnownBugVotersThatDisagreeOnFetcherDelayProposalAfterReconnection`).
+Asking every leader was not tried: a slow link causes leader changes, and each would add f+1 copies.
