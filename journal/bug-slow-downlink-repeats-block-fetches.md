@@ -25,8 +25,9 @@ the voter then asked the next peer, while the earlier responses still shared the
 | 1 Gbit/s, 20 puts a second, a round trip of 80 ms | 4 s | 4 s |
 
 On real processes with a load of a quarter of the link, the lag was 121 blocks a minute after the partition on 50 Mbit/s, and 252 on 20 Mbit/s.
-With the fix, the member caught up in 24 s on 20 Mbit/s. On 50 Mbit/s it did so in 45 s, or in 38 s with a later lag of 20 blocks, and a third run
-ended 19 blocks behind. The machine had a load average of about 500 on 32 cores. Runs in which it could not sustain the load are not counted.
+With the final code, in one run each, the member caught up in 21 s on 50 Mbit/s, and in 16 s on 20 Mbit/s with one of its orderers paused. All of its puts got receipts.
+The load average was about 400 on 32 cores. At about 500, earlier versions of the fix took 45 s on 50 Mbit/s, or 38 s with a later lag of 20 blocks, and one
+run ended 19 blocks behind. In four runs with the fix and one without, at 600 and more, the other members did not sustain the load either.
 
 **Failed attempts.** With a maximum timeout of 128 s, the member had 23 of 81 blocks after 16 minutes, instead of 19. With responses of
 512 KiB, it had 39 after 11 minutes, instead of 10.
