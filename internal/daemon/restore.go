@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
@@ -59,16 +60,31 @@ func Restore(configPath, archivePath string) error {
 // fillEmptyDirectory atomically gives directory, which is no symbolic link, the content that write creates.
 func fillEmptyDirectory(directory string, write func(stagingPath string) error) error {
 	if !isRenamable(directory) {
+		// That store may be from another backup or from a salvage, so this is no success.
+		if !durable.IsAbsent(filepath.Join(directory, installingName)) {
+			return cmp.Or(finishMountedReplacement(directory, formatInnerQuarantinePath(directory)),
+				errors.New("the data directory now has the complete store of the restore or recovery that was interrupted; start the node"))
+		}
 		if names, err := listStoreEntries(directory); err != nil || len(names) > 0 {
 			return cmp.Or(err, errors.New("the data directory must be empty; move its content aside first"))
 		}
 		return replaceMountedStore(directory, formatInnerQuarantinePath(directory), write)
 	}
-	if err := os.Remove(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the data directory must be empty; move it aside first: %w", err)
+	if entries, err := os.ReadDir(directory); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, errors.New("the data directory must be empty; move it aside first"))
 	}
-	// After a failure, a symbolic link needs its target again.
-	return errors.Join(durable.ReplaceDirectory(directory, write), os.MkdirAll(directory, 0o700))
+	if err := os.RemoveAll(durable.GetStagingPath(directory)); err != nil {
+		return err
+	}
+	staged, err := durable.StageDirectory(directory, write)
+	if err != nil {
+		return err
+	}
+	// Unlike os.Rename, the system call replaces an empty directory, so a symbolic link never lacks its target.
+	if err := syscall.Rename(staged.StagingPath, directory); err != nil {
+		return fmt.Errorf("rename %s to %s: %w", staged.StagingPath, directory, err)
+	}
+	return durable.SyncPath(filepath.Dir(directory))
 }
 
 func (c configuration) extractStore(archive fs.FS, directory string) error {
