@@ -36,8 +36,8 @@ func selectRole(files []configFile, role ledger.Role) []configFile {
 	return slices.DeleteFunc(slices.Clone(files), func(file configFile) bool { return ledger.NodeID(file.Node).Role() != role })
 }
 
-// selectRecoverySource is selectAgreedSource with the collections that only nodes with a later revision have.
-// One node suffices for those, because every member has signed a descriptor.
+// selectRecoverySource is selectAgreedSource with the collections and approvals that only the other nodes in files have.
+// One node suffices for those, because every member has signed a descriptor, and the company's authority an approval.
 func (d *Directory) selectRecoverySource(files []configFile) (*wire.NodeConfig, error) {
 	source, err := d.selectAgreedSource(files)
 	if err != nil {
@@ -50,6 +50,9 @@ func (d *Directory) selectRecoverySource(files []configFile) (*wire.NodeConfig, 
 			if !slices.ContainsFunc(directory.Collections, func(held *wire.SignedDescriptor) bool { return proto.Equal(held, signed) }) {
 				directory.Collections = append(directory.Collections, signed)
 			}
+		}
+		if err := d.adoptApprovals(directory, file.Directory.Approvals); err != nil {
+			return nil, fmt.Errorf("%s: %w", file.path, err)
 		}
 		// Those of the orderers come first, and so take precedence.
 		for _, delegation := range file.Directory.Delegations {
@@ -67,11 +70,60 @@ func (d *Directory) selectRecoverySource(files []configFile) (*wire.NodeConfig, 
 	return source, nil
 }
 
+// adoptApprovals adds to directory each of the company's own approvals that it lacks and has not superseded, since an
+// orderer refuses every update without those that it holds. RecoverState verifies the signatures.
+func (d *Directory) adoptApprovals(directory *wire.Directory, approvals []*wire.ChangeApproval) error {
+	for _, approval := range approvals {
+		if approval.GetCompany() != d.company.Manifest.Id {
+			continue
+		}
+		change, err := ledger.ParseChange(approval.Change)
+		if err != nil {
+			return err
+		}
+		if index, held := findExclusiveChange(directory.Approvals, change); held == nil {
+			directory.Approvals = append(directory.Approvals, approval)
+		} else if change.Seat.GetRevision() > held.Seat.GetRevision() {
+			directory.Approvals[index] = approval
+		}
+	}
+	return nil
+}
+
+// findExclusiveChange returns the change in approvals that concerns the same dependency, key epoch or seat as change, or nil.
+// A company has one approval of each.
+func findExclusiveChange(approvals []*wire.ChangeApproval, change *ledger.Change) (int, *ledger.Change) {
+	for index, approval := range approvals {
+		held, err := ledger.ParseChange(approval.GetChange())
+		if err == nil && held.Collection == change.Collection && held.KeyEpoch == change.KeyEpoch && held.AddedDependency == change.AddedDependency {
+			return index, held
+		}
+	}
+	return -1, nil
+}
+
+// selectLatestAgreedConfig is selectAgreedConfig for the highest revision that over faultBound orderers of one cluster have.
+func selectLatestAgreedConfig(orderers []configFile, faultBound int) (*wire.NodeConfig, error) {
+	var latest []configFile
+	for _, candidate := range orderers {
+		group := slices.DeleteFunc(slices.Clone(orderers), func(other configFile) bool {
+			return other.Revision != candidate.Revision || ledger.NodeID(other.Node).Cluster() != ledger.NodeID(candidate.Node).Cluster()
+		})
+		if len(group) > faultBound && (latest == nil || candidate.Revision > latest[0].Revision) {
+			latest = group
+		}
+	}
+	if latest == nil {
+		latest = orderers // selectAgreedConfig then names the difference.
+	}
+	return selectAgreedConfig(latest, "orderers", faultBound)
+}
+
 // selectAgreedSource returns the configuration on which the orderers in files agree. If files also has filters with a
 // later revision, as after FinishReshare, which writes no update for orderers, the result has their revision and manifest.
 func (d *Directory) selectAgreedSource(files []configFile) (*wire.NodeConfig, error) {
 	filters := selectRole(files, ledger.RoleFilter)
-	source, err := selectAgreedConfig(selectRole(files, ledger.RoleOrderer), "orderers", d.company.Parameters.OrdererFaults)
+	source, err := selectLatestAgreedConfig(selectRole(files, ledger.RoleOrderer), d.company.Parameters.OrdererFaults)
 	if err != nil || len(filters) == 0 {
 		return source, err
 	}

@@ -47,3 +47,43 @@ func TestOldCompanyDirectoryRecoversReplacementFromExecutors(t *testing.T) {
 		c.requireNoError(c.applyUpdate("last", node))
 	}
 }
+
+func TestRecoveryAdoptsApprovalOfSingleOrderer(t *testing.T) {
+	t.Parallel()
+	others := []string{"a-s0-orderer1", "a-s0-orderer2"}
+	for _, isOmittedAtFirst := range []bool{false, true} {
+		c := startBundledCeremony(t)
+		companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+		c.replaceTree(backupPath, companyPath)
+		c.requireNoError(c.rotateKeys("a", "a"))
+		c.updateNodes("lost", firstExecutor, firstOrderer)
+		c.replaceTree(companyPath, backupPath)
+		if isOmittedAtFirst {
+			c.requireNoError(c.recoverFromNodes(others...))
+			c.updateNodes("incomplete", firstExecutor, others[0], others[1])
+			c.requireError(c.applyUpdate("incomplete", firstOrderer), "--from for this orderer's config.json")
+		}
+		c.requireNoError(c.recoverFromNodes(firstOrderer, others[0], others[1]))
+		c.updateNodes("recovered", firstExecutor, firstOrderer, others[0])
+		if count := len(c.readConfig(others[0]).Directory.Approvals); count != 1 {
+			t.Errorf("%s has %d approvals, expected 1", others[0], count)
+		}
+	}
+}
+
+func TestRecoveryAdoptsNoSecondKeyOfOneEpoch(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	for output, nodes := range map[string][]string{"stale": {firstOrderer}, "current": {firstExecutor, "a-s0-orderer1", "a-s0-orderer2"}} {
+		c.requireNoError(c.rotateKeys("a", "a"))
+		c.updateNodes(output, nodes...)
+		if output == "stale" {
+			c.updateNodes("later", nodes...)
+		}
+		c.replaceTree(companyPath, backupPath)
+	}
+	c.requireNoError(c.recoverFromNodes(firstOrderer, "a-s0-orderer1", "a-s0-orderer2"))
+	c.updateNodes("recovered", firstExecutor, "a-s0-orderer1")
+}

@@ -30,7 +30,9 @@ func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory
 		CheckCompaniesKept(current.Directory.Companies, changes.Directory.Companies),
 		checkSecretsKept(current, changes, earlier),
 	} {
-		if err != nil {
+		if err != nil && ledger.NodeID(current.Node).Role() == ledger.RoleOrderer {
+			return fmt.Errorf("%w, with a --from for this orderer's config.json too", explainOldCopy(err))
+		} else if err != nil {
 			return explainOldCopy(err)
 		}
 	}
