@@ -25,12 +25,9 @@ type pendingOutput struct {
 // what it hands out. The files are durable before that state is saved, and get their final name
 // only afterwards. A crash therefore neither loses a key nor hands out an initial voting state twice.
 func (d *Directory) commitOutput(outputDirectory string, write func(stagingDirectory string) error) error {
-	path, err := filepath.Abs(outputDirectory)
+	path, err := d.resolveOutputPath(outputDirectory)
 	if err != nil {
 		return err
-	}
-	if path == d.recoveredOutput {
-		return fmt.Errorf("%s now has the complete output of the command that was interrupted; use that", outputDirectory)
 	}
 	if err := errors.Join(durable.CheckAbsent(outputDirectory), durable.CheckAbsent(durable.GetStagingPath(outputDirectory))); err != nil {
 		return err
@@ -50,6 +47,15 @@ func (d *Directory) commitOutput(outputDirectory string, write func(stagingDirec
 		return err
 	}
 	return d.finishOutput()
+}
+
+// resolveOutputPath returns the absolute path of outputDirectory, or an error if Open has completed that output.
+func (d *Directory) resolveOutputPath(outputDirectory string) (string, error) {
+	path, err := filepath.Abs(outputDirectory)
+	if err == nil && path == d.recoveredOutput {
+		err = fmt.Errorf("%s now has the complete output of the command that was interrupted; use that", outputDirectory)
+	}
+	return path, err
 }
 
 // finishOutput deletes the files that the saved state no longer needs.

@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/durable"
 )
 
 // After a recovery, an orderer can list revoked certificates that the directory lacks.
@@ -47,4 +48,19 @@ func TestRepeatedAcceptWritesManifestOfInterruptedCall(t *testing.T) {
 	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
 	c.requireNoError(c.rotateKeys("c", "a+c"))
 	c.requireNoError(c.acceptKeys("a", "c"))
+}
+
+func TestRepeatedFinishReshareNamesCompletedOutput(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.replaceMachine("a-s0-executor1", &wiring.Inventory{})
+	output := filepath.Join(c.root, "replacement")
+	c.requireNoError(os.Rename(output, durable.GetStagingPath(output)))
+	c.runSteps("a", func(d *Directory) error {
+		return writeJSON(filepath.Join(d.path, pendingOutputName), pendingOutput{formatVersion, output, d.state.OutputCount}, 0o600)
+	})
+	c.requireError(c.runStep("a", func(d *Directory) error {
+		return d.FinishReshare(filepath.Join(c.root, "replacement-bundle", TranscriptName), output)
+	}), "now has the complete output")
+	c.requireNoError(c.applyUpdate("replacement", firstExecutor))
 }

@@ -118,6 +118,9 @@ func (d *Directory) joinForReshare() (*provision.Member, error) {
 // with which the cluster's last row of filters accepts both generations, and every peer of a replaced executor refuses
 // its certificate. The next ordinary update switches the executors and then makes the filters refuse the old generation.
 func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error {
+	if _, err := d.resolveOutputPath(outputDirectory); err != nil {
+		return err
+	}
 	member, err := d.joinForReshare()
 	if err != nil {
 		return err
@@ -209,7 +212,7 @@ func (d *Directory) loadCompleteTranscript(member *provision.Member, path string
 		return nil, err
 	}
 	if len(d.state.ReshareRequest) == 0 || !bytes.Equal(encoded.Request, d.state.ReshareRequest) {
-		return nil, fmt.Errorf("%s is not the transcript of the replacement in progress", path)
+		return nil, fmt.Errorf("%s is not the transcript of the replacement in progress; if an earlier command has finished it, apply that command's updates", path)
 	}
 	transcript, err := reshare.Verify(member.Directory, ledger.CompanyID(member.Manifest.Id), encoded)
 	if err != nil {

@@ -38,7 +38,8 @@ func Apply(ctx context.Context, configPath, updateDirectory string) (Outcome, er
 }
 
 // ApplyAfterLoss is Apply for a node that cannot get an earlier update, or this one's imported records. The
-// caller asserts that the node has never run a collection that its configuration lacks.
+// caller asserts that the node has never run a collection that its configuration lacks and, for a survivor of a
+// resharing, that the last row of filters accepts the new share generation.
 func ApplyAfterLoss(ctx context.Context, configPath, updateDirectory string) (Outcome, error) {
 	return applyUpdate(ctx, configPath, updateDirectory, true)
 }
@@ -60,12 +61,14 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		return "", err
 	}
 	merged, approvals := stored, extractExecutorApprovals(update)
-	interrupted, _ := loadPendingReload(updateDirectory) // Only a repetition finds the file.
-	movedPeers := interrupted.MovedPeers
+	pending, _ := loadPendingReload(updateDirectory) // Only a repetition finds the file.
 	if !isMerged(stored, update.Config) {
 		var newCollections []uint64
 		if merged, err = mergeConfig(stored, update, approvals); err == nil {
 			err = checkApprovedKeys(merged, approvals)
+		}
+		if err == nil && !isAfterLoss {
+			err = checkShareSwitch(stored, merged, paths.DataDirectory)
 		}
 		if err == nil {
 			newCollections, err = listNewCollections(stored, update, paths.DataDirectory, isAfterLoss)
@@ -77,9 +80,12 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		if err := incoming.writeCollections(newCollections); err != nil {
 			return "", errors.Join(err, incoming.removeCollections(newCollections))
 		}
-		movedPeers = listMovedPeers(stored, merged)
+		pending = pendingReload{
+			Node: ledger.NodeID(merged.Node), Revision: merged.Revision, MovedPeers: listMovedPeers(stored, merged),
+			NeedsRestart: daemon.NeedsRestart(stored, merged), NeedsExecutors: retiresInnerCertificates(stored, merged),
+		}
 		// This file distinguishes a repetition from a copy of an update that was applied.
-		pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision, MovedPeers: movedPeers}.saveFile(updateDirectory)
+		pending.saveFile(updateDirectory)
 		if err := config.RewriteNodeConfig(configPath, merged); err != nil {
 			return "", err
 		}
@@ -87,14 +93,13 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	// The update outlasts the signal, so that a repetition can send that.
 	var before *host.Status
 	pid, err := daemon.FindLockHolder(paths.DataDirectory)
-	if pid != 0 && !daemon.NeedsRestart(stored, merged) {
+	if pid != 0 && !pending.NeedsRestart {
 		before, err = startReload(ctx, pid, paths.AdminSocket)
 	}
 	if err != nil {
 		return "", fmt.Errorf("%w; repeat this command", err)
 	}
-	pending := pendingReload{Node: ledger.NodeID(merged.Node), Revision: merged.Revision, Before: before, MovedPeers: movedPeers}
-	pending.NeedsExecutors = retiresInnerCertificates(stored, merged)
+	pending.Node, pending.Revision, pending.Before = ledger.NodeID(merged.Node), merged.Revision, before
 	isLoaded := before != nil && merged == stored && before.Revision == stored.Revision && durable.IsAbsent(getPendingReloadPath(updateDirectory))
 	if before != nil && !isLoaded {
 		pending.saveFile(updateDirectory)

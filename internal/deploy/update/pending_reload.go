@@ -22,6 +22,8 @@ type pendingReload struct {
 	Before *host.Status `json:"before"`
 	// NeedsExecutors is set if the node cannot work until the other nodes have their updates too.
 	NeedsExecutors bool `json:"needs_executors"`
+	// NeedsRestart is the result of daemon.NeedsRestart, which a repetition cannot compute.
+	NeedsRestart bool `json:"needs_restart,omitempty"`
 	// MovedPeers is the result of listMovedPeers, which a repetition cannot compute.
 	MovedPeers []string `json:"moved_peers,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 
 	"pinegate.example/cordon/internal/config"
@@ -45,7 +46,8 @@ func AdvanceReshare(ctx context.Context, configPath, transcriptPath string) (awa
 	if err := config.SaveReshareTranscript(transcriptPath, encoded); err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(earlierShare, nodeConfig.Reshare.GetNextShare()) {
+	// An interrupted call may have stored the share without the reload.
+	if len(earlierShare) > 0 || len(nodeConfig.Reshare.GetNextShare()) > 0 {
 		err = reloadIfRunning(ctx, configPath)
 	}
 	return transcript.ListAwaitedNames(), err
@@ -66,6 +68,32 @@ func recoverShare(nodeConfig *wire.NodeConfig, directory *ledger.Directory, upda
 		return fmt.Errorf("verify its resharing transcript: %w", err)
 	}
 	return transcript.RecoverShare(nodeConfig, update.RecoverySalt)
+}
+
+// checkShareSwitch keeps a running survivor from erasing its old share if it has skipped the update of finish-reshare.
+// The filters may then lack theirs too, and accept only the old generation.
+func checkShareSwitch(stored, merged *wire.NodeConfig, dataDirectory string) error {
+	if bytes.Equal(stored.ReleaseShare, merged.ReleaseShare) || !bytes.Equal(stored.Reshare.GetNextShare(), merged.ReleaseShare) ||
+		!retiresReplacedExecutor(stored, merged) {
+		return nil
+	}
+	if pid, err := daemon.FindLockHolder(dataDirectory); err != nil || pid == 0 {
+		return err
+	}
+	return errors.New("it erases the old share, which the filters may still need, and this executor lacks the update of " +
+		"\"cordon company finish-reshare\"; apply those updates first or, if they are lost, update the last row of " +
+		"this cluster's filters now, and then repeat this command with --after-loss")
+}
+
+// retiresReplacedExecutor reports whether merged, unlike stored, has the certificate generation of stored's resharing.
+func retiresReplacedExecutor(stored, merged *wire.NodeConfig) bool {
+	cluster, serial := ledger.NodeID(stored.Node).Cluster(), stored.Reshare.GetRequestSerial()
+	for index := range ledger.FindEncodedClusterKeys(stored.Directory, cluster).GetShareKeys() {
+		if executor := cluster.Executor(index); findGeneration(stored, executor) < serial && findGeneration(merged, executor) == serial {
+			return true
+		}
+	}
+	return false
 }
 
 func reloadIfRunning(ctx context.Context, configPath string) error {
