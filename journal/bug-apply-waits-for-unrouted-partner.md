@@ -5,5 +5,5 @@
 - **Cause:** A dial that failed with `ENETUNREACH` did not mark the peer as unresponsive, so the update could have caused the outage.
 - **Fix:** That error is treated like `EHOSTUNREACH`.
 - **Cost:** Such a peer is redialed without a growing backoff, as an unreachable host is.
-- **Unchanged, by the code:** `apply` still waits after a reset during the handshake, as from a proxy before a crashed partner.
+- **Elsewhere:** A reset during the handshake was [another bug](bug-apply-waits-after-handshake-reset.md).
 - **Test:** `TestDialWithoutRouteIsUnreachable`. The original script passes.

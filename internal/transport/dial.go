@@ -97,12 +97,20 @@ func (n *Network) finishDial(l *link, s *session, err error) {
 		l.lastDialError = text
 		n.logger.Info("dial failed; retrying", "peer", n.directory.FormatNodeName(l.peer), "cause", err)
 	}
-	l.isUnresponsive = errors.Is(err, errHandshakeTimeout) || errors.Is(err, syscall.ECONNREFUSED) || isUnreachableError(err)
+	l.isUnresponsive = isUnresponsiveError(err)
 	if isUnreachableError(err) {
 		l.redialDelay = min(l.redialDelay, probeInterval/2) // A longer backoff would outlast the partition.
 	}
 	n.scheduleRedial(l)
 	n.reportLinkDown(l)
+}
+
+// isUnresponsiveError reports whether a dial failed without an answer from the peer's process.
+func isUnresponsiveError(err error) bool {
+	operationError, ok := errors.AsType[*net.OpError](err)
+	isResetDuringConnect := ok && operationError.Op == "dial" && errors.Is(err, syscall.ECONNRESET)
+	return isResetDuringConnect || errors.Is(err, errClosedBeforeCertificate) || errors.Is(err, errHandshakeTimeout) ||
+		errors.Is(err, syscall.ECONNREFUSED) || isUnreachableError(err)
 }
 
 // isUnreachableError reports whether a dial had no route, or got no answer to its connection or address resolution requests.

@@ -76,7 +76,9 @@ func (a *authenticator) dialSession(ctx context.Context, peer ledger.NodeID, sou
 		return nil, err
 	}
 	s := &session{socket: &socket{Conn: conn}, peer: peer}
+	hasCertificate := false
 	s.tls = tls.Client(s.socket, a.buildTLSConfig(func(reached ledger.NodeID) error {
+		hasCertificate = true
 		if reached != peer {
 			return fmt.Errorf("%s is the address of %s", address, a.directory.FormatNodeName(reached))
 		}
@@ -84,6 +86,9 @@ func (a *authenticator) dialSession(ctx context.Context, peer ledger.NodeID, sou
 	}))
 	return s, s.runHandshake(ctx, func() error {
 		if _, err := s.tls.Write(own.encode()); err != nil {
+			if !hasCertificate && isClosedByDialer(err) {
+				return fmt.Errorf("%w: %w", errClosedBeforeCertificate, err)
+			}
 			return err
 		}
 		if err := binary.Read(s.tls, binary.BigEndian, &s.greeting); err != nil {
@@ -113,6 +118,10 @@ func (a *authenticator) acceptSession(ctx context.Context, conn net.Conn, checkP
 	}))
 	return s, s.runHandshake(ctx, func() error { return binary.Read(s.tls, binary.BigEndian, &s.greeting) })
 }
+
+// errClosedBeforeCertificate is the result of dialing a proxy whose peer has stopped. A later reset can
+// instead be the peer's refusal of the dialer's certificate, which is sent after the peer's.
+var errClosedBeforeCertificate = errors.New("connection closed before the peer's certificate")
 
 // errHandshakeTimeout is distinct from the timeout of a TCP connection request.
 var errHandshakeTimeout = fmt.Errorf("%w", context.DeadlineExceeded)
