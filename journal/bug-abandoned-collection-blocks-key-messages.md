@@ -14,4 +14,6 @@ an abandoned collection of format 1 no longer prevents the replacement of the me
 **Cost.** A member that accepts the collection after the message needs another `rotate-keys` from the sender.
 
 **Tests.** `TestKeyOfAbandonedCollectionDoesNotBlockOtherKeysOfMessage`, `TestAbandonedCollectionOfFormat1DoesNotRetainMessageKey`. Both original
-scripts pass. Two scripts for `dev up`, which need the program of v0.1.0, failed before and pass; that part has no Go test.
+scripts pass. Two scripts for `dev up`, which need the program of v0.1.0, failed before and pass.
+`TestAbandonedCollectionDoesNotBlockFormatChange` runs the format change of `dev up` on the fixture of v0.1.0. Two of its three cases fail with
+that part of the fix reverted; the third concerns `AcceptKeys`.
