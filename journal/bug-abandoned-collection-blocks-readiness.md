@@ -15,8 +15,8 @@ started. `cordon status` still reports it as stalled, and says why.
 a smaller one with a member that lacked it, since their lists of dependencies differed. No directory can tell that a member has given up, so
 the consortium file now lists such a collection under `abandoned`.
 
-**Cost.** Each start of an orderer takes 15 s to readiness while such a collection exists. Readiness no longer keeps an operator from
-replacing over f orderers of its seat. In a collection of four members, the others may have started without a company that has never
+**Cost.** Each start of an orderer takes 15 s to readiness while such a collection exists. An orderer with a new key is ready only
+[once the collection is listed as abandoned](bug-replacement-ready-before-collection-starts.md). In a collection of four members, the others may have started without a company that has never
 reached them.
 
 **Tests.** `TestAbandonedCollectionDoesNotBlockReadiness`, in which the collection also starts after every disk of the seat was replaced.

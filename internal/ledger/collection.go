@@ -45,6 +45,8 @@ type Collection struct {
 	GenesisHash Hash
 	// Format is the descriptor's, which applies to the genesis and to key epoch 0. See Header.GetFormat.
 	Format Format
+	// IsAbandoned means that the directory's company no longer expects the collection to start.
+	IsAbandoned bool
 }
 
 // FindSeat returns the index in the committee of company's cluster.

@@ -94,6 +94,7 @@ func NewDirectory(encoded *wire.Directory, suite crypto.Suite) (*Directory, erro
 		if isDuplicate {
 			return nil, fmt.Errorf("collection %q is listed twice", collection.Name)
 		}
+		collection.IsAbandoned = slices.Contains(encoded.AbandonedCollections, collection.Name)
 		d.Collections = slices.Insert(d.Collections, index, collection)
 	}
 	for _, collection := range d.Collections {

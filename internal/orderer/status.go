@@ -13,8 +13,14 @@ import (
 
 func (o *Orderer) isNodeReady() bool {
 	return o.anchorFetcher == nil && !slices.ContainsFunc(o.logs, func(l *collectionLog) bool {
-		return (!l.isReady() || l.describeRecoveryWait() != "") && !l.startWait.isUnstarted()
+		return (!l.isReady() || l.describeRecoveryWait() != "") && !l.isExemptFromReadiness()
 	})
+}
+
+// isExemptFromReadiness is false for a replacement unless the collection is abandoned. Its seat lacks its key until the
+// collection starts, so a further replacement could leave the first epoch without a quorum.
+func (l *collectionLog) isExemptFromReadiness() bool {
+	return l.startWait.isUnstarted() && (l.collection.IsAbandoned || l.isKeyCommitted())
 }
 
 func (l *collectionLog) getStatus() node.CollectionStatus {
@@ -38,8 +44,10 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 	case !l.catchUp.isCaughtUp():
 		status.WaitingFor = "blocks from the cluster that holds this company's seat"
 	}
-	if status.IsUnstarted = l.startWait.isUnstarted(); status.IsUnstarted {
+	if status.IsUnstarted = l.isExemptFromReadiness(); status.IsUnstarted {
 		status.WaitingFor = "the other members to start it, since their orderers have never answered"
+	} else if l.startWait.isUnstarted() {
+		status.WaitingFor = "the other members to start it and commit this orderer's key, or an update that lists it as abandoned"
 	}
 	if l.isAwaitingUpdate {
 		status.WaitingFor = "its update, since the company has replaced an orderer"

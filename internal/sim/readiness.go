@@ -95,6 +95,13 @@ func (m *readinessMonitor) checkOrderer(n *Node, progress node.CollectionStatus,
 	if progress.Height > c.getTip().Height {
 		return // No honest orderer has stored this block yet.
 	}
+	isAbandoned := progress.IsUnstarted && n.Directory.FindCollection(c.collection.ID).IsAbandoned
+	if committees := append(slices.Clip(c.pastCommittees), c.committee); !isAbandoned && int(progress.Epoch) < len(committees) {
+		generation := committees[progress.Epoch].Genesis.GetGeneration(company)
+		if generation < n.Directory.FindCompany(company).GetKeyGeneration(n.ID) {
+			w.ReportViolation("%s is ready in generation %d of %s, before its key is committed", n.ID, generation, progress.Name)
+		}
+	}
 	if progress.IsUnstarted {
 		seat := consensus.NewCommittee(w.Parameters, c.collection).GetCluster(company)
 		if progress.Height > 0 || countInTier(reached, seat, ledger.RoleOrderer) <= 2*w.Parameters.OrdererFaults {
@@ -113,12 +120,6 @@ func (m *readinessMonitor) checkOrderer(n *Node, progress node.CollectionStatus,
 	}
 	if !hasReachedSources(c.committee) && !slices.ContainsFunc(c.pastCommittees, hasReachedSources) {
 		w.ReportViolation("%s is ready at block %d of %s, before it has caught up", n.ID, progress.Height, progress.Name)
-	}
-	if committees := append(slices.Clip(c.pastCommittees), c.committee); int(progress.Epoch) < len(committees) {
-		generation := committees[progress.Epoch].Genesis.GetGeneration(company)
-		if generation < n.Directory.FindCompany(company).GetKeyGeneration(n.ID) {
-			w.ReportViolation("%s is ready in generation %d of %s, before its key is committed", n.ID, generation, progress.Name)
-		}
 	}
 }
 

@@ -846,9 +846,11 @@ type Directory struct {
 	// The changes that this company has approved, whether or not a log has them.
 	Approvals []*ChangeApproval `protobuf:"bytes,4,rep,name=approvals,proto3" json:"approvals,omitempty"`
 	// Those of this company's orderers.
-	Delegations   []*KeyDelegation `protobuf:"bytes,5,rep,name=delegations,proto3" json:"delegations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Delegations []*KeyDelegation `protobuf:"bytes,5,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	// Orderers only. The names of the collections that this company's consortium file lists as abandoned.
+	AbandonedCollections []string `protobuf:"bytes,6,rep,name=abandoned_collections,json=abandonedCollections,proto3" json:"abandoned_collections,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -912,6 +914,13 @@ func (x *Directory) GetApprovals() []*ChangeApproval {
 func (x *Directory) GetDelegations() []*KeyDelegation {
 	if x != nil {
 		return x.Delegations
+	}
+	return nil
+}
+
+func (x *Directory) GetAbandonedCollections() []string {
+	if x != nil {
+		return x.AbandonedCollections
 	}
 	return nil
 }
@@ -1529,7 +1538,7 @@ type NodeUpdate struct {
 	IssuedKeys [][]byte `protobuf:"bytes,5,rep,name=issued_keys,json=issuedKeys,proto3" json:"issued_keys,omitempty"`
 	// For a survivor of that resharing, the plaintext of its ReshareEntry.encrypted_salt.
 	RecoverySalt []byte `protobuf:"bytes,6,opt,name=recovery_salt,json=recoverySalt,proto3" json:"recovery_salt,omitempty"`
-	// An orderer below this revision, or without escrow secrets, stores those in config.
+	// An orderer below this revision, or without escrow secrets, stores those in config. Any other omits the last one.
 	FirstEscrowRevision uint64 `protobuf:"varint,7,opt,name=first_escrow_revision,json=firstEscrowRevision,proto3" json:"first_escrow_revision,omitempty"`
 	// An orderer below that revision refuses the update, which approves a key that may be lost.
 	NeedsEarlierEscrowSecret bool `protobuf:"varint,8,opt,name=needs_earlier_escrow_secret,json=needsEarlierEscrowSecret,proto3" json:"needs_earlier_escrow_secret,omitempty"`
@@ -2344,7 +2353,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0eChangeApproval\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa8\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xdd\x02\n" +
 	"\tDirectory\x125\n" +
 	"\n" +
 	"parameters\x18\x01 \x01(\v2\x15.cordon.v1.ParametersR\n" +
@@ -2352,7 +2361,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\tcompanies\x18\x02 \x03(\v2\x12.cordon.v1.CompanyR\tcompanies\x12=\n" +
 	"\vcollections\x18\x03 \x03(\v2\x1b.cordon.v1.SignedDescriptorR\vcollections\x127\n" +
 	"\tapprovals\x18\x04 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\x12:\n" +
-	"\vdelegations\x18\x05 \x03(\v2\x18.cordon.v1.KeyDelegationR\vdelegations\"8\n" +
+	"\vdelegations\x18\x05 \x03(\v2\x18.cordon.v1.KeyDelegationR\vdelegations\x123\n" +
+	"\x15abandoned_collections\x18\x06 \x03(\tR\x14abandonedCollections\"8\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"P\n" +

@@ -311,7 +311,9 @@ func (d *Directory) join() (*provision.Member, error) {
 	var agreements []provision.Agreement
 	for _, collection := range d.state.Spec.Collections {
 		if d.isAccepted(collection) {
-			agreements = append(agreements, d.state.Collections[collection.Name].Agreement)
+			agreement := d.state.Collections[collection.Name].Agreement
+			agreement.IsAbandoned = collection.IsAbandoned
+			agreements = append(agreements, agreement)
 		}
 	}
 	return d.company.Join(d.env, manifests, agreements)

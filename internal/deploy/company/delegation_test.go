@@ -105,6 +105,27 @@ func TestDelegationCoversOneKeyOfOneOrderer(t *testing.T) {
 	}
 }
 
+func TestUpdateTellsOrderersOfAbandonedCollection(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign)
+	c.runSteps("a", c.accept, func(d *Directory) error {
+		spec := d.state.Spec
+		spec.Collections = slices.Clone(spec.Collections)
+		for index := range spec.Collections {
+			spec.Collections[index].IsAbandoned = spec.Collections[index].Name == "a+c"
+		}
+		return errors.Join(d.ReplaceCollections(spec), c.propose(d))
+	})
+	c.updateNodes("updates", allOrderers...)
+	c.replaceOrderers(firstOrderer)
+	for _, node := range allOrderers {
+		if names := c.readConfig(node).Directory.AbandonedCollections; !slices.Equal(names, []string{"a+c"}) {
+			t.Errorf("%s has the abandoned collections %q, expected a+c", node, names)
+		}
+	}
+}
+
 // Both replaced orderers had the collection, and may have voted in it.
 func TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting(t *testing.T) {
 	t.Parallel()

@@ -18,6 +18,8 @@ type Agreement struct {
 	Approvals []*wire.ChangeApproval `json:",omitempty"`
 	// Delegations are those of this company's orderers.
 	Delegations []*wire.KeyDelegation `json:",omitempty"`
+	// IsAbandoned is Collection.IsAbandoned, which the specification stores.
+	IsAbandoned bool `json:"-"`
 }
 
 // Member is a company together with its verified collections. It is safe for
@@ -60,6 +62,9 @@ func (c *Company) Join(env Environment, manifests []*wire.Company, agreements []
 		encoded.Collections = append(encoded.Collections, agreement.Descriptor)
 		encoded.Approvals = append(encoded.Approvals, agreement.Approvals...)
 		encoded.Delegations = append(encoded.Delegations, agreement.Delegations...)
+		if agreement.IsAbandoned {
+			encoded.AbandonedCollections = append(encoded.AbandonedCollections, descriptor.Name)
+		}
 	}
 	var err error
 	if m.Directory, err = ledger.NewDirectory(encoded, env.Suite); err != nil {
@@ -88,6 +93,9 @@ func (m *Member) encodeDirectory(collections []*ledger.Collection, isForOrderer 
 		directory.Collections = append(directory.Collections, m.agreements[collection.ID].Descriptor)
 		if isForOrderer {
 			directory.Approvals = append(directory.Approvals, m.agreements[collection.ID].Approvals...)
+			if collection.IsAbandoned {
+				directory.AbandonedCollections = append(directory.AbandonedCollections, collection.Name)
+			}
 		}
 		// Only orderers use these, but a lost company directory may have to recover them from an executor.
 		directory.Delegations = append(directory.Delegations, collection.Delegations...)

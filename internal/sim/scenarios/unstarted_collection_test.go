@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -69,5 +71,44 @@ func TestOrdererThatMissesStartOfCollectionIsNotReady(t *testing.T) {
 		for _, id := range isolated {
 			s.requireNotReady(s.GetNode(id), shared)
 		}
+	})
+}
+
+// replaceOrdererBeforeStart replaces an orderer of the seat of company 1 while company 2 lacks shared.
+func (s *scenario) replaceOrdererBeforeStart(shared *ledger.Collection) *sim.Node {
+	s.isDropped = isForPartner(shared)
+	s.startNodes()
+	s.runFor(20 * time.Second)
+	replaced := s.GetNode(shared.Committee[0].Orderer(0))
+	s.requireTrue(s.GetOperator(1).ReplaceOrderer(replaced), "the fault bound is reached")
+	s.runFor(time.Minute)
+	s.requireNotReady(replaced, shared)
+	return replaced
+}
+
+// If the replacement reported ready, the operator could replace a second orderer, and the first epoch would have no quorum.
+func TestReplacementIsNotReadyUntilCollectionStarts(t *testing.T) {
+	runScenario(t, newTopology(1, "a+b", "a"), func(s *scenario) {
+		shared := s.FindCollection("a+b")
+		s.replaceOrdererBeforeStart(shared)
+		s.awaitReceipt(s.submitAdd(1, s.FindCollection("a"), 0))
+		s.isDropped = nil
+		s.runFor(time.Minute)
+		s.requireTrue(s.GetOperator(1).ReplaceOrderer(s.GetNode(shared.Committee[0].Orderer(1))), "the fault bound is reached")
+		s.runFor(20 * time.Second)
+		s.awaitReceipt(s.submitAdd(1, shared, 0))
+	})
+}
+
+func TestReplacementIsReadyOnceCollectionIsListedAsAbandoned(t *testing.T) {
+	runScenario(t, newTopology(1, "a+b", "a"), func(s *scenario) {
+		shared, operator := s.FindCollection("a+b"), s.GetOperator(1)
+		replaced := s.replaceOrdererBeforeStart(shared)
+		member := operator.Member
+		agreements := []provision.Agreement{member.GetAgreement(shared.ID), member.GetAgreement(s.FindCollection("a").ID)}
+		agreements[0].IsAbandoned = true
+		operator.Member = require.Value(member.Join(operator.Environment, member.EncodeOrdererDirectory().Companies, agreements))
+		operator.UpdateNodes(func(n *sim.Node) bool { return n == replaced })
+		s.requireNoError(s.RunUntil(time.Minute, "readiness", func() bool { return replaced.GetStatus().Ready }))
 	})
 }
