@@ -2,6 +2,8 @@ package pagebudget
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -90,5 +92,32 @@ func TestStalledFetchesDoNotBlockOtherCollection(t *testing.T) {
 			!sharedReserve.TryAcquire(ReserveBytes) || !private.Reserve.TryAcquire(ReserveBytes) {
 			t.Error("bytes or a stalled round remain counted after the last release")
 		}
+	})
+}
+
+func TestKnownBugSlowConsumersDelayFastOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, roundBytes = 64 << 20, 1 << 20
+		budget, slots, reserve := NewBudget(limit), semaphore.NewWeighted(64), semaphore.NewWeighted(ReserveBytes)
+		consumeRound := func(readTime time.Duration) {
+			account := Account{Budget: budget, FetchSlots: slots, Reserve: reserve}
+			reservation := require.Value(account.ReserveRound(t.Context(), roundBytes, func() {}))
+			reservation.FinishFetch(roundBytes)
+			time.Sleep(readTime)
+			reservation.Release()
+		}
+		var slowConsumers sync.WaitGroup
+		defer slowConsumers.Wait()
+		for range 200 {
+			slowConsumers.Go(func() { consumeRound(slowReadTime - time.Second) })
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		consumeRound(0)
+		var violation error
+		if delay := time.Since(startTime); delay > time.Second {
+			violation = fmt.Errorf("the fast consumer waited for %s", delay)
+		}
+		require.ExpectFailure(t, violation)
 	})
 }
