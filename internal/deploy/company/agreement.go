@@ -226,8 +226,7 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, error) {
 	pending := d.listPending(d.getName())
 	if len(pending) == 0 {
-		// An interrupted call may have saved the new message key without publishing it.
-		return nil, errors.Join(errAccepted, writeJSON(getManifestPath(exchangeDirectory, d.getName()), d.state.Manifest, 0o644))
+		return nil, errors.Join(errAccepted, d.finishAcceptance(exchangeDirectory))
 	}
 	if d.isPartlyBundled() {
 		return nil, errors.New("only some nodes have a bundle, and they would never get the new collections; finish \"cordon company bundle\" first")
@@ -274,8 +273,7 @@ func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, er
 		return nil, err
 	}
 	if err := d.upgradeAccepted(exchangeDirectory, pending); err != nil {
-		return nil, fmt.Errorf("the collections are accepted, but were signed with v0.1.0 and still need their format change "+
-			"(\"cordon collection upgrade\" at the first member, and \"accept-keys\" at the others): %w", err)
+		return nil, explainMissingFormatChange(err)
 	}
 	return pending, nil
 }

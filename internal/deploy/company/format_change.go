@@ -72,6 +72,28 @@ func (d *Directory) upgradeAccepted(exchangeDirectory string, accepted []provisi
 	return nil
 }
 
+// finishAcceptance performs the steps that an interrupted Accept omits after it has saved the state.
+// It changes the format of no collection that an update has, since that is the operator's decision.
+func (d *Directory) finishAcceptance(exchangeDirectory string) error {
+	err := errors.Join(writeJSON(getManifestPath(exchangeDirectory, d.getName()), d.state.Manifest, 0o644), d.flushMessages(exchangeDirectory))
+	if err != nil || !d.hasUnissuedCollections() {
+		return err
+	}
+	unissued := slices.DeleteFunc(d.state.Spec.ListCollections(d.getName()), func(collection provision.Collection) bool {
+		return collection.IsAbandoned || d.state.Collections[collection.Name].Agreement.Secret == nil
+	})
+	return explainMissingFormatChange(d.upgradeAccepted(exchangeDirectory, unissued))
+}
+
+// explainMissingFormatChange takes the result of upgradeAccepted, which may be nil.
+func explainMissingFormatChange(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("the collections are accepted, but were signed with v0.1.0 and still need their format change "+
+		"(\"cordon collection upgrade\" at the first member, and \"accept-keys\" at the others): %w", cause)
+}
+
 // HasKeyMessage reports whether exchangeDirectory has a message from sender for AcceptKeys.
 func (d *Directory) HasKeyMessage(exchangeDirectory, sender string) bool {
 	return !durable.IsAbsent(filepath.Join(exchangeDirectory, formatMessageName(keyRound, sender, d.getName())))

@@ -2,6 +2,7 @@ package company
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -63,4 +64,21 @@ func TestRepeatedFinishReshareNamesCompletedOutput(t *testing.T) {
 		return d.FinishReshare(filepath.Join(c.root, "replacement-bundle", TranscriptName), output)
 	}), "now has the complete output")
 	c.requireNoError(c.applyUpdate("replacement", firstExecutor))
+}
+
+func TestRepeatedAcceptChangesFormat(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
+	for _, company := range []string{"a", "c"} {
+		// A directory at the manifest's path interrupts Accept after it has saved the state.
+		path := getManifestPath(c.exchange, company)
+		c.requireNoError(errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
+		c.requireError(c.runStep(company, c.accept), filepath.Base(path))
+		c.requireNoError(os.Remove(path))
+		require.ErrorIs(t, c.runStep(company, c.accept), errAccepted)
+		c.runSteps(company, func(d *Directory) error {
+			return d.CheckFormatApproved(d.company.Parameters.ComputeCollectionID("a+c"))
+		})
+	}
 }
