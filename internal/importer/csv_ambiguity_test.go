@@ -161,6 +161,7 @@ func TestSparseRecordAboveSortedHeaderIsRefused(t *testing.T) {
 		"ada,1,\nbob,2,\nid,qty,note\n":                           true,
 		"A-1,1,\nid,qty,note\nz-30,3,x\n":                         true,
 		"a1\nid\nz2\n":                                            true,
+		"ada,1,\nid,qty,note\nyan,2,\nzoe,3,x\nid,qty,note\n":     true,
 		"Stock report,2026,\nid,qty,note\nzoe,3,x\n":              false,
 		"Stock report,2026,\nid,qty,note\nzoe,3,\n":               false,
 		"Stock,1,\nid,qty,note\nzoe,3,x\nStock,1,\nid,qty,note\n": false,

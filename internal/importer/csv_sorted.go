@@ -15,6 +15,7 @@ func (t *table) resemblesRecordIn(cells [][]byte, text []byte) (isRecord bool) {
 	isEquallyFilled := func(a, b []byte) bool { return (len(bytes.TrimSpace(a)) == 0) == (len(bytes.TrimSpace(b)) == 0) }
 	parser := rowParser{separator: t.parser.separator, isPadded: t.parser.isPadded}
 	var sample recordSample
+	isKeyRepeated := false
 	for rowCount := 0; rowCount < 2*maxHeaderLine && len(text) > 0; rowCount++ {
 		length, _, err := parser.splitRow(text, true)
 		if err != nil {
@@ -25,11 +26,13 @@ func (t *table) resemblesRecordIn(cells [][]byte, text []byte) (isRecord bool) {
 		}
 		if slices.EqualFunc(parser.cells, t.columns, matchesName) {
 			if sample.cellCount > 0 {
-				return false // The file is not sorted, and a similar row may be the title of this export.
+				return isRecord && !isKeyRepeated // A sorted export has no key on both sides of its header, whereas a title recurs.
 			}
 			continue
 		}
-		sample.setRecord(bytes.ToLower(bytes.TrimSpace(parser.cells[t.keyIndexes[0]])), parser.cells[0], countNonemptyCells(parser.cells))
+		rowKey := bytes.ToLower(bytes.TrimSpace(parser.cells[t.keyIndexes[0]]))
+		isKeyRepeated = isKeyRepeated || bytes.Equal(rowKey, key)
+		sample.setRecord(rowKey, parser.cells[0], countNonemptyCells(parser.cells))
 		if numberPattern.Match(key) && !yearPattern.Match(key) && sample.hasKeyFormat(key) ||
 			hasValue && !sample.hasMoreWords(cells[0]) && slices.EqualFunc(cells, parser.cells, isEquallyFilled) {
 			isRecord = isRecord || rowCount < maxHeaderLine

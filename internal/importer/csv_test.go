@@ -77,7 +77,8 @@ func TestExportsThatDifferAreRefused(t *testing.T) {
 		{"", "Stock in Lyon,1\n\nlot,qty\nA,1\nStock in Paris,2\n\nlot,qty\nB,1\n", "line 5, above this repeated header"},
 		{"", "Date:,1\n\nlot,qty\nA,1\nDate:,2\n\nlot,qty\nB,1\n", "line 5, above this repeated header"},
 		{"", "\"Date:\",1\n\nlot,qty\nA,1\n\"Date:\",2\n\nlot,qty\nB,1\n", "line 5, above this repeated header"},
-		{"", "In Basel,1,\nlot,a,b\nA,1,2\nIn Lyon,2,\nlot,a,b\nB,1,2\n", "line 4, above this repeated header"},
+		{"", "In Basel,1,\nlot,a,b\nA,1,2\nIn Lyon,2,\nlot,a,b\nB,1,2\n", "line 1: it could be a record"},
+		{"", "In Basel:,1,\nlot,a,b\nA,1,2\nIn Lyon:,2,\nlot,a,b\nB,1,2\n", "line 4, above this repeated header"},
 		{"", "In Basel,,\nDate:,1,\nlot,a,b\nA,1,2\nIn Lyon,,\nDate:,1,\nlot,a,b\nB,1,2\n", "line 5, above this repeated header"},
 	} {
 		options := Options{KeyColumns: []string{"lot"}, ValueColumn: test.valueColumn}
