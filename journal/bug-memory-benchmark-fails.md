@@ -35,5 +35,23 @@ the cache were computed from the logged series.
 | Killed nodes | 69.8, 72.8 | 1.00 | 1.05 |
 | Paused nodes | 69.9, 73.4 | 1.01 | 1.06 |
 
-**Open.** The second run failed: an orderer's resident peak rose from 93 to 113 MiB in the last minute, with level floors. The cause was
-not determined. The default workload was not run.
+The second run failed: an orderer's resident peak rose from 93 to 113 MiB in the last minute, with level floors.
+
+**Second fix.** The first one loosened the test. The collector doubles the cache's 40 MiB, so the resident ratios now exclude 80. The pause
+after the large reads now precedes the load, so the measurement covers the same minutes of load as in v0.1.0.
+
+The default workload then ran once, on 32 cores with a load average of 320 to 710. Executors and filters passed every limit.
+
+| Case | Orderer's heap ratio | Its peak ratio | Its resident peak in each minute, MiB |
+|---|---|---|---|
+| Without a fault | 0.80 | **1.12** | 109, 129, 130, 131, 132, 130, 148, 133 |
+| Killed nodes | 0.91 | 1.00 | 105, 127, 134, 135, 129, 131, 127, 132 |
+| Paused nodes | **1.13** | **1.22** | 97, 102, 108, 116, 119, 118, 145, 137 |
+
+**The orderer's peaks.** In a profiled run, all four orderers of a cluster rose together from about 110 to over 150 MiB, and fell back within a
+minute. The growth was in the live heap: parsed batches went from 14 to 27 MiB per orderer. In another run, half of each cluster cached 16
+recent blocks instead of 256. Those peaked at 105 MiB and the others at 135, and batches took under 2 MiB of their heap instead of 17.
+That cache therefore holds the batches. It counts blocks, so at a constant rate of transactions it grows whenever a busy machine makes fewer
+and larger ones, up to 8 MiB of encoded batches per collection. No unbounded queue was found.
+
+**Open.** The failing runs in the tables were not profiled, so this cause is inferred for them. The benchmark has not run on an idle machine, which it requires.

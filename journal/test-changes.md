@@ -310,7 +310,7 @@ reading, except where it names a run.
 | The uplink test lost its new case of 32 KiB (f606274) | That case failed because the bug remains for small puts, which is now a known issue with a test. The remaining cases passed if no put was sent, and now need a receipt |
 | `TestOrdererWithAnotherKeyDoesNotVote` allows a written record | Every start now writes one. The test now also checks the sent votes |
 | The simulator's readiness check exempts an unstarted collection | It follows a deliberate change of readiness, and still checks the heights of 2f+1 of the seat. It skips the check of the orderer's key there: readiness no longer guards against `TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting`. [Restored since](bug-replacement-ready-before-collection-starts.md) |
-| `BenchmarkMemory` fills the session cache first, and starts one interval later | The heap's ratio excludes the cache, and allows about the same growth. The resident ratios exclude only its live size, so they may allow more. Not run or restored; it is still a known issue |
+| `BenchmarkMemory` fills the session cache first, and starts one interval later | The heap's ratio excludes the cache, and allows about the same growth. The resident ratios excluded only its live size, and so allowed more. [Both were corrected](bug-memory-benchmark-fails.md) |
 | `TestKnownBugAcceptedCollectionCannotBeWithdrawn` was deleted | There is still no withdrawal. Its effects on readiness and on later agreements are fixed and tested |
 | The two expected failures of lost first updates were replaced | A routine update is still refused after the loss. The keys are no longer lost, but restoring them takes `--from`, and two further cases are known issues |
 | The expected failure of a mistyped key was replaced | The file is still written. The command reports an unknown outcome instead of success, which the new test requires |
