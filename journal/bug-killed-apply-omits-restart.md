@@ -11,4 +11,5 @@ It lost the result of `retiresInnerCertificates` in the same way.
 
 **Cost.** A repetition also asks for the restart if the node has been restarted since.
 
-**Tests.** `TestOperationsRepeatedApplyRequestsRestart` fails without the fix. No test covers the second result.
+**Tests.** `TestOperationsRepeatedApplyRequestsRestart` and `TestOperationsRepeatedApplyDoesNotAwaitRetiredFilters` fail without the fix.
+The second edits an update to retire those certificates, and runs `node apply`, whose code `dev up` shares.

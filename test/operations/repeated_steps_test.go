@@ -4,12 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/local"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
@@ -58,13 +60,14 @@ func TestOperationsReplaceExecutorAfterLostUpdates(t *testing.T) {
 	}
 }
 
-func TestOperationsRepeatedApplyRequestsRestart(t *testing.T) {
+// repeatInterruptedApply returns the output of the second "node apply" of an update that editConfig has changed.
+func repeatInterruptedApply(t *testing.T, nodeName string, editConfig func(*consortium, *wire.NodeConfig)) string {
 	c := startIdleConsortium(t)
-	node := c.FindNode("maker-s0-executor0")
+	node := c.FindNode(nodeName)
 	updateDirectory := filepath.Join(c.writeUpdates("maker"), node.Name)
 	update := require.Value(config.LoadNodeUpdate(updateDirectory))
-	update.Config.Wiring, update.Config.ListenAddresses = &wire.MachineWiring{}, []string{"127.0.0.1:0"}
-	updateDirectory += "-moved"
+	editConfig(c, update.Config)
+	updateDirectory += "-edited"
 	require.NoError(t, config.SaveNodeUpdate(updateDirectory, update))
 	arguments := []string{"node", "apply", "--config", node.GetConfigPath(), updateDirectory}
 
@@ -73,7 +76,31 @@ func TestOperationsRepeatedApplyRequestsRestart(t *testing.T) {
 	require.NoError(t, errors.Join(os.Rename(lockPath, lockPath+".held"), os.Symlink(lockPath, lockPath)))
 	expectFailure(t, "repeat this command", arguments...)
 	require.NoError(t, os.Rename(lockPath+".held", lockPath))
-	if output := harness.RunCommand(t, arguments...); !strings.Contains(output, "restart the node") {
+	return harness.RunCommand(t, arguments...)
+}
+
+func TestOperationsRepeatedApplyRequestsRestart(t *testing.T) {
+	output := repeatInterruptedApply(t, "maker-s0-executor0", func(_ *consortium, nodeConfig *wire.NodeConfig) {
+		nodeConfig.Wiring, nodeConfig.ListenAddresses = &wire.MachineWiring{}, []string{"127.0.0.1:0"}
+	})
+	if !strings.Contains(output, "restart the node") {
 		t.Errorf("the output is %q, expected a request for a restart", output)
+	}
+}
+
+// The update of the upgrade from v0.1.0, which "dev up" applies too, retires these certificates.
+func TestOperationsRepeatedApplyDoesNotAwaitRetiredFilters(t *testing.T) {
+	output := repeatInterruptedApply(t, "maker-s0-orderer0", func(c *consortium, nodeConfig *wire.NodeConfig) {
+		companyID := ledger.NodeID(nodeConfig.Node).Cluster().Company
+		companies := nodeConfig.Directory.Companies
+		company := companies[slices.IndexFunc(companies, func(company *wire.Company) bool { return ledger.CompanyID(company.Id) == companyID })]
+		for _, node := range c.SelectNodes(func(node local.Node) bool {
+			return node.ID.Cluster().Company == companyID && node.ID.Role() != ledger.RoleOrderer
+		}) {
+			company.CertificateGenerations = append(company.CertificateGenerations, &wire.CertificateGeneration{Node: uint32(node.ID), Generation: 1})
+		}
+	})
+	if !strings.Contains(output, "update the remaining nodes now") {
+		t.Errorf("the output is %q, expected a request to update the remaining nodes", output)
 	}
 }
