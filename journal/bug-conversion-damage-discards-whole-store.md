@@ -17,5 +17,7 @@
   hashes, and gives the others the keys between them (`TestConversionKeepsChunkWithDamagedKeyRange`, `TestConversionWithoutKeyRangesKeepsEveryTable`).
   That hashes 1 MiB for each record of a damaged chunk. If the chunks on both sides of a table's boundary lack records and ranges, the later
   table's copy lacks its first records too. Neither fix was run on real processes. The conversion keeps a copy of each old store.
+- **Still open:** `TestKnownBugConversionDropsRecordsAfterManyDamagedRanges` and `TestKnownBugConversionAssignsRecordToEarlierTable` show those
+  two limits. No fix was tried: the first bounds the time of the conversion, and the second needs copies of tables that overlap.
 - **Tests:** `TestSalvageOfDamagedBlocksSurvivesPowerLossAtEveryStep` and `TestDamagedGenesisKeepsItsIntactChunks`.
   `TestBrokenChainBecomesSalvage` replaces a test that expected the quarantine. The original script passes.

@@ -12,6 +12,6 @@ settings can still be edited.
 
 **Cost.** Version 0.1.0 cannot read a configuration that this version has written.
 
-**Not covered.** A file of v0.1.0 has no checksum until its first update.
+**Still open.** A file of v0.1.0 has no checksum until its first update (`TestKnownBugDamagedNodeConfigWithoutChecksumIsAccepted`).
 
 **Test.** `TestDamagedNodeConfigIsRefusedOrUnchanged`.

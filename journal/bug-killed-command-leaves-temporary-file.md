@@ -11,6 +11,7 @@ backup. A repetition did not remove them.
 
 **Cost.** Each such write lists its directory.
 
-**Not covered.** The file stays until that path is written again, and on a file system without locks.
+**Still open.** The file stays until that path is written again (`TestKnownBugTemporaryFileOfKilledProcessOutlastsOtherOutputs`), and on a
+file system without locks.
 
 **Tests.** `TestRepetitionRemovesTemporaryFileOfKilledProcess`, `TestConcurrentWriterKeepsItsTemporaryFile`.

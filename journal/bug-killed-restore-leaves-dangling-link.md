@@ -10,6 +10,7 @@
 
 **Elsewhere.** In a mount point, a repetition after a kill during the final renames asked for an empty directory. It now completes the
 store and says to start the node. It still exits with an error, since it cannot tell which backup that store is from.
+That is no bug: success would claim that the named backup is installed, and a restore into any other complete store fails too.
 
 **Cost.** None.
 

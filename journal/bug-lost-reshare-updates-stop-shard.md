@@ -15,6 +15,7 @@ A repeated `node reshare` omitted the reload of a killed one. It now reloads whe
 
 **Limit.** An executor cannot see a filter's revision. If only the filters' updates are lost, or a survivor is stopped during its `apply`,
 nothing enforces the manual's order, and the wrong one pauses receipts until the last row is updated.
+`TestKnownBugSurvivorErasesShareThatFiltersNeed` shows both cases in the configurations. No fix was tried.
 
 **Cost.** One further reload for each repeated `node reshare`.
 

@@ -8,4 +8,5 @@
 - **Fix:** The refusal is final under the version that was installed at the outcome's position, or if there was none. The SDK
   returns it unless the current encoding would find an outcome on another shard.
 - **Cost:** None measured. The call still ends `unknown` once that version was replaced 36 hours ago, since the SDK no longer searches it.
+  That breaks no promise: the outcome is older still, and keys are compared for only 24 hours.
 - **Tests:** `TestCallThatReusesKeyOfFormat1IsRefused` and `TestHasVersionsOfUsesTheVersionAtPosition`. The original script passes.

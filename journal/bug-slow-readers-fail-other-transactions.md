@@ -11,6 +11,6 @@
 transactions and `/outcome`. Each holds 16 MiB, or one larger response.
 
 **Cost.** The bound on memory grows with the number of collections. Slow readers can still exhaust the reserve of their
-own collection and route.
+own collection and route (`TestKnownBugSlowReadersFailTransactionOfSameCollection`).
 
 **Test.** `TestSlowReadersBlockNoOtherCollectionOrRoute`. `TestLargeResultsAreBounded` now exhausts the reserve too.

@@ -2,6 +2,7 @@ package config
 
 import (
 	"encoding/base64"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -93,4 +94,15 @@ func TestDamagedNodeConfigIsRefusedOrUnchanged(t *testing.T) {
 			content[offset] ^= 1
 		}
 	}
+}
+
+func TestKnownBugDamagedNodeConfigWithoutChecksumIsAccepted(t *testing.T) {
+	// v0.1.0 wrote no checksum. The seed was "c2VlZA==" before one bit flipped.
+	path := filepath.Join(t.TempDir(), "config.json")
+	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 1, "signing_seed": "b2VlZA=="}`), 0o600))
+	var violation error
+	if loaded, err := ReadNodeConfig(path); err == nil && string(loaded.SigningSeed) != "seed" {
+		violation = fmt.Errorf("SigningSeed is %q without an error, expected %q", loaded.SigningSeed, "seed")
+	}
+	require.ExpectFailure(t, violation)
 }

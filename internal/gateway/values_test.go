@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -121,4 +122,18 @@ func TestFeedStreamsLargeChange(t *testing.T) {
 	if sendChange(recorder); recorder.Body.String() != "id: 1\ndata: "+string(encodeLine(change))+"\n" {
 		t.Error("the event differs from the encoding of the change")
 	}
+}
+
+func TestKnownBugSlowReadersFailTransactionOfSameCollection(t *testing.T) {
+	g := openTestGateway(t, time.Minute)
+	// Callers that read large results of transactions slowly hold these bytes.
+	require.NoError(t, g.responseBytes.Acquire(t.Context(), maxPendingResponseBytes))
+	require.NoError(t, g.slotsByCollection["maker"].outcomeBytes.Acquire(t.Context(), reservedResponseBytes))
+	value := strings.Repeat("x", ledger.MaxValueBytes)
+	response := postBody(g, strings.NewReader(`[{"op":"put","key":"k","value":"`+value+`"},{"op":"get","key":"k"}]`))
+	var violation error
+	if response.Code != http.StatusOK {
+		violation = fmt.Errorf("the transaction has status %d, expected 200", response.Code)
+	}
+	require.ExpectFailure(t, violation)
 }

@@ -137,42 +137,84 @@ func TestConversionKeepsChunkWithDamagedKeyRange(t *testing.T) {
 	require.NoError(t, combineChunk(records.NewStore(disk), convertDamagedChunk(t, 0, 1000)))
 }
 
-// Each chunk has 4 records, and a table has 16 chunks.
-func TestConversionWithoutKeyRangesKeepsEveryTable(t *testing.T) {
+// convertWithoutKeyRanges converts a genesis in which each chunk has 4 records, and the first table has 16 chunks.
+func convertWithoutKeyRanges(t *testing.T, damagedIndexes ...int) *records.Store {
 	const chunkCount, recordCount = 19, 19*4 - 1
-	convertWithDamage := func(damagedIndexes ...int) *records.Store {
-		var batch kv.Batch
-		var genesis []records.GenesisRecord
-		for index := range recordCount {
-			genesis = append(genesis, records.GenesisRecord{Key: buildImportedKey(index)[1:], Value: make([]byte, 256<<10)})
-			batch.Set(buildFormat1Key('r', 1, buildImportedKey(index)...), 0, append([]byte{1}, genesis[index].Value...))
-		}
-		reference, disk := records.NewStore(memorykv.New()), memorykv.New()
-		root := require.Value(reference.InstallGenesisRecords(1, genesis))
-		batch.Set(buildFormat1Key('g', 1), 0, root[:])
-		batch.Set(buildFormat1Key('l', 1), 0, require.Value(reference.GetChunkList(1)))
-		var damaged kv.Store = disk
-		for index := range uint64(chunkCount) {
-			damaged = damagedLookup{damaged, binary.BigEndian.AppendUint64(buildFormat1Key('c', 1), index)}
-		}
-		for _, index := range damagedIndexes {
-			damaged = damagedEntry{damaged, buildFormat1Key('r', 1, buildImportedKey(index)...)}
-		}
-		require.NoError(t, errors.Join(disk.Apply(&batch), convertStore(t, damaged)))
-		return records.NewStore(disk)
+	var batch kv.Batch
+	var genesis []records.GenesisRecord
+	for index := range recordCount {
+		genesis = append(genesis, records.GenesisRecord{Key: buildImportedKey(index)[1:], Value: make([]byte, 256<<10)})
+		batch.Set(buildFormat1Key('r', 1, buildImportedKey(index)...), 0, append([]byte{1}, genesis[index].Value...))
 	}
+	reference, disk := records.NewStore(memorykv.New()), memorykv.New()
+	root := require.Value(reference.InstallGenesisRecords(1, genesis))
+	batch.Set(buildFormat1Key('g', 1), 0, root[:])
+	batch.Set(buildFormat1Key('l', 1), 0, require.Value(reference.GetChunkList(1)))
+	var damaged kv.Store = disk
+	for index := range uint64(chunkCount) {
+		damaged = damagedLookup{damaged, binary.BigEndian.AppendUint64(buildFormat1Key('c', 1), index)}
+	}
+	for _, index := range damagedIndexes {
+		damaged = damagedEntry{damaged, buildFormat1Key('r', 1, buildImportedKey(index)...)}
+	}
+	require.NoError(t, errors.Join(disk.Apply(&batch), convertStore(t, damaged)))
+	return records.NewStore(disk)
+}
+
+// combineTable returns an error unless the copies of store and peer yield expectedCount chunks of the table at firstChunk.
+func combineTable(store, peer *records.Store, firstChunk, expectedCount int) error {
+	var content []byte
+	for pageIndex := 0; len(content) == pageIndex*records.TablePageBytes; pageIndex++ {
+		content = append(content, require.Value(peer.ReadTablePage(1, firstChunk, pageIndex))...)
+	}
+	if chunks := require.Value(store.CombineTableCopies(1, firstChunk, [][]byte{content}, 1)); len(chunks) != expectedCount {
+		return fmt.Errorf("the table with chunk %d has %d chunks, expected %d", firstChunk, len(chunks), expectedCount)
+	}
+	return nil
+}
+
+func TestConversionWithoutKeyRangesKeepsEveryTable(t *testing.T) {
 	// The peer takes record 64, the first of the second table, for a part of the first.
-	store, peer := convertWithDamage(1, 69), convertWithDamage(5, 62, 67)
+	store, peer := convertWithoutKeyRanges(t, 1, 69), convertWithoutKeyRanges(t, 5, 62, 67)
 	for _, chunkIndex := range []int{1, 16, 18} {
 		require.Value(store.ReadChunkOfIncompleteGenesis(1, chunkIndex))
 	}
-	for firstChunk, expectedCount := range map[int]int{0: 16, 16: 3} {
-		var content []byte
-		for pageIndex := 0; len(content) == pageIndex*records.TablePageBytes; pageIndex++ {
-			content = append(content, require.Value(peer.ReadTablePage(1, firstChunk, pageIndex))...)
+	require.NoError(t, errors.Join(combineTable(store, peer, 0, 16), combineTable(store, peer, 16, 3)))
+}
+
+func TestKnownBugConversionAssignsRecordToEarlierTable(t *testing.T) {
+	// Only the peer has record 64.
+	require.ExpectFailure(t, combineTable(convertWithoutKeyRanges(t, 64), convertWithoutKeyRanges(t, 62, 67), 16, 3))
+}
+
+// damagedEntries is a store whose scans fail at each of keys, with an error that identifies the key.
+type damagedEntries struct {
+	kv.Store
+	keys map[string]bool
+}
+
+func (d damagedEntries) Scan(start, end []byte, visit func(kv.Entry) bool) error {
+	var corruption error
+	err := d.Store.Scan(start, end, func(entry kv.Entry) bool {
+		if d.keys[string(entry.Key)] {
+			corruption = fmt.Errorf("key %q: %w", entry.Key, kv.ErrCorrupt)
 		}
-		if chunks := require.Value(store.CombineTableCopies(1, firstChunk, [][]byte{content}, 1)); len(chunks) != expectedCount {
-			t.Errorf("the table with chunk %d has %d chunks, expected %d", firstChunk, len(chunks), expectedCount)
+		return corruption == nil && visit(entry)
+	})
+	return errors.Join(err, corruption)
+}
+
+func TestKnownBugConversionDropsRecordsAfterManyDamagedRanges(t *testing.T) {
+	// Each damaged record is a range of its own. The last two enclose the record that the peer lacks.
+	combineWithDamage := func(rangeCount int) error {
+		damaged := damagedEntries{memorykv.New(), map[string]bool{}}
+		writeFormat1Chunk(t, damaged.Store, 0)
+		for index := range rangeCount + 1 {
+			damaged.keys[string(buildFormat1Key('r', 1, buildImportedKey(index)...))] = index != rangeCount-1
 		}
+		require.NoError(t, convertStore(t, damaged))
+		return combineChunk(records.NewStore(damaged.Store), convertDamagedChunk(t, 0, rangeCount-1))
 	}
+	require.NoError(t, combineWithDamage(maxExactSearches+1))
+	require.ExpectFailure(t, combineWithDamage(maxExactSearches+2))
 }

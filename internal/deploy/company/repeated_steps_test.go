@@ -66,19 +66,41 @@ func TestRepeatedFinishReshareNamesCompletedOutput(t *testing.T) {
 	c.requireNoError(c.applyUpdate("replacement", firstExecutor))
 }
 
+// interruptAccept makes Accept fail after it has saved the state, with a directory at the manifest's path.
+func (c ceremony) interruptAccept(company string) {
+	path := getManifestPath(c.exchange, company)
+	c.requireNoError(errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
+	c.requireError(c.runStep(company, c.accept), filepath.Base(path))
+	c.requireNoError(os.Remove(path))
+}
+
+func checkPairFormat(d *Directory) error {
+	return d.CheckFormatApproved(d.company.Parameters.ComputeCollectionID("a+c"))
+}
+
 func TestRepeatedAcceptChangesFormat(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
 	for _, company := range []string{"a", "c"} {
-		// A directory at the manifest's path interrupts Accept after it has saved the state.
-		path := getManifestPath(c.exchange, company)
-		c.requireNoError(errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
-		c.requireError(c.runStep(company, c.accept), filepath.Base(path))
-		c.requireNoError(os.Remove(path))
+		c.interruptAccept(company)
 		require.ErrorIs(t, c.runStep(company, c.accept), errAccepted)
-		c.runSteps(company, func(d *Directory) error {
-			return d.CheckFormatApproved(d.company.Parameters.ComputeCollectionID("a+c"))
-		})
+		c.runSteps(company, checkPairFormat)
 	}
+}
+
+func TestKnownBugRepeatedAcceptAfterUpdateOmitsFormatChange(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
+	c.interruptAccept("a")
+	c.requireNoError(c.writeUpdates("early"))
+	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
+	require.ExpectFailure(t, c.runStep("a", checkPairFormat))
+
+	// The README names this workaround.
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.UpgradeCollections(c.exchange)
+		return err
+	}, checkPairFormat)
 }

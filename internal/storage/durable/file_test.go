@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -30,4 +31,16 @@ func TestRepetitionRemovesTemporaryFileOfKilledProcess(t *testing.T) {
 func TestConcurrentWriterKeepsItsTemporaryFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "export.csv")
 	require.NoError(t, ReplaceFileWith(path, 0o600, func(io.Writer) error { return ReplaceFile(path, nil, 0o600) }))
+}
+
+func TestKnownBugTemporaryFileOfKilledProcessOutlastsOtherOutputs(t *testing.T) {
+	directory := t.TempDir()
+	abandoned := require.Value(createTemporaryFile(filepath.Join(directory, "backup-1.zip")))
+	require.NoError(t, abandoned.Close())
+	require.NoError(t, CreateFileWith(filepath.Join(directory, "backup-2.zip"), func(*os.File) error { return nil }))
+	var violation error
+	if !IsAbsent(abandoned.Name()) {
+		violation = fmt.Errorf("%s exists after the next backup", abandoned.Name())
+	}
+	require.ExpectFailure(t, violation)
 }
