@@ -13,13 +13,17 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// checkSnapshotsFitFreeSpace returns an error if a recovery overfills the disk. Each of faultyPeers reports an empty store.
 // By the executor's estimate, the disk holds both histories, and not both snapshots beside them. The history before a
 // snapshot is withheld, so the free space falls only by a history that was fetched instead of a snapshot.
-func TestSnapshotsOfSeveralCollectionsFitFreeSpace(t *testing.T) {
+func checkSnapshotsFitFreeSpace(t *testing.T, faultyPeers ...ledger.NodeID) error {
 	const bytesPerCost = 2
 	w, hasFetchedSnapshot := newRejoinWorld(t, 400), map[uint64]bool{}
 	var diskBytes uint64
-	w.editMessage = func(_ ledger.NodeID, message *wire.Message) bool {
+	w.editMessage = func(from ledger.NodeID, message *wire.Message) bool {
+		if page := message.GetExecutor().GetRecordPage(); page != nil && slices.Contains(faultyPeers, from) {
+			page.StoreCost = 0
+		}
 		w.freeBytes = diskBytes
 		for _, log := range []*testLog{w.all, w.private} {
 			if p := w.findPipeline(w.emptied, log); p.hasWholeHistory() {
@@ -45,8 +49,17 @@ func TestSnapshotsOfSeveralCollectionsFitFreeSpace(t *testing.T) {
 		requiredBytes += snapshotBytes[collection]
 	}
 	if requiredBytes > diskBytes {
-		t.Errorf("%d snapshots and the histories need %d of %d free bytes", len(hasFetchedSnapshot), requiredBytes, diskBytes)
+		return fmt.Errorf("%d snapshots and the histories need %d of %d free bytes", len(hasFetchedSnapshot), requiredBytes, diskBytes)
 	}
+	return nil
+}
+
+func TestSnapshotsOfSeveralCollectionsFitFreeSpace(t *testing.T) {
+	require.NoError(t, checkSnapshotsFitFreeSpace(t))
+}
+
+func TestKnownBugUnderstatedStoreCostOverfillsDisk(t *testing.T) {
+	require.ExpectFailure(t, checkSnapshotsFitFreeSpace(t, getExecutorID(0, 1)))
 }
 
 // recoverEmptiedDisk reports whether the recovery fetches the shared collection's snapshot. editPage sees each RecordPage.
