@@ -52,3 +52,19 @@ func TestOutcomeOfFormat1BelongsToTheClientsName(t *testing.T) {
 		}
 	}
 }
+
+// A deletion with IsFirstAttempt needs no earlier query, so it is in the shard section of the block that writes the client index.
+func TestFirstBlockOfFormat2FindsOutcomeOfSiblingProfile(t *testing.T) {
+	f := openFixture(t, "testdata/v0.1.0.zip")
+	f.StartNodes(f.Nodes...)
+	f.upgradeFormat(t)
+	companyDirectory, profilePath := f.GetCompanyDirectory("maker"), filepath.Join(t.TempDir(), "profile.json")
+	require.NoError(t, os.RemoveAll(filepath.Join(companyDirectory, "clients")))
+	harness.RunCommand(t, "client", "issue", "--dir", companyDirectory, "--name", "maker/0", "--output", profilePath)
+	ctx, maker := openClient(t, profilePath)
+	transaction := newTransaction("all", client.Delete("counter/orders"))
+	transaction.IdempotencyKey, transaction.IsFirstAttempt = incrementKey, true
+	if receipt := require.Value(maker.Submit(ctx, transaction)); receipt.Reason != client.ReasonIdempotencyKeyReused {
+		t.Errorf("the reason is %q, expected %q", receipt.Reason, client.ReasonIdempotencyKeyReused)
+	}
+}
