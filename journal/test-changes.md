@@ -336,3 +336,35 @@ Ten mutations failed no assertion, or only caused panics. Each was seen to fail 
 `TestRecoveryIgnoresInsufficientAnswer`, `TestInboxBuffersNoBlockThatNeedsUpdate`, `TestCheckpointOfUnknownKeyEpochStartsNoTransfer`,
 `TestRestoreDiscardsEveryStableCheckpoint`, `TestDialerMustBeListedAndAdjacent` and `TestReplacedCertificateIsRefused`.
 The dial of the last had been refused for its older greeting.
+
+# Review of the changes from 4c5ab8e to 44086a3
+
+An independent model-written review. Its author wrote none of the reviewed changes, and wrote the two tests that it adds. A verdict rests on
+reading, except where it names a run.
+
+## Less strict, or a bug that remains
+
+| Change | Verdict |
+|---|---|
+| `TestSnapshotsOfSeveralCollectionsFitFreeSpace` lowers the free space by a fetched history | The test was wrong, since its disk never filled. In a run with the fix, the original still shows its violation, with one snapshot. The new one has the same limit, and failed without the fix. One faulty peer restores the whole bug, which was unlisted: `TestKnownBugUnderstatedStoreCostOverfillsDisk` is new |
+| The expected failure of an orderer's kept segments was replaced | It required the deletion of possible last copies. The new test requires their reuse, on the same full disk. The kept key-value store is a known issue |
+| The two expected failures of the conversion became plain tests | The same triggers. Two narrower cases are known issues |
+| The expected failure of a lost orderer now loses the executors' updates too | With the original trigger, a routine update is still refused. `TestUpdatedExecutorsMakeEscrowSecretUnnecessary` requires that the error's remedy works |
+| The expected failure of a later escrow secret was replaced | The update that lost the keys is now refused. The new test requires that, and the same restoration, in four cases |
+| A CSV case expects its error at line 1 instead of 4 | The file is still refused, and a new case reaches the former check |
+| The mutation "Approval: writes of the shard section" quotes more | It changes the same call. Removing the second, new call of `includeWrites` failed no test of that fix, and now fails `TestFirstBlockOfFormat2FindsOutcomeOfSiblingProfile` |
+
+## Restored checks
+
+| Check | Verdict |
+|---|---|
+| The simulator's readiness | The orderer's key is checked as at 2b731e0, except in an unstarted collection that is listed as abandoned. Catching up is still not required in an unstarted collection, by design; the heights of 2f+1 of its seat are checked instead |
+| `runSlowDownlinkScenario` | It ends with 100 Mbit/s, as when f0e70bd added it |
+| `BenchmarkMemory` | It has the limits and the minutes of load of 834a111, and the same ratios for orderers and filters. An executor's exclude its full cache of sessions, whose 40 and 80 MiB are estimates. All nodes have first served the reads that fill it. It still fails, which is a known issue |
+
+## As strict as before
+
+| Change | Verdict |
+|---|---|
+| The other expected failures that became plain tests: two of a member's catch-up, two of reused keys, and the sibling profile | Each keeps its trigger, seed and limit, and asserts the correct result. A larger load, a larger block and a profile without a write are known issues |
+| Extracted helpers, the pointer in `smallDisk`, and the mutation "Outcome: belongs to the company" | The same assertions |
