@@ -9,7 +9,8 @@
   lacks fits. That figure is unverified, so it asks the other peers before it skips. The check of the certified estimate stays.
 - **Cost:** One field in `RecordPage`. On a nearly full disk the checkpoint's record is fetched from every peer, and a small collection
   skips its snapshot while a large one is missing.
-- **Limit:** A peer that is faulty or recovering can report too little, which leaves only the earlier check.
+- **Still open:** A peer that is faulty or recovering can report too little, which leaves only the earlier check
+  (`TestKnownBugUnderstatedStoreCostOverfillsDisk`). No fix was tried: trusting the largest report would let one peer prevent every snapshot.
 - **Still open:** An installed snapshot stays if the disk fills afterwards (`TestKnownBugInstalledSnapshotStaysOnFullDisk`). No fix was tried:
   the later blocks were executed on it, so the executor would have to take back its progress.
 - **Tests:** `TestSnapshotsOfSeveralCollectionsFitFreeSpace`, `TestOnlyStoreCostOfEveryPeerRulesOutSnapshot` and
