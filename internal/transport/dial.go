@@ -116,8 +116,9 @@ func isUnresponsiveError(err error) bool {
 // isUnreachableError reports whether a dial had no route, or got no answer to its connection or address resolution requests.
 func isUnreachableError(err error) bool {
 	operationError, ok := errors.AsType[*net.OpError](err)
-	return ok && operationError.Op == "dial" &&
-		(operationError.Timeout() || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH))
+	// A local route of the type prohibit gives EACCES, and one of the type blackhole EINVAL.
+	return ok && operationError.Op == "dial" && (operationError.Timeout() || errors.Is(err, syscall.EHOSTUNREACH) ||
+		errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EACCES) || errors.Is(err, syscall.EINVAL))
 }
 
 // describeDialError omits the local port, which differs between attempts.
