@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/datadir"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/reshare"
+	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -127,6 +128,12 @@ func (d *Directory) rebuildConfig(member *provision.Member, plan *wiring.Plan, p
 	}
 	if earlier.Revision != d.state.Revision || d.hasUnissuedCollections() {
 		return nil, fmt.Errorf("%s is at revision %d, but the company has later collections or updates; apply them to it first", path, earlier.Revision)
+	}
+	// A recovered directory has the nodes' revision, but the partners' manifests of its backup.
+	if d.state.RevisionGap > 0 {
+		if err := update.CheckCompaniesKept(earlier.Directory.Companies, nodeConfig.Directory.Companies); err != nil {
+			return nil, fmt.Errorf("the recovered directory is older than %s: %w; update the nodes with --exchange first", path, err)
+		}
 	}
 	nodeConfig.SigningSeed, nodeConfig.ReleaseShare, nodeConfig.CollectionSecrets = earlier.SigningSeed, earlier.ReleaseShare, earlier.CollectionSecrets
 	if len(earlier.Reshare.GetReplacementSeed()) > 0 {

@@ -43,7 +43,11 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	if index < 0 {
 		return 0, fmt.Errorf("%s is not a configuration from this company directory", configPaths[0])
 	}
-	if source.Revision < d.state.Revision || source.Revision == d.state.Revision && d.state.RevisionGap > 0 {
+	if source.Revision == d.state.Revision && d.state.RevisionGap > 0 {
+		return 0, fmt.Errorf("this directory is already recovered to revision %d, so update the nodes; "+
+			"to repeat the recovery, restore it again", source.Revision)
+	}
+	if source.Revision < d.state.Revision {
 		return 0, fmt.Errorf("the orderers are at revision %d, and this directory at %d; if it has written updates since it was "+
 			"restored, restore it again", source.Revision, d.state.Revision)
 	}

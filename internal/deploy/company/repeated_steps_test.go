@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/config"
@@ -103,4 +104,57 @@ func TestKnownBugRepeatedAcceptAfterUpdateOmitsFormatChange(t *testing.T) {
 		_, err := d.UpgradeCollections(c.exchange)
 		return err
 	}, checkPairFormat)
+}
+
+// An existing output makes the repetition fail, and the next update omits an unrecorded revocation.
+func TestRevocationIsRecordedBeforeItsFileExists(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	outputPath, clientsPath := filepath.Join(c.root, "revocation.json"), filepath.Join(c.root, "a", clientsDirectoryName)
+	revokeClient := func(d *Directory) error {
+		_, err := d.RevokeClients(nil, []string{strings.Repeat("ab", 32)}, outputPath)
+		return err
+	}
+	// A dangling link interrupts the command when it writes the record.
+	c.requireNoError(os.Symlink("absent", clientsPath))
+	c.requireError(c.runStep("a", revokeClient), clientsPath)
+	c.requireNoError(os.Remove(clientsPath))
+	c.runSteps("a", revokeClient)
+}
+
+func TestSecondBundleAfterRecoveryKeepsPartnersReplacement(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	c.runSteps("b", func(d *Directory) error {
+		_, err := d.ReplaceNode(BundleOptions{
+			Inventory: &wiring.Inventory{}, NodeNames: []string{"b-s0-orderer1"}, OutputDirectory: filepath.Join(c.root, "replacement"),
+		})
+		return errors.Join(err, d.PublishManifest(c.exchange))
+	})
+	updateOrderers := func(output string) {
+		c.runSteps("a", func(d *Directory) error {
+			_, err := d.WriteUpdates(UpdateOptions{OutputDirectory: filepath.Join(c.root, output), ExchangeDirectory: c.exchange})
+			return err
+		})
+		c.requireNoError(errors.Join(c.applyUpdate(output, firstOrderer), c.applyUpdate(output, "a-s0-orderer1")))
+	}
+	recoverState := func(d *Directory) error {
+		_, err := d.RecoverState([]string{c.getConfigPath(firstOrderer), c.getConfigPath("a-s0-orderer1")})
+		return err
+	}
+	writeBundle := func(d *Directory) error {
+		_, err := d.WriteBundles(BundleOptions{
+			Inventory: &wiring.Inventory{}, OutputDirectory: filepath.Join(c.root, "second"), ReusedConfigPath: c.getConfigPath(firstOrderer),
+		})
+		return err
+	}
+	updateOrderers("current")
+	c.replaceTree(companyPath, backupPath)
+	c.runSteps("a", recoverState)
+	c.requireError(c.runStep("a", writeBundle), `lacks the replacement of an orderer of "b"`)
+	c.requireError(c.runStep("a", recoverState), "already recovered")
+	updateOrderers("recovered")
+	c.runSteps("a", writeBundle)
 }

@@ -139,16 +139,17 @@ func (d *Directory) RevokeClientsInFormat(names, keys []string, outputPath strin
 	} else if file.CertificateRevocations, err = d.signCertificateRevocations(authority, revoked); err != nil {
 		return nil, err
 	}
-	if err := config.SaveRevocations(outputPath, file); err != nil {
-		return nil, err
-	}
+	// The output comes last, since a repetition fails once it exists.
 	for _, client := range revoked {
 		if client.RevokedAt.IsZero() {
 			client.RevokedAt = d.env.Now.UTC()
 			err = cmp.Or(err, d.saveClient(client))
 		}
 	}
-	return revoked, err
+	if err != nil {
+		return nil, err
+	}
+	return revoked, config.SaveRevocations(outputPath, file)
 }
 
 func (d *Directory) selectClients(names, keys []string) ([]IssuedClient, error) {

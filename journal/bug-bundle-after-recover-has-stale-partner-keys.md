@@ -1,0 +1,15 @@
+# A second bundle after `company recover` had a partner's retired key
+
+**Found by** an independent model-run test, as a lead, and reproduced in a Go test.
+
+**How it showed.** `bundle --reuse-keys` succeeded, although the directory lacked a partner's replacement that the node already had.
+
+**Cause.** It compared only the revisions. A recovered directory has the nodes' revision, but the partners' manifests of its backup.
+
+**Fix.** Until the next update, the command checks the manifests as `node apply` does.
+
+**Elsewhere.** A repeated `recover` is refused on purpose, and changes nothing. Its error now says that the directory is already recovered.
+
+**Cost.** Such a bundle needs an update first.
+
+**Test.** `TestSecondBundleAfterRecoveryKeepsPartnersReplacement` fails without the fix.
