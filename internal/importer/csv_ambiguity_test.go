@@ -165,6 +165,7 @@ func TestSparseRecordAboveSortedHeaderIsRefused(t *testing.T) {
 		"Stock report,2026,\nid,qty,note\nzoe,3,x\n":              false,
 		"Stock report,2026,\nid,qty,note\nzoe,3,\n":               false,
 		"Stock,1,\nid,qty,note\nzoe,3,x\nStock,1,\nid,qty,note\n": false,
+		"Q3,,\nid,qty,note\nA1,3,x\n":                             false,
 		"Date:,2026,\nid,qty,note\nzoe,3,\n":                      false,
 		"Stock,,\nid,qty,note\nZelda,,\n":                         false,
 		"Stock,2026,\n,,\nid,qty,note\nzoe,3,\n":                  false,

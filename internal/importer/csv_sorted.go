@@ -33,7 +33,7 @@ func (t *table) resemblesRecordIn(cells [][]byte, text []byte) (isRecord bool) {
 		rowKey := bytes.ToLower(bytes.TrimSpace(parser.cells[t.keyIndexes[0]]))
 		isKeyRepeated = isKeyRepeated || bytes.Equal(rowKey, key)
 		sample.setRecord(rowKey, parser.cells[0], countNonemptyCells(parser.cells))
-		if numberPattern.Match(key) && !yearPattern.Match(key) && sample.hasKeyFormat(key) ||
+		if (hasValue || sample.cellCount == 1) && numberPattern.Match(key) && !yearPattern.Match(key) && sample.hasKeyFormat(key) ||
 			hasValue && !sample.hasMoreWords(cells[0]) && slices.EqualFunc(cells, parser.cells, isEquallyFilled) {
 			isRecord = isRecord || rowCount < maxHeaderLine
 		}
