@@ -109,6 +109,26 @@ func TestUpdateTellsOrderersOfAbandonedCollection(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign)
+	c.acceptAndAbandonPair()
+	c.replaceOrderers(firstOrderer)
+	c.requireAbandonedPair()
+}
+
+func TestRecoveryKeepsAbandonedCollection(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	c.acceptAndAbandonPair()
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+	c.updateNodes("recovered", allOrderers...)
+	c.requireAbandonedPair()
+}
+
+func (c ceremony) acceptAndAbandonPair() {
+	c.Helper()
 	c.runSteps("a", c.accept, func(d *Directory) error {
 		spec := d.state.Spec
 		spec.Collections = slices.Clone(spec.Collections)
@@ -118,10 +138,13 @@ func TestUpdateTellsOrderersOfAbandonedCollection(t *testing.T) {
 		return errors.Join(d.ReplaceCollections(spec), c.propose(d))
 	})
 	c.updateNodes("updates", allOrderers...)
-	c.replaceOrderers(firstOrderer)
+}
+
+func (c ceremony) requireAbandonedPair() {
+	c.Helper()
 	for _, node := range allOrderers {
 		if names := c.readConfig(node).Directory.AbandonedCollections; !slices.Equal(names, []string{"a+c"}) {
-			t.Errorf("%s has the abandoned collections %q, expected a+c", node, names)
+			c.Errorf("%s has the abandoned collections %q, expected a+c", node, names)
 		}
 	}
 }

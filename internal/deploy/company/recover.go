@@ -142,7 +142,8 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 		if err != nil {
 			return err
 		}
-		collection.IsAbandoned = slices.ContainsFunc(earlierSpec, func(c provision.Collection) bool { return c.IsAbandoned && c.Name == collection.Name })
+		collection.IsAbandoned = slices.Contains(encoded.AbandonedCollections, collection.Name) ||
+			slices.ContainsFunc(earlierSpec, func(c provision.Collection) bool { return c.IsAbandoned && c.Name == collection.Name })
 		d.addRecoveredCollection(collection)
 		agreement.Delegations = directory.FindCollection(directory.ComputeCollectionID(descriptor.Name)).Delegations
 		adopted := &collectionState{Agreement: agreement, IsAccepted: true}
