@@ -1,10 +1,12 @@
 package orderer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -100,4 +102,28 @@ func TestLargeSubmissionIsAdmittedDuringLastingOverload(t *testing.T) {
 	if receiptCount == 0 {
 		t.Error("no submission of 512 KiB got a receipt in 9 s")
 	}
+}
+
+// For 4 s, one orderer bypasses its admission and offers batches in another's name. Each submission reserves
+// ledger.MaxReservedBytes, whose sessions cost an executor 30 ms. The limit is the one for a burst from clients.
+func TestKnownBugFaultyOrdererOutrunsExecution(t *testing.T) {
+	const cost, floodDuration, batchPeriod, maxLag = 30 * time.Millisecond, 4 * time.Second, 10 * time.Millisecond, 5 * time.Second
+	c := startCluster(t)
+	model := &executorModel{cluster: c, cost: cost}
+	faulty := c.FindHost(ownCluster.Orderer((c.subject.self.Index() + 1) % len(c.orderers)))
+	for range floodDuration / batchPeriod {
+		batch := &wire.Batch{Origin: uint32(c.subject.self), BaseHeight: c.subject.history.committed.Height}
+		for range ledger.MaxBatchReservedBytes / ledger.MaxReservedBytes {
+			batch.Submissions = append(batch.Submissions, c.encodeSubmission(privateName, 32, setResultBytes(ledger.MaxReservedBytes)))
+		}
+		body := &wire.Message_Batches{Batches: &wire.Batches{Batches: [][]byte{wire.Encode(batch)}}}
+		faulty.GetEnv().Send(&wire.Message{Collection: uint64(c.subject.collection.ID), Body: body}, c.subject.getLeader())
+		c.RunFor(batchPeriod)
+		model.scheduleDelivered()
+	}
+	var violation error
+	if lag := model.idleAt - c.GetElapsed(); lag > maxLag {
+		violation = fmt.Errorf("%v of ordered work is unexecuted after %v, expected at most %v", lag, floodDuration, maxLag)
+	}
+	require.ExpectFailure(t, violation)
 }

@@ -13,5 +13,6 @@
 //   - Values go only to the executors of the own cluster.
 //   - Memory for what peers send is bounded per peer. Whatever exceeds a bound is dropped and requested again, so no
 //     collection waits for another.
+//   - The sessions in running jobs are bounded per collection, so one's backlog leaves processors to the others.
 //   - The methods run on the event loop, and all curve arithmetic runs in jobs.
 package sessionkeys

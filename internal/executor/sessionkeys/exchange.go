@@ -86,13 +86,15 @@ type Exchange struct {
 	keys    map[keyID]*Key
 	pending map[sessionID]*pendingSession
 	cache   *simplelru.LRU[sessionID, cachedSession]
+
+	jobQueues map[ledger.CollectionID]*jobQueue
 }
 
 // New returns the Exchange of executor self, which has executorCount executors in its cluster.
 func New(env node.Env, self ledger.NodeID, executorCount int) *Exchange {
 	x := &Exchange{
 		env: env, self: self, keys: make(map[keyID]*Key), pending: make(map[sessionID]*pendingSession),
-		cache: newLRU[sessionID, cachedSession](maxCachedSessions),
+		cache: newLRU[sessionID, cachedSession](maxCachedSessions), jobQueues: make(map[ledger.CollectionID]*jobQueue),
 	}
 	for index := range executorCount {
 		if id := self.Cluster().Executor(index); id != self {
@@ -111,7 +113,10 @@ func newLRU[K comparable, V any](capacity int) *simplelru.LRU[K, V] {
 }
 
 // AddKey must be called for each key before the first event.
-func (x *Exchange) AddKey(key Key) { x.keys[keyID{key.Collection, key.KeyEpoch}] = &key }
+func (x *Exchange) AddKey(key Key) {
+	x.keys[keyID{key.Collection, key.KeyEpoch}] = &key
+	x.jobQueues[key.Collection] = &jobQueue{env: x.env}
+}
 
 // HandleMessage handles a message of this protocol, and reports whether message is one.
 func (x *Exchange) HandleMessage(from ledger.NodeID, message *wire.Message) bool {
