@@ -27,6 +27,8 @@ import (
 
 const (
 	quarantineInfix = ".corrupt-"
+	// successorSuffix marks a complete store beside the data directory that it replaces.
+	successorSuffix = "." + successorName
 	// maxQuarantineCount keeps a failing disk from filling up with corrupt stores.
 	maxQuarantineCount = 8
 	minRepairInterval  = time.Hour
@@ -88,6 +90,9 @@ func (d *daemon) restartProcess(corruption error) error {
 
 // finishRestart completes an interrupted replacement of the store, and quarantines one that the previous process image found corrupt.
 func (d *daemon) finishRestart() error {
+	if err := finishRenamedReplacement(resolveLinkTarget(d.config.DataDirectory)); err != nil {
+		return err
+	}
 	if err := finishMountedReplacement(d.config.DataDirectory, formatInnerQuarantinePath(d.config.DataDirectory)); err != nil {
 		return err
 	}
@@ -236,16 +241,61 @@ func moveDirectoryAside(dataDirectory string, prepareSuccessor func(path string)
 	if !isRenamable(directory) {
 		return destination, replaceMountedStore(directory, destination, prepareSuccessor)
 	}
-	if err := os.RemoveAll(durable.GetStagingPath(directory)); err != nil {
-		return "", err
-	}
-	successor, err := durable.StageDirectory(directory, prepareSuccessor)
-	if err != nil {
+	successor := directory + successorSuffix
+	if err := durable.ReplaceDirectory(successor, prepareSuccessor); err != nil {
 		return "", err
 	}
 	if err := os.Rename(directory, destination); err != nil {
-		return "", errors.Join(err, os.RemoveAll(successor.StagingPath))
+		return "", errors.Join(err, discardSuccessor(successor))
 	}
-	// Without the sync in Commit, a power loss could bring the old store back after votes from the new one.
-	return destination, successor.Commit()
+	// Without the sync, a power loss could bring the old store back after votes from the new one.
+	return destination, renameAndSync(successor, directory)
+}
+
+// finishRenamedReplacement installs the successor that an interrupted moveDirectoryAside left. If directory exists,
+// it discards the successor instead, whose votes become stale once the node runs.
+func finishRenamedReplacement(directory string) error {
+	successor := directory + successorSuffix
+	if durable.IsAbsent(successor) {
+		return nil
+	}
+	if durable.IsAbsent(directory) {
+		return renameAndSync(successor, directory)
+	}
+	return discardSuccessor(successor)
+}
+
+// discardSuccessor renames successor first, so that an interrupted deletion leaves no incomplete store under that name.
+func discardSuccessor(successor string) error {
+	stagingPath := durable.GetStagingPath(successor)
+	if err := errors.Join(os.RemoveAll(stagingPath), renameAndSync(successor, stagingPath)); err != nil {
+		return err
+	}
+	return os.RemoveAll(stagingPath)
+}
+
+func renameAndSync(source, destination string) error {
+	return errors.Join(os.Rename(source, destination), durable.SyncPath(filepath.Dir(destination)))
+}
+
+// resolveLinkTarget follows path while it is a symbolic link. Unlike filepath.EvalSymlinks, it accepts an absent target.
+func resolveLinkTarget(path string) string {
+	const maxLinkCount = 40
+	for range maxLinkCount {
+		// filepath.Dir and Join would remove a ".." that follows a link.
+		parent, name := filepath.Split(strings.TrimRight(path, "/"))
+		parent, err := filepath.EvalSymlinks(parent + ".")
+		if err != nil {
+			break
+		}
+		path = filepath.Join(parent, name)
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if path = target; !filepath.IsAbs(target) {
+			path = parent + "/" + target
+		}
+	}
+	return path
 }
