@@ -3,6 +3,7 @@ package batchlog
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"pinegate.example/cordon/internal/storage/files"
@@ -11,30 +12,81 @@ import (
 // maxAdoptedBodies bounds a BodyIndex to 256 MiB.
 const maxAdoptedBodies = 16 << 20
 
+// These bound the search for frames after a damaged one: the length of a body, and the bytes per segment that fail a checksum.
+const (
+	maxSearchedBodyBytes = 4 << 20
+	maxMismatchedBytes   = 16 << 30
+)
+
+// Gap is a range of an adopted segment that was damaged before the adoption, so that no Location is in it.
+// An intact frame starts at End. A gap is never shorter than a frame header, which SegmentRepair writes into it.
+type Gap struct{ Segment, Start, End uint32 }
+
 // AdoptSegments hard-links the segments of source into destination, which has none, and returns the lengths for Open.
-// Each length ends before the segment's first invalid frame. It omits unreadable segments and those beyond
+// Each length is the end of the last intact frame. It omits unreadable segments and those beyond
 // maxAdoptedBodies, and never changes source.
-func AdoptSegments(destination, source files.Directory) (lengths []uint32, err error) {
+func AdoptSegments(destination, source files.Directory) (lengths []uint32, gaps []Gap, err error) {
 	names, err := source.List(segmentNamePrefix)
 	for index, bodyCount := 0, 0; err == nil && index < len(names) && bodyCount < maxAdoptedBodies; index++ {
-		name := formatSegmentName(uint32(len(lengths) + 1))
-		length := scanIntactFrames(source, names[index], func(int64, []byte) { bodyCount++ })
+		segment, length := uint32(len(lengths)+1), uint32(0)
+		var segmentGaps []Gap
+		searchIntactFrames(source, names[index], func(offset int64, body []byte) {
+			if uint32(offset) > length {
+				segmentGaps = append(segmentGaps, Gap{segment, length, uint32(offset)})
+			}
+			length = Location{segment, uint32(offset), uint32(len(body))}.GetEnd()
+			bodyCount++
+		})
+		name := formatSegmentName(segment)
 		if length > 0 && bodyCount <= maxAdoptedBodies && files.Import(destination, name, source, names[index]) == nil {
-			lengths = append(lengths, uint32(length))
+			lengths, gaps = append(lengths, length), append(gaps, segmentGaps...)
 		} else {
 			err = destination.Remove(name)
 		}
 	}
-	return lengths, err
+	return lengths, gaps, err
 }
 
-// scanIntactFrames visits the frames before the first invalid or unreadable one, and returns their end.
-func scanIntactFrames(directory files.Directory, name string, visit func(offset int64, body []byte)) (end int64) {
+// searchIntactFrames also visits the frames after a damaged one, whose length is unknown.
+func searchIntactFrames(directory files.Directory, name string, visit func(offset int64, body []byte)) {
+	start := scanIntactFrames(directory, name, 0, visit) + files.FrameHeaderBytes
 	file, err := directory.Open(name)
 	if err != nil {
-		return 0
+		return
 	}
-	end, _ = files.ScanFrames(file, 0, func(offset int64, body []byte) bool {
+	content := files.ReadDamagedRange(file, start, max(file.GetSize()-start, 0))
+	_ = file.Close() // The file was only read.
+	for offset, mismatchedBytes, stepBytes := 0, int64(0), 1; offset+files.FrameHeaderBytes < len(content) && mismatchedBytes < maxMismatchedBytes; {
+		body := findCandidateBody(content[offset:])
+		if len(body) > 0 && files.ComputeChecksum(body) == binary.LittleEndian.Uint32(content[offset+4:]) {
+			visit(start+int64(offset), body)
+			offset, stepBytes = offset+files.FrameHeaderBytes+len(body), files.FrameHeaderBytes
+		} else {
+			offset, stepBytes, mismatchedBytes = offset+stepBytes, 1, mismatchedBytes+int64(len(body))
+		}
+	}
+}
+
+// findCandidateBody returns the body of the frame that starts content, if its length and the next frame's are plausible.
+// That rules out most offsets without a checksum.
+func findCandidateBody(content []byte) []byte {
+	length, rest := binary.LittleEndian.Uint32(content), content[files.FrameHeaderBytes:]
+	if length > maxSearchedBodyBytes || int(length) > len(rest) {
+		return nil
+	}
+	if next := rest[length:]; len(next) >= files.FrameHeaderBytes && binary.LittleEndian.Uint32(next) > maxSearchedBodyBytes {
+		return nil
+	}
+	return rest[:length]
+}
+
+// scanIntactFrames visits the frames from start to the first invalid or unreadable one, and returns their end.
+func scanIntactFrames(directory files.Directory, name string, start int64, visit func(offset int64, body []byte)) (end int64) {
+	file, err := directory.Open(name)
+	if err != nil {
+		return start
+	}
+	end, _ = files.ScanFrames(file, start, func(offset int64, body []byte) bool {
 		visit(offset, body)
 		return true
 	})
@@ -54,14 +106,19 @@ func compareIndexEntries(a, b indexEntry) int {
 	return cmp.Or(cmp.Compare(a.checksum, b.checksum), cmp.Compare(a.ByteCount, b.ByteCount))
 }
 
-// IndexBodies reads the adopted segments, which have lengths.
-func (l *Log) IndexBodies(lengths []uint32) (index BodyIndex) {
-	for segment := 1; segment <= len(lengths); segment++ {
-		scanIntactFrames(l.directory, formatSegmentName(uint32(segment)), func(offset int64, body []byte) {
+// IndexBodies reads the adopted segments, which have lengths. findGapEnd returns the End of the Gap at start, or 0.
+func (l *Log) IndexBodies(lengths []uint32, findGapEnd func(segment uint32, start int64) int64) (index BodyIndex) {
+	for segment := uint32(1); int(segment) <= len(lengths); segment++ {
+		addEntry := func(offset int64, body []byte) {
 			if offset < int64(lengths[segment-1]) {
-				index = append(index, indexEntry{files.ComputeChecksum(body), Location{uint32(segment), uint32(offset), uint32(len(body))}})
+				index = append(index, indexEntry{files.ComputeChecksum(body), Location{segment, uint32(offset), uint32(len(body))}})
 			}
-		})
+		}
+		for start := int64(0); ; {
+			if start = findGapEnd(segment, scanIntactFrames(l.directory, formatSegmentName(segment), start, addEntry)); start == 0 {
+				break
+			}
+		}
 	}
 	slices.SortFunc(index, compareIndexEntries)
 	return index

@@ -93,3 +93,16 @@ func VerifyFrames(file File, offset, minEnd int64) (end int64, err error) {
 	}
 	return end, err
 }
+
+// salvageReadBytes is how much of a segment an unreadable sector costs.
+const salvageReadBytes = 16 << 10
+
+// ReadDamagedRange ignores read errors. The frames in an unreadable part fail their checksums.
+func ReadDamagedRange(file File, offset, length int64) []byte {
+	content := make([]byte, length)
+	for part := range slices.Chunk(content, salvageReadBytes) {
+		_ = file.ReadAt(part, offset)
+		offset += salvageReadBytes
+	}
+	return content
+}

@@ -49,7 +49,7 @@ func (s *Store) readTableCopy(collection uint64, chunkIndex int, offset, maxByte
 	if file == nil {
 		return nil, err
 	}
-	content := readDamagedRange(file, offset, min(max(file.GetSize()-offset, 0), maxBytes))
+	content := files.ReadDamagedRange(file, offset, min(max(file.GetSize()-offset, 0), maxBytes))
 	return content, file.Close()
 }
 

@@ -20,9 +20,6 @@ import (
 // ErrSalvageUnscanned means that GetSalvagedBlock has scanned one more segment, and must be called again.
 var ErrSalvageUnscanned = errors.New("a salvaged segment has not been scanned yet")
 
-// salvageReadBytes is how much of a segment an unreadable sector costs.
-const salvageReadBytes = 16 << 10
-
 // salvage is the index of a collection's salvaged segments.
 type salvage struct {
 	// existed is set when the collection opens.
@@ -71,19 +68,9 @@ func decodeBlockFrame(payload []byte) (height uint64, record []byte) {
 	return height, AppendRecord(nil, recordWithoutWrites, writes)
 }
 
-// readDamagedRange ignores read errors. The frames in an unreadable part fail their checksums.
-func readDamagedRange(file files.File, offset, length int64) []byte {
-	content := make([]byte, length)
-	for part := range slices.Chunk(content, salvageReadBytes) {
-		_ = file.ReadAt(part, offset)
-		offset += salvageReadBytes
-	}
-	return content
-}
-
 // scanSalvagedSegment finds every intact frame of file, also after a damaged one whose length is unknown.
 func scanSalvagedSegment(file files.File) *salvagedSegment {
-	content := readDamagedRange(file, 0, file.GetSize())
+	content := files.ReadDamagedRange(file, 0, file.GetSize())
 	scanned := &salvagedSegment{file: file, minHeight: math.MaxUint64, frameOffsets: map[uint64]int64{}}
 	for offset := 0; offset+files.FrameHeaderBytes < len(content); offset++ {
 		start := offset + files.FrameHeaderBytes

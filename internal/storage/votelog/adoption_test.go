@@ -2,6 +2,7 @@ package votelog_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ func TestOnlyIntactAdoptedBodiesAreReused(t *testing.T) {
 	log, network := openLog(1, store)
 	writeSegment(t, store.GetFiles(), "batches-00000002", "CHANGED", "last")
 	locations := map[string]batchlog.Location{}
-	for body, expected := range map[string]uint32{"first": 1, "last": 2, "damaged": 3, "after the damage": 3, "changed": 3, "new": 3} {
+	for body, expected := range map[string]uint32{"first": 1, "last": 2, "damaged": 3, "after the damage": 1, "changed": 3, "new": 3} {
 		if locations[body] = log.AppendBody([]byte(body)); locations[body].Segment != expected {
 			t.Errorf("body %q is in segment %d, expected %d", body, locations[body].Segment, expected)
 		}
@@ -52,5 +53,59 @@ func TestOnlyIntactAdoptedBodiesAreReused(t *testing.T) {
 	}
 	for scrubber, isFinished := votelog.NewScrubber(store), false; !isFinished; {
 		isFinished = require.Value(scrubber.VerifyNext(1 << 20))
+	}
+}
+
+func TestAdoptionAndScrubContinueAfterDamage(t *testing.T) {
+	const name, frameBytes = "batches-00000001", 1000
+	for damage, damageSegment := range map[string]func(content []byte){
+		"body":   func(content []byte) { content[100] ^= 1 },
+		"length": func(content []byte) { content[frameBytes+1] ^= 1 },
+		"sector": func(content []byte) { clear(content[512:2048]) },
+		"twice":  func(content []byte) { content[3] ^= 0x80; content[2*frameBytes+100] ^= 1 },
+	} {
+		t.Run(damage, func(t *testing.T) {
+			var content []byte
+			bodies, random := make([][]byte, 6), rand.NewChaCha8([32]byte{})
+			for index := range bodies {
+				bodies[index] = make([]byte, frameBytes-files.FrameHeaderBytes)
+				require.Value(random.Read(bodies[index]))
+				content = files.AppendFrame(content, bodies[index])
+			}
+			writeContent := func(directory files.Directory) {
+				file := require.Value(directory.Create(name))
+				require.NoError(t, errors.Join(file.Append(content), file.Sync()))
+			}
+			source, store := files.NewMemoryDirectory(), memorykv.New()
+			scrubStore := func() (err error) {
+				for scrubber, isFinished := votelog.NewScrubber(store), false; !isFinished && err == nil; {
+					isFinished, err = scrubber.VerifyNext(frameBytes)
+				}
+				return err
+			}
+			damageSegment(content)
+			writeContent(source)
+			require.NoError(t, votelog.AdoptSegments(store, source))
+			log, network := openLog(1, store)
+			var last batchlog.Location
+			for index, body := range bodies[3:] {
+				if last = log.AppendBody(body); last.Segment != 1 || int(last.Offset) != (3+index)*frameBytes {
+					t.Fatalf("a body after the damage is at %+v, expected its old location", last)
+				}
+			}
+			log.FinishAdoption()
+			network.RunFor(time.Minute)
+			require.NoError(t, scrubStore())
+
+			content[3*frameBytes+100] ^= 1
+			writeContent(store.GetFiles())
+			if err := scrubStore(); !errors.Is(err, files.ErrCorrupt) {
+				t.Fatalf("the scrub of new damage after a gap returned %v, expected ErrCorrupt", err)
+			}
+			repair := require.Value(votelog.StartSegmentRepair(store, 1))
+			require.Value(repair.KeepBody(last))
+			require.NoError(t, errors.Join(repair.WriteSegment(), scrubStore()))
+			require.Value(batchlog.VerifySegment(store.GetFiles(), 1, int64(last.Offset), int64(last.GetEnd())))
+		})
 	}
 }

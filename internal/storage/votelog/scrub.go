@@ -35,6 +35,11 @@ func (s *Scrubber) VerifyNext(maxBytes int64) (isPassFinished bool, err error) {
 	}
 	length, _ := binary.Uvarint(entry.Value)
 	s.offset, err = batchlog.VerifySegment(s.store.GetFiles(), uint32(segment), s.offset, min(s.offset+maxBytes, int64(length)))
+	if err != nil {
+		if gapEnd := findGapEnd(s.store, uint32(segment), s.offset); gapEnd > 0 {
+			s.offset, err = gapEnd, nil
+		}
+	}
 	if err != nil || s.offset < int64(length) {
 		return false, err
 	}
