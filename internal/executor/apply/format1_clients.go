@@ -2,6 +2,7 @@ package apply
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -130,8 +131,8 @@ func (c *clientIndex) addID(key string, id contract.ClientID) {
 	}
 }
 
-// loadSiblingOutcome returns an outcome record of format 1, as of position, under another ID of the client's name.
-// It reads the client index at indexPosition.
+// loadSiblingOutcome returns an outcome record of format 1, as of position, under another ID of the client's name:
+// the first by rankFormat1Outcome. It reads the client index at indexPosition.
 func (l Loader) loadSiblingOutcome(lookup plan.SiblingLookup, indexPosition, position uint64) (records.Value, error) {
 	ids, err := l.loadSystemRecord(plan.BuildClientIndexKey(lookup.NameHash), indexPosition)
 	if err != nil {
@@ -140,14 +141,37 @@ func (l Loader) loadSiblingOutcome(lookup plan.SiblingLookup, indexPosition, pos
 	if len(ids.Data)%contract.ClientIDSize != 0 {
 		return records.Value{}, fmt.Errorf("%w: client index record of %d bytes", kv.ErrCorrupt, len(ids.Data))
 	}
+	var selected records.Value
 	for id := range slices.Chunk(ids.Data, contract.ClientIDSize) {
 		if bytes.Equal(id, lookup.OwnID[:]) {
 			continue
 		}
 		stored, err := l.loadSystemRecord(plan.BuildFormat1OutcomeKey(contract.ClientID(id), lookup.IdempotencyKey), position)
-		if err != nil || stored.Exists {
-			return stored, err
+		if err != nil {
+			return records.Value{}, err
 		}
+		selected = selectFormat1Outcome(selected, stored)
 	}
-	return records.Value{}, nil
+	return selected, nil
+}
+
+// selectFormat1Outcome returns the existing record with the lower rank.
+func selectFormat1Outcome(a, b records.Value) records.Value {
+	if !a.Exists || b.Exists && rankFormat1Outcome(b.Data, b.Position) < rankFormat1Outcome(a.Data, a.Position) {
+		return b
+	}
+	return a
+}
+
+func compareFormat1Outcomes(a, b repeatRecord) int {
+	return cmp.Compare(rankFormat1Outcome(a.Data, a.Position), rankFormat1Outcome(b.Data, b.Position))
+}
+
+// rankFormat1Outcome orders the outcomes that several profiles of a name have under one idempotency key by position.
+// Refusals rank last, since they state that nothing was applied. The reader of the selected record reports its corruption.
+func rankFormat1Outcome(data []byte, position uint64) uint64 {
+	if outcome, err := decodeOutcome(data, position, true); err == nil && outcome.Result.GetVerdict() != wire.Verdict_VERDICT_APPLIED {
+		return 1<<63 | position
+	}
+	return position
 }

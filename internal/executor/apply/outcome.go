@@ -130,9 +130,13 @@ func (r *Run) listRepeatRecords(s *sectionRun, t *plan.Transaction) (stored []re
 			stored = append(stored, repeatRecord{value, isFormat1})
 		}
 	}
-	for _, slot := range t.Format1OutcomeSlots {
-		addRecord(slot, true)
+	ownCount := 0 // The records of the signer's own key stay first, so that its retry repeats its receipt.
+	for index, slot := range t.Format1OutcomeSlots {
+		if addRecord(slot, true); index < t.CountOwnFormat1Outcomes() {
+			ownCount = len(stored)
+		}
 	}
+	slices.SortStableFunc(stored[ownCount:], compareFormat1Outcomes)
 	if t.RepeatSlot != plan.NoSlot {
 		addRecord(t.RepeatSlot, r.environment.IsFormat1)
 	}
@@ -202,14 +206,16 @@ func (l Loader) LoadOutcome(
 	idempotencyKey []byte,
 	position uint64,
 ) (*wire.Outcome, error) {
+	var listed records.Value
 	for index, id := range opened.ListFormat1ClientIDs() {
 		stored, err := l.loadSystemRecord(plan.BuildFormat1OutcomeKey(id, idempotencyKey), position)
 		if err != nil {
 			return nil, err
 		}
-		if stored.Exists {
+		if stored.Exists && (index == 0 || header.GetFormat() == ledger.Format1) {
 			return decodeFormat1OutcomeInScope(stored, header, opened, index > 0)
 		}
+		listed = selectFormat1Outcome(listed, stored)
 	}
 	if header.GetFormat() == ledger.Format1 {
 		return nil, nil
@@ -218,7 +224,7 @@ func (l Loader) LoadOutcome(
 	if err != nil {
 		return nil, err
 	}
-	if stored.Exists {
+	if stored = selectFormat1Outcome(listed, stored); stored.Exists {
 		return decodeFormat1OutcomeInScope(stored, header, opened, true)
 	}
 	stored, err = l.loadUnexpiredRecord(plan.BuildOutcomeKey(opened, idempotencyKey), position, header.GetLogSeconds())

@@ -78,6 +78,11 @@ func (s *Section) declareFormat1Outcomes(t *Transaction) {
 	s.declareOnWrittenShards(t, NewSiblingLookup(t.Opened, t.Body.IdempotencyKey).EncodeKey())
 }
 
+// CountOwnFormat1Outcomes returns the number of leading Format1OutcomeSlots, which are under the signer's own client ID.
+func (t *Transaction) CountOwnFormat1Outcomes() int {
+	return len(t.Format1OutcomeSlots) / (len(t.Opened.ListFormat1ClientIDs()) + 1)
+}
+
 func (s *Section) declareOnWrittenShards(t *Transaction, name []byte) {
 	for _, shard := range t.storedShards.ListShards() {
 		t.Format1OutcomeSlots = append(t.Format1OutcomeSlots, s.declareSystemKey(shard, name))
