@@ -261,6 +261,10 @@ func (f *follower) followUpgrades() (*Receipt, error) {
 		if receipt, err := f.findEarlierReceipt(body, snapshot, current); receipt != nil || err != nil {
 			return receipt, err
 		}
+		if invalid == nil && current.IsReadOnly() && f.mayHaveOwnOutcome {
+			// A read-only encoding checks no outcome, so it would apply after a final refusal.
+			return f.resolveProvisionalRefusal(body, snapshot, ReasonIdempotencyKeyReused)
+		}
 		// A newer profile may know the collection, and its call would then be valid.
 		isRejected := invalid != nil && !errors.Is(invalid, ErrNotADependency)
 		if isRejected && f.wasValid || invalid == nil && f.isFenced(current) {

@@ -63,6 +63,13 @@ func TestCallThatReusesKeyOfFormat1IsRefused(t *testing.T) {
 			requireReason(t, "all", incrementKey, client.Call("counter", "run", key), client.ReasonIdempotencyKeyReused)
 		}
 	})
+	t.Run("refused function becomes read-only", func(t *testing.T) {
+		installSource(t, "all", counterSource+"def run_keys(args): return [read(args)]\ndef run(ctx, args): pass\n", "maker", "supplier")
+		for _, key := range []string{"a", "b", "c", "d"} {
+			requireReason(t, "all", incrementKey, client.Call("counter", "run", key), client.ReasonIdempotencyKeyReused)
+			requireReason(t, "all", "unused", client.Call("counter", "run", key), "")
+		}
+	})
 	t.Run("contract installed after the outcome", func(t *testing.T) {
 		installSource(t, "maker", "def run_keys(args): return [write('stock/basel')]\ndef run(ctx, args): pass\n", "maker")
 		requireReason(t, "maker", "shipment-1", client.Call("counter", "run", nil), client.ReasonIdempotencyKeyReused)
