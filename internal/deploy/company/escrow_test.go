@@ -82,6 +82,7 @@ func TestTwoLostUpdatesKeepKeyOfNewCollection(t *testing.T) {
 	c.runSteps("ac", c.proposePair, c.sign)
 	c.requireError(c.runStep("a", c.accept), "its key could be lost")
 	c.requireError(c.runStep("a", c.acceptWithEscrow), "its key could be lost")
+	c.requireError(c.runStep("a", c.acceptWithEscrow), "was not replaced since")
 
 	c.updateNodes("lost-at-executors", firstOrderer)
 	c.runSteps("a", c.acceptWithEscrow)

@@ -8,6 +8,7 @@ import (
 
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/reshare"
+	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -79,7 +80,8 @@ func (d *Directory) checkUpdateKeys() error {
 			"run \"cordon company update\", apply that, and repeat this command with --from and an orderer's config.json")
 	}
 	return fmt.Errorf("its key could be lost unless the nodes have applied revision %d or a later one; "+
-		"repeat this command with --from and the current config.json of an orderer that has", d.state.Escrow.FirstRevision)
+		"repeat this command with --from and the current config.json of an orderer that has, and was not replaced since; "+
+		"or first %s", d.state.Escrow.FirstRevision, update.ExecutorConfirmationRemedy)
 }
 
 // adoptExecutorKeys stores the update keys and recovery salts of a complete transcript. One of v0.1.0 has none.
