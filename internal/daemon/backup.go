@@ -11,12 +11,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/votelog"
 )
 
 // backupPath is the request on the administration socket that returns a ZIP archive of the store.
@@ -63,7 +65,10 @@ func (s *backupServer) writeArchive(archive *zip.Writer) error {
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(member, file)
+		copiedBytes, err := io.Copy(member, file)
+		if errors.Is(err, syscall.EIO) && votelog.CopySegmentAroundGaps(member, s.store, entry.Name(), copiedBytes) {
+			err = nil
+		}
 		if err = errors.Join(err, file.Close()); err != nil {
 			return err
 		}

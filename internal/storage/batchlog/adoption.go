@@ -94,6 +94,16 @@ func scanIntactFrames(directory files.Directory, name string, start int64, visit
 	return end
 }
 
+// ScanAroundGaps visits the frames of segment up to the first invalid one for which findGapEnd returns 0, and returns its offset.
+func ScanAroundGaps(directory files.Directory, segment uint32, findGapEnd func(offset int64) int64, visit func(offset int64, body []byte)) (end int64) {
+	for start := int64(0); ; {
+		end = scanIntactFrames(directory, formatSegmentName(segment), start, visit)
+		if start = findGapEnd(end); start == 0 {
+			return end
+		}
+	}
+}
+
 // BodyIndex finds stored bodies by their content. It is sorted by compareIndexEntries, and an entry takes 16 bytes.
 type BodyIndex []indexEntry
 
@@ -114,11 +124,7 @@ func (l *Log) IndexBodies(lengths []uint32, findGapEnd func(segment uint32, star
 				index = append(index, indexEntry{files.ComputeChecksum(body), Location{segment, uint32(offset), uint32(len(body))}})
 			}
 		}
-		for start := int64(0); ; {
-			if start = findGapEnd(segment, scanIntactFrames(l.directory, formatSegmentName(segment), start, addEntry)); start == 0 {
-				break
-			}
-		}
+		ScanAroundGaps(l.directory, segment, func(offset int64) int64 { return findGapEnd(segment, offset) }, addEntry)
 	}
 	slices.SortFunc(index, compareIndexEntries)
 	return index

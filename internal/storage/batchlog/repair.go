@@ -16,7 +16,12 @@ func FindDamagedSegment(cause error) (segment uint32, found bool) {
 	if !found {
 		return 0, false
 	}
-	_, err := fmt.Sscanf(corruption.FileName, segmentNameFormat, &segment)
+	return ParseSegmentName(corruption.FileName)
+}
+
+// ParseSegmentName returns the number of the segment in the file name, if that is a segment.
+func ParseSegmentName(name string) (segment uint32, isSegment bool) {
+	_, err := fmt.Sscanf(name, segmentNameFormat, &segment)
 	return segment, err == nil
 }
 

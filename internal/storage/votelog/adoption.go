@@ -3,6 +3,7 @@ package votelog
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 
 	"pinegate.example/cordon/internal/storage/batchlog"
 	"pinegate.example/cordon/internal/storage/files"
@@ -12,19 +13,37 @@ import (
 // adoptedCountKey has the number of adopted segments, until FinishAdoption.
 var adoptedCountKey = []byte{'y'}
 
-// buildGapKey returns the key that has the End of a batchlog.Gap. It outlasts FinishAdoption, for the scrub.
-func buildGapKey(segment, start uint32) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{'y'}, segment), start)
-}
+// buildGapKey returns the key that has the End of each batchlog.Gap, with its Start as the version. It outlasts FinishAdoption.
+func buildGapKey(segment uint32) []byte { return binary.BigEndian.AppendUint32([]byte{'y'}, segment) }
 
-// findGapEnd returns the End of the batchlog.Gap at start, or 0 if none is recorded or the record is unreadable.
-func findGapEnd(store kv.Store, segment uint32, start int64) int64 {
-	entry, _, err := store.Get(buildGapKey(segment, uint32(start)), 0)
-	if err != nil {
+// findGapEnd returns the End of the batchlog.Gap that contains offset, or 0 if none is recorded or the record is unreadable.
+func findGapEnd(store kv.Store, segment uint32, offset int64) int64 {
+	entry, _, err := store.Get(buildGapKey(segment), uint64(offset))
+	end, _ := binary.Uvarint(entry.Value)
+	if err != nil || int64(end) <= offset {
 		return 0
 	}
-	end, _ := binary.Uvarint(entry.Value)
 	return int64(end)
+}
+
+// CopySegmentAroundGaps continues a copy of fileName from start, after a read error. It returns false unless that
+// file is a segment whose unreadable parts are in gaps or past its length, as in an adopted one with a bad sector.
+func CopySegmentAroundGaps(output io.Writer, store kv.Store, fileName string, start int64) (isComplete bool) {
+	segment, isSegment := batchlog.ParseSegmentName(fileName)
+	entry, found, err := store.Get(segmentLengthKey, uint64(segment))
+	if !isSegment || err != nil || !found || entry.Version != uint64(segment) {
+		return false
+	}
+	length, _ := binary.Uvarint(entry.Value)
+	end := batchlog.ScanAroundGaps(store.GetFiles(), segment, func(offset int64) int64 { return findGapEnd(store, segment, offset) },
+		func(offset int64, body []byte) {
+			if frameEnd := offset + int64(files.FrameHeaderBytes+len(body)); err == nil && frameEnd > start {
+				padding := make([]byte, max(offset-start, 0))
+				_, err = output.Write(files.AppendFrame(padding, body)[max(start-offset, 0):])
+				start = frameEnd
+			}
+		})
+	return err == nil && end >= int64(length)
 }
 
 // AdoptSegments makes the segments of a corrupt store in source the first ones of store, which has none. No record names
@@ -39,7 +58,7 @@ func AdoptSegments(store kv.Store, source files.Directory) error {
 		setSegmentLength(&batch, uint32(index+1), length)
 	}
 	for _, gap := range gaps {
-		batch.Set(buildGapKey(gap.Segment, gap.Start), 0, binary.AppendUvarint(nil, uint64(gap.End)))
+		batch.Set(buildGapKey(gap.Segment), uint64(gap.Start), binary.AppendUvarint(nil, uint64(gap.End)))
 	}
 	batch.Set(adoptedCountKey, 0, binary.AppendUvarint(nil, uint64(len(lengths))))
 	return errors.Join(store.Apply(&batch), store.Sync())

@@ -1,6 +1,7 @@
 package votelog_test
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"testing"
@@ -107,5 +108,28 @@ func TestAdoptionAndScrubContinueAfterDamage(t *testing.T) {
 			require.NoError(t, errors.Join(repair.WriteSegment(), scrubStore()))
 			require.Value(batchlog.VerifySegment(store.GetFiles(), 1, int64(last.Offset), int64(last.GetEnd())))
 		})
+	}
+}
+
+func TestCopyOfSegmentSkipsOnlyUnusedRanges(t *testing.T) {
+	const name = "batches-00000001"
+	source, store := files.NewMemoryDirectory(), memorykv.New()
+	writeSegment(t, source, name, "first", "damaged", "damaged", "intact!", "damaged")
+	require.NoError(t, votelog.AdoptSegments(store, source))
+	// A gap may start with a readable frame that is close to a bad sector.
+	writeSegment(t, store.GetFiles(), name, "first", "healthy", "damaged", "intact!", "damaged")
+	expected := files.AppendFrame(files.AppendFrame(nil, []byte("first")), []byte("healthy"))
+	expected = files.AppendFrame(append(expected, make([]byte, files.FrameHeaderBytes+len("damaged"))...), []byte("intact!"))
+	for start := range len(expected) + 1 {
+		var output bytes.Buffer
+		if !votelog.CopySegmentAroundGaps(&output, store, name+".cordon", int64(start)) || !bytes.Equal(output.Bytes(), expected[start:]) {
+			t.Fatalf("the copy from offset %d is %q, expected %q", start, output.Bytes(), expected[start:])
+		}
+	}
+	writeSegment(t, store.GetFiles(), name, "first", "damaged", "damaged", "damaged", "damaged")
+	for _, fileName := range []string{name, "batches-00000002", "000001.sst"} {
+		if votelog.CopySegmentAroundGaps(&bytes.Buffer{}, store, fileName, 0) {
+			t.Errorf("the copy of %s is reported as complete", fileName)
+		}
 	}
 }
