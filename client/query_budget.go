@@ -63,6 +63,7 @@ func (l *roundLimiter) forgetBacklog() {
 	if l != nil {
 		l.discardPages()
 		l.expectedBytes = 0
+		l.account.MarkLive()
 	}
 }
 
