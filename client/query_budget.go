@@ -29,6 +29,7 @@ func (l *roundLimiter) fetchRound(ctx context.Context, run *queryRun) ([]query.A
 		if err != nil {
 			return nil, &QueryError{Cause: err}
 		}
+		run.isPriority = reservation.HasLiveSlot()
 		queries := l.reader.BuildQueries()
 		answers, err := run.fetchAnswers(ctx, queries)
 		if err != nil {

@@ -60,7 +60,7 @@ type Account struct {
 	Budget *Budget
 	// FetchSlots and Reserve are shared by the iterators that depend on the same nodes.
 	FetchSlots, Reserve *semaphore.Weighted
-	// LiveSlots supplements FetchSlots for live feeds, and is shared likewise.
+	// LiveSlots supplements FetchSlots for live feeds, and is shared likewise. The SDK sends their queries first.
 	LiveSlots *semaphore.Weighted
 	// Disconnect must make a blocked consumer end the iteration. It is called only while a round is unreleased.
 	Disconnect func()
@@ -117,7 +117,7 @@ func (a *Account) ReserveRound(ctx context.Context, expectedBytes int64, discard
 		}
 	}
 	r.startStallTimer()
-	if r.slots = a.FetchSlots; !r.slots.TryAcquire(1) {
+	if !r.tryAcquireSlot() {
 		discardPages()
 		if err := r.acquireSlot(ctx); err != nil {
 			r.stopStallTimer()
@@ -127,6 +127,18 @@ func (a *Account) ReserveRound(ctx context.Context, expectedBytes int64, discard
 	}
 	a.unreleased.Add(1)
 	return r, nil
+}
+
+// HasLiveSlot reports whether r holds one of Account.LiveSlots. It must precede FinishFetch.
+func (r *Reservation) HasLiveSlot() bool { return r.slots == r.account.LiveSlots }
+
+// tryAcquireSlot is acquireSlot without a wait. A live feed prefers LiveSlots.
+func (r *Reservation) tryAcquireSlot() bool {
+	if r.slots = r.account.LiveSlots; r.account.isLive.Load() && r.slots.TryAcquire(1) {
+		return true
+	}
+	r.slots = r.account.FetchSlots
+	return r.slots.TryAcquire(1)
 }
 
 // acquireSlot waits for one of FetchSlots or, for a live feed, of LiveSlots. It sets slots.

@@ -150,7 +150,7 @@ func TestLiveFeedsHoldBoundedBytes(t *testing.T) {
 		const limit, roundBytes, expectedCount = 8 << 20, 1 << 20, 10
 		budget, slots, admittedCount := NewBudget(limit), semaphore.NewWeighted(1), 0
 		for range 2 * expectedCount {
-			account := Account{Budget: budget, FetchSlots: slots}
+			account := Account{Budget: budget, LiveSlots: slots}
 			account.MarkLive()
 			if reservation := require.Value(account.ReserveRound(t.Context(), 0, func() {})); reservation.FinishFetch(roundBytes) {
 				admittedCount++
