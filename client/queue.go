@@ -22,6 +22,8 @@ const (
 	waitingPerScan = 1024
 	// maxPriorityExcess bounds sendQueue.priorityExcess, so that priority calls cannot starve the others.
 	maxPriorityExcess = 16
+	// A call that reserves more than maxPriorityBytes gets no priority, since few such calls fill the window of largeRequests.
+	maxPriorityBytes = 512 << 10
 )
 
 // requestHeap orders requests by age, the oldest first, except that those with isPriority precede all but key probes.
@@ -124,7 +126,7 @@ func (t *route) addCall(pending *call, key batchKey) {
 	if !isClosed {
 		now := time.Now()
 		pending.reservedBytes = t.sizer.chooseReservation(pending.shape)
-		key.isPriority = pending.isPriority && t.claimPriority(now)
+		key.isPriority = pending.isPriority && pending.reservedBytes <= maxPriorityBytes && t.claimPriority(now)
 		t.queue.addCall(key, pending, now)
 		t.scheduleFlush(now)
 	}
@@ -138,6 +140,7 @@ func (t *route) addCall(pending *call, key batchKey) {
 func (t *route) addRetry(r *request) {
 	t.mutex.Lock()
 	isClosed := t.isClosed
+	r.isPriority = r.isPriority && countTransferBytes(r.calls...) <= maxPriorityBytes && t.claimPriority(r.lastCallAt)
 	switch {
 	case isClosed:
 	case r.retryAt.IsZero():
