@@ -12,8 +12,9 @@ import (
 	"pinegate.example/cordon/internal/query"
 )
 
-// maxLiveFetchCount is the size of querySlots.liveFetches.
-const maxLiveFetchCount = 16
+// maxLiveFetchCount is the size of querySlots.liveFetches. The SDK sends these queries first, so a collection's and
+// a shard's together stay below its minAnsweredWindow.
+const maxLiveFetchCount = 6
 
 // querySlots bounds the queries that one collection orders, so that its outage delays those of no other.
 type querySlots struct {
