@@ -37,10 +37,10 @@ func sumSizes(infos []fs.FileInfo) (byteCount uint64) {
 }
 
 // adoptSegments lets an orderer's new store in path share the corrupt one's segments, unless the free space exceeds
-// that store's size by a quarter. They may hold the last copy of a batch, so they cannot be deleted to make room.
+// measureLargestStore by a quarter. They may hold the last copy of a batch, so they cannot be deleted to make room.
 func (d *daemon) adoptSegments(path string) error {
 	freeBytes, err := measureFreeBytes(d.config.DataDirectory)
-	lacksSpace := err == nil && freeBytes < sumSizes(listEntries(d.config.DataDirectory))*5/4
+	lacksSpace := err == nil && freeBytes < measureLargestStore(d.config.DataDirectory)*5/4
 	if !lacksSpace || d.directory.OrdererFaults == 0 {
 		return nil
 	}
@@ -61,13 +61,30 @@ func (d *daemon) shrinkKeptStores() {
 	if err != nil || len(salvage) == 0 {
 		return
 	}
+	for _, path := range listKeptStores(directory) {
+		d.shrinkKeptStore(path, salvage)
+	}
+}
+
+// measureLargestStore includes the kept stores, because the current one may have only a part of the log yet.
+func measureLargestStore(dataDirectory string) uint64 {
+	byteCount := sumSizes(listEntries(dataDirectory))
+	for _, path := range listKeptStores(resolveLinkTarget(dataDirectory)) {
+		byteCount = max(byteCount, sumSizes(listEntries(path)))
+	}
+	return byteCount
+}
+
+// listKeptStores returns the corrupt stores of directory, which is no symbolic link.
+func listKeptStores(directory string) (paths []string) {
 	for _, prefix := range []string{directory + quarantineInfix, filepath.Join(directory, innerQuarantinePrefix)} {
 		for _, info := range listEntries(filepath.Dir(prefix)) {
 			if path := filepath.Join(filepath.Dir(prefix), info.Name()); strings.HasPrefix(path, prefix) {
-				d.shrinkKeptStore(path, salvage)
+				paths = append(paths, path)
 			}
 		}
 	}
+	return paths
 }
 
 // shrinkKeptStore acts if the corrupt store at path has hard links to salvage, and the free space is below twice its size.

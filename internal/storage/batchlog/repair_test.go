@@ -1,6 +1,7 @@
 package batchlog
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 
@@ -40,4 +41,16 @@ func TestRepairOnFullDiskKeepsIntactBodies(t *testing.T) {
 		require.ErrorIs(t, repairSegment(fullDirectory{directory}), syscall.ENOSPC)
 		require.NoError(t, repairSegment(directory))
 	}
+}
+
+// The lost bodies are fetched into a new segment.
+func TestKnownBugRepairFillsMissingSegmentWithZeros(t *testing.T) {
+	const length = 1 << 20
+	directory := files.NewMemoryDirectory()
+	require.NoError(t, NewSegmentRepair(directory, 1, length).WriteSegment())
+	var violation error
+	if size := require.Value(directory.Open(formatSegmentName(1))).GetSize(); size >= length {
+		violation = fmt.Errorf("a segment without a body takes %d bytes", size)
+	}
+	require.ExpectFailure(t, violation)
 }
