@@ -5,5 +5,10 @@
 - **Cause:** An outcome of format 1 refuses the unbound encoding only provisionally. The SDK then sent the current encoding to find its own
   outcome, but a read-only one checks none.
 - **Fix:** In place of a read-only encoding, the SDK resolves that refusal with the versions at the outcome's position.
-- **Cost:** The call is unknown if those versions have expired, or the profile may not query the outcome.
+- **Cost, and open:** A call that reuses such a key, read-only or not, can stay unknown in three cases. It changes nothing, but gets no receipt,
+  which breaks "Progress". No fix was attempted. The first and the third repeat on a deployment of v0.1.0, with calls that write.
+  - The key has outcomes on two shards under different versions, and the call checks both. The SDK uses only the first, but trying each would
+    not help: executors need one encoding with the versions of all (`TestKnownBugCallThatReusesKeyOfFormat1StaysUnknown`).
+  - The outcome's versions have expired, so nobody can rule out that it is the call's own (the same test).
+  - The profile may not query the outcome, so the SDK lacks its position (`TestKnownBugReusedKeyStaysUnknownWithoutOutcomeQuery`).
 - **Test:** `TestCallThatReusesKeyOfFormat1IsRefused/refused_function_becomes_read-only` fails without the fix. The original script passes.

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -86,4 +87,30 @@ func TestOwnOutcomePrecedesThoseOfListedProfiles(t *testing.T) {
 			t.Errorf("with the positions %v, the retry has %d and the query %d, expected %d", positions, answer.Position, queried.Position, expected)
 		}
 	}
+}
+
+// A sibling lookup returns one outcome, which it selects without the digest of the retry.
+func TestKnownBugSiblingRetryOfUnselectedOutcomeIsRefused(t *testing.T) {
+	opened, body := openPayment(t, nil)
+	// checkRetry retries body after one other profile per element of applied has used its idempotency key.
+	checkRetry := func(applied ...*contract.Transaction) error {
+		r, lookup := new(format1Log).startRun(0, 3), plan.NewSiblingLookup(opened, body.IdempotencyKey)
+		var ids []byte
+		for index, transaction := range applied {
+			id, outcome := contract.ClientID{byte(index + 1)}, buildFormat1Outcome(transaction, uint64(index+1))
+			r.addWrite(records.NamespaceSystem, plan.BuildFormat1OutcomeKey(id, body.IdempotencyKey), outcome.Position, outcome.Data)
+			ids = append(ids, id[:]...)
+		}
+		r.addWrite(records.NamespaceSystem, plan.BuildClientIndexKey(lookup.NameHash), 3, ids)
+		loader := Loader{Store: records.NewStore(memorykv.New()), Collection: 1}.includeWrites(r)
+		list := plan.LoadList{Keys: []plan.Key{{Name: lookup.EncodeKey(), Space: plan.SpaceSystem, Need: plan.NeedData}}}
+		stored := []repeatRecord{{require.Value(loader.loadValues(list, Snapshot{Position: 3}))[0], true}}
+		if result := require.Value(r.answerRepetition(&plan.Transaction{Body: body}, stored)).Result; result.Verdict != wire.Verdict_VERDICT_APPLIED {
+			return fmt.Errorf("the retry of an applied transaction has the result %v", result)
+		}
+		return nil
+	}
+	other := buildPayCall(1, "other")
+	require.NoError(t, checkRetry(body, other))
+	require.ExpectFailure(t, checkRetry(other, body))
 }
