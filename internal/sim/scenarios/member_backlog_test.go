@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -135,5 +136,37 @@ func TestKnownBugMemberFetchesLargeBlockRepeatedlyOverSlowDownlink(t *testing.T)
 		b.runFor(3 * time.Minute)
 		require.ExpectFailure(t, b.checkLag(b.member, 0))
 		b.downlink.SetBandwidth(100 * bytesPerMegabit) // The final checks require every member to catch up.
+	})
+}
+
+// Two puts a second, to four collections in turn, take about a quarter of the downlink.
+func TestKnownBugMemberStaysBehindUnderLoadOnSeveralCollections(t *testing.T) {
+	require.SkipIfShort(t)
+	const backlogCount = 5
+	names := []string{"a+b+c+d", "a+b+d+e", "a+c+d+e", "a+b+c+d+e"}
+	runSeed(t, 0, newBandwidthTopology(names...), func(s *scenario) {
+		s.startNodes()
+		b := &memberBacklog{largeValueLoad: s.newLargeValueLoad(nil)}
+		sendRounds := func(roundCount int) {
+			for _, name := range slices.Repeat(names, roundCount) {
+				b.collection = s.FindCollection(name)
+				b.sendPuts(1, 2)
+			}
+		}
+		for _, name := range names {
+			s.awaitReceipt(s.submitAdd(1, s.FindCollection(name), 0))
+		}
+		b.member, b.others = s.splitOrderers(4)
+		b.downlink = s.Network.LimitBandwidth(b.others, b.member, 16*bytesPerMegabit)
+		s.Network.Partition(b.member, b.others, simnet.PartitionNoticed)
+		sendRounds(backlogCount)
+		s.Network.Heal()
+		sendRounds(20)
+		var violation error
+		for _, name := range names {
+			b.collection = s.FindCollection(name)
+			violation = errors.Join(violation, b.checkLag(b.member, backlogCount))
+		}
+		require.ExpectFailure(t, violation)
 	})
 }
