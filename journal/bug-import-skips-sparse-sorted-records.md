@@ -7,6 +7,8 @@
 - **Fix:** A row above the header is also refused if it fills the same columns as one of the first 100 records and its first cell has no more words,
   if its key has a number and such a record's format, or if no record follows the header. The check for column names continues past an export's titles.
 - **Failed attempt:** The first fix also refused a title such as `Q3,,` above keys like `A1`. A row with only a key now resembles only another such row.
+- **Failed attempt:** A row counted as a recurring title if only the first column of its key recurred
+  (`TestSparseRecordWithCompositeKeyAboveSortedHeaderIsRefused`).
 - **Cost:** A title such as `Stock,2026,` directly above the header is refused if a record fills the same columns. The error names `--header-line`.
 - **What has no fix:** A sparse record above the header that resembles no record below it, such as `Stock,,`, has the bytes of a title, and is skipped
   (`TestKnownBugUnrecognizedRecordAboveHeaderIsSkipped`). Refusing it would refuse every file with a title.

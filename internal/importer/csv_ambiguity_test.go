@@ -187,3 +187,11 @@ func TestKnownBugUnrecognizedRecordAboveHeaderIsSkipped(t *testing.T) {
 	}
 	require.ExpectFailure(t, violation)
 }
+
+func TestSparseRecordWithCompositeKeyAboveSortedHeaderIsRefused(t *testing.T) {
+	content := "A-1,basel,5,\nlot,site,qty,note\nx-3,basel,1,\nx-4,lyon,1,x\nlot,site,qty,note\n"
+	records, err := readRecords(writeFiles(t, Options{KeyColumns: []string{"site", "lot"}}, "a.csv", content))
+	if err == nil || !strings.Contains(err.Error(), "is above the header") {
+		t.Errorf("got the records %q and the error %v, expected a refusal of line 1", records, err)
+	}
+}

@@ -31,7 +31,9 @@ func (t *table) resemblesRecordIn(cells [][]byte, text []byte) (isRecord bool) {
 			continue
 		}
 		rowKey := bytes.ToLower(bytes.TrimSpace(parser.cells[t.keyIndexes[0]]))
-		isKeyRepeated = isKeyRepeated || bytes.Equal(rowKey, key)
+		isKeyRepeated = isKeyRepeated || !slices.ContainsFunc(t.keyIndexes, func(index int) bool {
+			return !matchesName(parser.cells[index], bytes.TrimSpace(cells[index]))
+		})
 		sample.setRecord(rowKey, parser.cells[0], countNonemptyCells(parser.cells))
 		if (hasValue || sample.cellCount == 1) && numberPattern.Match(key) && !yearPattern.Match(key) && sample.hasKeyFormat(key) ||
 			hasValue && !sample.hasMoreWords(cells[0]) && slices.EqualFunc(cells, parser.cells, isEquallyFilled) {
