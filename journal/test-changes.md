@@ -337,7 +337,7 @@ Ten mutations failed no assertion, or only caused panics. Each was seen to fail 
 `TestRestoreDiscardsEveryStableCheckpoint`, `TestDialerMustBeListedAndAdjacent` and `TestReplacedCertificateIsRefused`.
 The dial of the last had been refused for its older greeting.
 
-# Review of the changes from 4c5ab8e to 44086a3
+# Review of the changes from 4c5ab8e to f2b600e
 
 An independent model-written review. Its author wrote none of the reviewed changes, and wrote the two tests that it adds. A verdict rests on
 reading, except where it names a run.
@@ -366,5 +366,7 @@ reading, except where it names a run.
 
 | Change | Verdict |
 |---|---|
-| The other expected failures that became plain tests: two of a member's catch-up, two of reused keys, and the sibling profile | Each keeps its trigger, seed and limit, and asserts the correct result. A larger load, a larger block and a profile without a write are known issues |
+| The other expected failures that became plain tests: two of a member's catch-up, two of reused keys, and the sibling profile | Each keeps its trigger, seed and limit, and asserts the correct result. A larger load, one on several collections, a larger block and a profile without a write are known issues |
 | Extracted helpers, the pointer in `smallDisk`, and the mutation "Outcome: belongs to the company" | The same assertions |
+| `TestOnlyIntactAdoptedBodiesAreReused` expects the reuse of a body after the damage | The test required the bug. A damaged or changed body must still be written again |
+| `TestDialWithoutRouteIsUnreachable` | Two more errors, and the same control |
