@@ -10,6 +10,9 @@
 
 **Elsewhere.** A repeated `recover` is refused on purpose, and changes nothing. Its error now says that the directory is already recovered.
 
+A later independent model-run test showed that a partner's old addresses still returned, which stopped the shared collection. The command now
+compares those too (`TestSecondBundleAfterRecoveryKeepsPartnersAddress`).
+
 **Cost.** Such a bundle needs an update first.
 
 **Test.** `TestSecondBundleAfterRecoveryKeepsPartnersReplacement` fails without the fix.

@@ -2,6 +2,7 @@ package company
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -131,7 +132,9 @@ func (d *Directory) rebuildConfig(member *provision.Member, plan *wiring.Plan, p
 	}
 	// A recovered directory has the nodes' revision, but the partners' manifests of its backup.
 	if d.state.RevisionGap > 0 {
-		if err := update.CheckCompaniesKept(earlier.Directory.Companies, nodeConfig.Directory.Companies); err != nil {
+		err := cmp.Or(update.CheckCompaniesKept(earlier.Directory.Companies, nodeConfig.Directory.Companies),
+			checkPartnerAddressesKept(earlier, nodeConfig))
+		if err != nil {
 			return nil, fmt.Errorf("the recovered directory is older than %s: %w; update the nodes with --exchange first", path, err)
 		}
 	}
@@ -143,6 +146,18 @@ func (d *Directory) rebuildConfig(member *provision.Member, plan *wiring.Plan, p
 	nodeConfig.EscrowSecrets, nodeConfig.RevokedCertificates = earlier.EscrowSecrets, earlier.RevokedCertificates
 	nodeConfig.RecoveryTimeNs = earlier.RecoveryTimeNs
 	return []*wire.NodeConfig{nodeConfig}, reshare.SwitchShare(nodeConfig)
+}
+
+func checkPartnerAddressesKept(earlier, later *wire.NodeConfig) error {
+	for _, held := range earlier.Peers {
+		isMoved := slices.ContainsFunc(later.Peers, func(peer *wire.Endpoint) bool {
+			return peer.Node == held.GetNode() && peer.Address != held.GetAddress()
+		})
+		if isMoved && ledger.NodeID(held.Node).Cluster().Company != ledger.NodeID(later.Node).Cluster().Company {
+			return fmt.Errorf("it lacks the address %s of a partner's orderer", held.Address)
+		}
+	}
+	return nil
 }
 
 // eraseKeys erases the keys of configs and, with the last executor's, the collection secrets.

@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/storage/durable"
 )
@@ -157,4 +158,31 @@ func TestSecondBundleAfterRecoveryKeepsPartnersReplacement(t *testing.T) {
 	c.requireError(c.runStep("a", recoverState), "already recovered")
 	updateOrderers("recovered")
 	c.runSteps("a", writeBundle)
+}
+
+func TestSecondBundleAfterRecoveryKeepsPartnersAddress(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	c.updateNodes("current", allOrderers...)
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+	moved, movedPath := c.readConfig(firstOrderer), filepath.Join(c.root, "moved.json")
+	for _, peer := range moved.Peers {
+		if ledger.NodeID(peer.Node).Cluster().Company != ledger.NodeID(moved.Node).Cluster().Company {
+			peer.Address = "127.0.0.99" + peer.Address[strings.LastIndex(peer.Address, ":"):]
+		}
+	}
+	c.requireNoError(config.SaveNodeConfig(movedPath, moved))
+	writeBundle := func(configPath string) error {
+		return c.runStep("a", func(d *Directory) error {
+			_, err := d.WriteBundles(BundleOptions{
+				Inventory: &wiring.Inventory{}, OutputDirectory: filepath.Join(c.root, "second"), ReusedConfigPath: configPath,
+			})
+			return err
+		})
+	}
+	c.requireError(writeBundle(movedPath), "lacks the address 127.0.0.99")
+	c.requireNoError(writeBundle(c.getConfigPath(firstOrderer)))
 }
