@@ -12,6 +12,7 @@
 - **Failed attempts:** Slots and bytes alone gave 7.9 s and 4.4 s. With 16 slots, and priority for every retry, reads of one record got 503 after 15 s
   during [large events](bug-large-events-close-feeds.md). With priority only for first attempts of up to 64 KiB, the large change took 5.9 s.
 - **Open:** A fast stream that has not caught up still queues with the slow ones (`TestKnownBugSlowConsumersDelayFastOne`). Larger pages get no
-  priority, and many live feeds share the 6 slots. Neither was measured.
+  priority, and many live feeds share the 6 slots. A second independent test showed the latter: 200 slow live feeds of 250 KB changes delayed one
+  of 100 bytes by up to 21 s and 11 s in two runs, much as before the fix (`TestKnownBugLiveFeedsOfLargeChangesDelaySmallOne`).
 - **Tests:** `TestSlowConsumersDoNotDelayLiveFeed`, `TestLiveFeedsHoldBoundedBytes`, `TestLiveFeedContinuesWithoutCommonFetchSlots`,
   `TestLiveFeedsPrecedeQueuedCallsWithoutStarvingThem` and `TestOtherCallsReducePriorityExcess`.

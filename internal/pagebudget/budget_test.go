@@ -189,3 +189,29 @@ func TestKnownBugSlowConsumersDelayFastOne(t *testing.T) {
 		require.ExpectFailure(t, violation)
 	})
 }
+
+func TestKnownBugLiveFeedsOfLargeChangesDelaySmallOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, slots, liveSlots := NewBudget(64<<20), semaphore.NewWeighted(64), semaphore.NewWeighted(6)
+		fetchRound := func(fetchTime time.Duration) {
+			account := Account{Budget: budget, FetchSlots: slots, LiveSlots: liveSlots}
+			account.MarkLive()
+			reservation := require.Value(account.ReserveRound(t.Context(), 0, func() {}))
+			time.Sleep(fetchTime)
+			reservation.Release()
+		}
+		var largeFeeds sync.WaitGroup
+		defer largeFeeds.Wait()
+		for range 200 {
+			largeFeeds.Go(func() { fetchRound(3 * time.Second) })
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		fetchRound(0)
+		var violation error
+		if delay := time.Since(startTime); delay > time.Second {
+			violation = fmt.Errorf("the feed of small changes waited for %s", delay)
+		}
+		require.ExpectFailure(t, violation)
+	})
+}
