@@ -27,8 +27,6 @@ type call struct {
 	mayReuseKey bool
 	// firstCredentialIndex is submission.Draft.FirstCredentialIndex.
 	firstCredentialIndex int
-	// isPriority is queryRun.isPriority.
-	isPriority bool
 	// isExempt is set if the queue limit does not apply.
 	isExempt bool
 	shape    resultShape

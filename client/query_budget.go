@@ -29,7 +29,6 @@ func (l *roundLimiter) fetchRound(ctx context.Context, run *queryRun) ([]query.A
 		if err != nil {
 			return nil, &QueryError{Cause: err}
 		}
-		run.isPriority = reservation.HasLiveSlot()
 		queries := l.reader.BuildQueries()
 		answers, err := run.fetchAnswers(ctx, queries)
 		if err != nil {
@@ -64,7 +63,6 @@ func (l *roundLimiter) forgetBacklog() {
 	if l != nil {
 		l.discardPages()
 		l.expectedBytes = 0
-		l.account.MarkLive()
 	}
 }
 

@@ -35,8 +35,6 @@ type queryRun struct {
 	prefetcher *pagePrefetcher
 	// limiter replaces prefetcher if the pages count against a budget.
 	limiter *roundLimiter
-	// isPriority requests route.claimPriority for the round's pages. The limiter sets it for a live feed.
-	isPriority bool
 }
 
 // startQuery checks selection. kind and argument, a key or a prefix, tell the queries of a collection apart.
@@ -154,7 +152,7 @@ func (r *queryRun) startPage(ctx context.Context, request *wire.Query) (awaitedC
 		return awaitedCall{}, newInvalidQueryError(err)
 	}
 	pending := &call{ctx: ctx, owner: r.owner, target: r.target, transaction: transaction, reason: ReasonNoReply}
-	pending.firstCredentialIndex, pending.isPriority = r.firstCredentialIndex, r.isPriority
+	pending.firstCredentialIndex = r.firstCredentialIndex
 	return pending.startAwaited(), nil
 }
 

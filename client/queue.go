@@ -20,25 +20,15 @@ const (
 	minFlushInterval = 400 * time.Microsecond
 	// waitingPerScan bounds the waiting requests that a scan visits, on average.
 	waitingPerScan = 1024
-	// maxPriorityExcess bounds sendQueue.priorityExcess, so that priority calls cannot starve the others.
-	maxPriorityExcess = 16
-	// A call that reserves more than maxPriorityBytes gets no priority, since few such calls fill the window of largeRequests.
-	maxPriorityBytes = 512 << 10
 )
 
-// requestHeap orders requests by age, the oldest first, except that those with isPriority precede all but key probes.
+// requestHeap orders requests by age, the oldest first.
 type requestHeap []*request
 
-func (h requestHeap) Len() int      { return len(h) }
-func (h requestHeap) Swap(a, b int) { h[a], h[b] = h[b], h[a] }
-func (h *requestHeap) Push(r any)   { *h = append(*h, r.(*request)) }
-
-func (h requestHeap) Less(a, b int) bool {
-	if h[a].isPriority != h[b].isPriority && !h[a].isKeyProbe && !h[b].isKeyProbe {
-		return h[a].isPriority
-	}
-	return h[a].sequence < h[b].sequence
-}
+func (h requestHeap) Len() int           { return len(h) }
+func (h requestHeap) Less(a, b int) bool { return h[a].sequence < h[b].sequence }
+func (h requestHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
+func (h *requestHeap) Push(r any)        { *h = append(*h, r.(*request)) }
 
 func (h *requestHeap) Pop() any {
 	lastIndex := len(*h) - 1
@@ -52,7 +42,6 @@ type batchKey struct {
 	owner        *Client
 	isCrossShard bool
 	isKeyProbe   bool
-	isPriority   bool
 	// A submission has one credential, and orderers reject all of it for one minimum position.
 	credentialIndex, firstCredentialIndex int
 	dependencyIDs                         string
@@ -80,8 +69,6 @@ type sendQueue struct {
 	// renewed holds the requests that are in the window, and need a new signature.
 	renewed      []*request
 	lastSequence uint64
-	// priorityExcess rises with each call that gets priority, and falls with each other call that enters the window.
-	priorityExcess int
 	// flushCount is the number of flushRequests tasks that are queued or running.
 	flushCount       int
 	skippedScanCount int
@@ -109,24 +96,13 @@ func (q *sendQueue) closeBatch(r *request) {
 	}
 }
 
-// claimPriority reports whether a call that is added at now may precede older ones. One that must wait for the
-// confirmation of its key may not, since it would block the queue.
-func (t *route) claimPriority(now time.Time) bool {
-	if t.queue.priorityExcess >= maxPriorityExcess || (&request{route: t, lastCallAt: now}).needsKeyProbe() {
-		return false
-	}
-	t.queue.priorityExcess++
-	return true
-}
-
-// addCall queues pending behind every older transaction of the route, unless it gets priority.
+// addCall queues pending behind every older transaction of the route.
 func (t *route) addCall(pending *call, key batchKey) {
 	t.mutex.Lock()
 	isClosed := t.isClosed
 	if !isClosed {
 		now := time.Now()
 		pending.reservedBytes = t.sizer.chooseReservation(pending.shape)
-		key.isPriority = pending.isPriority && pending.reservedBytes <= maxPriorityBytes && t.claimPriority(now)
 		t.queue.addCall(key, pending, now)
 		t.scheduleFlush(now)
 	}
@@ -140,7 +116,6 @@ func (t *route) addCall(pending *call, key batchKey) {
 func (t *route) addRetry(r *request) {
 	t.mutex.Lock()
 	isClosed := t.isClosed
-	r.isPriority = r.isPriority && countTransferBytes(r.calls...) <= maxPriorityBytes && t.claimPriority(r.lastCallAt)
 	switch {
 	case isClosed:
 	case r.retryAt.IsZero():
@@ -270,9 +245,6 @@ func (t *route) takeUnsealed(requests []*request) []*request {
 		}
 		if t.delayLateCalls(r, now); len(r.calls) == 0 {
 			continue
-		}
-		if !r.isPriority {
-			t.queue.priorityExcess = max(t.queue.priorityExcess-len(r.calls), 0)
 		}
 		if t.enterWindow(r); r.sealed == nil {
 			requests = append(requests, r)

@@ -337,3 +337,21 @@ func TestKnownBugShortDeadlineIsNotSentAfterMissedDeadline(t *testing.T) {
 		requireStatus(t, submitAsync(newTimeoutContext(t, timeout), client, large), StatusApplied)
 	})
 }
+
+func TestKnownBugLargeReadsOnSlowLinkTimeOutSmallPut(t *testing.T) {
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		buildTransaction := func(operation Operation) Transaction {
+			return Transaction{Collection: "maker", Operations: []Operation{operation}}
+		}
+		slowClient, largeRead := openSlowClient(t, cluster, &slowLink{}), buildTransaction(Get("{counter}large"))
+		largePut := buildTransaction(Put("{counter}large", make([]byte, ledger.MaxValueBytes)))
+		requireStatus(t, submitAsync(t.Context(), cluster.client, largePut), StatusApplied)
+		requireStatus(t, submitAsync(t.Context(), slowClient, largeRead), StatusApplied)
+		for range 64 {
+			submitAsync(t.Context(), slowClient, largeRead)
+		}
+		time.Sleep(time.Second)
+		result := <-submitAsync(newTimeoutContext(t, 15*time.Second), slowClient, buildTransaction(Put("{counter}small", []byte("1"))))
+		require.ExpectFailure(t, result.Err)
+	})
+}

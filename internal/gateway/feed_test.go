@@ -99,42 +99,6 @@ func TestFeedPagesCountAgainstBudget(t *testing.T) {
 	}
 }
 
-func TestLiveFeedContinuesWithoutCommonFetchSlots(t *testing.T) {
-	const startPosition = 1 << 30
-	var hasChange atomic.Bool
-	var pollCount atomic.Int64
-	caughtUp := make(chan struct{})
-	cluster := submissiontest.StartCluster(t)
-	cluster.SetQueryHandler(func(request *wire.Query) *wire.QueryPage {
-		page, horizon := &wire.QueryPage{}, uint64(startPosition)
-		if hasChange.Load() {
-			if horizon++; request.GetFeed().GetAfter() == startPosition {
-				page = answerWithLargeChange(request)
-			}
-		} else if request.GetFeed() != nil && request.Shard == 0 && pollCount.Add(1) == 2 {
-			close(caughtUp)
-		}
-		page.Horizon, page.ResumePosition = horizon, horizon
-		return page
-	})
-	options := Options{ProfilePath: cluster.WriteProfile(), TokenPath: filepath.Join(t.TempDir(), "token"), Timeout: 5 * time.Minute}
-	g := require.Value(openGateway(t.Context(), options))
-	t.Cleanup(func() { g.ledger.Close() })
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	go func() {
-		<-caughtUp
-		hasChange.Store(g.slotsByCollection["all"].streamFetches.Acquire(ctx, maxPageCount) == nil)
-	}()
-
-	recorder := &unblockedRecorder{httptest.NewRecorder()}
-	target := fmt.Sprintf("/v1/collections/all/feed?after=%d&until=%d", startPosition, startPosition+1)
-	g.mux.ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, http.MethodGet, target, nil))
-	if body := recorder.Body.String(); strings.Count(body, `"key":"k"`) != 1 || !strings.Contains(body, "event: end") {
-		t.Fatalf("the live feed is %.400q, expected one change and the end", body)
-	}
-}
-
 type unblockedRecorder struct{ *httptest.ResponseRecorder }
 
 func (*unblockedRecorder) SetWriteDeadline(time.Time) error { return nil }

@@ -12,17 +12,11 @@ import (
 	"pinegate.example/cordon/internal/query"
 )
 
-// maxLiveFetchCount is the size of querySlots.liveFetches. The SDK sends these queries first, so a collection's and
-// a shard's together stay below its minAnsweredWindow.
-const maxLiveFetchCount = 6
-
 // querySlots bounds the queries that one collection orders, so that its outage delays those of no other.
 type querySlots struct {
 	pages, streams *semaphore.Weighted
 	// streamFetches bounds the streams that are waiting for pages, whose sizes are not yet known.
 	streamFetches *semaphore.Weighted
-	// liveFetches supplements streamFetches for feeds that have caught up.
-	liveFetches *semaphore.Weighted
 	// streamReserve is used once gateway.streamPages is exhausted while a fetch is stalled.
 	streamReserve *semaphore.Weighted
 	// Once gateway.responseBytes is exhausted, /values uses valueBytes, and transactions and /outcome use outcomeBytes.
@@ -40,7 +34,7 @@ func newQuerySlots() querySlots {
 		pages: semaphore.NewWeighted(maxPageCount), streams: semaphore.NewWeighted(maxStreamCount),
 		valueBytes: semaphore.NewWeighted(reservedResponseBytes), outcomeBytes: semaphore.NewWeighted(reservedResponseBytes),
 		bodyReserve: semaphore.NewWeighted(clientjson.MaxOperationsBytes), streamFetches: semaphore.NewWeighted(maxPageCount),
-		streamReserve: semaphore.NewWeighted(pagebudget.ReserveBytes), liveFetches: semaphore.NewWeighted(maxLiveFetchCount),
+		streamReserve: semaphore.NewWeighted(pagebudget.ReserveBytes),
 	}
 }
 
@@ -71,7 +65,6 @@ func (e *exchange) getQuerySlots() querySlots {
 		if shard, isSingle := e.findSingleShard(len(slots.byShard)); isSingle {
 			slots.pages, slots.streams = slots.byShard[shard].pages, slots.byShard[shard].streams
 			slots.streamFetches, slots.streamReserve = slots.byShard[shard].streamFetches, slots.byShard[shard].streamReserve
-			slots.liveFetches = slots.byShard[shard].liveFetches
 		} else if len(slots.byShard) > 0 && len(e.parameters["key"]) > 1 {
 			slots.pages = slots.crossShardPages
 		}

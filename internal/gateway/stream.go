@@ -43,8 +43,7 @@ func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
 	}
 	s := &stream{writer: e.writer, keepAlive: keepAlive, buffer: bufio.NewWriterSize(deadlineWriter{e.writer}, writeChunkBytes)}
 	account := &pagebudget.Account{
-		Budget: e.streamPages, FetchSlots: slots.streamFetches, LiveSlots: slots.liveFetches,
-		Reserve: slots.streamReserve, Disconnect: s.interruptWrite,
+		Budget: e.streamPages, FetchSlots: slots.streamFetches, Reserve: slots.streamReserve, Disconnect: s.interruptWrite,
 	}
 	s.ctx, s.cancel = context.WithCancel(pagebudget.WithAccount(e.request.Context(), account))
 	unregister := context.AfterFunc(e.stopping, s.cancel)

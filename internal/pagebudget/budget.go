@@ -3,7 +3,6 @@
 // A round of pages holds a fetch slot while it waits for the ledger, and its size in bytes until its consumer is done.
 // After slowReadTime it moves to a second budget, so that slow consumers cannot hold the one for which others wait.
 // While a fetch is stalled, a round may also use its account's reserve, so that an outage delays no other nodes' streams.
-// A live feed may also use slots and bytes that readers of a backlog cannot take, so that it does not queue behind them.
 package pagebudget
 
 import (
@@ -22,10 +21,6 @@ const (
 	recheckInterval = time.Second
 	// A round is stalled if it has held bytes for stalledFetchTime and its fetch has not finished.
 	stalledFetchTime = time.Second
-	// A feed is live from when it catches up until it holds a fetched round for longer than maxLiveReadTime.
-	maxLiveReadTime = time.Second
-	// liveBytesDivisor divides a budget's limit to give the size of liveBytes.
-	liveBytesDivisor = 4
 	// ReserveBytes is the size of Account.Reserve. A larger round takes all of it.
 	ReserveBytes = 16 << 20
 )
@@ -35,16 +30,11 @@ type Budget struct {
 	limit                     int64
 	recentBytes, slowBytes    *semaphore.Weighted
 	waiterCount, stalledCount atomic.Int64
-	// liveBytes supplements recentBytes for live feeds. A round that exceeds its size cannot use it.
-	liveBytes *semaphore.Weighted
 }
 
 // NewBudget allows limit bytes of rounds that are younger than slowReadTime, and as many of older ones.
 func NewBudget(limit int64) *Budget {
-	return &Budget{
-		limit: limit, recentBytes: semaphore.NewWeighted(limit), slowBytes: semaphore.NewWeighted(limit),
-		liveBytes: semaphore.NewWeighted(limit / liveBytesDivisor),
-	}
+	return &Budget{limit: limit, recentBytes: semaphore.NewWeighted(limit), slowBytes: semaphore.NewWeighted(limit)}
 }
 
 // computeCharge gives a round that exceeds the limit all of it.
@@ -60,17 +50,11 @@ type Account struct {
 	Budget *Budget
 	// FetchSlots and Reserve are shared by the iterators that depend on the same nodes.
 	FetchSlots, Reserve *semaphore.Weighted
-	// LiveSlots supplements FetchSlots for live feeds, and is shared likewise. The SDK sends their queries first.
-	LiveSlots *semaphore.Weighted
 	// Disconnect must make a blocked consumer end the iteration. It is called only while a round is unreleased.
 	Disconnect func()
 
 	unreleased sync.WaitGroup
-	isLive     atomic.Bool
 }
-
-// MarkLive records that the iterator is a feed that has caught up.
-func (a *Account) MarkLive() { a.isLive.Store(true) }
 
 type accountKey struct{}
 
@@ -93,9 +77,7 @@ type Reservation struct {
 	// pool is charged with byteCount. It is nil after Release.
 	pool      *semaphore.Weighted
 	byteCount int64
-	// slots is charged with one slot until fetchedAt, and is nil afterwards.
-	slots     *semaphore.Weighted
-	fetchedAt time.Time
+	hasSlot   bool
 	// stopStallTimer ends the effect of startStallTimer. It is idempotent.
 	stopStallTimer func()
 	timer          *time.Timer
@@ -117,53 +99,47 @@ func (a *Account) ReserveRound(ctx context.Context, expectedBytes int64, discard
 		}
 	}
 	r.startStallTimer()
-	if !r.tryAcquireSlot() {
+	if !a.FetchSlots.TryAcquire(1) {
 		discardPages()
-		if err := r.acquireSlot(ctx); err != nil {
+		if err := a.FetchSlots.Acquire(ctx, 1); err != nil {
 			r.stopStallTimer()
 			r.releaseBytes()
 			return nil, err
 		}
 	}
+	r.hasSlot = true
 	a.unreleased.Add(1)
 	return r, nil
 }
 
-// HasLiveSlot reports whether r holds one of Account.LiveSlots. It must precede FinishFetch.
-func (r *Reservation) HasLiveSlot() bool { return r.slots == r.account.LiveSlots }
-
-// tryAcquireSlot is acquireSlot without a wait. A live feed prefers LiveSlots.
-func (r *Reservation) tryAcquireSlot() bool {
-	if r.slots = r.account.LiveSlots; r.account.isLive.Load() && r.slots.TryAcquire(1) {
-		return true
+// acquireBytes waits for byteCount in recentBytes or, once any round is stalled, in the reserve. It sets pool.
+func (r *Reservation) acquireBytes(ctx context.Context) error {
+	b, reserve, reserveCharge := r.account.Budget, r.account.Reserve, min(r.byteCount, ReserveBytes)
+	ctx, cancel := context.WithCancel(ctx)
+	reserveResult := make(chan error, 1)
+	go func() {
+		defer cancel()
+		for b.stalledCount.Load() <= 0 {
+			select {
+			case <-time.After(recheckInterval):
+			case <-ctx.Done():
+				reserveResult <- ctx.Err()
+				return
+			}
+		}
+		reserveResult <- reserve.Acquire(ctx, reserveCharge)
+	}()
+	err := b.recentBytes.Acquire(ctx, r.byteCount)
+	cancel()
+	reserveErr := <-reserveResult
+	if err != nil {
+		r.pool = reserve
+		return reserveErr
 	}
-	r.slots = r.account.FetchSlots
-	return r.slots.TryAcquire(1)
-}
-
-// acquireSlot waits for one of FetchSlots or, for a live feed, of LiveSlots. It sets slots.
-func (r *Reservation) acquireSlot(ctx context.Context) (err error) {
-	requests := []poolRequest{{pool: r.account.FetchSlots, weight: 1}}
-	if r.account.isLive.Load() {
-		requests = append(requests, poolRequest{pool: r.account.LiveSlots, weight: 1})
+	if reserveErr == nil {
+		reserve.Release(reserveCharge)
 	}
-	r.slots, err = acquireAnyPool(ctx, requests)
-	return err
-}
-
-// acquireBytes waits for byteCount in recentBytes, in the reserve once any round is stalled, or in liveBytes for a
-// live feed. It sets pool.
-func (r *Reservation) acquireBytes(ctx context.Context) (err error) {
-	b := r.account.Budget
-	requests := []poolRequest{
-		{pool: b.recentBytes, weight: r.byteCount},
-		{pool: r.account.Reserve, weight: min(r.byteCount, ReserveBytes), isAllowed: func() bool { return b.stalledCount.Load() > 0 }},
-	}
-	if r.account.isLive.Load() {
-		requests = append(requests, poolRequest{pool: b.liveBytes, weight: r.byteCount})
-	}
-	r.pool, err = acquireAnyPool(ctx, requests)
-	return err
+	return nil
 }
 
 // computePoolCharge returns what byteCount takes of pool.
@@ -198,27 +174,16 @@ func (r *Reservation) FinishFetch(byteCount int64) bool {
 	charge := r.account.Budget.computeCharge(byteCount)
 	if growth := r.computePoolCharge(charge) - r.computePoolCharge(r.byteCount); growth <= 0 {
 		r.pool.Release(-growth)
-	} else if !r.pool.TryAcquire(growth) && !r.moveToLiveBytes(charge) {
+	} else if !r.pool.TryAcquire(growth) {
 		r.Release()
 		return false
 	}
-	r.slots.Release(1)
+	r.account.FetchSlots.Release(1)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.byteCount, r.slots, r.fetchedAt = charge, nil, time.Now(); charge > 0 {
+	if r.byteCount, r.hasSlot = charge, false; charge > 0 {
 		r.timer = time.AfterFunc(slowReadTime, r.moveToSlowBytes)
 	}
-	return true
-}
-
-// moveToLiveBytes replaces r's bytes with charge in liveBytes, if the feed is live and charge is available.
-func (r *Reservation) moveToLiveBytes(charge int64) bool {
-	liveBytes := r.account.Budget.liveBytes
-	if !r.account.isLive.Load() || !liveBytes.TryAcquire(charge) {
-		return false
-	}
-	r.releaseBytes()
-	r.pool = liveBytes
 	return true
 }
 
@@ -248,10 +213,8 @@ func (r *Reservation) Release() {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
-	if r.slots != nil {
-		r.slots.Release(1)
-	} else if time.Since(r.fetchedAt) > maxLiveReadTime {
-		r.account.isLive.Store(false)
+	if r.hasSlot {
+		r.account.FetchSlots.Release(1)
 	}
 	r.stopStallTimer()
 	r.releaseBytes()

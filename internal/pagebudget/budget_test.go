@@ -95,74 +95,6 @@ func TestStalledFetchesDoNotBlockOtherCollection(t *testing.T) {
 	})
 }
 
-func TestSlowConsumersDoNotDelayLiveFeed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const limit, roundBytes, slotCount = 64 << 20, 1 << 20, 8
-		budget, reserve := NewBudget(limit), semaphore.NewWeighted(ReserveBytes)
-		slots, liveSlots := semaphore.NewWeighted(slotCount), semaphore.NewWeighted(1)
-		newLiveAccount := func() *Account {
-			account := &Account{Budget: budget, FetchSlots: slots, LiveSlots: liveSlots, Reserve: reserve}
-			account.MarkLive()
-			return account
-		}
-		slowCtx, cancel := context.WithCancel(t.Context())
-		var slowConsumers sync.WaitGroup
-		for range 200 {
-			slowConsumers.Go(func() {
-				// The first slow round must end the effect of MarkLive.
-				for account := newLiveAccount(); slowCtx.Err() == nil; {
-					reservation, err := account.ReserveRound(slowCtx, roundBytes, func() {})
-					if err != nil {
-						return
-					}
-					time.Sleep(2 * stalledFetchTime)
-					reservation.FinishFetch(roundBytes)
-					time.Sleep(slowReadTime - time.Second)
-					reservation.Release()
-				}
-			})
-		}
-		time.Sleep(5 * time.Minute)
-		live := newLiveAccount()
-		for _, expectedBytes := range []int64{0, roundBytes, 2 * roundBytes} {
-			synctest.Wait()
-			startTime := time.Now()
-			reservation := require.Value(live.ReserveRound(t.Context(), expectedBytes, func() {}))
-			isAdmitted := reservation.FinishFetch(2 * roundBytes)
-			if delay := time.Since(startTime); delay > 0 || !isAdmitted {
-				t.Errorf("with expectedBytes %d, the live feed waited for %s, and its admission is %t", expectedBytes, delay, isAdmitted)
-			}
-			if isAdmitted {
-				reservation.Release()
-			}
-		}
-		cancel()
-		slowConsumers.Wait()
-		if !budget.recentBytes.TryAcquire(limit) || !budget.liveBytes.TryAcquire(limit/liveBytesDivisor) ||
-			!reserve.TryAcquire(ReserveBytes) || !slots.TryAcquire(slotCount) || !liveSlots.TryAcquire(1) {
-			t.Error("bytes or a slot remain charged after the last release")
-		}
-	})
-}
-
-func TestLiveFeedsHoldBoundedBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const limit, roundBytes, expectedCount = 8 << 20, 1 << 20, 10
-		budget, slots, admittedCount := NewBudget(limit), semaphore.NewWeighted(1), 0
-		for range 2 * expectedCount {
-			account := Account{Budget: budget, LiveSlots: slots}
-			account.MarkLive()
-			if reservation := require.Value(account.ReserveRound(t.Context(), 0, func() {})); reservation.FinishFetch(roundBytes) {
-				admittedCount++
-				t.Cleanup(reservation.Release)
-			}
-		}
-		if admittedCount != expectedCount {
-			t.Errorf("%d rounds were admitted, expected %d", admittedCount, expectedCount)
-		}
-	})
-}
-
 func TestKnownBugSlowConsumersDelayFastOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, roundBytes = 64 << 20, 1 << 20
@@ -185,32 +117,6 @@ func TestKnownBugSlowConsumersDelayFastOne(t *testing.T) {
 		var violation error
 		if delay := time.Since(startTime); delay > time.Second {
 			violation = fmt.Errorf("the fast consumer waited for %s", delay)
-		}
-		require.ExpectFailure(t, violation)
-	})
-}
-
-func TestKnownBugLiveFeedsOfLargeChangesDelaySmallOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		budget, slots, liveSlots := NewBudget(64<<20), semaphore.NewWeighted(64), semaphore.NewWeighted(6)
-		fetchRound := func(fetchTime time.Duration) {
-			account := Account{Budget: budget, FetchSlots: slots, LiveSlots: liveSlots}
-			account.MarkLive()
-			reservation := require.Value(account.ReserveRound(t.Context(), 0, func() {}))
-			time.Sleep(fetchTime)
-			reservation.Release()
-		}
-		var largeFeeds sync.WaitGroup
-		defer largeFeeds.Wait()
-		for range 200 {
-			largeFeeds.Go(func() { fetchRound(3 * time.Second) })
-		}
-		synctest.Wait()
-		startTime := time.Now()
-		fetchRound(0)
-		var violation error
-		if delay := time.Since(startTime); delay > time.Second {
-			violation = fmt.Errorf("the feed of small changes waited for %s", delay)
 		}
 		require.ExpectFailure(t, violation)
 	})
