@@ -73,7 +73,7 @@ func fillEmptyDirectory(directory string, write func(stagingPath string) error) 
 	if entries, err := os.ReadDir(directory); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, errors.New("the data directory must be empty; move it aside first"))
 	}
-	if err := os.RemoveAll(durable.GetStagingPath(directory)); err != nil {
+	if err := errors.Join(os.RemoveAll(durable.GetStagingPath(directory)), discardSuccessor(directory+successorSuffix)); err != nil {
 		return err
 	}
 	staged, err := durable.StageDirectory(directory, write)

@@ -31,3 +31,29 @@ func TestRepeatedRestoreFinishesInstallationInMountPoint(t *testing.T) {
 	}
 	require.Value(os.Stat(filepath.Join(directory, "tables")))
 }
+
+func TestAbandonedStoresAreDeleted(t *testing.T) {
+	writeNothing := func(string) error { return nil }
+	restoreStore := func(directory string) error { return fillEmptyDirectory(directory, writeNothing) }
+	for name, test := range map[string]struct {
+		suffix       string
+		runOperation func(directory string) error
+	}{
+		"start after a partial successor":    {".successor.partial", finishRenamedReplacement},
+		"restore after a partial successor":  {".successor.partial", restoreStore},
+		"restore after a complete successor": {".successor", restoreStore},
+		"quarantine after a partial restore": {".partial", func(directory string) error {
+			_, err := moveDirectoryAside(directory, writeNothing)
+			return err
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			require.NoError(t, os.MkdirAll(filepath.Join(directory+test.suffix, "tables"), 0o700))
+			require.NoError(t, test.runOperation(directory))
+			if remaining := require.Value(filepath.Glob(directory + "*/tables")); len(remaining) > 0 {
+				t.Errorf("%v remains, expected its deletion", remaining)
+			}
+		})
+	}
+}

@@ -241,6 +241,9 @@ func moveDirectoryAside(dataDirectory string, prepareSuccessor func(path string)
 	if !isRenamable(directory) {
 		return destination, replaceMountedStore(directory, destination, prepareSuccessor)
 	}
+	if err := os.RemoveAll(durable.GetStagingPath(directory)); err != nil {
+		return "", err
+	}
 	successor := directory + successorSuffix
 	if err := durable.ReplaceDirectory(successor, prepareSuccessor); err != nil {
 		return "", err
@@ -256,20 +259,24 @@ func moveDirectoryAside(dataDirectory string, prepareSuccessor func(path string)
 // it discards the successor instead, whose votes become stale once the node runs.
 func finishRenamedReplacement(directory string) error {
 	successor := directory + successorSuffix
-	if durable.IsAbsent(successor) {
-		return nil
-	}
-	if durable.IsAbsent(directory) {
+	if durable.IsAbsent(directory) && !durable.IsAbsent(successor) {
 		return renameAndSync(successor, directory)
 	}
 	return discardSuccessor(successor)
 }
 
-// discardSuccessor renames successor first, so that an interrupted deletion leaves no incomplete store under that name.
+// discardSuccessor deletes successor and its staging directory, whose hard links keep deleted segments allocated.
+// It renames successor first, so that an interrupted deletion leaves no incomplete store under that name.
 func discardSuccessor(successor string) error {
 	stagingPath := durable.GetStagingPath(successor)
-	if err := errors.Join(os.RemoveAll(stagingPath), renameAndSync(successor, stagingPath)); err != nil {
-		return err
+	if !durable.IsAbsent(successor) {
+		if err := errors.Join(os.RemoveAll(stagingPath), renameAndSync(successor, stagingPath)); err != nil {
+			return err
+		}
+	}
+	// On a read-only file system, as around a mount point, os.RemoveAll fails even for an absent path.
+	if durable.IsAbsent(stagingPath) {
+		return nil
 	}
 	return os.RemoveAll(stagingPath)
 }
