@@ -116,11 +116,12 @@ func compareIndexEntries(a, b indexEntry) int {
 	return cmp.Or(cmp.Compare(a.checksum, b.checksum), cmp.Compare(a.ByteCount, b.ByteCount))
 }
 
-// IndexBodies reads the adopted segments, which have lengths. findGapEnd returns the End of the Gap at start, or 0.
+// IndexBodies reads the adopted segments, which have lengths. findGapEnd returns the End of the Gap that contains start, or 0.
 func (l *Log) IndexBodies(lengths []uint32, findGapEnd func(segment uint32, start int64) int64) (index BodyIndex) {
 	for segment := uint32(1); int(segment) <= len(lengths); segment++ {
 		addEntry := func(offset int64, body []byte) {
-			if offset < int64(lengths[segment-1]) {
+			// A gap can contain an intact frame, in which the scrub would ignore later damage.
+			if offset < int64(lengths[segment-1]) && findGapEnd(segment, offset) == 0 {
 				index = append(index, indexEntry{files.ComputeChecksum(body), Location{segment, uint32(offset), uint32(len(body))}})
 			}
 		}

@@ -133,3 +133,27 @@ func TestCopyOfSegmentSkipsOnlyUnusedRanges(t *testing.T) {
 		}
 	}
 }
+
+func TestIntactFrameInGapIsNotReused(t *testing.T) {
+	const frameBytes = 1000
+	var content []byte
+	bodies, random := make([][]byte, 5), rand.NewChaCha8([32]byte{})
+	for index := range bodies {
+		bodies[index] = make([]byte, frameBytes-files.FrameHeaderBytes)
+		require.Value(random.Read(bodies[index]))
+		content = files.AppendFrame(content, bodies[index])
+	}
+	source, store := files.NewMemoryDirectory(), memorykv.New()
+	// The length of frame 3 puts the intact frame 2 into a gap.
+	content[100] ^= 1
+	content[3*frameBytes+3] ^= 1
+	file := require.Value(source.Create("batches-00000001"))
+	require.NoError(t, errors.Join(file.Append(content), file.Sync()))
+	require.NoError(t, votelog.AdoptSegments(store, source))
+	log, _ := openLog(1, store)
+	for index, expected := range map[int]uint32{1: 1, 2: 2, 4: 1} {
+		if location := log.AppendBody(bodies[index]); location.Segment != expected {
+			t.Errorf("body %d is at %+v, expected segment %d", index, location, expected)
+		}
+	}
+}
