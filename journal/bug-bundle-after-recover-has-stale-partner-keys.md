@@ -13,6 +13,9 @@
 A later independent model-run test showed that a partner's old addresses still returned, which stopped the shared collection. The command now
 compares those too (`TestSecondBundleAfterRecoveryKeepsPartnersAddress`).
 
+A third test found the same in `replace-node`. After a recovery, that now takes new addresses from the last exchange directory, as
+`company update` does (`TestReplacementAfterRecoveryKeepsPartnersAddress`). Without current manifests there, it needs the manual's update first.
+
 **Cost.** Such a bundle needs an update first.
 
 **Test.** `TestSecondBundleAfterRecoveryKeepsPartnersReplacement` fails without the fix.

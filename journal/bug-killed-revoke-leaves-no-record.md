@@ -6,8 +6,9 @@
 
 **Cause.** The command wrote its output before the clients' records.
 
-**Fix.** It writes the output last.
+**Fix.** It writes the output last. That alone let an unwritable output leave the clients revoked, as a later independent model-run test
+showed, so it first checks that it can create the file (`TestUnwritableOutputRecordsNoRevocation`).
 
-**Cost.** If the output cannot be written, the clients are listed as revoked already, and the next update refuses their certificates.
+**Cost.** If the write fails after that check, as on a full disk, the clients are listed as revoked already, and the next update refuses their certificates.
 
 **Test.** `TestRevocationIsRecordedBeforeItsFileExists` fails without the fix.

@@ -186,3 +186,17 @@ func TestSecondBundleAfterRecoveryKeepsPartnersAddress(t *testing.T) {
 	c.requireError(writeBundle(movedPath), "lacks the address 127.0.0.99")
 	c.requireNoError(writeBundle(c.getConfigPath(firstOrderer)))
 }
+
+func TestUnwritableOutputRecordsNoRevocation(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	outputDirectory := filepath.Join(c.root, "media")
+	c.requireNoError(os.Symlink("absent", outputDirectory))
+	c.requireError(c.runStep("a", func(d *Directory) error {
+		_, err := d.RevokeClients(nil, []string{strings.Repeat("ab", 32)}, filepath.Join(outputDirectory, "revocation.json"))
+		return err
+	}), outputDirectory)
+	if records, _ := os.ReadDir(filepath.Join(c.root, "a", clientsDirectoryName)); len(records) > 0 {
+		t.Errorf("the failed command wrote %d client records, expected none", len(records))
+	}
+}

@@ -188,3 +188,22 @@ func TestReplacementKeepsCertificateLifetime(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacementAfterRecoveryKeepsPartnersAddress(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	var address string
+	c.runSteps("b", func(d *Directory) error {
+		_, err := d.WriteManifest(parseInventory("nodes: {b-s0-orderer1: {port: 7777}}"), c.exchange)
+		address = d.state.Manifest.Orderers[1].Address
+		return err
+	})
+	c.updateNodes("updates", allOrderers...)
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+	c.replaceMachine("a-s0-row0-filter0", &wiring.Inventory{})
+	c.requireNoError(c.applyUpdate("replacement", firstOrderer))
+	c.requirePeerAddress(c.readConfig(firstOrderer), address)
+}

@@ -139,6 +139,9 @@ func (d *Directory) RevokeClientsInFormat(names, keys []string, outputPath strin
 	} else if file.CertificateRevocations, err = d.signCertificateRevocations(authority, revoked); err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(os.MkdirAll(filepath.Dir(outputPath), 0o700), durable.CheckCreatable(outputPath)); err != nil {
+		return nil, err
+	}
 	// The output comes last, since a repetition fails once it exists.
 	for _, client := range revoked {
 		if client.RevokedAt.IsZero() {
