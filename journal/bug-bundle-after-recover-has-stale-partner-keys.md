@@ -13,8 +13,9 @@
 A later independent model-run test showed that a partner's old addresses still returned, which stopped the shared collection. The command now
 compares those too (`TestSecondBundleAfterRecoveryKeepsPartnersAddress`).
 
-A third test found the same in `replace-node`. After a recovery, that now takes new addresses from the last exchange directory, as
-`company update` does (`TestReplacementAfterRecoveryKeepsPartnersAddress`). Without current manifests there, it needs the manual's update first.
+**Open.** A third test found the same in `replace-node` (`TestKnownBugReplacementAfterRecoveryRestoresOldAddress`). Taking the addresses from the
+last exchange directory (cd15a8b) was undone: it also took those that a partner had published and did not use yet, and missed a replacement
+after a resharing. Letting `recover` adopt the orderers' addresses was not tried.
 
 **Cost.** Such a bundle needs an update first.
 

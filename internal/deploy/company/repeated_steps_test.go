@@ -200,3 +200,18 @@ func TestUnwritableOutputRecordsNoRevocation(t *testing.T) {
 		t.Errorf("the failed command wrote %d client records, expected none", len(records))
 	}
 }
+
+// The output's cleaned path passes the check, and only the final rename fails, as a write does on a full disk.
+func TestKnownBugFailedWriteOfRevocationLeavesItRecorded(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.requireError(c.runStep("a", func(d *Directory) error {
+		_, err := d.RevokeClients(nil, []string{strings.Repeat("ab", 32)}, c.root+"/absent/../revocation.json")
+		return err
+	}), "recorded as revoked")
+	var violation error
+	if records, _ := os.ReadDir(filepath.Join(c.root, "a", clientsDirectoryName)); len(records) > 0 {
+		violation = errors.New("the failed command wrote a client record")
+	}
+	require.ExpectFailure(t, violation)
+}

@@ -152,7 +152,10 @@ func (d *Directory) RevokeClientsInFormat(names, keys []string, outputPath strin
 	if err != nil {
 		return nil, err
 	}
-	return revoked, config.SaveRevocations(outputPath, file)
+	if err := config.SaveRevocations(outputPath, file); err != nil {
+		return nil, fmt.Errorf("%w; the clients are recorded as revoked, so repeat the command with a writable --output", err)
+	}
+	return revoked, nil
 }
 
 func (d *Directory) selectClients(names, keys []string) ([]IssuedClient, error) {

@@ -108,10 +108,6 @@ func (d *Directory) checkOfferedSeat(seat *wire.Seat) error {
 // ReplaceExecutors, options.ReusedConfigPath may name it instead. It also writes the other nodes' updates, which retire
 // the old keys, and reports whether they must be applied before the new machine starts.
 func (d *Directory) ReplaceNode(options BundleOptions) (needsUpdatesFirst bool, err error) {
-	// A recovered directory has the partners' addresses of its backup, which the wiring plan would give to the orderers.
-	if d.state.RevisionGap > 0 && options.Inventory != nil {
-		d.refreshPeerAddresses()
-	}
 	member, err := d.joinForReshare()
 	if err != nil {
 		return false, err
