@@ -8,11 +8,11 @@ collection is accepted, and the updates succeed, but the collection admits no tr
 **Cause.** Without a pending collection, `Accept` returned before `upgradeAccepted`.
 
 **Fix.** The repetition writes any unwritten key message, and performs the format change of each accepted collection that no update has yet.
-After an update, `collection upgrade` and `accept-keys` perform it, since a repeated `accept` must not change a running collection.
+That missed an operator who wrote updates before the repetition, since the directory could not tell the collection from one that ran under
+v0.1.0, which `accept` must not change. `Accept` therefore marks the collection in the state that it saves first, and a repetition changes the
+format of each marked one and asks for another update.
 
-**Still open.** An operator who writes updates before the repetition therefore needs those two commands
-(`TestKnownBugRepeatedAcceptAfterUpdateOmitsFormatChange`). The directory then cannot tell that collection from one that ran under v0.1.0.
+**Cost.** An optional field in `company.json`. `company recover` drops it, and then `collection upgrade` and `accept-keys` perform the change.
 
-**Cost.** None.
-
-**Tests.** `TestRepeatedAcceptChangesFormat` fails without the fix.
+**Tests.** `TestRepeatedAcceptChangesFormat` and `TestRepeatedAcceptAfterUpdateChangesFormat` fail without the fix.
+`TestRepeatedAcceptKeepsFormatOfRunningCollection` covers an unmarked collection.

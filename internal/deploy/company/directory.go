@@ -98,6 +98,8 @@ type collectionState struct {
 	// Its secret is erased once every executor has been given it.
 	Agreement  provision.Agreement `json:"agreement"`
 	IsAccepted bool                `json:"is_accepted"`
+	// WasAcceptedInEarlierFormat means that Accept, unlike that of v0.1.0, has to change the descriptor's format.
+	WasAcceptedInEarlierFormat bool `json:"was_accepted_in_earlier_format,omitempty"`
 	// DelegationSeed is the secret of Offer.Seat.DelegationKey, until the first update with the collection.
 	DelegationSeed []byte `json:"delegation_seed,omitempty"`
 	// ReservedKeyEpoch is the highest key epoch in which executors may have a key that RecoverState has abandoned.

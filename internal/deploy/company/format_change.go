@@ -73,16 +73,23 @@ func (d *Directory) upgradeAccepted(exchangeDirectory string, accepted []provisi
 }
 
 // finishAcceptance performs the steps that an interrupted Accept omits after it has saved the state.
-// It changes the format of no collection that an update has, since that is the operator's decision.
+// It changes the format of no collection that v0.1.0 accepted and an update has, since that is the operator's decision.
 func (d *Directory) finishAcceptance(exchangeDirectory string) error {
 	err := errors.Join(writeJSON(getManifestPath(exchangeDirectory, d.getName()), d.state.Manifest, 0o644), d.flushMessages(exchangeDirectory))
-	if err != nil || !d.hasUnissuedCollections() {
+	hadUnissuedCollections := d.hasUnissuedCollections()
+	accepted := slices.DeleteFunc(d.state.Spec.ListCollections(d.getName()), func(collection provision.Collection) bool {
+		c := d.state.Collections[collection.Name]
+		isUnissued := hadUnissuedCollections && c.Agreement.Secret != nil
+		return collection.IsAbandoned || !isUnissued && !c.WasAcceptedInEarlierFormat
+	})
+	if err != nil || len(accepted) == 0 {
 		return err
 	}
-	unissued := slices.DeleteFunc(d.state.Spec.ListCollections(d.getName()), func(collection provision.Collection) bool {
-		return collection.IsAbandoned || d.state.Collections[collection.Name].Agreement.Secret == nil
-	})
-	return explainMissingFormatChange(d.upgradeAccepted(exchangeDirectory, unissued))
+	err = d.upgradeAccepted(exchangeDirectory, accepted)
+	if err == nil && !hadUnissuedCollections && d.hasUnissuedCollections() {
+		d.warnings = append(d.warnings, "the last update lacks a format change; run \"cordon company update\" again")
+	}
+	return explainMissingFormatChange(err)
 }
 
 // explainMissingFormatChange takes the result of upgradeAccepted, which may be nil.

@@ -91,20 +91,40 @@ func TestRepeatedAcceptChangesFormat(t *testing.T) {
 	}
 }
 
-func TestKnownBugRepeatedAcceptAfterUpdateOmitsFormatChange(t *testing.T) {
+func TestRepeatedAcceptAfterUpdateChangesFormat(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
+	for _, company := range []string{"a", "c"} {
+		c.interruptAccept(company)
+		c.runSteps(company, func(d *Directory) error {
+			_, err := d.WriteUpdates(UpdateOptions{OutputDirectory: filepath.Join(c.root, "early-"+company)})
+			return err
+		})
+		for range 2 {
+			require.ErrorIs(t, c.runStep(company, c.accept), errAccepted)
+			c.runSteps(company, checkPairFormat, func(d *Directory) error {
+				if count := len(d.state.Collections["a+c"].Agreement.RotatedSecrets); count != 1 {
+					t.Errorf("%s has approved %d rotations, expected 1", company, count)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+func TestRepeatedAcceptKeepsFormatOfRunningCollection(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
 	c.interruptAccept("a")
-	c.requireNoError(c.writeUpdates("early"))
-	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
-	require.ExpectFailure(t, c.runStep("a", checkPairFormat))
-
-	// The README names this workaround.
 	c.runSteps("a", func(d *Directory) error {
-		_, err := d.UpgradeCollections(c.exchange)
-		return err
-	}, checkPairFormat)
+		d.state.Collections["a+c"].WasAcceptedInEarlierFormat = false // v0.1.0 does not write this field.
+		return d.saveState()
+	})
+	c.requireNoError(c.writeUpdates("running"))
+	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
+	c.requireError(c.runStep("a", checkPairFormat), "has approved no key")
 }
 
 // An existing output makes the repetition fail, and the next update omits an unrecorded revocation.
