@@ -6,10 +6,13 @@
 
 **Cause.** The command wrote its output before the clients' records.
 
-**Fix.** It writes the output last. That alone let an unwritable output leave the clients revoked, as a later independent model-run test
-showed, so it first checks that it can create the file (`TestUnwritableOutputRecordsNoRevocation`).
+**Fix.** It writes and syncs the output under a temporary name, then saves the records, and then renames the output.
 
-**Cost.** If the write fails after that check, as on a full disk, the clients are listed as revoked already, and the next update refuses their certificates
-(`TestKnownBugFailedWriteOfRevocationLeavesItRecorded`). The error says so. The order stays, since a revocation that is silently lost is worse.
+**Failed attempts.** Writing the whole output last let an unwritable output leave the clients revoked. Creating an empty file first still did so on
+a full disk. Later independent model-run tests showed both.
 
-**Test.** `TestRevocationIsRecordedBeforeItsFileExists` fails without the fix.
+**Cost.** The records and the output are separate files. A kill, or a failure of a record's write or of the rename, can leave clients recorded
+as revoked without an output, until the command is repeated. The error says so. A revocation that is silently lost would be worse.
+
+**Tests.** `TestRevocationIsRecordedBeforeItsFileExists`, `TestUnwritableOutputRecordsNoRevocation` and `TestFailedWriteOfRevocationRecordsNothing`
+each failed before its fix. `TestReplaceFileAfterCallsBackBetweenWriteAndRename` checks the order that a full disk needs.

@@ -221,17 +221,15 @@ func TestUnwritableOutputRecordsNoRevocation(t *testing.T) {
 	}
 }
 
-// The output's cleaned path passes the check, and only the final rename fails, as a write does on a full disk.
-func TestKnownBugFailedWriteOfRevocationLeavesItRecorded(t *testing.T) {
+// A file can be created in the output's cleaned directory, but no rename to the output can succeed.
+func TestFailedWriteOfRevocationRecordsNothing(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
-	c.requireError(c.runStep("a", func(d *Directory) error {
+	require.ErrorIs(t, c.runStep("a", func(d *Directory) error {
 		_, err := d.RevokeClients(nil, []string{strings.Repeat("ab", 32)}, c.root+"/absent/../revocation.json")
 		return err
-	}), "recorded as revoked")
-	var violation error
+	}), os.ErrNotExist)
 	if records, _ := os.ReadDir(filepath.Join(c.root, "a", clientsDirectoryName)); len(records) > 0 {
-		violation = errors.New("the failed command wrote a client record")
+		t.Errorf("the failed command wrote %d client records, expected none", len(records))
 	}
-	require.ExpectFailure(t, violation)
 }

@@ -139,23 +139,28 @@ func (d *Directory) RevokeClientsInFormat(names, keys []string, outputPath strin
 	} else if file.CertificateRevocations, err = d.signCertificateRevocations(authority, revoked); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(os.MkdirAll(filepath.Dir(outputPath), 0o700), durable.CheckCreatable(outputPath)); err != nil {
+	// The records follow the output's content, whose write can fail, and precede its name, which makes a repetition fail.
+	hasStartedRecords := false
+	err = config.SaveRevocationsAfter(outputPath, file, func() error {
+		hasStartedRecords = true
+		return d.recordRevocations(revoked)
+	})
+	if err != nil && hasStartedRecords {
+		return nil, fmt.Errorf("%w; the clients may be recorded as revoked, so repeat the command", err)
+	} else if err != nil {
 		return nil, err
 	}
-	// The output comes last, since a repetition fails once it exists.
+	return revoked, nil
+}
+
+func (d *Directory) recordRevocations(revoked []IssuedClient) (err error) {
 	for _, client := range revoked {
 		if client.RevokedAt.IsZero() {
 			client.RevokedAt = d.env.Now.UTC()
 			err = cmp.Or(err, d.saveClient(client))
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	if err := config.SaveRevocations(outputPath, file); err != nil {
-		return nil, fmt.Errorf("%w; the clients are recorded as revoked, so repeat the command with a writable --output", err)
-	}
-	return revoked, nil
+	return err
 }
 
 func (d *Directory) selectClients(names, keys []string) ([]IssuedClient, error) {

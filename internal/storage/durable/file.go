@@ -27,6 +27,24 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 	})
 }
 
+// ReplaceFileAfter is ReplaceFile that calls beforeRename once content is synced. If that fails, path is unchanged.
+func ReplaceFileAfter(path string, content []byte, mode fs.FileMode, beforeRename func() error) error {
+	// The temporary file is in the cleaned directory, which can exist although the rename cannot resolve path.
+	directory, _ := filepath.Split(path)
+	if _, err := os.Stat(directory + "."); err != nil {
+		return err
+	}
+	return installFile(path, func(file *os.File) error {
+		_, err := file.Write(content)
+		return errors.Join(err, file.Chmod(mode))
+	}, func(oldPath, newPath string) error {
+		if err := beforeRename(); err != nil {
+			return err
+		}
+		return os.Rename(oldPath, newPath)
+	})
+}
+
 // ReplaceFileWith is ReplaceFile for the output of write. If write fails, path is unchanged.
 func ReplaceFileWith(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	return replaceFile(path, func(file *os.File) error { return errors.Join(write(file), file.Chmod(mode)) })
