@@ -13,10 +13,13 @@
 A later independent model-run test showed that a partner's old addresses still returned, which stopped the shared collection. The command now
 compares those too (`TestSecondBundleAfterRecoveryKeepsPartnersAddress`).
 
-**Open.** A third test found the same in `replace-node` (`TestKnownBugReplacementAfterRecoveryRestoresOldAddress`). Taking the addresses from the
-last exchange directory (cd15a8b) was undone: it also took those that a partner had published and did not use yet, and missed a replacement
-after a resharing. Letting `recover` adopt the orderers' addresses was not tried.
+A third test found the same in `replace-node`. `recover` now records each partner's address on which f+1 orderers with a later revision than
+the backup's agree. Those take precedence over the backup's manifest until the directory takes another one of that partner, or writes an update
+with `--exchange`. The manual's update after a recovery therefore still uses the manifests.
 
-**Cost.** Such a bundle needs an update first.
+**Failed attempt.** Taking the addresses from the last exchange directory (cd15a8b) was undone: it also took those that a partner had published
+and did not use yet, and missed a replacement after a resharing.
 
-**Test.** `TestSecondBundleAfterRecoveryKeepsPartnersReplacement` fails without the fix.
+**Cost.** A bundle whose directory lacks a partner's replacement needs an update first. `company.json` has another optional field.
+
+**Tests.** `TestSecondBundleAfterRecoveryKeepsPartnersReplacement` and `TestReplacementAfterRecoveryKeepsPartnersAddress` fail without their fixes.

@@ -59,6 +59,9 @@ type state struct {
 	BackupMessageSecret []byte `json:"backup_message_secret,omitempty"`
 	// PreviousOrderers has, by peer, the addresses from before the manifests that BuildPlan has not yet found usable.
 	PreviousOrderers map[string][]*wire.Endpoint `json:"previous_orderers,omitempty"`
+	// RecoveredOrderers has, by peer, the addresses that RecoverState found in use instead of those in Peers.
+	// They take precedence until the peer's next manifest, or an update with an exchange directory.
+	RecoveredOrderers map[string][]*wire.Endpoint `json:"recovered_orderers,omitempty"`
 	// Collections has the proposed and the accepted collections.
 	Collections map[string]*collectionState `json:"collections"`
 	// Revision is the number of the last update.

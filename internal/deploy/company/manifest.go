@@ -121,7 +121,7 @@ func (d *Directory) refreshPeerAddresses() {
 	for _, name := range d.listPeerNames() {
 		known := d.state.Peers[name]
 		manifest, isNewer, err := d.readPeerManifest(d.state.ExchangeDirectory, name)
-		if isNewer && !areAddressesEqual(manifest.Orderers, known.Orderers) {
+		if isNewer && (!areAddressesEqual(manifest.Orderers, known.Orderers) || d.state.RecoveredOrderers[name] != nil) {
 			if err = update.CheckCompaniesKept([]*wire.Company{known.Company}, []*wire.Company{manifest.Company}); err == nil {
 				d.storePeer(manifest)
 			}
@@ -177,12 +177,13 @@ func (d *Directory) AddPeer(path, fingerprint string) (name string, err error) {
 // storePeer keeps the addresses that manifest replaces, until BuildPlan finds the new ones usable.
 func (d *Directory) storePeer(manifest Manifest) {
 	name := manifest.Company.Name
-	if known, isKnown := d.state.Peers[name]; isKnown && d.state.PreviousOrderers[name] == nil {
+	if _, isKnown := d.state.Peers[name]; isKnown && d.state.PreviousOrderers[name] == nil {
 		if d.state.PreviousOrderers == nil {
 			d.state.PreviousOrderers = map[string][]*wire.Endpoint{}
 		}
-		d.state.PreviousOrderers[name] = known.Orderers
+		d.state.PreviousOrderers[name] = d.getPeerOrderers(name)
 	}
+	delete(d.state.RecoveredOrderers, name)
 	d.state.Peers[name] = manifest
 }
 

@@ -48,7 +48,7 @@ func (d *Directory) buildPartnerPlan(inventory *wiring.Inventory, orderersByPart
 	for _, name := range d.listPeerNames() {
 		orderers, found := orderersByPartner[name]
 		if !found {
-			orderers = d.state.Peers[name].Orderers
+			orderers = d.getPeerOrderers(name)
 		}
 		if err == nil && d.isPartner(name) {
 			err = plan.AddPartner(d.state.Peers[name].getWiringCompany(), orderers)

@@ -19,7 +19,7 @@ const skippedRevisionCount, skippedKeyEpochCount = 100, 16
 const maxRecoveryCount = 16
 
 // RecoverState brings a directory that was restored from an old backup to the revision of the orderers with the
-// configurations at configPaths, and returns that. It takes their collections, approvals and public keys.
+// configurations at configPaths, and returns that. It takes their collections, approvals, public keys and peers' addresses.
 // If configPaths also has those of filters with a later revision, it takes that revision and its public keys instead.
 // If the directory is ahead of all of them, it withdraws the key rotations of the lost updates.
 func (d *Directory) RecoverState(configPaths []string) (revision uint64, err error) {
@@ -30,6 +30,9 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	d.state.RecoveryTimeNs = max(d.env.Now.UnixNano(), d.state.RecoveryTimeNs+1)
 	if !slices.ContainsFunc(files, func(file configFile) bool { return file.Revision >= d.state.Revision }) {
 		return d.state.Revision, d.withdrawLostKeys(selectRole(files, ledger.RoleOrderer))
+	}
+	if err := d.adoptPeerAddresses(selectRole(files, ledger.RoleOrderer)); err != nil {
+		return 0, err
 	}
 	source, err := d.selectRecoverySource(files)
 	if err != nil {

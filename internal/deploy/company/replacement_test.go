@@ -188,26 +188,3 @@ func TestReplacementKeepsCertificateLifetime(t *testing.T) {
 		}
 	}
 }
-
-func TestKnownBugReplacementAfterRecoveryRestoresOldAddress(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
-	c.replaceTree(backupPath, companyPath)
-	var address string
-	c.runSteps("b", func(d *Directory) error {
-		_, err := d.WriteManifest(parseInventory("nodes: {b-s0-orderer1: {port: 7777}}"), c.exchange)
-		address = d.state.Manifest.Orderers[1].Address
-		return err
-	})
-	c.updateNodes("updates", allOrderers...)
-	c.replaceTree(companyPath, backupPath)
-	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
-	c.replaceMachine("a-s0-row0-filter0", &wiring.Inventory{})
-	c.requireNoError(c.applyUpdate("replacement", firstOrderer))
-	var violation error
-	if !slices.ContainsFunc(c.readConfig(firstOrderer).Peers, func(peer *wire.Endpoint) bool { return peer.Address == address }) {
-		violation = fmt.Errorf("the orderer has lost the partner's address %s", address)
-	}
-	require.ExpectFailure(t, violation)
-}

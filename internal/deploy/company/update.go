@@ -51,6 +51,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 		if err := d.refreshPeers(options.ExchangeDirectory); err != nil {
 			return 0, err
 		}
+		d.restoreManifestAddresses()
 	} else if options.replaced == 0 {
 		d.refreshPeerAddresses()
 	}
@@ -182,11 +183,11 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 
 // findOrdererAddress is a provision.AddressFunc that knows the orderers in the manifests, and returns "" for other nodes.
 func (d *Directory) findOrdererAddress(_, to ledger.NodeID) string {
-	manifest := d.state.Manifest
+	orderers := d.state.Manifest.Orderers
 	if company := to.Cluster().Company; company != d.company.GetID() {
-		manifest = d.state.Peers[d.state.Spec.Companies[company-1]]
+		orderers = d.getPeerOrderers(d.state.Spec.Companies[company-1])
 	}
-	for _, endpoint := range manifest.Orderers {
+	for _, endpoint := range orderers {
 		if endpoint.GetNode() == uint32(to) {
 			return endpoint.Address
 		}
