@@ -65,13 +65,16 @@ func (c *Client) queryOutcome(ctx context.Context, collection string, idempotenc
 		return nil, err
 	}
 	outcome, timestampNs := &Outcome{Position: math.MaxUint64}, int64(math.MaxInt64)
+	for _, answer := range answers {
+		outcome.Position = min(outcome.Position, answer.Page.Horizon)
+	}
 	latestNs := time.Now().UnixNano()
 	var fencedRefusal []Execution
 	fenceCounts := make(map[string]int) // By unbound digest.
 	for _, answer := range answers {
 		page := answer.Page
 		latestNs = max(latestNs, page.TimestampNs)
-		outcome.Position, timestampNs = min(outcome.Position, page.Horizon), min(timestampNs, page.TimestampNs)
+		timestampNs = min(timestampNs, page.TimestampNs)
 		if len(page.Outcome) == 0 {
 			continue
 		}
@@ -80,6 +83,10 @@ func (c *Client) queryOutcome(ctx context.Context, collection string, idempotenc
 		vector, err := run.source.NewVector(stored.AddedDependencies, stored.DependencyPositions)
 		if decodeErr != nil || err != nil || stored.Result == nil && !stored.IsFence {
 			return nil, &QueryError{Reason: ReasonMalformed, Cause: errors.New("the page has an invalid outcome")}
+		}
+		// Each shard answers at its own horizon. A record replaces no other, so this shard had none at outcome.Position.
+		if stored.Position > outcome.Position {
+			continue
 		}
 		result, executions := stored.Result, &outcome.Executions
 		if stored.IsFence {
