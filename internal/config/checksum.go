@@ -12,9 +12,15 @@ import (
 
 // computeChecksum covers the fields that no operator edits, and that a node cannot verify otherwise.
 func computeChecksum(config *wire.NodeConfig) []byte {
-	checksum := sha256.Sum256(wire.Encode(&wire.NodeConfig{
+	covered := &wire.NodeConfig{
 		Directory: config.Directory, SigningSeed: config.SigningSeed, ReleaseShare: config.ReleaseShare, UpdateSecret: config.UpdateSecret,
-	}))
+	}
+	for _, secret := range config.CollectionSecrets {
+		if secret.GetKeyEpoch() > 0 && len(secret.GetSecret()) > 0 {
+			covered.CollectionSecrets = append(covered.CollectionSecrets, secret)
+		}
+	}
+	checksum := sha256.Sum256(wire.Encode(covered))
 	return checksum[:]
 }
 

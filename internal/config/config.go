@@ -13,10 +13,18 @@ import (
 // FormatVersion is the format_version that this program reads and writes.
 const FormatVersion = 1
 
-// ReadNodeConfig reads a node's configuration as it is stored.
+// ReadNodeConfig reads a node's configuration as it is stored. It does not check the key pair, which
+// neither the node's replacement nor a recovery of the company directory needs.
 func ReadNodeConfig(path string) (*wire.NodeConfig, error) {
+	return readNodeConfig(path, false)
+}
+
+func readNodeConfig(path string, needsKeyPair bool) (*wire.NodeConfig, error) {
 	config := &wire.NodeConfig{}
 	err := readFile(path, config)
+	if err == nil && needsKeyPair && len(config.Checksum) == 0 {
+		err = checkKeyPair(config)
+	}
 	if err == nil {
 		err = verifyAndClearChecksum(config)
 	}
@@ -26,10 +34,10 @@ func ReadNodeConfig(path string) (*wire.NodeConfig, error) {
 	return config, nil
 }
 
-// LoadNodeConfig reads a node's configuration. It makes data_directory and
-// admin_socket absolute, resolving them against the directory of path.
+// LoadNodeConfig reads a node's configuration, and checks the key pair of one without a checksum.
+// It makes data_directory and admin_socket absolute, resolving them against the directory of path.
 func LoadNodeConfig(path string) (*wire.NodeConfig, error) {
-	config, err := ReadNodeConfig(path)
+	config, err := readNodeConfig(path, true)
 	if err != nil {
 		return nil, err
 	}

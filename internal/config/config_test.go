@@ -2,7 +2,6 @@ package config
 
 import (
 	"encoding/base64"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -96,13 +95,17 @@ func TestDamagedNodeConfigIsRefusedOrUnchanged(t *testing.T) {
 	}
 }
 
-func TestKnownBugDamagedNodeConfigWithoutChecksumIsAccepted(t *testing.T) {
-	// v0.1.0 wrote no checksum. The seed was "c2VlZA==" before one bit flipped.
+// Unlike the key of epoch 0 and a share, a rotated key of format 1 has no public key in an executor's configuration.
+func TestChecksumCoversRotatedKeyOfFormat1(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "config.json")
-	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 1, "signing_seed": "b2VlZA=="}`), 0o600))
-	var violation error
-	if loaded, err := ReadNodeConfig(path); err == nil && string(loaded.SigningSeed) != "seed" {
-		violation = fmt.Errorf("SigningSeed is %q without an error, expected %q", loaded.SigningSeed, "seed")
+	stored := require.Value(addChecksum(&wire.NodeConfig{
+		FormatVersion: FormatVersion, CollectionSecrets: []*wire.CollectionSecret{{Collection: 1, KeyEpoch: 1, Secret: []byte("secret")}},
+	}))
+	require.NoError(t, writeFile(path, stored))
+	require.Value(LoadNodeConfig(path))
+	stored.CollectionSecrets[0].Secret[0] ^= 1
+	require.NoError(t, writeFile(path, stored))
+	if _, err := LoadNodeConfig(path); err == nil {
+		t.Fatal("a flipped bit in the secret of key epoch 1 gives no error")
 	}
-	require.ExpectFailure(t, violation)
 }

@@ -1232,7 +1232,8 @@ type NodeConfig struct {
 	// Orderers only. The secrets from the first update after the upgrade and after each recovery. With them, the company
 	// directory obtains that update's IssuedKeys, encrypted to the executors' release shares.
 	EscrowSecrets [][]byte `protobuf:"bytes,33,rep,name=escrow_secrets,json=escrowSecrets,proto3" json:"escrow_secrets,omitempty"`
-	// Only in the file: the SHA-256 of a NodeConfig with just directory, signing_seed, release_share and update_secret.
+	// Only in the file: the SHA-256 of a NodeConfig with just directory, signing_seed, release_share, update_secret
+	// and the collection_secrets of format 1 with a key epoch above zero.
 	Checksum      []byte `protobuf:"bytes,50,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

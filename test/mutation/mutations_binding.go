@@ -29,6 +29,8 @@ func init() {
 		{"Binding: a delegation's orderer", "internal/ledger/delegation.go", "(nil, uint32(orderer))", "(nil, 0)"},
 		{"Binding: a delegation's signature", "internal/ledger/delegation.go", "|| !delegator.Verify(", "|| false && !delegator.Verify("},
 		disable("Binding: a configuration's checksum", "internal/config/checksum.go", "len(config.Checksum) > 0"),
+		disable("Binding: a signing seed without a checksum", "internal/config/key_pair.go", "len(config.SigningSeed) > 0"),
+		disable("Binding: a release share without a checksum", "internal/config/key_pair.go", "len(config.ReleaseShare) > 0"),
 		{"Binding: a retirement outlasts a restart", retirement, "maps.Copy(g.byNode, stored)", "maps.Copy(stored, stored)"},
 		disable("Binding: a retirement closes connections", retirement, "l != nil && l.connection != nil"),
 	}...)
