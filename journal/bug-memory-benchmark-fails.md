@@ -54,4 +54,33 @@ recent blocks instead of 256. Those peaked at 105 MiB and the others at 135, and
 That cache therefore holds the batches. It counts blocks, so at a constant rate of transactions it grows whenever a busy machine makes fewer
 and larger ones, up to 8 MiB of encoded batches per collection. No unbounded queue was found.
 
-**Open.** The failing runs in the tables were not profiled, so this cause is inferred for them. The benchmark has not run on an idle machine, which it requires.
+The failing runs in the tables above were not profiled.
+
+**A profiled failure.** The unchanged benchmark ran once at d7b0b2d, on 32 cores. Two to eight orderers gave a heap profile every 15 s.
+
+| Case | Load average | Orderer's heap ratio | Its peak ratio | Executor's resident ratio | Orderer's resident peak in each minute, MiB |
+|---|---|---|---|---|---|
+| Without a fault | 92 to 256 | 1.04 | 1.05 | 0.96 | 101, 102, 105, 112, 116, 117, 121, 123 |
+| Killed nodes | 90 to 182 | **1.16** | **1.29** | **1.12** | 95, 103, 105, 106, 109, 112, 118, 144 |
+| Paused nodes | 37 to 260 | 1.05 | 1.08 | 1.06 | 94, 101, 116, 126, 119, 117, 122, 129 |
+
+Every other figure passed. The profiles show two causes in an orderer, and both are bounded.
+
+1. The cache of recent blocks. With killed nodes, the heap floor stayed between 20.7 and 21.0 MiB from minute 2 to minute 7, and was 24.2 in
+   minute 8. In that minute the load average rose from 104 to 150, and at the same rate a block went from about 4.4 to 7.8 transactions.
+   Parsed batches went from 4.3 to 7.3 MiB, as the mean of six orderers. `TestKnownBugBlockCacheGrowsWithBlockSize` shows it.
+2. Compactions. Headers, attestations and digests are versions of one key each. Pebble puts all but the newest version in value blocks, and
+   buffers those until their table is complete. Without a fault, the largest sampled buffer was 3 MiB in the first two minutes and 12 MiB
+   in the last, and the resident peak rose in every minute. By the code, the tables' target size of 16 MiB ends that growth, and an idle
+   machine has it too. `TestKnownBugCompactionBufferGrowsWithLogHeight` shows it, by the size of one table's value blocks.
+
+**Rejected fixes.** Each of these ends the failure of its test. Neither was run in the benchmark.
+
+- A `maxCachedBytes` of 64 KiB. Any limit that this load reaches is below `ledger.MaxBlockBytes`, so the event loop would read a large block
+  back from disk to deliver it.
+- Pebble's experimental `DisableValueSeparationBySuffix`. It changes the layout of every new table, and its effects on reads and on the
+  repair of damage were not measured.
+
+**Open.** Both causes remain. The executors were not profiled: with killed nodes, their resident floor rose from 168 to 179 MiB and their heap
+floor from 75.5 to 77.2. Without a fault, that resident floor varied between 150 and 179 MiB after the first minute. The benchmark has not run
+on an idle machine, which it requires.
