@@ -1,12 +1,14 @@
 package update
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -85,4 +87,22 @@ func TestReloadWaitsForUnresponsivePartnerOnlyAtNewAddress(t *testing.T) {
 			t.Errorf("the partner's address is %s, and the node waits for %q", address, wait)
 		}
 	}
+}
+
+func TestKnownBugSecondUpdateHidesDisconnectedOrderer(t *testing.T) {
+	peers := []string{"b-s0-orderer0", "b-s0-orderer1"}
+	connected, disconnected := buildStatus(10, "", 1), buildStatus(10, "a quorum of votes", 1)
+	disconnected.Collections[0].LacksPartners, disconnected.Collections[0].Leader = true, "a-s0-orderer0"
+	disconnected.Network.DownPeers, disconnected.Network.UnresponsivePeers = peers, peers
+	firstTracker := newReloadTracker(connected, ledger.RoleOrderer)
+	firstTracker.movedPeers = peers
+	if firstTracker.observeStatus(disconnected) == "" {
+		t.Fatalf("the update that changed the addresses of %v does not wait for them", peers)
+	}
+	// The second update changes no address, so its movedPeers is empty.
+	var violation error
+	if newReloadTracker(disconnected, ledger.RoleOrderer).observeStatus(disconnected) == "" {
+		violation = errors.New("the orderer counts as working after the second update, although the first one disconnected it")
+	}
+	require.ExpectFailure(t, violation)
 }
