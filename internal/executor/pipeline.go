@@ -336,6 +336,7 @@ func (p *pipeline) finishStep(run *blockRun) {
 	p.inbox.finishStage(run.Block.Header.Height, stage)
 	if !run.isExecuted {
 		p.run = run
+		p.exchange.AddCredit(run.Block, run.Outgoing, run.CrossKeyCount, run.CrossReadBytes)
 		p.exchange.StartRound(run.Block, run.Outgoing)
 		p.startEarlySealing(run)
 		p.advance()

@@ -46,6 +46,8 @@ type Run struct {
 	Block *plan.Block
 	// Outgoing holds, by shard, the encoded values for its slice. It does not change after the shard section.
 	Outgoing [][]byte
+	// CrossKeyCount and CrossReadBytes measure this shard's load for the cross section. They are set with Outgoing.
+	CrossKeyCount, CrossReadBytes int
 	// Answers and Events are complete after the cross section, which only appends to Answers.
 	Answers []Answer
 	Events  []byte
@@ -159,6 +161,7 @@ func (r *Run) loadCrossValues(state Snapshot) error {
 	}
 	list := b.ListCrossLoads(b.Shard)
 	state.unexpiredPositions = map[string]uint64{}
+	r.CrossKeyCount, state.readBytes = len(list.Keys), &r.CrossReadBytes
 	values, err := r.loader.includeWrites(r).loadValues(list, state)
 	if err != nil {
 		return err

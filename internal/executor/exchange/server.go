@@ -20,11 +20,13 @@ const (
 )
 
 // A sibling's requests in all collections share one rate of peers.Throttle. An answer is charged these
-// amounts in addition to the bytes that it reads, so that a sibling gets about a quarter of a core at most.
+// amounts in addition to the bytes that it reads, so that a sibling gets about a quarter of a core beyond its rateCredit.
 const (
 	requestCostBytes = 16 << 10
 	keyCostBytes     = 1 << 10
 )
+
+func computeLoadCost(keyCount, readBytes int) int { return keyCount*keyCostBytes + readBytes }
 
 // Storage provides the values of the blocks that this shard has stored.
 type Storage interface {
@@ -49,6 +51,8 @@ type requestQueue struct {
 	hasJob    bool
 	// unchargedBytes is the cost of the last answer, until the throttle has charged it.
 	unchargedBytes int
+	// The credits are separate, so that reads of values that stay on this shard entitle the sibling to no traffic.
+	loadCredit, sendCredit rateCredit
 }
 
 // HandleRequest queues a request for a block whose values were sent. Those of a later block are pushed in time.
@@ -155,7 +159,8 @@ func (e *Exchange) startLoading(peer ledger.NodeID, queue *requestQueue, request
 			e.sendValues(answer, peer)
 		}
 		queue.hasJob = false
-		queue.unchargedBytes += keyCount*keyCostBytes + readBytes
+		queue.unchargedBytes += max(
+			queue.loadCredit.deductCost(computeLoadCost(keyCount, readBytes)), queue.sendCredit.deductCost(len(answer.GetValues())))
 		e.serveQueue(peer, queue)
 	})
 }
