@@ -52,6 +52,10 @@ func (s *itemSource[T]) isComplete() bool { return len(s.reader.BuildQueries()) 
 
 func (s *itemSource[T]) isCaughtUp() bool { return s.feed != nil && s.feed.IsCaughtUp() }
 
+func (s *itemSource[T]) hasReachedFirstHorizon() bool {
+	return s.feed != nil && s.feed.HasReachedFirstHorizon()
+}
+
 // cutItem splits rows, which must not be empty, after those of the first item.
 func (s *itemSource[T]) cutItem(rows []query.Row) (item, rest []query.Row) {
 	if s.feed != nil {
@@ -64,7 +68,7 @@ func (s *itemSource[T]) readPage(ctx context.Context) (*Page[T], error) {
 	page, byteCount, roundBytes := &Page[T]{}, 0, 0
 	isFull := func() bool { return len(page.Items) == s.scope.Limit || byteCount >= maxPageBytes }
 	var item, rows []query.Row
-	for roundCount := 0; roundCount < maxPageRounds && !isFull() && !s.isComplete() && !s.isCaughtUp(); roundCount++ {
+	for roundCount := 0; roundCount < maxPageRounds && !isFull() && !s.isComplete() && !s.hasReachedFirstHorizon(); roundCount++ {
 		// The next page would have to read again the part of a round that does not fit.
 		if byteCount+roundBytes > maxPageBytes {
 			break

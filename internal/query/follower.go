@@ -27,6 +27,8 @@ type FeedReader struct {
 	shards, round []*feedShard
 	// returned is the position through which all changes were returned, and head the highest one known.
 	returned, head uint64
+	// firstHorizon is the lowest horizon of the first round, or nil before it.
+	firstHorizon *uint64
 	// quietCount is the number of consecutive rounds that found only the reader's own queries.
 	quietCount int
 	isCaughtUp bool
@@ -49,6 +51,12 @@ func (r *FeedReader) GetReturnedPosition() uint64 { return r.returned }
 
 // IsCaughtUp reports whether the last round left nothing to read. The caller should wait before the next.
 func (r *FeedReader) IsCaughtUp() bool { return r.isCaughtUp }
+
+// HasReachedFirstHorizon reports whether every change that completed before the first round was returned.
+// Unlike IsCaughtUp, it becomes true even if one shard has rows past another's horizon in every round.
+func (r *FeedReader) HasReachedFirstHorizon() bool {
+	return r.firstHorizon != nil && r.returned >= *r.firstHorizon
+}
 
 func (r *FeedReader) getEnd() uint64 {
 	if r.Position == nil {
@@ -102,6 +110,9 @@ func (r *FeedReader) AddAnswers(answers []Answer) ([]Row, error) {
 	if r.needsStartCheck {
 		r.needsStartCheck = false
 		return nil, nil
+	}
+	if r.firstHorizon == nil {
+		r.firstHorizon = new(horizon)
 	}
 	var ownPositions []uint64
 	isTruncated := false

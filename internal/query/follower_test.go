@@ -26,3 +26,21 @@ func TestFeedWithAnEmptyRangeChecksItsStart(t *testing.T) {
 		}
 	}
 }
+
+func TestFeedReachesFirstHorizonAlthoughOneShardHasLaterRows(t *testing.T) {
+	reader := query.NewFeedReader(query.Scope{ShardCount: 2}, nil, 0)
+	if reader.BuildQueries(); reader.HasReachedFirstHorizon() {
+		t.Fatal("HasReachedFirstHorizon is true before the first round")
+	}
+	rowAtPosition15 := []byte{byte(query.RowRecord), 15, 0, 0, 1, 0, 'k'}
+	rows, err := reader.AddAnswers([]query.Answer{
+		{Page: &wire.QueryPage{Horizon: 10, ResumePosition: 10}},
+		{Page: &wire.QueryPage{Horizon: 20, ResumePosition: 20, Rows: rowAtPosition15, RowCount: 1}},
+	})
+	if position := reader.GetReturnedPosition(); err != nil || len(rows) > 0 || position != 10 {
+		t.Fatalf("%d rows through position %d with error %v, expected none through 10", len(rows), position, err)
+	}
+	if !reader.HasReachedFirstHorizon() || reader.IsCaughtUp() {
+		t.Errorf("HasReachedFirstHorizon is %t and IsCaughtUp %t, expected true and false", reader.HasReachedFirstHorizon(), reader.IsCaughtUp())
+	}
+}
