@@ -25,3 +25,6 @@ orderer outside every seat. With a flipped bit there, it can be a valid file of 
 By the code, the first update keeps a rotated key that is already damaged.
 
 **Tests.** `TestDamagedNodeConfigIsRefusedOrUnchanged`, `TestDamagedPrivateKeyWithoutChecksumIsRefused`, `TestChecksumCoversRotatedKeyOfFormat1`.
+
+**Regression.** An independent model-run test showed that covering the rotated keys made executors refuse an intact file whose checksum an
+earlier unreleased version had written. That checksum is accepted too (`TestChecksumWithoutRotatedKeysIsAccepted`).

@@ -109,3 +109,12 @@ func TestChecksumCoversRotatedKeyOfFormat1(t *testing.T) {
 		t.Fatal("a flipped bit in the secret of key epoch 1 gives no error")
 	}
 }
+
+func TestChecksumWithoutRotatedKeysIsAccepted(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "config.json")
+	stored := require.Value(addChecksum(&wire.NodeConfig{FormatVersion: FormatVersion, UpdateSecret: []byte("update")}))
+	stored.CollectionSecrets = []*wire.CollectionSecret{{Collection: 1, KeyEpoch: 1, Secret: []byte("secret")}}
+	require.NoError(t, writeFile(path, stored))
+	_, err := LoadNodeConfig(path)
+	require.NoError(t, err)
+}
