@@ -16,3 +16,6 @@ as revoked without an output, until the command is repeated. The error says so. 
 
 **Tests.** `TestRevocationIsRecordedBeforeItsFileExists`, `TestUnwritableOutputRecordsNoRevocation` and `TestFailedWriteOfRevocationRecordsNothing`
 each failed before its fix. `TestReplaceFileAfterCallsBackBetweenWriteAndRename` checks the order that a full disk needs.
+
+**Regression.** An independent model-run test of this fix showed that an output such as `out/` left the clients recorded, since creating its
+parent directory creates the path itself. The path is now checked again before the records (`TestRevocationToDirectoryPathRecordsNothing`).

@@ -233,3 +233,15 @@ func TestFailedWriteOfRevocationRecordsNothing(t *testing.T) {
 		t.Errorf("the failed command wrote %d client records, expected none", len(records))
 	}
 }
+
+func TestRevocationToDirectoryPathRecordsNothing(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	err := c.runStep("a", func(d *Directory) error {
+		_, err := d.RevokeClients(nil, []string{strings.Repeat("ab", 32)}, c.root+"/absent/")
+		return err
+	})
+	if records, _ := os.ReadDir(filepath.Join(c.root, "a", clientsDirectoryName)); err == nil || len(records) > 0 {
+		t.Errorf("got the error %v and %d client records, expected an error and no record", err, len(records))
+	}
+}

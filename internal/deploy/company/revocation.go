@@ -142,6 +142,10 @@ func (d *Directory) RevokeClientsInFormat(names, keys []string, outputPath strin
 	// The records follow the output's content, whose write can fail, and precede its name, which makes a repetition fail.
 	hasStartedRecords := false
 	err = config.SaveRevocationsAfter(outputPath, file, func() error {
+		// Creating the parent directory of a path such as "out/" has created the path itself.
+		if err := durable.CheckAbsent(outputPath); err != nil {
+			return err
+		}
 		hasStartedRecords = true
 		return d.recordRevocations(revoked)
 	})
