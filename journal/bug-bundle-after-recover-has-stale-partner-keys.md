@@ -23,3 +23,6 @@ and did not use yet, and missed a replacement after a resharing.
 **Cost.** A bundle whose directory lacks a partner's replacement needs an update first. `company.json` has another optional field.
 
 **Tests.** `TestSecondBundleAfterRecoveryKeepsPartnersReplacement` and `TestReplacementAfterRecoveryKeepsPartnersAddress` fail without their fixes.
+
+**Regression.** An independent model-run test showed that the orderers' addresses also replaced those of a manifest that was added between the
+restore and `recover`. A manifest whose new addresses no plan has used now stays (`TestRecoveryKeepsManifestAddedToRestoredDirectory`).

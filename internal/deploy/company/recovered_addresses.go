@@ -29,6 +29,9 @@ func (d *Directory) adoptPeerAddresses(orderers []configFile) error {
 	})
 	recovered := map[string][]*wire.Endpoint{}
 	for name, manifest := range d.state.Peers {
+		if previous := d.state.PreviousOrderers[name]; previous != nil && !areAddressesEqual(previous, manifest.Orderers) {
+			continue // No plan has used this manifest's addresses, so it may have been added after the restore.
+		}
 		var endpoints []*wire.Endpoint
 		for _, known := range d.getPeerOrderers(name) {
 			address := cmp.Or(findAgreedAddress(orderers, known.GetNode(), faultBound), known.GetAddress())

@@ -92,3 +92,20 @@ func TestOneOrdererCannotSetRecoveredAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryKeepsManifestAddedToRestoredDirectory(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	c.updateNodes("updates", allOrderers...)
+	c.replaceTree(companyPath, backupPath)
+	address := c.publishPartnerPort(7777)
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.AddPeer(getManifestPath(c.exchange, "b"), d.state.Peers["b"].computeFingerprint())
+		return err
+	})
+	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+	c.writeUpdatesWith("plain", UpdateOptions{Inventory: &wiring.Inventory{}})
+	c.requireAddressAfterUpdate("plain", address)
+}
