@@ -1,4 +1,4 @@
-# An operation's null field is ignored (open)
+# An operation's null field was ignored
 
 **Found by** an independent model-run test of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `DecodeOperations` decodes null as an omitted field, although the OpenAPI specification allows no null there.
 
-**No fix was attempted**, for lack of time. Rejecting null outside `arguments` would fix it, and break callers that write unused fields as null.
+**Fix.** Null in `from`, `min` or `max` is an error.
 
-**Test.** `TestKnownBugNullFieldIsIgnored`.
+**Cost.** A caller that writes those fields as null must omit them. An operation whose text contains `null` is parsed twice.
+
+**Test.** `TestNullSourceOrBoundIsRejected`.

@@ -59,8 +59,12 @@ func DecodeOperations(text []byte) (operations []Operation, err error) {
 			return nil, fmt.Errorf("the array has more than %d operations", maxOperationCount)
 		}
 		operations = append(operations, Operation{})
+		startOffset := decoder.InputOffset()
 		if err := json.UnmarshalDecode(decoder, &operations[len(operations)-1], decodeOptions); err != nil {
 			return nil, fmt.Errorf("operation %d: %w", len(operations)-1, explainDecodeError(err))
+		}
+		if err := rejectNullFields(bytes.TrimLeft(text[startOffset:decoder.InputOffset()], ", \t\r\n")); err != nil {
+			return nil, fmt.Errorf("operation %d: %w", len(operations)-1, err)
 		}
 	}
 	if _, err := decoder.ReadToken(); err != nil {
@@ -70,6 +74,21 @@ func DecodeOperations(text []byte) (operations []Operation, err error) {
 		return nil, errors.New("the text has data after the array of operations")
 	}
 	return operations, nil
+}
+
+// rejectNullFields checks the fields of a JSON operation whose omission changes a condition or removes a bound.
+func rejectNullFields(operation []byte) error {
+	if !bytes.Contains(operation, []byte("null")) {
+		return nil
+	}
+	var fields struct{ From, Min, Max jsontext.Value }
+	if err := json.Unmarshal(operation, &fields, json.MatchCaseInsensitiveNames(true)); err != nil {
+		return explainDecodeError(err)
+	}
+	if fields.From.Kind() == 'n' || fields.Min.Kind() == 'n' || fields.Max.Kind() == 'n' {
+		return errors.New("from, min or max is null; give a value, or omit the field")
+	}
+	return nil
 }
 
 // explainDecodeError replaces the decoder's message, which can quote a value.

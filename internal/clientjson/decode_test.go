@@ -3,6 +3,7 @@ package clientjson
 import (
 	"errors"
 	"reflect"
+	"strings"
 	"testing"
 
 	"pinegate.example/cordon/client"
@@ -21,16 +22,17 @@ func TestKnownBugStringEscapeChangesCall(t *testing.T) {
 	require.ExpectFailure(t, violation)
 }
 
-func TestKnownBugNullFieldIsIgnored(t *testing.T) {
+func TestNullSourceOrBoundIsRejected(t *testing.T) {
 	for _, text := range []string{
 		`[{"op":"require-absent","key":"k","from":null}]`,
 		`[{"op":"add","key":"k","amount":1,"min":null}]`,
 		`[{"op":"add","key":"k","amount":1,"max":null}]`,
+		"[ {\"op\":\"get\",\"key\":\"null\"}\r\n,\t{\"op\":\"get\",\"key\":\"k\",\"FROM\": null} ]",
 	} {
-		var violation error
-		if _, err := DecodeOperations([]byte(text)); err == nil {
-			violation = errors.New("DecodeOperations accepted " + text)
+		if _, err := DecodeOperations([]byte(text)); err == nil || !strings.Contains(err.Error(), "is null") {
+			t.Errorf("%s gives the error %v, expected one about null", text, err)
 		}
-		require.ExpectFailure(t, violation)
 	}
+	_, err := DecodeOperations([]byte(`[{"op":"put","key":"k","value":"null"}, {"op":"call","key":"c","function":"f","arguments":{"min":null}}]`))
+	require.NoError(t, err)
 }
