@@ -16,3 +16,7 @@ format of each marked one and asks for another update.
 
 **Tests.** `TestRepeatedAcceptChangesFormat` and `TestRepeatedAcceptAfterUpdateChangesFormat` fail without the fix.
 `TestRepeatedAcceptKeepsFormatOfRunningCollection` covers an unmarked collection.
+
+**Still open.** `adoptCollections` rebuilds each collection's state without `WasAcceptedInEarlierFormat`. After a killed `accept`, an update and
+a recovery, the repetition therefore omits the format change. `TestKnownBugRepeatedAcceptAfterRecoveryOmitsFormatChange` shows that, and
+asserts that both members approve the change after `collection upgrade` and `accept-keys`. No fix was attempted.

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -108,4 +110,26 @@ func TestRecoveryKeepsManifestAddedToRestoredDirectory(t *testing.T) {
 	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
 	c.writeUpdatesWith("plain", UpdateOptions{Inventory: &wiring.Inventory{}})
 	c.requireAddressAfterUpdate("plain", address)
+}
+
+func TestKnownBugStaleManifestOverridesRecoveredAddress(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	manifestPath := getManifestPath(c.exchange, "b")
+	staleManifest := require.Value(os.ReadFile(manifestPath))
+	usedAddress := c.recoverAfterPartnerMove()
+	currentManifest := require.Value(os.ReadFile(manifestPath))
+	c.requireNoError(os.WriteFile(manifestPath, staleManifest, 0o600))
+	c.writeUpdatesWith("stale", UpdateOptions{Inventory: &wiring.Inventory{}})
+	c.requireNoError(c.applyUpdate("stale", firstOrderer))
+	var violation error
+	if !slices.ContainsFunc(c.readConfig(firstOrderer).Peers, func(peer *wire.Endpoint) bool { return peer.Address == usedAddress }) {
+		violation = fmt.Errorf("the update of %s lacks the recovered address %s", firstOrderer, usedAddress)
+	}
+	require.ExpectFailure(t, violation)
+
+	// The README names this workaround.
+	c.requireNoError(os.WriteFile(manifestPath, currentManifest, 0o600))
+	c.writeUpdatesWith("current", UpdateOptions{Inventory: &wiring.Inventory{}})
+	c.requireAddressAfterUpdate("current", usedAddress)
 }

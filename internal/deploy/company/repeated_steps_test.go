@@ -113,6 +113,29 @@ func TestRepeatedAcceptAfterUpdateChangesFormat(t *testing.T) {
 	}
 }
 
+func TestKnownBugRepeatedAcceptAfterRecoveryOmitsFormatChange(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
+	c.interruptAccept("a")
+	c.requireError(c.runStep("c", c.accept), "still need their format change")
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	c.updateNodes("early", allOrderers...)
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
+	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
+	require.ExpectFailure(t, c.runStep("a", checkPairFormat))
+
+	// The README names this workaround.
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.UpgradeCollections(c.exchange)
+		return err
+	})
+	c.requireNoError(c.acceptKeys("c", "a"))
+	c.runSteps("ac", checkPairFormat)
+}
+
 func TestRepeatedAcceptKeepsFormatOfRunningCollection(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
