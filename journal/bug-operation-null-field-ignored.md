@@ -6,8 +6,11 @@
 
 **Cause.** `DecodeOperations` decodes null as an omitted field, although the OpenAPI specification allows no null there.
 
-**Fix.** Null in `from`, `min` or `max` is an error.
+**Fix.** Null in `from` is an error.
 
-**Cost.** A caller that writes those fields as null must omit them. An operation whose text contains `null` is parsed twice.
+**Failed attempt.** Rejecting null in `min` and `max` too was undone. Callers serialize an absent bound that way, as the gateway client of
+`test/promises` does, and each of their unbounded additions would fail. That part is open (`TestKnownBugNullBoundIsIgnored`).
 
-**Test.** `TestNullSourceOrBoundIsRejected`.
+**Cost.** A caller that writes `from` as null must omit it. An operation whose text contains `null` is parsed twice.
+
+**Test.** `TestNullSourceIsRejected`.

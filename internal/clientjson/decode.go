@@ -63,7 +63,7 @@ func DecodeOperations(text []byte) (operations []Operation, err error) {
 		if err := json.UnmarshalDecode(decoder, &operations[len(operations)-1], decodeOptions); err != nil {
 			return nil, fmt.Errorf("operation %d: %w", len(operations)-1, explainDecodeError(err))
 		}
-		if err := rejectNullFields(bytes.TrimLeft(text[startOffset:decoder.InputOffset()], ", \t\r\n")); err != nil {
+		if err := rejectNullSource(bytes.TrimLeft(text[startOffset:decoder.InputOffset()], ", \t\r\n")); err != nil {
 			return nil, fmt.Errorf("operation %d: %w", len(operations)-1, err)
 		}
 	}
@@ -76,17 +76,17 @@ func DecodeOperations(text []byte) (operations []Operation, err error) {
 	return operations, nil
 }
 
-// rejectNullFields checks the fields of a JSON operation whose omission changes a condition or removes a bound.
-func rejectNullFields(operation []byte) error {
+// rejectNullSource checks a JSON operation for a null source, for which the decoder skips SourceName.UnmarshalText.
+func rejectNullSource(operation []byte) error {
 	if !bytes.Contains(operation, []byte("null")) {
 		return nil
 	}
-	var fields struct{ From, Min, Max jsontext.Value }
+	var fields struct{ From jsontext.Value }
 	if err := json.Unmarshal(operation, &fields, json.MatchCaseInsensitiveNames(true)); err != nil {
 		return explainDecodeError(err)
 	}
-	if fields.From.Kind() == 'n' || fields.Min.Kind() == 'n' || fields.Max.Kind() == 'n' {
-		return errors.New("from, min or max is null; give a value, or omit the field")
+	if fields.From.Kind() == 'n' {
+		return errors.New("from is null; name a collection, or omit it")
 	}
 	return nil
 }
