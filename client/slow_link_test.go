@@ -248,7 +248,7 @@ func TestOverloadedUplinkAnswersMostSentPuts(t *testing.T) {
 // Submissions of up to maxSmallSubmissionBytes are outside the window of large requests.
 func TestKnownBugOverloadedUplinkLeavesMostSmallPutsUnknown(t *testing.T) {
 	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
-		require.ExpectFailure(t, overloadUplink(t, cluster, 2*time.Second, 16))
+		require.ExpectFailure(t, overloadUplink(t, cluster, 2*time.Second, 16), `puts, \d+ are unknown`)
 	})
 }
 
@@ -329,7 +329,7 @@ func TestKnownBugShortDeadlineIsNotSentAfterMissedDeadline(t *testing.T) {
 	runAfterMissedDeadline(t, func(t *testing.T, client *Client, large Transaction) {
 		time.Sleep(20 * time.Second)
 		_, violation := client.Submit(newTimeoutContext(t, timeout), large)
-		require.ExpectFailure(t, violation)
+		require.ExpectFailure(t, violation, "transaction not sent: context deadline exceeded")
 		if !errors.As(violation, new(*NotSentError)) {
 			t.Errorf("the error is %v, expected a NotSentError", violation)
 		}
@@ -352,6 +352,6 @@ func TestKnownBugLargeReadsOnSlowLinkTimeOutSmallPut(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		result := <-submitAsync(newTimeoutContext(t, 15*time.Second), slowClient, buildTransaction(Put("{counter}small", []byte("1"))))
-		require.ExpectFailure(t, result.Err)
+		require.ExpectFailure(t, result.Err, "transaction not sent: context deadline exceeded")
 	})
 }

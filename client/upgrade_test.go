@@ -50,6 +50,6 @@ func TestKnownBugReusedKeyStaysUnknownWithoutOutcomeQuery(t *testing.T) {
 		if unknown, _ := errors.AsType[*UnknownError](err); err != nil && (unknown == nil || unknown.Reason != ReasonIdempotencyKeyReused) {
 			t.Fatalf("the error is %v, expected the reason %q", err, ReasonIdempotencyKeyReused)
 		}
-		require.ExpectFailure(t, err)
+		require.ExpectFailure(t, err, `outcome unknown \(idempotency_key_reused\)`)
 	})
 }

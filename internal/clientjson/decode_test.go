@@ -19,7 +19,7 @@ func TestKnownBugStringEscapeChangesCall(t *testing.T) {
 	if !reflect.DeepEqual(decodeCall(`"a\/b"`), decodeCall(`"a/b"`)) {
 		violation = errors.New("equal JSON arguments give different operations")
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "equal JSON arguments give different operations")
 }
 
 func TestNullSourceIsRejected(t *testing.T) {
@@ -41,6 +41,6 @@ func TestKnownBugNullBoundIsIgnored(t *testing.T) {
 		if _, err := DecodeOperations([]byte(text)); err == nil {
 			violation = errors.New("DecodeOperations accepted " + text)
 		}
-		require.ExpectFailure(t, violation)
+		require.ExpectFailure(t, violation, "DecodeOperations accepted")
 	}
 }

@@ -70,5 +70,5 @@ func TestKnownBugDamagedNodeConfigWithoutChecksumIsAccepted(t *testing.T) {
 	if loaded, err := LoadNodeConfig(writeWithoutChecksum(t, orderer)); err == nil {
 		violation = fmt.Errorf("checkpoint_bytes is %d after a flipped bit, without an error", loaded.Directory.Parameters.CheckpointBytes)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "after a flipped bit, without an error")
 }

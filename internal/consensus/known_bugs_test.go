@@ -38,7 +38,7 @@ func TestKnownBugVoterOnOldDiskReportsBelowItsFinalizeVote(t *testing.T) {
 		w.voters[id].Complain()
 	}
 	w.RunFor(time.Second)
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "the voter reported a round below one that it voted to finalize")
 }
 
 func checkNotVoting(v *testVoter) error {
@@ -63,5 +63,5 @@ func TestKnownBugTwoOldCopiesFormQuorumWithReturningVoter(t *testing.T) {
 	w.crashVoter(ids[1])
 	restartOnCopies()
 	w.restartVoter(ids[0], w.voters[ids[0]].durableRecord)
-	require.ExpectFailure(t, checkNotVoting(w.voters[ids[2]]))
+	require.ExpectFailure(t, checkNotVoting(w.voters[ids[2]]), "the voter votes on a copy from before its last start")
 }

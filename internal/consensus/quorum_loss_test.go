@@ -75,7 +75,7 @@ func TestKnownBugQuorumWithoutRecordsStaysHalted(t *testing.T) {
 	if !w.voters[lost[0]].IsVoting() {
 		violation = errors.New("the restarted voters do not vote after 20 s, although all four run")
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "the restarted voters do not vote after 20 s, although all four run")
 }
 
 // The forgotten finalize votes reach a witness after its first answer, and it commits their block alone.

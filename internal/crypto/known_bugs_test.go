@@ -17,5 +17,5 @@ func TestKnownBugRetiredSharesStillSign(t *testing.T) {
 	if current.Verify(message, require.Value(retired.Combine(retired.signShares(message)[:2]))) {
 		violation = errors.New("g+1 shares from before a resharing form a valid signature")
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, `g\+1 shares from before a resharing form a valid signature`)
 }

@@ -132,7 +132,7 @@ func TestKnownBugKeptKeyValueStoreOfOrdererTakesSpace(t *testing.T) {
 	if kept := require.Value(filepath.Glob(n.getPath("data.corrupt-*/*.sst"))); len(kept) > 0 {
 		violation = errors.New("the old tables still fill the disk")
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "the old tables still fill the disk")
 }
 
 func TestNodeStopsInsteadOfKeepingNinthCorruptStore(t *testing.T) {

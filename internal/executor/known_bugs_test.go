@@ -26,7 +26,7 @@ func TestKnownBugFaultyLeaderPausesRepayment(t *testing.T) {
 		if reason != reasonApplied && ledger.CheckTimestamp(w.private.header, parent, now) == nil {
 			violation = fmt.Errorf("a call %v after the client's last one ends with %v", pause, reason)
 		}
-		require.ExpectFailure(t, violation)
+		require.ExpectFailure(t, violation, "ends with REASON_BLOCK_STEPS_EXHAUSTED")
 	})
 }
 
@@ -57,5 +57,5 @@ func TestKnownBugFreeStepsExceedTheRateLimit(t *testing.T) {
 	if stepCount > maxBurstSteps {
 		violation = fmt.Errorf("one key ran at least %d steps at the same log time, expected at most %d", stepCount, maxBurstSteps)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, `one key ran at least \d+ steps`)
 }

@@ -54,7 +54,7 @@ func TestReusedKeyIsRefusedWithoutCommonShard(t *testing.T) {
 	if reuse.Reason != wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED {
 		violation = fmt.Errorf("a second transaction with the idempotency key has %v", reuse.Verdict)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "a second transaction with the idempotency key has VERDICT_APPLIED")
 }
 
 func TestCallHasOneFinalOutcomeAcrossUpgrades(t *testing.T) {

@@ -25,5 +25,5 @@ func TestKnownBugRefetchNeedsOneFreeSegmentPerCollection(t *testing.T) {
 	if diskBytes := salvageBytes + w.freeBytes; peakBytes > diskBytes {
 		violation = fmt.Errorf("the value log and its salvage took %d of %d bytes", peakBytes, diskBytes)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "the value log and its salvage took")
 }

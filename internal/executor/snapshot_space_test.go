@@ -59,7 +59,7 @@ func TestSnapshotsOfSeveralCollectionsFitFreeSpace(t *testing.T) {
 }
 
 func TestKnownBugUnderstatedStoreCostOverfillsDisk(t *testing.T) {
-	require.ExpectFailure(t, checkSnapshotsFitFreeSpace(t, getExecutorID(0, 1)))
+	require.ExpectFailure(t, checkSnapshotsFitFreeSpace(t, getExecutorID(0, 1)), "snapshots and the histories need")
 }
 
 // recoverEmptiedDisk reports whether the recovery fetches the shared collection's snapshot. editPage sees each RecordPage.
@@ -137,5 +137,5 @@ func TestKnownBugInstalledSnapshotStaysOnFullDisk(t *testing.T) {
 	if snapshotBytes := w.measureFileBytes(w.emptied, "snapshot"); snapshotBytes > 0 {
 		violation = fmt.Errorf("snapshots keep %d bytes, while the history needs %d of %d free bytes", snapshotBytes, missingBytes, w.freeBytes)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, `snapshots keep \d+ bytes`)
 }

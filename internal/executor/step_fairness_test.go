@@ -68,7 +68,7 @@ func TestStepsOfSeveralKeysAreBounded(t *testing.T) {
 				violation = nil
 			}
 		}
-		require.ExpectFailure(t, violation)
+		require.ExpectFailure(t, violation, "12 keys of one client name each reached the step limit at the same log time")
 	})
 }
 

@@ -131,7 +131,7 @@ func TestKnownBugFaultyPeerDelaysItsLastChunks(t *testing.T) {
 	if delay := measureTransfer() - baseline; delay > 3*time.Second {
 		violation = fmt.Errorf("the faulty peer adds %v to a transfer of %v", delay, baseline)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, `the faulty peer adds [0-7](\.\d+)?s `)
 }
 
 // The faulty peer never answers the private collection. It has the faster link, so the shared collection's transfer stays with it.
@@ -159,5 +159,5 @@ func TestKnownBugPeerProlongsTimeoutThroughOtherCollection(t *testing.T) {
 	if delay := measureTransfer(true) - baseline; delay > 3*time.Second {
 		violation = fmt.Errorf("the peer adds %v to a transfer that takes %v while it is silent", delay, baseline)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, `the peer adds [0-7](\.\d+)?s `)
 }

@@ -99,5 +99,5 @@ func TestStalledScansTakeNoSlotsOfValues(t *testing.T) {
 
 func TestKnownBugValuesOfSeveralShardsShareSlots(t *testing.T) {
 	tags := findTags(3)
-	require.ExpectFailure(t, checkSlotIsFree(t, len(tags), formatValuesTarget(tags[1:]), formatValuesTarget(tags[:2]), ""))
+	require.ExpectFailure(t, checkSlotIsFree(t, len(tags), formatValuesTarget(tags[1:]), formatValuesTarget(tags[:2]), ""), "a query of other shards has status 429, expected a free slot")
 }

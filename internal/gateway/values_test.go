@@ -135,5 +135,5 @@ func TestKnownBugSlowReadersFailTransactionOfSameCollection(t *testing.T) {
 	if response.Code != http.StatusOK {
 		violation = fmt.Errorf("the transaction has status %d, expected 200", response.Code)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "the transaction has status 504, expected 200")
 }

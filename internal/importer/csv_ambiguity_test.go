@@ -91,7 +91,7 @@ func TestKnownBugUnrecognizedFooterBecomesRecord(t *testing.T) {
 	if err == nil && records != "A=1\n" {
 		violation = fmt.Errorf("the records %q include the footer", records)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "include the footer")
 }
 
 // The valid file with the record "Bob Ray," in TestRecordsThatResembleEarlierOnesAreImported has the same structure.
@@ -101,7 +101,7 @@ func TestKnownBugTitleOfLaterExportBecomesRecord(t *testing.T) {
 	if err == nil && strings.Contains(records, "Lyon") {
 		violation = fmt.Errorf("the records %q include the title", records)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "include the title")
 }
 
 func TestTitleAfterByteOrderMarkIsRefused(t *testing.T) {
@@ -120,7 +120,7 @@ func TestTitleAfterByteOrderMarkIsRefused(t *testing.T) {
 
 func TestKnownBugRecordNamedTotalAboveSparseRecordsIsRefused(t *testing.T) {
 	_, err := readRecords(writeFiles(t, idKey, "a.csv", "id,a,b,c\nShell,1,2,3\nTotal,4,5,6\nValero Energy,7,8,\n"))
-	require.ExpectFailure(t, err)
+	require.ExpectFailure(t, err, "looks like a spreadsheet's total")
 }
 
 func TestTitleAfterByteOrderMarkAndEmptyRowsIsRefused(t *testing.T) {
@@ -185,7 +185,7 @@ func TestKnownBugUnrecognizedRecordAboveHeaderIsSkipped(t *testing.T) {
 	if err == nil && !strings.Contains(records, "Ada") {
 		violation = fmt.Errorf("the records %q lack the one above the header", records)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "lack the one above the header")
 }
 
 func TestSparseRecordWithCompositeKeyAboveSortedHeaderIsRefused(t *testing.T) {

@@ -25,5 +25,5 @@ func TestKnownBugRetiredOrdererKeysForgeEarlierBlocks(t *testing.T) {
 	if _, err := member.Directory.VerifyBlockAttestations(cluster, forged, attestations); err == nil {
 		violation = errors.New("f+1 retired keys attest a block that never committed")
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, `f\+1 retired keys attest a block that never committed`)
 }

@@ -184,7 +184,7 @@ func TestConversionWithoutKeyRangesKeepsEveryTable(t *testing.T) {
 
 func TestKnownBugConversionAssignsRecordToEarlierTable(t *testing.T) {
 	// Only the peer has record 64.
-	require.ExpectFailure(t, combineTable(convertWithoutKeyRanges(t, 64), convertWithoutKeyRanges(t, 62, 67), 16, 3))
+	require.ExpectFailure(t, combineTable(convertWithoutKeyRanges(t, 64), convertWithoutKeyRanges(t, 62, 67), 16, 3), "the table with chunk 16 has 0 chunks, expected 3")
 }
 
 // damagedEntries is a store whose scans fail at each of keys, with an error that identifies the key.
@@ -216,5 +216,5 @@ func TestKnownBugConversionDropsRecordsAfterManyDamagedRanges(t *testing.T) {
 		return combineChunk(records.NewStore(damaged.Store), convertDamagedChunk(t, 0, rangeCount-1))
 	}
 	require.NoError(t, combineWithDamage(maxExactSearches+1))
-	require.ExpectFailure(t, combineWithDamage(maxExactSearches+2))
+	require.ExpectFailure(t, combineWithDamage(maxExactSearches+2), "the converted stores do not yield the chunk")
 }

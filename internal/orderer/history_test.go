@@ -31,5 +31,5 @@ func TestKnownBugBlockCacheGrowsWithBlockSize(t *testing.T) {
 	if cachedBytes := measureCachedBytes(2); cachedBytes > limitBytes {
 		violation = fmt.Errorf("cachedBytes grew from %d to %d with 2 transactions per block, expected at most %d", initialBytes, cachedBytes, limitBytes)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "cachedBytes grew")
 }

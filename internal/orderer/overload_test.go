@@ -125,5 +125,5 @@ func TestKnownBugFaultyOrdererOutrunsExecution(t *testing.T) {
 	if lag := model.idleAt - c.GetElapsed(); lag > maxLag {
 		violation = fmt.Errorf("%v of ordered work is unexecuted after %v, expected at most %v", lag, floodDuration, maxLag)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "of ordered work is unexecuted")
 }

@@ -122,5 +122,5 @@ func TestKnownBugStoreWithoutBlockFitsAnyShard(t *testing.T) {
 		CheckStoredCluster(store, directory, ledger.ClusterID{Company: 1, Shard: 1}) == nil {
 		violation = errors.New("orderers of two shards accept the same voting record")
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "orderers of two shards accept the same voting record")
 }

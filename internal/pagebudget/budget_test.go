@@ -118,6 +118,6 @@ func TestKnownBugSlowConsumersDelayFastOne(t *testing.T) {
 		if delay := time.Since(startTime); delay > time.Second {
 			violation = fmt.Errorf("the fast consumer waited for %s", delay)
 		}
-		require.ExpectFailure(t, violation)
+		require.ExpectFailure(t, violation, `the fast consumer waited for (1?\d|2[01])(\.\d+)?s`)
 	})
 }

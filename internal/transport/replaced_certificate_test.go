@@ -101,5 +101,5 @@ func TestClientLearnsOfRetiredCertificateFromAnotherOrderer(t *testing.T) {
 
 // The client reaches no updated orderer, so its handshake is the same as before the replacement.
 func TestKnownBugRetiredCertificateIsAcceptedWithOlderDirectory(t *testing.T) {
-	require.ExpectFailure(t, checkClientRefusesRetiredOrderer(t, true))
+	require.ExpectFailure(t, checkClientRefusesRetiredOrderer(t, true), "the client accepted the certificate of a replaced orderer")
 }

@@ -20,5 +20,5 @@ func TestKnownBugNeighborsARPAnswerPreventsStart(t *testing.T) {
 		r.expectRefusal(executor, "is forbidden but answers on eth0")
 		violation = errors.New("one faulty filter keeps an executor from starting: " + finding)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "is forbidden but answers")
 }

@@ -50,5 +50,5 @@ func TestKnownBugForgedDispatchDigestDoublesStock(t *testing.T) {
 	if slices.Equal(statuses, []string{"in_stock", "in_transit"}) {
 		violation = errors.New("pack P1 is both in the sender's stock and in transit")
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "pack P1 is both in the sender's stock and in transit")
 }

@@ -156,7 +156,7 @@ func TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting(t *testing
 	c.runSteps("ac", c.proposePair, c.sign, c.accept)
 	c.updateNodes("updates", allOrderers...)
 	c.replaceOrderers(allOrderers[:2]...)
-	require.ExpectFailure(t, c.checkFirstEpochHasQuorum())
+	require.ExpectFailure(t, c.checkFirstEpochHasQuorum(), "2 orderers can vote in the first epoch, expected at least 3")
 }
 
 func TestRecoveryKeepsDelegationsThatOnlyExecutorsHave(t *testing.T) {

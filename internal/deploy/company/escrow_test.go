@@ -281,7 +281,7 @@ func TestKnownBugLostOrdererBlocksWithdrawalOfLostKeys(t *testing.T) {
 	c.requireNoError(c.rotateKeys("a", "a"))
 	c.requireNoError(errors.Join(c.writeUpdates("lost"), c.writeUpdates("later")))
 	c.requireError(c.recoverFromNodes(survivors...), "including a-s0-orderer3")
-	require.ExpectFailure(t, c.applyUpdate("later", firstOrderer))
+	require.ExpectFailure(t, c.applyUpdate("later", firstOrderer), "approves a key rotation that is in an earlier update")
 
 	c.replaceTree(companyPath, backupPath)
 	c.requireNoError(c.recoverFromNodes(survivors...))

@@ -126,7 +126,7 @@ func TestKnownBugStaleManifestOverridesRecoveredAddress(t *testing.T) {
 	if !slices.ContainsFunc(c.readConfig(firstOrderer).Peers, func(peer *wire.Endpoint) bool { return peer.Address == usedAddress }) {
 		violation = fmt.Errorf("the update of %s lacks the recovered address %s", firstOrderer, usedAddress)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "lacks the recovered address")
 
 	// The README names this workaround.
 	c.requireNoError(os.WriteFile(manifestPath, currentManifest, 0o600))

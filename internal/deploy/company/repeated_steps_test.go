@@ -125,7 +125,7 @@ func TestKnownBugRepeatedAcceptAfterRecoveryOmitsFormatChange(t *testing.T) {
 	c.replaceTree(companyPath, backupPath)
 	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
 	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
-	require.ExpectFailure(t, c.runStep("a", checkPairFormat))
+	require.ExpectFailure(t, c.runStep("a", checkPairFormat), "has approved no key of format 2")
 
 	// The README names this workaround.
 	c.runSteps("a", func(d *Directory) error {

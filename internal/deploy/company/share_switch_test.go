@@ -28,6 +28,6 @@ func TestKnownBugSurvivorErasesShareThatFiltersNeed(t *testing.T) {
 			!bytes.Contains(wire.Encode(c.readConfig(firstExecutor)), oldShare) {
 			violation = fmt.Errorf("after the updates %q, the survivor lacks its share of generation 0, and the filter accepts no other", outputs)
 		}
-		require.ExpectFailure(t, violation)
+		require.ExpectFailure(t, violation, "the survivor lacks its share of generation 0")
 	}
 }

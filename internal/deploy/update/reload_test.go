@@ -104,5 +104,5 @@ func TestKnownBugSecondUpdateHidesDisconnectedOrderer(t *testing.T) {
 	if newReloadTracker(disconnected, ledger.RoleOrderer).observeStatus(disconnected) == "" {
 		violation = errors.New("the orderer counts as working after the second update, although the first one disconnected it")
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "the orderer counts as working after the second update, although the first one disconnected it")
 }

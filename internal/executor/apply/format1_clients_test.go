@@ -136,5 +136,5 @@ func TestKnownBugSiblingProfileMissesOutcomeOfProfileWithoutWrite(t *testing.T) 
 	if len(log.listFoundIDs(t, 1, maker, "app")) == 0 {
 		violation = errors.New("another profile of the name does not find the outcome")
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "another profile of the name does not find the outcome")
 }

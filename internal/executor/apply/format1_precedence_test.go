@@ -112,5 +112,5 @@ func TestKnownBugSiblingRetryOfUnselectedOutcomeIsRefused(t *testing.T) {
 	}
 	other := buildPayCall(1, "other")
 	require.NoError(t, checkRetry(body, other))
-	require.ExpectFailure(t, checkRetry(other, body))
+	require.ExpectFailure(t, checkRetry(other, body), "REASON_IDEMPOTENCY_KEY_REUSED")
 }

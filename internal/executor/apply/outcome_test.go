@@ -42,7 +42,7 @@ func TestKnownBugCallOfFormat1WithOtherKeysGetsFinalRefusal(t *testing.T) {
 	if !require.Value(run.answerRepetition(&plan.Transaction{Body: buildPayCall(1, "other")}, stored)).Result.Provisional {
 		violation = errors.New("a call that was applied gets a final refusal")
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "a call that was applied gets a final refusal")
 }
 
 // A final refusal needs one encoding with the contract versions of every outcome of format 1 under the idempotency key.
@@ -59,9 +59,9 @@ func TestKnownBugCallThatReusesKeyOfFormat1StaysUnknown(t *testing.T) {
 	require.NoError(t, checkFinalRefusal(buildRunWithVersions(1, 2), first))
 	require.NoError(t, checkFinalRefusal(buildRunWithVersions(2), second))
 	t.Run("outcomes under two versions", func(t *testing.T) {
-		require.ExpectFailure(t, checkFinalRefusal(buildRunWithVersions(1, 2), first, second))
+		require.ExpectFailure(t, checkFinalRefusal(buildRunWithVersions(1, 2), first, second), "the refusal is provisional under every version")
 	})
 	t.Run("expired version", func(t *testing.T) {
-		require.ExpectFailure(t, checkFinalRefusal(buildRunWithVersions(2), first))
+		require.ExpectFailure(t, checkFinalRefusal(buildRunWithVersions(2), first), "the refusal is provisional under every version")
 	})
 }

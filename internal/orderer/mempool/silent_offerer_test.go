@@ -129,7 +129,7 @@ func TestKnownBugSilentLeaderDelaysNextProposalAfterReconnection(t *testing.T) {
 	if remaining := v.FetchProposedBatches(batch.Digest[:]); len(remaining) == 0 && !slices.Contains(holders, v.leader) {
 		violation = fmt.Errorf("the fetcher asked %v, and not the next leader", holders)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "and not the next leader")
 }
 
 // Voter 3 is silent. Each other voter first sees the digest under a leader that makes two of its peers ask for the body.
@@ -156,5 +156,5 @@ func TestKnownBugVotersThatDisagreeOnFetcherDelayProposalAfterReconnection(t *te
 			violation = nil
 		}
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "no honest voter asked the leader for the proposed body")
 }

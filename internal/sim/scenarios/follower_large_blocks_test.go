@@ -126,6 +126,6 @@ func TestKnownBugDuplicatesKeepFollowerBehindOnNearlyFullLink(t *testing.T) {
 	topology := sim.NewTopology(2, 1, 0, 0, "a")
 	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
 	runScenario(t, topology, func(s *scenario) {
-		require.ExpectFailure(s.t, s.checkFollowersKeepUp(2, 200, 3500*time.Millisecond))
+		require.ExpectFailure(s.t, s.checkFollowersKeepUp(2, 200, 3500*time.Millisecond), `is at height \d+ of 200`)
 	})
 }

@@ -32,7 +32,7 @@ func TestKnownBugRevokedClientGrowsTheLog(t *testing.T) {
 		if tip := s.getTip(collection); tip.GetLastPosition() > before.GetLastPosition() {
 			violation = fmt.Errorf("a revoked client's submission was ordered, and added %d log bytes", tip.LogBytes-before.LogBytes)
 		}
-		require.ExpectFailure(t, violation)
+		require.ExpectFailure(t, violation, "a revoked client's submission was ordered")
 	})
 }
 
@@ -58,6 +58,6 @@ func TestKnownBugScopedClientSeesPositionsOfAllDependencies(t *testing.T) {
 		if position := s.getTip(shared).GetLastPosition(); slices.Contains(c.awaitApplied(sendRead(0), 0).DependencyPositions, position) {
 			violation = fmt.Errorf("a client that cannot read %s learns its position %d", shared.Name, position)
 		}
-		require.ExpectFailure(t, violation)
+		require.ExpectFailure(t, violation, "learns its position")
 	})
 }

@@ -123,7 +123,7 @@ func TestKnownBugMemberStaysBehindWhileLoadTakesHalfOfDownlink(t *testing.T) {
 	const backlogCount = 15
 	runMemberBacklogScenario(t, 10, func(b *memberBacklog) { b.sendPuts(backlogCount, 3) }, func(b *memberBacklog) {
 		b.sendPuts(90, 3)
-		require.ExpectFailure(t, b.checkLag(b.member, backlogCount))
+		require.ExpectFailure(t, b.checkLag(b.member, backlogCount), `is at height \d+ of`)
 	})
 }
 
@@ -134,7 +134,7 @@ func TestKnownBugMemberFetchesLargeBlockRepeatedlyOverSlowDownlink(t *testing.T)
 		b.runFor(time.Second)
 	}, func(b *memberBacklog) {
 		b.runFor(3 * time.Minute)
-		require.ExpectFailure(t, b.checkLag(b.member, 0))
+		require.ExpectFailure(t, b.checkLag(b.member, 0), `is at height \d+ of`)
 		b.downlink.SetBandwidth(100 * bytesPerMegabit) // The final checks require every member to catch up.
 	})
 }
@@ -167,6 +167,6 @@ func TestKnownBugMemberStaysBehindUnderLoadOnSeveralCollections(t *testing.T) {
 			b.collection = s.FindCollection(name)
 			violation = errors.Join(violation, b.checkLag(b.member, backlogCount))
 		}
-		require.ExpectFailure(t, violation)
+		require.ExpectFailure(t, violation, `is at height \d+ of`)
 	})
 }

@@ -271,7 +271,7 @@ func TestKnownBugSeatMoveBeforeWitnessReturnsHaltsReturnedDisks(t *testing.T) {
 		for _, id := range slices.Backward(orderers) {
 			s.restartOnStore(id, s.GetNode(id).Store)
 		}
-		require.ExpectFailure(t, s.RunUntil(20*time.Second, "readiness", func() bool { return s.GetNode(orderers[0]).GetStatus().Ready }))
+		require.ExpectFailure(t, s.RunUntil(20*time.Second, "readiness", func() bool { return s.GetNode(orderers[0]).GetStatus().Ready }), "timeout after 20s waiting for readiness")
 		restartReturned(laterStores)
 	})
 }

@@ -52,5 +52,5 @@ func TestKnownBugRepairFillsMissingSegmentWithZeros(t *testing.T) {
 	if size := require.Value(directory.Open(formatSegmentName(1))).GetSize(); size >= length {
 		violation = fmt.Errorf("a segment without a body takes %d bytes", size)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "a segment without a body takes")
 }

@@ -42,5 +42,5 @@ func TestKnownBugTemporaryFileOfKilledProcessOutlastsOtherOutputs(t *testing.T) 
 	if !IsAbsent(abandoned.Name()) {
 		violation = fmt.Errorf("%s exists after the next backup", abandoned.Name())
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "exists after the next backup")
 }

@@ -42,5 +42,5 @@ func TestKnownBugCompactionBufferGrowsWithLogHeight(t *testing.T) {
 		violation = fmt.Errorf("one table's value blocks grew from %d to %d bytes at height %d, expected a ratio of at most %v",
 			bufferedBytes[0], bufferedBytes[1], height, maxGrowthRatio)
 	}
-	require.ExpectFailure(t, violation)
+	require.ExpectFailure(t, violation, "value blocks grew")
 }
