@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -55,7 +56,7 @@ func (c *Client) VerifyProof(proof []byte) (*Evidence, error) {
 }
 
 // IsProofOf reports whether evidence discloses exactly transaction, idempotency key included.
-// A call matches under any version of its contract.
+// A call matches under any version of its contract, and in any spelling of its JSON arguments.
 func (c *Client) IsProofOf(evidence *Evidence, transaction Transaction) bool {
 	target := c.engine.collections[transaction.Collection]
 	if target == nil || evidence.Collection != target.Name {
@@ -67,5 +68,7 @@ func (c *Client) IsProofOf(evidence *Evidence, transaction Transaction) bool {
 		return false
 	}
 	unbindCalls(&disclosed)
+	contract.CanonicalizeCalls(body)
+	contract.CanonicalizeCalls(&disclosed)
 	return bytes.Equal(wire.Encode(body), wire.Encode(&disclosed))
 }

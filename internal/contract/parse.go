@@ -27,6 +27,9 @@ func Parse(encoded []byte) (*Transaction, error) {
 		isUnboundCall := func(o *wire.Operation) bool { return o.GetCall() != nil && o.GetCall().Version == 0 }
 		t.UnboundDigest, t.hasUnboundCall = digest[:], slices.ContainsFunc(t.operations, isUnboundCall)
 	}
+	if err == nil {
+		t.Canonical = t.computeCanonicalDigests()
+	}
 	return t, err
 }
 

@@ -42,6 +42,8 @@ type Transaction struct {
 	Digest         ledger.Hash
 	// UnboundDigest is set for a transaction with calls, since format 2. It covers neither their versions nor their keys.
 	UnboundDigest []byte
+	// Canonical is equal for transactions that differ only in the JSON spelling of their calls' arguments. It is set since format 2.
+	Canonical Digests
 	// Keys are distinct, in order of first use. There may be none.
 	Keys []Key
 	// At most one of these is set. The transaction then has no operations, and is not for Execute.
