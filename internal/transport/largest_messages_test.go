@@ -70,6 +70,7 @@ func listLargestBetweenOrderers() []proto.Message {
 	for _, block := range blocks {
 		page.Blocks = append(page.Blocks, &wire.AttestedBlock{Block: block, Attestations: buildSignatures(maxOrdererCount)})
 	}
+	announcement := &wire.Announcement{Dependency: 1, UsableHeight: math.MaxUint64, RequiredHeight: math.MaxUint64, ExchangedHeight: math.MaxUint64}
 	approval := &wire.ChangeApproval{Change: make([]byte, 2<<10), Company: 1, Signature: make([]byte, 64)}
 	return []proto.Message{
 		&wire.Proposal{
@@ -91,6 +92,7 @@ func listLargestBetweenOrderers() []proto.Message {
 			Header: full.Header, Attestations: buildSignatures(maxOrdererCount), CrossBatches: full.Batches,
 			ShardBatches: make([][]byte, ledger.MaxBatchesPerBlock), OmittedDigests: digests, ShardDigests: digests,
 		},
+		&wire.Announcements{Announcements: repeatElement(announcement, provision.MaxCollectionCount)}, &wire.AnnouncementRequest{},
 		&wire.StreamedBatch{Batch: make([]byte, ledger.MaxBatchBytes)},
 		&wire.Probe{Checkpoint: buildLargestCheckpoint()}, &wire.Ack{Checkpoint: buildLargestCheckpoint()},
 		&wire.CertificateRevocation{Fingerprints: make([]byte, contract.MaxRevokedClients*len(transport.Fingerprint{})), Signature: make([]byte, 64)},

@@ -31,7 +31,8 @@ type Envelope struct {
 	CrossShard       bool   `protobuf:"varint,4,opt,name=cross_shard,json=crossShard,proto3" json:"cross_shard,omitempty"`
 	TransactionCount uint32 `protobuf:"varint,5,opt,name=transaction_count,json=transactionCount,proto3" json:"transaction_count,omitempty"`
 	// Unix seconds. A block with a later timestamp does not execute the submission.
-	Expiry   int64              `protobuf:"varint,6,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Expiry int64 `protobuf:"varint,6,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// Since format 3, a transaction can read only the dependencies that have a minimum, which may be zero.
 	Minimums []*MinimumPosition `protobuf:"bytes,7,rep,name=minimums,proto3" json:"minimums,omitempty"`
 	// The epoch of the collection key that the submission is encrypted to.
 	KeyEpoch uint32 `protobuf:"varint,8,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`

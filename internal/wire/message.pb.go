@@ -113,6 +113,8 @@ type Message struct {
 	//	*Message_IntervalRequest
 	//	*Message_Approvals
 	//	*Message_SlowOrderers
+	//	*Message_AnnouncementRequest
+	//	*Message_Announcements
 	//	*Message_CatchUpRequest
 	//	*Message_CatchUpAnswer
 	//	*Message_Batches
@@ -326,6 +328,24 @@ func (x *Message) GetSlowOrderers() *SlowOrderers {
 	if x != nil {
 		if x, ok := x.Body.(*Message_SlowOrderers); ok {
 			return x.SlowOrderers
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAnnouncementRequest() *AnnouncementRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_AnnouncementRequest); ok {
+			return x.AnnouncementRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAnnouncements() *Announcements {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Announcements); ok {
+			return x.Announcements
 		}
 	}
 	return nil
@@ -569,6 +589,15 @@ type Message_SlowOrderers struct {
 	SlowOrderers *SlowOrderers `protobuf:"bytes,43,opt,name=slow_orderers,json=slowOrderers,proto3,oneof"`
 }
 
+type Message_AnnouncementRequest struct {
+	// Between the orderers of a collection's members, about its dependencies. Since format 3.
+	AnnouncementRequest *AnnouncementRequest `protobuf:"bytes,80,opt,name=announcement_request,json=announcementRequest,proto3,oneof"`
+}
+
+type Message_Announcements struct {
+	Announcements *Announcements `protobuf:"bytes,81,opt,name=announcements,proto3,oneof"`
+}
+
 type Message_CatchUpRequest struct {
 	// Between the orderers of a company.
 	CatchUpRequest *CatchUpRequest `protobuf:"bytes,40,opt,name=catch_up_request,json=catchUpRequest,proto3,oneof"`
@@ -676,6 +705,10 @@ func (*Message_IntervalRequest) isMessage_Body() {}
 func (*Message_Approvals) isMessage_Body() {}
 
 func (*Message_SlowOrderers) isMessage_Body() {}
+
+func (*Message_AnnouncementRequest) isMessage_Body() {}
+
+func (*Message_Announcements) isMessage_Body() {}
 
 func (*Message_CatchUpRequest) isMessage_Body() {}
 
@@ -929,6 +962,176 @@ func (x *SlowOrderers) GetIndexMask() uint32 {
 	return 0
 }
 
+// AnnouncementRequest asks for an Announcement now, and after each further block until one states at least height.
+type AnnouncementRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dependency    uint64                 `protobuf:"fixed64,1,opt,name=dependency,proto3" json:"dependency,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnouncementRequest) Reset() {
+	*x = AnnouncementRequest{}
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnouncementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnouncementRequest) ProtoMessage() {}
+
+func (x *AnnouncementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnouncementRequest.ProtoReflect.Descriptor instead.
+func (*AnnouncementRequest) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AnnouncementRequest) GetDependency() uint64 {
+	if x != nil {
+		return x.Dependency
+	}
+	return 0
+}
+
+func (x *AnnouncementRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// Announcements may concern other collections than its Message. The receiver ignores those that it lacks.
+type Announcements struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Announcements []*Announcement        `protobuf:"bytes,1,rep,name=announcements,proto3" json:"announcements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announcements) Reset() {
+	*x = Announcements{}
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcements) ProtoMessage() {}
+
+func (x *Announcements) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcements.ProtoReflect.Descriptor instead.
+func (*Announcements) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Announcements) GetAnnouncements() []*Announcement {
+	if x != nil {
+		return x.Announcements
+	}
+	return nil
+}
+
+// Announcement is an orderer's progress in a collection that others read. It affects only when reads are ordered.
+type Announcement struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Dependency uint64                 `protobuf:"fixed64,1,opt,name=dependency,proto3" json:"dependency,omitempty"`
+	// The sender has delivered this block, and every block that its vector names.
+	UsableHeight uint64 `protobuf:"varint,2,opt,name=usable_height,json=usableHeight,proto3" json:"usable_height,omitempty"`
+	// The sender may soon refuse a read below this height as stale.
+	RequiredHeight uint64 `protobuf:"varint,3,opt,name=required_height,json=requiredHeight,proto3" json:"required_height,omitempty"`
+	// No cross section through this height makes the sender's cluster wait for another shard's orderers.
+	ExchangedHeight uint64 `protobuf:"varint,4,opt,name=exchanged_height,json=exchangedHeight,proto3" json:"exchanged_height,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Announcement) Reset() {
+	*x = Announcement{}
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcement) ProtoMessage() {}
+
+func (x *Announcement) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
+func (*Announcement) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Announcement) GetDependency() uint64 {
+	if x != nil {
+		return x.Dependency
+	}
+	return 0
+}
+
+func (x *Announcement) GetUsableHeight() uint64 {
+	if x != nil {
+		return x.UsableHeight
+	}
+	return 0
+}
+
+func (x *Announcement) GetRequiredHeight() uint64 {
+	if x != nil {
+		return x.RequiredHeight
+	}
+	return 0
+}
+
+func (x *Announcement) GetExchangedHeight() uint64 {
+	if x != nil {
+		return x.ExchangedHeight
+	}
+	return 0
+}
+
 // CatchUpRequest asks for the receiver's progress after the sender has started.
 type CatchUpRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -941,7 +1144,7 @@ type CatchUpRequest struct {
 
 func (x *CatchUpRequest) Reset() {
 	*x = CatchUpRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1156,7 @@ func (x *CatchUpRequest) String() string {
 func (*CatchUpRequest) ProtoMessage() {}
 
 func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1169,7 @@ func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpRequest.ProtoReflect.Descriptor instead.
 func (*CatchUpRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CatchUpRequest) GetNonce() uint64 {
@@ -1010,7 +1213,7 @@ type CatchUpAnswer struct {
 
 func (x *CatchUpAnswer) Reset() {
 	*x = CatchUpAnswer{}
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1225,7 @@ func (x *CatchUpAnswer) String() string {
 func (*CatchUpAnswer) ProtoMessage() {}
 
 func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1238,7 @@ func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpAnswer.ProtoReflect.Descriptor instead.
 func (*CatchUpAnswer) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CatchUpAnswer) GetNonce() uint64 {
@@ -1113,7 +1316,7 @@ type WitnessState struct {
 
 func (x *WitnessState) Reset() {
 	*x = WitnessState{}
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1328,7 @@ func (x *WitnessState) String() string {
 func (*WitnessState) ProtoMessage() {}
 
 func (x *WitnessState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1341,7 @@ func (x *WitnessState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessState.ProtoReflect.Descriptor instead.
 func (*WitnessState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WitnessState) GetRecovering() bool {
@@ -1165,7 +1368,7 @@ type ChangeApprovals struct {
 
 func (x *ChangeApprovals) Reset() {
 	*x = ChangeApprovals{}
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1380,7 @@ func (x *ChangeApprovals) String() string {
 func (*ChangeApprovals) ProtoMessage() {}
 
 func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1393,7 @@ func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApprovals.ProtoReflect.Descriptor instead.
 func (*ChangeApprovals) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
@@ -1211,7 +1414,7 @@ type IntervalRequest struct {
 
 func (x *IntervalRequest) Reset() {
 	*x = IntervalRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1426,7 @@ func (x *IntervalRequest) String() string {
 func (*IntervalRequest) ProtoMessage() {}
 
 func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1439,7 @@ func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntervalRequest.ProtoReflect.Descriptor instead.
 func (*IntervalRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IntervalRequest) GetStepCount() uint32 {
@@ -1260,7 +1463,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1475,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1488,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -1337,7 +1540,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1552,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1565,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -1453,7 +1656,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[12]
+	mi := &file_cordon_v1_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1668,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[12]
+	mi := &file_cordon_v1_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1681,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -1534,7 +1737,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[13]
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1749,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[13]
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1762,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -1580,7 +1783,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xc8\x0f\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xdf\x10\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1605,7 +1808,9 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"clockCheck\x12G\n" +
 	"\x10interval_request\x18\x18 \x01(\v2\x1a.cordon.v1.IntervalRequestH\x00R\x0fintervalRequest\x12:\n" +
 	"\tapprovals\x18\x19 \x01(\v2\x1a.cordon.v1.ChangeApprovalsH\x00R\tapprovals\x12>\n" +
-	"\rslow_orderers\x18+ \x01(\v2\x17.cordon.v1.SlowOrderersH\x00R\fslowOrderers\x12E\n" +
+	"\rslow_orderers\x18+ \x01(\v2\x17.cordon.v1.SlowOrderersH\x00R\fslowOrderers\x12S\n" +
+	"\x14announcement_request\x18P \x01(\v2\x1e.cordon.v1.AnnouncementRequestH\x00R\x13announcementRequest\x12@\n" +
+	"\rannouncements\x18Q \x01(\v2\x18.cordon.v1.AnnouncementsH\x00R\rannouncements\x12E\n" +
 	"\x10catch_up_request\x18( \x01(\v2\x19.cordon.v1.CatchUpRequestH\x00R\x0ecatchUpRequest\x12B\n" +
 	"\x0fcatch_up_answer\x18) \x01(\v2\x18.cordon.v1.CatchUpAnswerH\x00R\rcatchUpAnswer\x12.\n" +
 	"\abatches\x18\b \x01(\v2\x12.cordon.v1.BatchesH\x00R\abatches\x128\n" +
@@ -1642,7 +1847,21 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\"-\n" +
 	"\fSlowOrderers\x12\x1d\n" +
 	"\n" +
-	"index_mask\x18\x01 \x01(\rR\tindexMask\"`\n" +
+	"index_mask\x18\x01 \x01(\rR\tindexMask\"M\n" +
+	"\x13AnnouncementRequest\x12\x1e\n" +
+	"\n" +
+	"dependency\x18\x01 \x01(\x06R\n" +
+	"dependency\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"N\n" +
+	"\rAnnouncements\x12=\n" +
+	"\rannouncements\x18\x01 \x03(\v2\x17.cordon.v1.AnnouncementR\rannouncements\"\xa7\x01\n" +
+	"\fAnnouncement\x12\x1e\n" +
+	"\n" +
+	"dependency\x18\x01 \x01(\x06R\n" +
+	"dependency\x12#\n" +
+	"\rusable_height\x18\x02 \x01(\x04R\fusableHeight\x12'\n" +
+	"\x0frequired_height\x18\x03 \x01(\x04R\x0erequiredHeight\x12)\n" +
+	"\x10exchanged_height\x18\x04 \x01(\x04R\x0fexchangedHeight\"`\n" +
 	"\x0eCatchUpRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x128\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x16.cordon.v1.IncarnationR\vincarnation\"\xf1\x02\n" +
@@ -1722,7 +1941,7 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(RejectionReason)(0),          // 0: cordon.v1.RejectionReason
 	(*Message)(nil),               // 1: cordon.v1.Message
@@ -1730,86 +1949,92 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*ClockCheck)(nil),            // 3: cordon.v1.ClockCheck
 	(*Ping)(nil),                  // 4: cordon.v1.Ping
 	(*SlowOrderers)(nil),          // 5: cordon.v1.SlowOrderers
-	(*CatchUpRequest)(nil),        // 6: cordon.v1.CatchUpRequest
-	(*CatchUpAnswer)(nil),         // 7: cordon.v1.CatchUpAnswer
-	(*WitnessState)(nil),          // 8: cordon.v1.WitnessState
-	(*ChangeApprovals)(nil),       // 9: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),       // 10: cordon.v1.IntervalRequest
-	(*Probe)(nil),                 // 11: cordon.v1.Probe
-	(*Ack)(nil),                   // 12: cordon.v1.Ack
-	(*Receipts)(nil),              // 13: cordon.v1.Receipts
-	(*Rejection)(nil),             // 14: cordon.v1.Rejection
-	(*CertificateRevocation)(nil), // 15: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),              // 16: cordon.v1.Proposal
-	(*Votes)(nil),                 // 17: cordon.v1.Votes
-	(*TermStart)(nil),             // 18: cordon.v1.TermStart
-	(*Status)(nil),                // 19: cordon.v1.Status
-	(*BlockRequest)(nil),          // 20: cordon.v1.BlockRequest
-	(*Blocks)(nil),                // 21: cordon.v1.Blocks
-	(*BatchRequest)(nil),          // 22: cordon.v1.BatchRequest
-	(*Batches)(nil),               // 23: cordon.v1.Batches
-	(*BatchFetch)(nil),            // 24: cordon.v1.BatchFetch
-	(*Availability)(nil),          // 25: cordon.v1.Availability
-	(*Attestations)(nil),          // 26: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),      // 27: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),         // 28: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                // 29: cordon.v1.Anchor
-	(*HistoryRequest)(nil),        // 30: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),           // 31: cordon.v1.HistoryPage
-	(*Delivery)(nil),              // 32: cordon.v1.Delivery
-	(*Release)(nil),               // 33: cordon.v1.Release
-	(*StreamedBatch)(nil),         // 34: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),       // 35: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),           // 36: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),        // 37: cordon.v1.ChangeApproval
+	(*AnnouncementRequest)(nil),   // 6: cordon.v1.AnnouncementRequest
+	(*Announcements)(nil),         // 7: cordon.v1.Announcements
+	(*Announcement)(nil),          // 8: cordon.v1.Announcement
+	(*CatchUpRequest)(nil),        // 9: cordon.v1.CatchUpRequest
+	(*CatchUpAnswer)(nil),         // 10: cordon.v1.CatchUpAnswer
+	(*WitnessState)(nil),          // 11: cordon.v1.WitnessState
+	(*ChangeApprovals)(nil),       // 12: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),       // 13: cordon.v1.IntervalRequest
+	(*Probe)(nil),                 // 14: cordon.v1.Probe
+	(*Ack)(nil),                   // 15: cordon.v1.Ack
+	(*Receipts)(nil),              // 16: cordon.v1.Receipts
+	(*Rejection)(nil),             // 17: cordon.v1.Rejection
+	(*CertificateRevocation)(nil), // 18: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),              // 19: cordon.v1.Proposal
+	(*Votes)(nil),                 // 20: cordon.v1.Votes
+	(*TermStart)(nil),             // 21: cordon.v1.TermStart
+	(*Status)(nil),                // 22: cordon.v1.Status
+	(*BlockRequest)(nil),          // 23: cordon.v1.BlockRequest
+	(*Blocks)(nil),                // 24: cordon.v1.Blocks
+	(*BatchRequest)(nil),          // 25: cordon.v1.BatchRequest
+	(*Batches)(nil),               // 26: cordon.v1.Batches
+	(*BatchFetch)(nil),            // 27: cordon.v1.BatchFetch
+	(*Availability)(nil),          // 28: cordon.v1.Availability
+	(*Attestations)(nil),          // 29: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),      // 30: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),         // 31: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                // 32: cordon.v1.Anchor
+	(*HistoryRequest)(nil),        // 33: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),           // 34: cordon.v1.HistoryPage
+	(*Delivery)(nil),              // 35: cordon.v1.Delivery
+	(*Release)(nil),               // 36: cordon.v1.Release
+	(*StreamedBatch)(nil),         // 37: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),       // 38: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),           // 39: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),        // 40: cordon.v1.ChangeApproval
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	13, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	14, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	16, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	17, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
 	2,  // 2: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
-	15, // 3: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	16, // 4: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	17, // 5: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	18, // 6: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	19, // 7: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	20, // 8: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	21, // 9: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	22, // 10: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	18, // 3: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	19, // 4: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	20, // 5: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	21, // 6: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	22, // 7: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	23, // 8: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	24, // 9: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	25, // 10: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
 	3,  // 11: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
-	10, // 12: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	9,  // 13: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	13, // 12: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	12, // 13: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
 	5,  // 14: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	6,  // 15: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	7,  // 16: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	23, // 17: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	24, // 18: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	25, // 19: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	4,  // 20: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	26, // 21: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	27, // 22: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	28, // 23: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	29, // 24: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	30, // 25: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	31, // 26: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	32, // 27: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	33, // 28: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	11, // 29: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	12, // 30: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	34, // 31: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	35, // 32: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	36, // 33: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	27, // 34: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	8,  // 35: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	36, // 36: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	37, // 37: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	27, // 38: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	27, // 39: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	0,  // 40: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 15: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
+	7,  // 16: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
+	9,  // 17: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	10, // 18: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	26, // 19: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	27, // 20: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	28, // 21: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	4,  // 22: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	29, // 23: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	30, // 24: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	31, // 25: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	32, // 26: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	33, // 27: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	34, // 28: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	35, // 29: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	36, // 30: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	14, // 31: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	15, // 32: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	37, // 33: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	38, // 34: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	8,  // 35: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	39, // 36: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	30, // 37: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	11, // 38: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	39, // 39: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	40, // 40: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	30, // 41: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	30, // 42: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	0,  // 43: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -1841,6 +2066,8 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_IntervalRequest)(nil),
 		(*Message_Approvals)(nil),
 		(*Message_SlowOrderers)(nil),
+		(*Message_AnnouncementRequest)(nil),
+		(*Message_Announcements)(nil),
 		(*Message_CatchUpRequest)(nil),
 		(*Message_CatchUpAnswer)(nil),
 		(*Message_Batches)(nil),
@@ -1866,7 +2093,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -111,6 +111,8 @@ const (
 	Reason_REASON_RESERVATION_EXCEEDED Reason = 30
 	// The transaction only reads, and the same submission has been answered at an earlier position.
 	Reason_REASON_REPLAYED Reason = 31
+	// Since format 3: the copy reads a dependency for which its envelope has no minimum.
+	Reason_REASON_UNDECLARED_READ Reason = 32
 )
 
 // Enum value maps for Reason.
@@ -140,6 +142,7 @@ var (
 		25: "REASON_WRONG_KEY_EPOCH",
 		30: "REASON_RESERVATION_EXCEEDED",
 		31: "REASON_REPLAYED",
+		32: "REASON_UNDECLARED_READ",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":            0,
@@ -166,6 +169,7 @@ var (
 		"REASON_WRONG_KEY_EPOCH":        25,
 		"REASON_RESERVATION_EXCEEDED":   30,
 		"REASON_REPLAYED":               31,
+		"REASON_UNDECLARED_READ":        32,
 	}
 )
 
@@ -924,7 +928,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x18\n" +
-	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xa3\x05\n" +
+	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xbf\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x18\n" +
@@ -950,7 +954,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x19REASON_DEPENDENCY_PENDING\x10\x18\x12\x1a\n" +
 	"\x16REASON_WRONG_KEY_EPOCH\x10\x19\x12\x1f\n" +
 	"\x1bREASON_RESERVATION_EXCEEDED\x10\x1e\x12\x13\n" +
-	"\x0fREASON_REPLAYED\x10\x1fB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x0fREASON_REPLAYED\x10\x1f\x12\x1a\n" +
+	"\x16REASON_UNDECLARED_READ\x10 B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_reply_proto_rawDescOnce sync.Once
