@@ -47,7 +47,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	budget := env.getBudget()
 	// An approval of the installed source only withdraws, so that source need not meet later rules.
 	digest := sha256.Sum256(source)
-	hasFormat1Rules := env.IsFormat1 || slices.ContainsFunc(r.manifest.Contracts, func(entry *wire.ContractEntry) bool {
+	hasFormat1Rules := !env.Rules.HasCorrectedDialect || slices.ContainsFunc(r.manifest.Contracts, func(entry *wire.ContractEntry) bool {
 		version := GetInstalledVersion(entry)
 		return entry.Name == name && bytes.Equal(version.GetSourceDigest(), digest[:]) && !version.HasFormat2Dialect
 	})
@@ -76,16 +76,16 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	}
 	base := &wire.ApprovalBase{Company: env.Caller.Company, Contract: name}
 	base.Position = min(cmp.Or(t.Approval.BasePosition, env.Position), env.Position)
-	if !env.IsFormat1 && r.isSuperseded(contracts[index], base) {
+	if env.Rules.HasOrderedApprovals && r.isSuperseded(contracts[index], base) {
 		return Effect{Result: answerSupersededApproval(contracts[index], base, digest[:])}
 	}
 	approval := &wire.PendingApproval{Company: env.Caller.Company, SourceDigest: digest[:]}
-	if !env.IsFormat1 {
+	if env.Rules.HasOrderedApprovals {
 		approval.Position, approval.AddedPrefixes = env.Position, r.listAddedPrefixes(name, program)
 		approval.Tentative = t.Approval.Tentative && len(approval.AddedPrefixes) > 0
 	}
 	entry := addApproval(contracts[index], approval)
-	if !env.IsFormat1 {
+	if env.Rules.HasOrderedApprovals {
 		writePosition := r.findLastWrite(contracts[index], approval, earlier)
 		if reviewed := t.Approval.ReviewedPosition; reviewed != nil && !isReviewCurrent(contracts[index], approval, *reviewed, writePosition) {
 			return Effect{Result: buildOutdatedReviewRefusal(*reviewed)}
@@ -103,7 +103,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		contracts = slices.Delete(contracts, index, index+1)
 	}
 
-	if !env.IsFormat1 {
+	if env.Rules.PrunesAllContracts {
 		for index, other := range contracts {
 			if versions := dropExpiredVersions(other.Versions, env); len(versions) < len(other.Versions) {
 				contracts[index] = &wire.ContractEntry{Name: other.Name, Versions: versions, Approvals: other.Approvals}
@@ -113,12 +113,12 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 
 	next := new(*r)
 	next.manifest = &wire.ContractManifest{Contracts: contracts}
-	if !env.IsFormat1 {
+	if env.Rules.HasOrderedApprovals {
 		next.manifest.ApprovalBases = recordApprovalBase(r.manifest.ApprovalBases, base, isUnanimous)
 	}
 	next.encodedManifest, next.proposed = wire.Encode(next.manifest), indexProposedPrefixes(next.manifest)
 	switch {
-	case env.IsFormat1 && len(contracts) > MaxContractCount:
+	case !env.Rules.CountsContractsPerCompany && len(contracts) > MaxContractCount:
 		return refuse("the collection already has %d contracts", MaxContractCount)
 	case countContracts(contracts, env.Caller.Company) > MaxContractCount:
 		return refuse("the collection already has %d contracts, your company's proposals included", MaxContractCount)
@@ -172,7 +172,7 @@ func addApproval(entry *wire.ContractEntry, approval *wire.PendingApproval) *wir
 func addVersion(entry *wire.ContractEntry, digest []byte, env *Environment) {
 	version := &wire.ContractVersion{
 		Number: GetInstalledVersion(entry).GetNumber() + 1, SourceDigest: digest, Position: env.Position, TimestampNs: env.TimestampNs,
-		LogTimeOffsetNs: env.LogTimeOffsetNs, HasFormat2Dialect: !env.IsFormat1,
+		LogTimeOffsetNs: env.LogTimeOffsetNs, HasFormat2Dialect: env.Rules.HasCorrectedDialect,
 	}
 	entry.Versions, entry.Approvals = dropExpiredVersions(append(slices.Clone(entry.Versions), version), env), nil
 }

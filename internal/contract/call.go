@@ -78,14 +78,14 @@ func (t *Transaction) checkVersions(env *Environment) (refusal *wire.Result) {
 			continue
 		}
 		switch version := env.Registry.installed[call.Contract].version; {
-		case call.Version == 0 && version > 0 && !env.IsFormat1:
+		case call.Version == 0 && version > 0 && env.Rules.MarksProvisionalRefusals:
 			message := fmt.Sprintf("the call is for a version of contract %s that has been replaced", call.Contract)
 			refusal = buildRefusal(wire.Reason_REASON_CONTRACT_UPGRADED, message)
 		case call.Version == 0 || call.Version > version:
 			refusal = buildRefusal(wire.Reason_REASON_CONTRACT_NOT_FOUND, fmt.Sprintf("contract %s has no version %d", call.Contract, call.Version))
 		case call.Version < version:
 			refusal = buildRefusal(wire.Reason_REASON_CONTRACT_UPGRADED, fmt.Sprintf("version %d of contract %s has been replaced", call.Version, call.Contract))
-			refusal.Provisional = !env.IsFormat1
+			refusal.Provisional = env.Rules.MarksProvisionalRefusals
 		default:
 			continue
 		}
@@ -141,7 +141,7 @@ func ComputeEventCharge(event *wire.Event) int {
 }
 
 func (env *Environment) getBudget() script.Budget {
-	return script.Budget{Steps: env.Steps - env.UsedSteps, AllowsLossyJSON: env.IsFormat1}
+	return script.Budget{Steps: env.Steps - env.UsedSteps, AllowsLossyJSON: !env.Rules.RejectsLossyJSON}
 }
 
 func (env *Environment) setBudget(remaining script.Budget) {
@@ -156,7 +156,7 @@ func (env *Environment) convertFailure(failure *script.Error, reason wire.Reason
 	if failure.Kind == script.KindRefusal && reason == wire.Reason_REASON_CONTRACT_FAILED {
 		reason = wire.Reason_REASON_CONTRACT_REFUSED
 	}
-	if env.IsFormat1 {
+	if !env.Rules.HasStableMessages {
 		return buildRefusal(reason, failure.Message)
 	}
 	return buildRefusal(reason, failure.StableMessage)

@@ -69,7 +69,9 @@ var initialRecords = map[string]string{
 	"large": strings.Repeat("x", ledger.MaxValueBytes),
 }
 
-func newEnvironment() *Environment { return &Environment{Position: 9, Registry: &Registry{}} }
+func newEnvironment() *Environment {
+	return &Environment{Rules: ledger.CurrentFormat.GetRules(), Position: 9, Registry: &Registry{}}
+}
 
 func loadValues(transaction *Transaction) []*wire.Value {
 	values := make([]*wire.Value, len(transaction.Keys))

@@ -3,6 +3,7 @@ package contract
 import (
 	"testing"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -10,11 +11,11 @@ import (
 func TestVersionKeepsTheDialectOfItsInstallation(t *testing.T) {
 	const source = "GLOBAL = ' a'.strip('')\ndef run_keys(args): return []\ndef run(ctx, args): return GLOBAL + ' b'.strip('')"
 	call := &wire.Call{Contract: "c", Version: 1, Function: "run", Arguments: []byte("null")}
-	for isFormat1, expected := range map[bool]string{true: `" a b"`, false: `"ab"`} {
+	for format, expected := range map[ledger.Format]string{ledger.Format1: `" a b"`, ledger.Format2: `"ab"`} {
 		c := newTestChain()
-		c.env.IsFormat1 = isFormat1
+		c.env.Rules = format.GetRules()
 		c.install("c", source)
-		c.env.IsFormat1 = false
+		c.env.Rules = ledger.CurrentFormat.GetRules()
 		for _, registry := range []*Registry{c.env.Registry, require.Value(newTestChain().env.Registry.Reload(c.loadRecord))} {
 			c.env.Registry = registry
 			requirePrefix(t, c.execute(t, &wire.Operation{Kind: &wire.Operation_Call{Call: call}}), expected)
@@ -25,9 +26,9 @@ func TestVersionKeepsTheDialectOfItsInstallation(t *testing.T) {
 func TestApprovalOfFormat1DoesNotCountForAnotherDialect(t *testing.T) {
 	const source = "GLOBAL = ' a'.strip('')"
 	c := newTestChain()
-	c.env.IsFormat1 = true
+	c.env.Rules = ledger.Format1.GetRules()
 	c.approve(1, "c", source)
-	c.env.IsFormat1 = false
+	c.env.Rules = ledger.CurrentFormat.GetRules()
 	if c.approve(2, "c", source); len(c.env.Registry.installed) > 0 {
 		t.Fatal("an approval of format 1 installed the source with the built-in functions of format 2")
 	}

@@ -24,8 +24,8 @@ type Write struct {
 
 // Environment is what a transaction sees besides its records.
 type Environment struct {
-	// IsFormat1 selects the results of a block of format 1.
-	IsFormat1   bool
+	// Rules are those of the transaction's block.
+	Rules       *ledger.Rules
 	Position    uint64
 	TimestampNs int64
 	// LogTimeOffsetNs is the block's log time minus TimestampNs.
@@ -82,8 +82,8 @@ func buildRefusal(reason wire.Reason, message string) *wire.Result {
 }
 
 // IsRecorded reports whether a transaction that may write stores result for its retries.
-func IsRecorded(result *wire.Result, isFormat1 bool) bool {
-	isProvisional := result.Provisional || isFormat1 && result.Reason == wire.Reason_REASON_CONTRACT_UPGRADED
+func IsRecorded(result *wire.Result, rules *ledger.Rules) bool {
+	isProvisional := result.Provisional || !rules.MarksProvisionalRefusals && result.Reason == wire.Reason_REASON_CONTRACT_UPGRADED
 	return result.Verdict != wire.Verdict_VERDICT_NOT_EXECUTED && !isProvisional
 }
 

@@ -172,7 +172,7 @@ func (t *Transaction) Inspect(env *Environment, load LoadFunc) (_ *wire.Result, 
 		}
 		env.UsedSteps = sourceReadSteps
 		value.Data, value.Exists, err = load(buildSourceKey(t.Inspection.SourceDigest))
-	} else if !env.IsFormat1 {
+	} else if env.Rules.ReportsLogTime {
 		// Concatenated encodings decode as one message.
 		value.Data = wire.AppendEncoded(slices.Clip(value.Data), &wire.ContractManifest{LogTimeNs: env.TimestampNs + env.LogTimeOffsetNs})
 	}

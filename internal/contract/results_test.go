@@ -3,13 +3,14 @@ package contract
 import (
 	"testing"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // describeFailure returns the message of the approval or of the call of a contract whose entry point has body.
-func describeFailure(t *testing.T, body string, isFormat1 bool) string {
+func describeFailure(t *testing.T, body string, format ledger.Format) string {
 	c := newTestChain()
-	c.env.IsFormat1 = isFormat1
+	c.env.Rules = format.GetRules()
 	result := c.install("c", "def run_keys(args): return []\ndef run(ctx, args):\n  "+body+"\n")
 	if result.Verdict == wire.Verdict_VERDICT_APPLIED {
 		call := &wire.Call{Contract: "c", Version: 1, Function: "run", Arguments: []byte("0")}
@@ -31,9 +32,9 @@ func TestResultsHaveLibraryTextOnlyInFormat1(t *testing.T) {
 		{"return {}['k']", "c.star:3:12: in run: ", `key "k" not in dict`, `key "k" not in dict`},
 		{"fail('cause')", "c.star:3:7: in run: ", "fail: cause", "fail: cause"},
 	} {
-		for isFormat1, expected := range map[bool]string{false: c.expected, true: c.expectedInFormat1} {
-			if actual := describeFailure(t, c.body, isFormat1); actual != c.location+expected {
-				t.Errorf("%s with isFormat1=%t: got %q, expected %q", c.body, isFormat1, actual, c.location+expected)
+		for format, expected := range map[ledger.Format]string{ledger.Format2: c.expected, ledger.Format1: c.expectedInFormat1} {
+			if actual := describeFailure(t, c.body, format); actual != c.location+expected {
+				t.Errorf("%s with format %d: got %q, expected %q", c.body, format, actual, c.location+expected)
 			}
 		}
 	}
@@ -41,12 +42,12 @@ func TestResultsHaveLibraryTextOnlyInFormat1(t *testing.T) {
 
 func TestDecimalsAreRoundedOnlyInFormat1(t *testing.T) {
 	const inexact = "json.decode('12345678901234567.89')"
-	requirePrefix(t, describeFailure(t, inexact, false), "c.star:3:14: in run: json.decode: a float cannot hold")
-	if message := describeFailure(t, inexact, true) + describeFailure(t, "json.decode('0.10')", false); message != "" {
+	requirePrefix(t, describeFailure(t, inexact, ledger.Format2), "c.star:3:14: in run: json.decode: a float cannot hold")
+	if message := describeFailure(t, inexact, ledger.Format1) + describeFailure(t, "json.decode('0.10')", ledger.Format2); message != "" {
 		t.Errorf("got the failure %q, expected none", message)
 	}
 	c := newTestChain()
-	c.env.IsFormat1 = true
+	c.env.Rules = ledger.Format1.GetRules()
 	c.install("c", "x = "+inexact)
 	if loaded, err := newTestChain().env.Registry.Reload(c.loadRecord); err != nil || len(loaded.installed) != 1 {
 		t.Errorf("a contract of format 1 whose top level rounds does not load: %v", err)
@@ -59,8 +60,8 @@ func TestSourceWithNULIsRefused(t *testing.T) {
 
 func TestUnpairedSurrogateIsReplacedOnlyInFormat1(t *testing.T) {
 	const unpaired, paired = `json.decode(r'"\ud800"')`, `json.decode(r'"\ud83d\ude00"')`
-	requirePrefix(t, describeFailure(t, unpaired, false), "c.star:3:14: in run: json.decode: a JSON string has")
-	if message := describeFailure(t, unpaired, true) + describeFailure(t, paired, false); message != "" {
+	requirePrefix(t, describeFailure(t, unpaired, ledger.Format2), "c.star:3:14: in run: json.decode: a JSON string has")
+	if message := describeFailure(t, unpaired, ledger.Format1) + describeFailure(t, paired, ledger.Format2); message != "" {
 		t.Errorf("got the failure %q, expected none", message)
 	}
 }

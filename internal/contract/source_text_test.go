@@ -3,6 +3,7 @@ package contract
 import (
 	"testing"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -23,7 +24,7 @@ func TestSourceThatIsDisplayedDifferentlyIsRefusedButStillLoads(t *testing.T) {
 	} {
 		requirePrefix(t, newTestChain().install("c", source).Message, expected)
 		earlier := newTestChain()
-		earlier.env.IsFormat1 = true
+		earlier.env.Rules = ledger.Format1.GetRules()
 		earlier.install("c", source)
 		if require.Value(newTestChain().env.Registry.Reload(earlier.loadRecord)).installed["c"].version != 1 {
 			t.Errorf("%q does not install in format 1", source)
@@ -45,9 +46,9 @@ func TestUnambiguousSourceIsAccepted(t *testing.T) {
 func TestWithdrawalAcceptsAnInstalledSourceOfFormat1(t *testing.T) {
 	for _, source := range []string{"def f():\n \tpass", "x = list(None)"} {
 		c := newTestChain()
-		c.env.IsFormat1 = true
+		c.env.Rules = ledger.Format1.GetRules()
 		c.install("c", source)
-		c.env.IsFormat1 = false
+		c.env.Rules = ledger.CurrentFormat.GetRules()
 		c.approve(1, "c", "#")
 		if requireApplied(t, c.approve(1, "c", source)); len(c.env.Registry.manifest.Contracts[0].Approvals) != 0 {
 			t.Errorf("approving the installed source %q withdraws nothing", source)

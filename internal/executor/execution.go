@@ -88,7 +88,7 @@ func (r *blockRun) completeBlock(incoming [][]byte, parent parentState, queued q
 
 // hasBundle is also true, from format 2, if none of the cluster's submissions decrypts. The outer tiers await a release for them.
 func (r *blockRun) hasBundle() bool {
-	return len(r.Answers) > 0 || r.Block.Header.GetFormat() != ledger.Format1 && r.Block.HasSubmissionTo(r.worker.cluster)
+	return len(r.Answers) > 0 || r.Block.Header.GetRules().ReleasesEmptyBundles && r.Block.HasSubmissionTo(r.worker.cluster)
 }
 
 // signBundle may be repeated after records.ErrHistoryMissing.
@@ -127,7 +127,7 @@ func (s exchangeStorage) LoadValues(
 ) (values []byte, readBytes int, err error) {
 	state := apply.Snapshot{
 		Height: request.Height, Position: request.Position, Vector: vector,
-		IsFormat1: request.FormatVersion == ledger.Format1.Encode(),
+		Rules: ledger.DecodeFormat(request.FormatVersion).GetRules(),
 	}
 	return s.pipeline.worker.getLoader().LoadEncodedValues(list, isRequested, state)
 }

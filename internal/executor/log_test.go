@@ -227,6 +227,7 @@ func (l *testLog) executeSerially(draft *submission.Draft, keyEpoch uint32, tran
 		}
 	}
 	env := &contract.Environment{
+		Rules:    ledger.CurrentFormat.GetRules(),
 		Position: position, TimestampNs: l.header.TimestampNs, Registry: l.registry, Steps: script.MaxSteps,
 		Caller: &wire.Credential{Company: uint32(draft.Cluster.Company)},
 	}

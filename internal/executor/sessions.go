@@ -63,7 +63,7 @@ func (s sessionSource) ResolveSessions(
 	done func(prepare.OpenFunc),
 ) prepare.Lease {
 	switch key := s.worker.keys[header.KeyEpoch]; {
-	case header.GetFormat() == ledger.Format1:
+	case !header.GetRules().HasSessions:
 		done(key.opener.OpenFormat1)
 	case !key.isSplit():
 		done(key.opener.Open)

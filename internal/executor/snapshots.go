@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/executor/release"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/storage/snapshot"
 	"pinegate.example/cordon/internal/wire"
@@ -19,7 +18,7 @@ import (
 func (r *blockRun) scheduleSnapshots(record *release.Record, parent progress) (logCost uint64, err error) {
 	w := r.worker
 	parameters, header := w.directory.Parameters, record.ParsedHeader
-	if header.GetFormat() == ledger.Format1 {
+	if !header.GetRules().HasSnapshots {
 		return 0, nil
 	}
 	logCost = snapshot.AddBlockCost(parameters, parent.logCost, header, r.CountWrites(), len(r.GetEncodedWrites())+len(r.Events))

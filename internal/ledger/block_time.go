@@ -40,7 +40,7 @@ func (h *Header) ConvertToLogTime(expiry int64) int64 {
 
 // IsExpired reports whether a submission has expired by this block. It then has by every later block of its clock era.
 func (h *Header) IsExpired(envelope *wire.Envelope) bool {
-	isOfAnotherEra := h.GetFormat() != Format1 && envelope.ClockEra != h.ClockEra
+	isOfAnotherEra := h.GetRules().HasClockEras && envelope.ClockEra != h.ClockEra
 	return isOfAnotherEra || h.TimestampNs/int64(time.Second) > envelope.Expiry
 }
 
@@ -51,7 +51,7 @@ func (h *Header) GetClockOffset(now time.Time) time.Duration {
 
 // ChooseTimestampNs returns the timestamp that a leader whose clock shows now gives a child of parent.
 func ChooseTimestampNs(parent *Header, now time.Time) int64 {
-	if parent.GetFormat() != Format1 && parent.GetClockOffset(now) >= MinClockStepBack {
+	if parent.GetRules().HasClockEras && parent.GetClockOffset(now) >= MinClockStepBack {
 		return now.UnixNano()
 	}
 	return max(now.UnixNano(), parent.TimestampNs+1)
@@ -59,7 +59,7 @@ func ChooseTimestampNs(parent *Header, now time.Time) int64 {
 
 // ComputeTimestampLeadMs returns how far the result of ChooseTimestampNs is ahead of now, or zero in format 1.
 func ComputeTimestampLeadMs(parent *Header, now time.Time) uint32 {
-	if parent.GetFormat() == Format1 {
+	if !parent.GetRules().HasClockEras {
 		return 0
 	}
 	return uint32(time.Duration(ChooseTimestampNs(parent, now) - now.UnixNano()).Milliseconds())
@@ -68,7 +68,7 @@ func ComputeTimestampLeadMs(parent *Header, now time.Time) uint32 {
 // GetLeaderTimeNs returns the log time that the leader's own clock would give the block. It advances while the
 // timestamp waits for that clock, and it may step back. A faulty leader can make it any time up to the log time.
 func (h *Header) GetLeaderTimeNs() int64 {
-	if h.GetFormat() == Format1 {
+	if !h.GetRules().HasClockEras {
 		return h.GetLogTimeNs()
 	}
 	return h.GetLogTimeNs() - int64(h.TimestampLeadMs)*int64(time.Millisecond)
@@ -80,7 +80,7 @@ func CheckTimestamp(header, parent *Header, now time.Time) error {
 	if header.TimestampNs == parent.TimestampNs+1 {
 		// The parent may be ahead of the leader's clock, but too little for a step back.
 		maxOffset += MinClockStepBack
-		if parent.GetFormat() == Format1 {
+		if !parent.GetRules().HasClockEras {
 			maxOffset = math.MaxInt64
 		}
 	}
@@ -93,7 +93,7 @@ func CheckTimestamp(header, parent *Header, now time.Time) error {
 
 // deriveClock returns the clock era and the log time offset of a child of parent with the given timestamp.
 func deriveClock(parent *Header, timestampNs int64) (era uint32, logTimeOffsetNs int64) {
-	if parent.Height == 0 || parent.GetFormat() == Format1 {
+	if parent.Height == 0 || !parent.GetRules().HasClockEras {
 		return 0, 0
 	}
 	era, stepNs := parent.ClockEra, min(timestampNs-parent.TimestampNs, int64(MaxLogTimeStep))
@@ -105,7 +105,7 @@ func deriveClock(parent *Header, timestampNs int64) (era uint32, logTimeOffsetNs
 
 // checkClock verifies the timestamp of header against that of parent, and the fields that follow from the two.
 func checkClock(header, parent *Header) error {
-	isStepBack := parent.GetFormat() != Format1 && header.TimestampNs > 0 &&
+	isStepBack := parent.GetRules().HasClockEras && header.TimestampNs > 0 &&
 		header.TimestampNs <= parent.TimestampNs-int64(MinClockStepBack)
 	if header.TimestampNs <= parent.TimestampNs && !isStepBack {
 		return fmt.Errorf("timestamp of block %d is not after its parent's", header.Height)

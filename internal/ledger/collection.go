@@ -92,7 +92,7 @@ func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor) (*Collection
 		PublicKey:   descriptor.PublicKey,
 		GenesisMACs: descriptor.GenesisMacs,
 		GenesisHash: ComputeHash("genesis", message),
-		Format:      decodeFormat(descriptor.FormatVersion),
+		Format:      DecodeFormat(descriptor.FormatVersion),
 	}
 	if err := checkFormatVersion(descriptor.FormatVersion); err != nil {
 		return nil, fmt.Errorf("descriptor of %q: %w", descriptor.Name, err)
@@ -112,7 +112,7 @@ func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor) (*Collection
 		}
 		collection.Committee = append(collection.Committee, ClusterID{company.ID, int(seat.Shard)})
 		collection.Seats = append(collection.Seats, d.NewSeat(seat))
-		if len(seat.DelegationKey) > 0 && collection.Format >= Format2 {
+		if len(seat.DelegationKey) > 0 && collection.Format.GetRules().HasDelegationKeys {
 			collection.Seats[index].getDelegationVerifier = d.getLazyVerifier(seat.DelegationKey)
 		}
 	}

@@ -13,6 +13,7 @@ type Format uint32
 const (
 	Format1       Format = 1
 	Format2       Format = 2
+	Format3       Format = 3
 	CurrentFormat        = Format2
 )
 
@@ -24,20 +25,21 @@ func (f Format) Encode() uint32 {
 	return uint32(f)
 }
 
-func decodeFormat(version uint32) Format { return max(Format(version), Format1) }
+// DecodeFormat is the inverse of Format.Encode.
+func DecodeFormat(version uint32) Format { return max(Format(version), Format1) }
 
 func checkFormatVersion(version uint32) error {
-	if format := decodeFormat(version); format > CurrentFormat || format.Encode() != version {
+	if format := DecodeFormat(version); format > CurrentFormat || format.Encode() != version {
 		return fmt.Errorf("format version %d is unknown to this program, whose newest is %d", version, CurrentFormat)
 	}
 	return nil
 }
 
 // GetFormat returns the format of the block.
-func (h *Header) GetFormat() Format { return decodeFormat(h.FormatVersion) }
+func (h *Header) GetFormat() Format { return DecodeFormat(h.FormatVersion) }
 
 // GetFormat returns the format of the key epoch that a key rotation starts.
-func (c *Change) GetFormat() Format { return decodeFormat(c.FormatVersion) }
+func (c *Change) GetFormat() Format { return DecodeFormat(c.FormatVersion) }
 
 // IsFormatApproved reports whether the collection started in CurrentFormat, or the directory's company has approved a
 // key rotation to it.

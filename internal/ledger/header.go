@@ -192,7 +192,7 @@ func (h *Header) IsClosedOver(named *Header) bool {
 func (h *Header) HasSection(section int, actual *wire.SectionSummary) bool {
 	expected := h.Sections[section]
 	return actual.TransactionCount == expected.TransactionCount && actual.ByteCount == expected.ByteCount &&
-		bytes.Equal(actual.Digest, expected.Digest) && (actual.ReservedBytes == expected.ReservedBytes || h.GetFormat() == Format1)
+		bytes.Equal(actual.Digest, expected.Digest) && (actual.ReservedBytes == expected.ReservedBytes || !h.GetRules().HasReplyReservations)
 }
 
 // HasSectionDigests reports whether digests are exactly those of the given section's batches, concatenated.

@@ -20,7 +20,7 @@ func (r RemoteDigests) GetSection(section int) []byte {
 // IsRemoteSection reports whether the bodies of a section stay in their shard's cluster, so that
 // voters hold only their digests. votingShard is the shard of the company's voting cluster.
 func (h *Header) IsRemoteSection(section, votingShard, shardCount int) bool {
-	return h.GetFormat() != Format1 && len(h.collection.Committee) == 1 && section != votingShard && section < shardCount
+	return h.GetRules().HasRemoteSections && len(h.collection.Committee) == 1 && section != votingShard && section < shardCount
 }
 
 // ParseRemoteDigests returns a copy of encoded, if that has exactly the digests of the block's remote sections.

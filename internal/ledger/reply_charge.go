@@ -24,7 +24,7 @@ func addReservedBytes(a, b uint32) uint32 {
 }
 
 func countReplyCharges(header *wire.Header) uint64 {
-	if header.FormatVersion == Format1.Encode() {
+	if !DecodeFormat(header.FormatVersion).GetRules().HasReplyReservations {
 		return 0
 	}
 	var reservedBytes uint32

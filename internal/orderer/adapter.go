@@ -70,7 +70,7 @@ func (a logAdapter) NoteOrderable(transactionCount int) {
 func (a logAdapter) GetBatchInterval() time.Duration { return a.log.intake.GetBatchInterval() }
 
 func (a logAdapter) IsAdmitting() bool {
-	return a.log.isReady() && a.log.history.delivered.GetFormat() == ledger.CurrentFormat
+	return a.log.isReady() && a.log.history.delivered.GetRules().AcceptsSubmissions
 }
 
 func (a logAdapter) CanVouch() bool { return !a.log.isRecoveringFollower() && a.log.isKeyCommitted() }

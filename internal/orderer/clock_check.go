@@ -14,7 +14,7 @@ func (v *voter) observeProposalTime(header *ledger.Header, receivedAt time.Time)
 	switch {
 	case offset >= -ledger.MaxClockError:
 		v.setClockOffset(offset)
-	case header.GetFormat() == ledger.Format1 || v.replica.GetLeader() == v.log.self:
+	case !header.GetRules().HasClockEras || v.replica.GetLeader() == v.log.self:
 		v.setClockOffset(0)
 	default:
 		v.clockPeer = v.replica.GetLeader()

@@ -140,7 +140,7 @@ func BenchmarkExecutor(b *testing.B) {
 	header.Dependencies, header.DependencyPositions = f.private.Dependencies, []uint64{1, 2}
 	parsed := require.Value(ledger.ParseSubmission(f.private, f.sealTransactions(buildIncrement("k")).Encoded))
 	opened, sealer := opener.Open(parsed), opener.NewReplySealer(header)
-	result, _ := opened.Transactions[0].Execute(&contract.Environment{Position: 1, Registry: &contract.Registry{}}, []*wire.Value{nil})
+	result, _ := opened.Transactions[0].Execute(&contract.Environment{Rules: ledger.CurrentFormat.GetRules(), Position: 1, Registry: &contract.Registry{}}, []*wire.Value{nil})
 	b.Run("Open", func(b *testing.B) {
 		for b.Loop() {
 			opener.Open(parsed)

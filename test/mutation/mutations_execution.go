@@ -25,7 +25,7 @@ func init() {
 		{"Budget: reserve of writes and replies", apply + "budget.go", "b.reserveBytes / len(b.shares)", "0"},
 		{"Budget: priority rotates", plan + "shares.go", "int(height % uint64(count))", "0"},
 		disable("Budget: too many loaded bytes are final", apply+"transaction.go", "loadedBytes > contract.MaxLoadedBytes"),
-		{"Budget: revoked clients in a cross section", plan + "block.go", "!b.Cross.isFormat1 &&", "false &&"},
+		{"Budget: revoked clients in a cross section", plan + "block.go", "b.Header.GetRules().PlansOnlyAdmitted &&", "false &&"},
 		{"Exchange: values of the same plan", "internal/executor/exchange/exchange.go", "values.isReplanned == b.Cross.IsReplanned", "true"},
 		disable("Exchange: key indexes of a request", plan+"load_list.go", "number > keyCount"),
 

@@ -45,7 +45,7 @@ func init() {
 		disable("Batch: expires", "internal/ledger/batch_summary.go", "height-s.BaseHeight >= BatchLifetimeBlocks"),
 		disable("Batch: ends with its epoch", "internal/ledger/batch_summary.go", "s.BaseHeight < epochStart"),
 		{"Batch: not before its base height", mempool + "chain.go", "summary.BaseHeight <= c.tip.Height && ", ""},
-		disable("Batch: none in format 1", mempool+"member.go", "parent.GetFormat() != ledger.CurrentFormat"),
+		disable("Batch: none in format 1", mempool+"member.go", "!parent.GetRules().AcceptsSubmissions"),
 
 		{"Client signature: at the origin", admission + "intake.go", "if isValid {", "if isValid || true {"},
 		{"Client signature: in a voter's pool", mempool + "pool.go", "case verdicts[index]:", "case verdicts[index] || true:"},

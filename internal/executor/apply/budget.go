@@ -43,7 +43,7 @@ type share struct {
 }
 
 func newBudget(b *plan.Block, totalBytes, priorityBytes int) Budget {
-	if b.Header.GetFormat() == ledger.Format1 {
+	if !b.Header.GetRules().ExemptsSubmittedBytes {
 		return Budget{block: b, poolBytes: format1BudgetBytes}
 	}
 	return Budget{b, totalBytes - reserveBytes - priorityBytes, reserveBytes, priorityBytes, nil}
@@ -134,7 +134,7 @@ func (r *Run) takeWriteBytes(s *sectionRun, t *plan.Transaction, byteCount int) 
 	switch {
 	case s.IsCross:
 		return byteCount <= int(t.WriteAllowance)
-	case r.environment.IsFormat1:
+	case !r.environment.Rules.ExemptsSubmittedBytes:
 		return s.writeBudget.takeBytes(t, byteCount)
 	default:
 		// The size of the block already bounds the bytes that the transaction brings.

@@ -68,7 +68,7 @@ func (l Loader) loadUnexpiredRecord(name []byte, position, logSeconds uint64) (r
 // loadCurrentExpiring returns an expiring record of this shard after the run's present writes, outside the load budget.
 func (r *Run) loadCurrentExpiring(key plan.Key) (*wire.Value, error) {
 	header, values := r.Block.Header, make([]*wire.Value, 1)
-	state := Snapshot{Position: header.FirstPosition - 1, logSeconds: header.GetLogSeconds()}
+	state := Snapshot{Position: header.FirstPosition - 1, Rules: header.GetRules(), logSeconds: header.GetLogSeconds()}
 	err := r.loader.includeWrites(r).loadBatch([]plan.Key{key}, values, state)
 	return values[0], err
 }

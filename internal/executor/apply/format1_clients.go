@@ -38,7 +38,7 @@ type clientIndex struct {
 // writeClientIndex writes the client index at the block's first position, unless it exists or no transaction needs it.
 func (r *Run) writeClientIndex(unstored []*Run) error {
 	header := r.Block.Header
-	if !r.Block.HasFormat1Outcomes || r.environment.IsFormat1 || header.GetLastPosition() < header.FirstPosition {
+	if !r.Block.HasFormat1Outcomes || !r.environment.Rules.HasExpiringOutcomes || header.GetLastPosition() < header.FirstPosition {
 		return nil
 	}
 	markerKey := plan.BuildClientIndexMarkerKey()

@@ -40,7 +40,7 @@ func (l *format1Log) startRun(timestamp time.Duration, transactionCount int) *Ru
 
 func (l *format1Log) appendBlock(timestamp time.Duration, transactions ...format1Transaction) {
 	r := l.startRun(timestamp, len(transactions))
-	r.environment.IsFormat1 = true
+	r.environment.Rules = ledger.Format1.GetRules()
 	for _, t := range transactions {
 		l.lastPosition++
 		r.addWrite(records.NamespaceSystem, plan.BuildFormat1OutcomeKey(contract.ClientID{t.id}, []byte{t.id}), l.lastPosition, []byte{t.id})
@@ -69,6 +69,7 @@ func (l *format1Log) startFormat2(t *testing.T, storedCount int) *Run {
 	for _, run := range l.runs[storedCount:] {
 		r.loader = r.loader.includeWrites(run)
 	}
+	r.environment.Rules = ledger.Format2.GetRules()
 	require.NoError(t, r.writeClientIndex(l.runs[storedCount:]))
 	return r
 }
@@ -79,7 +80,7 @@ func (l *format1Log) listFoundIDs(t *testing.T, storedCount int, company uint32,
 	for id := range byte(100) {
 		lookup := plan.SiblingLookup{NameHash: submission.ComputeNameHash(company, name), IdempotencyKey: []byte{id}}
 		list := plan.LoadList{Keys: []plan.Key{{Name: lookup.EncodeKey(), Space: plan.SpaceSystem, Need: plan.NeedData}}}
-		ids = append(ids, require.Value(r.loader.includeWrites(r).loadValues(list, Snapshot{Position: l.lastPosition}))[0].Data...)
+		ids = append(ids, require.Value(r.loader.includeWrites(r).loadValues(list, Snapshot{Rules: ledger.Format2.GetRules(), Position: l.lastPosition}))[0].Data...)
 	}
 	return ids
 }

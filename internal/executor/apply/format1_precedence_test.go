@@ -104,7 +104,7 @@ func TestKnownBugSiblingRetryOfUnselectedOutcomeIsRefused(t *testing.T) {
 		r.addWrite(records.NamespaceSystem, plan.BuildClientIndexKey(lookup.NameHash), 3, ids)
 		loader := Loader{Store: records.NewStore(memorykv.New()), Collection: 1}.includeWrites(r)
 		list := plan.LoadList{Keys: []plan.Key{{Name: lookup.EncodeKey(), Space: plan.SpaceSystem, Need: plan.NeedData}}}
-		stored := []repeatRecord{{require.Value(loader.loadValues(list, Snapshot{Position: 3}))[0], true}}
+		stored := []repeatRecord{{require.Value(loader.loadValues(list, Snapshot{Rules: ledger.Format2.GetRules(), Position: 3}))[0], true}}
 		if result := require.Value(r.answerRepetition(&plan.Transaction{Body: body}, stored)).Result; result.Verdict != wire.Verdict_VERDICT_APPLIED {
 			return fmt.Errorf("the retry of an applied transaction has the result %v", result)
 		}

@@ -36,7 +36,7 @@ type Snapshot struct {
 	// Height is that of the section's block, and Position the last one before the section.
 	Height, Position uint64
 	ledger.Vector
-	IsFormat1 bool
+	Rules *ledger.Rules
 	// logSeconds is the block's log time. unexpiredPositions, if set, receives the position of each
 	// unexpired record that is loaded, by its name. Load records replace both if isExecuted.
 	logSeconds         uint64
@@ -65,7 +65,7 @@ func (l Loader) LoadEncodedValues(list plan.LoadList, isRequested []bool, state 
 // loadValues returns the value of each key of list, or nil for one that exceeds the load budget.
 func (l Loader) loadValues(list plan.LoadList, state Snapshot) ([]*wire.Value, error) {
 	keys, values, pool := list.Keys, make([]*wire.Value, len(list.Keys)), loadPool{remainingBytes: loadPoolBytes}
-	if state.IsFormat1 {
+	if !state.Rules.LoadsFairly {
 		pool.remainingBytes = format1LoadPoolBytes
 	}
 	for start := 0; start < len(keys); start += loadBatchKeyCount {
@@ -77,7 +77,7 @@ func (l Loader) loadValues(list plan.LoadList, state Snapshot) ([]*wire.Value, e
 			values[index] = pool.admitValue(values[index], keys[index].Need)
 			switch {
 			case values[index] != nil:
-			case state.IsFormat1:
+			case !state.Rules.LoadsFairly:
 				clear(values[index:end])
 				return values, nil
 			default:

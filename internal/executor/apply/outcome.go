@@ -29,7 +29,7 @@ var ErrOutsideScope = errors.New("the outcome depends on a collection outside th
 func (r *Run) encodeOutcome(t *plan.Transaction, result *wire.Result) []byte {
 	outcome := &r.outcome
 	outcome.TransactionDigest, outcome.UnboundDigest, outcome.Result = t.Body.Digest[:], t.Body.UnboundDigest, result
-	if r.environment.IsFormat1 {
+	if !r.environment.Rules.HasExpiringOutcomes {
 		return wire.Encode(outcome)
 	}
 	outcome.ReadCollections, outcome.WrittenValues = outcome.ReadCollections[:0], outcome.WrittenValues[:0]
@@ -138,7 +138,7 @@ func (r *Run) listRepeatRecords(s *sectionRun, t *plan.Transaction) (stored []re
 	}
 	slices.SortStableFunc(stored[ownCount:], compareFormat1Outcomes)
 	if t.RepeatSlot != plan.NoSlot {
-		addRecord(t.RepeatSlot, r.environment.IsFormat1)
+		addRecord(t.RepeatSlot, !r.environment.Rules.HasExpiringOutcomes)
 	}
 	for _, slot := range t.CheckedCopySlots {
 		addRecord(slot, false)
@@ -212,12 +212,12 @@ func (l Loader) LoadOutcome(
 		if err != nil {
 			return nil, err
 		}
-		if stored.Exists && (index == 0 || header.GetFormat() == ledger.Format1) {
+		if stored.Exists && (index == 0 || !header.GetRules().HasExpiringOutcomes) {
 			return decodeFormat1OutcomeInScope(stored, header, opened, index > 0)
 		}
 		listed = selectFormat1Outcome(listed, stored)
 	}
-	if header.GetFormat() == ledger.Format1 {
+	if !header.GetRules().HasExpiringOutcomes {
 		return nil, nil
 	}
 	stored, err := l.loadSiblingOutcome(plan.NewSiblingLookup(opened, idempotencyKey), header.FirstPosition-1, position)

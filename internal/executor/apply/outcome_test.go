@@ -7,6 +7,7 @@ import (
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -21,7 +22,7 @@ func buildRunWithVersions(numbers ...uint64) *Run {
 	registry := require.Value(contract.NewRegistry(nil, nil).Reload(func(key []byte) ([]byte, bool, error) {
 		return map[string][]byte{"c": manifest}[string(key)], true, nil
 	}))
-	return &Run{environment: contract.Environment{Registry: registry}}
+	return &Run{environment: contract.Environment{Rules: ledger.CurrentFormat.GetRules(), Registry: registry}}
 }
 
 func buildPayCall(version uint64, key string) *contract.Transaction {

@@ -96,7 +96,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 	header := planned.Header
 	parent := Snapshot{
 		Height: header.Height, Position: header.FirstPosition - 1, Vector: header.GetVector(),
-		IsFormat1: header.GetFormat() == ledger.Format1, logSeconds: header.GetLogSeconds(),
+		Rules: header.GetRules(), logSeconds: header.GetLogSeconds(),
 	}
 	if err := s.loadThrough(parent.Position); err != nil {
 		return nil, err
@@ -106,7 +106,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 		b = planned.ExcludeRevoked(s.revocations.isRevoked)
 	}
 	r := &Run{Block: b, state: s, loader: s.loader, replyBudget: NewReplyBudget(b), environment: contract.Environment{
-		IsFormat1:       parent.IsFormat1,
+		Rules:           parent.Rules,
 		TimestampNs:     header.TimestampNs,
 		LogTimeOffsetNs: header.LogTimeOffsetNs,
 		Registry:        s.registry,
@@ -230,7 +230,7 @@ func (r *Run) CountWrites() int { return len(r.writes.entries) }
 
 // GetEncodedWrites returns the writes of a completed run, as its block record encodes them. The result is read-only.
 func (r *Run) GetEncodedWrites() []byte {
-	if r.environment.IsFormat1 {
+	if !r.environment.Rules.KeepsWriteOrder {
 		return r.writes.encodeSorted()
 	}
 	return r.writes.encoded

@@ -77,7 +77,7 @@ func (r *Run) executeWithinRate(s *sectionRun, t *plan.Transaction) (contract.Ef
 	effect, err := r.executeBody(s, t, script.MaxSteps)
 	if chargedSteps := r.environment.UsedSteps - FreeSteps; chargedSteps > 0 {
 		// A client whose share of the block did not cover the compilation pays at most four times that share.
-		if !r.environment.IsFormat1 {
+		if r.environment.Rules.HasChargeMarkers {
 			chargedSteps += min(sourceByteDebtSteps*len(t.Body.Approval.GetSource()), 3*chargedSteps)
 			r.storeChargeMarker(s, t)
 		}
@@ -99,7 +99,7 @@ func (r *Run) computeLeaderDebt(record []byte) time.Duration {
 // findChargeMarker returns the record that exists if this copy of t was charged, or nil if the load budget excluded it.
 func (r *Run) findChargeMarker(s *sectionRun, t *plan.Transaction) (*wire.Value, error) {
 	switch {
-	case r.environment.IsFormat1 || !t.Body.IsMetered():
+	case !r.environment.Rules.HasChargeMarkers || !t.Body.IsMetered():
 		return unwrittenValue, nil
 	case s.IsCross:
 		return s.values[t.ChargeMarkerSlot], nil

@@ -6,6 +6,7 @@ import (
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	if t.Body.HasUnboundCall() {
 		// The installed versions alone refuse it, so all shards have the same result.
 		effect, err := r.executeBody(s, t, 0)
-		if err != nil || !contract.IsRecorded(effect.Result, false) {
+		if err != nil || !contract.IsRecorded(effect.Result, ledger.Format2.GetRules()) {
 			return Answer{t, effect.Result, t.Position}, err
 		}
 		r.writeFences(s, t, effect.Result)
@@ -54,7 +55,7 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
 	} else if len(stored) > 0 {
 		answer, err := r.answerRepetition(t, stored)
-		if answer.Result.GetReason() == wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED && !r.environment.IsFormat1 && !r.extendOutcomes(s, t) {
+		if answer.Result.GetReason() == wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED && r.environment.Rules.HasExpiringOutcomes && !r.extendOutcomes(s, t) {
 			answer = buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE)
 		}
 		return answer, err
@@ -67,7 +68,7 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
 	case t.HasInvalidRead:
 		effect.Result = buildRefusal(wire.Reason_REASON_NOT_A_DEPENDENCY)
-	case loadedBytes > contract.MaxLoadedBytes && !r.environment.IsFormat1:
+	case loadedBytes > contract.MaxLoadedBytes && r.environment.Rules.LoadsFairly:
 		effect.Result = buildRefusal(wire.Reason_REASON_RESULT_TOO_LARGE)
 		effect.Result.Message = fmt.Sprintf("the values that the transaction reads exceed %d bytes", contract.MaxLoadedBytes)
 	case !isComplete:
@@ -79,7 +80,7 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		}
 	}
 	switch {
-	case t.RepeatSlot == plan.NoSlot || !contract.IsRecorded(effect.Result, r.environment.IsFormat1):
+	case t.RepeatSlot == plan.NoSlot || !contract.IsRecorded(effect.Result, r.environment.Rules):
 	case t.Body.IsReadOnly():
 		r.setReadMarker(s, t)
 	default:
@@ -100,8 +101,8 @@ func (r *Run) collectArguments(s *sectionRun, t *plan.Transaction) (loadedBytes 
 	for index, slot := range t.Slots {
 		value := s.values[slot]
 		r.arguments = append(r.arguments, value)
-		switch need := plan.ComputeNeed(&t.Body.Keys[index], r.environment.IsFormat1); {
-		case need == plan.NeedNothing && !r.environment.IsFormat1:
+		switch need := plan.ComputeNeed(&t.Body.Keys[index], r.environment.Rules); {
+		case need == plan.NeedNothing && r.environment.Rules.LoadsFairly:
 		case !isLoaded(value, need):
 			isComplete = false
 		case need == plan.NeedData:

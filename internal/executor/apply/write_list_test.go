@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/records"
 )
 
 // This test is mainly for the race detector: one job stores a block while the next block's job indexes its writes.
 func TestWritesOfFormat1AreEncodedWhileTheyAreIndexed(t *testing.T) {
-	run := &Run{environment: contract.Environment{IsFormat1: true}}
+	run := &Run{environment: contract.Environment{Rules: ledger.Format1.GetRules()}}
 	for position := uint64(1); position <= 100; position++ {
 		run.addWrite(records.NamespaceUser, []byte{byte(position % 7)}, position, nil)
 	}

@@ -68,7 +68,7 @@ func (b *Block) HasSubmissionTo(cluster ledger.ClusterID) bool {
 func (b *Block) ExcludeRevoked(isRevoked RevokedFunc) *Block {
 	isExcluded := func(entry Submission) bool { return entry.Opened != nil && isRevoked(entry.Opened) }
 	replansLocal := slices.ContainsFunc(b.Local.submissions, isExcluded)
-	replansCross := !b.Cross.isFormat1 && slices.ContainsFunc(b.Cross.submissions, isExcluded)
+	replansCross := b.Header.GetRules().PlansOnlyAdmitted && slices.ContainsFunc(b.Cross.submissions, isExcluded)
 	if !replansLocal && !replansCross {
 		return b
 	}

@@ -69,7 +69,7 @@ func (s *Section) declareFormat1Outcomes(t *Transaction) {
 	}
 	for _, id := range t.Opened.ListFormat1ClientIDs() {
 		name := BuildFormat1OutcomeKey(id, t.Body.IdempotencyKey)
-		if s.isFormat1 {
+		if !s.rules.HasExpiringOutcomes {
 			t.RepeatSlot = s.declareSystemKey(t.getHomeShard(), name)
 			return
 		}

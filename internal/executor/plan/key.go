@@ -89,11 +89,11 @@ type Key struct {
 }
 
 // ComputeNeed returns what one transaction needs of a key that it declares.
-func ComputeNeed(key *contract.Key, isFormat1 bool) Need {
+func ComputeNeed(key *contract.Key, rules *ledger.Rules) Need {
 	switch {
 	case key.IsOverwritten:
 		return NeedNothing
-	case key.NeedsData || isFormat1:
+	case key.NeedsData || !rules.LoadsFairly:
 		return NeedData
 	default:
 		return NeedMetadata

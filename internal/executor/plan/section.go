@@ -25,7 +25,7 @@ type Section struct {
 	IsReplanned bool
 
 	submissions []Submission
-	isFormat1   bool
+	rules       *ledger.Rules
 	// slotTable is a hash table with linear probing, at most half full. An entry is 1 plus a slot, or 0.
 	slotTable []int32
 }
@@ -35,7 +35,7 @@ func (b *Block) planSection(submissions []Submission, isCross bool, isRevoked Re
 		IsCross:     isCross,
 		IsReplanned: isRevoked != nil,
 		submissions: submissions,
-		isFormat1:   b.Header.GetFormat() == ledger.Format1,
+		rules:       b.Header.GetRules(),
 	}
 	if len(submissions) == 0 {
 		return s
@@ -54,7 +54,7 @@ func (b *Block) planSection(submissions []Submission, isCross bool, isRevoked Re
 }
 
 func (s *Section) isPlanned(t *Transaction) bool {
-	if s.isFormat1 {
+	if !s.rules.PlansOnlyAdmitted {
 		return isPlannedInFormat1(t, s.IsCross)
 	}
 	return t.IsAdmitted()
@@ -66,7 +66,7 @@ func (s *Section) declareKeys(b *Block, meteredCount int) {
 	for index := range s.Transactions {
 		if t := &s.Transactions[index]; s.isPlanned(t) {
 			t.storedShards, t.checkedShards = 1<<t.getHomeShard(), 1<<t.getHomeShard()
-			if s.IsCross && !s.isFormat1 && !t.Body.IsReadOnly() {
+			if s.IsCross && s.rules.HasOutcomeCopies && !t.Body.IsReadOnly() {
 				stored, checked := t.Body.ComputeOutcomeShards(b.ShardCount)
 				t.storedShards, t.checkedShards = ShardSet(stored), ShardSet(checked)
 			}
@@ -95,10 +95,10 @@ func (s *Section) declareKeys(b *Block, meteredCount int) {
 }
 
 func (s *Section) declareSystemKeys(b *Block, t *Transaction, meteredCount int) {
-	if s.isFormat1 || b.HasFormat1Outcomes {
+	if !s.rules.HasExpiringOutcomes || b.HasFormat1Outcomes {
 		s.declareFormat1Outcomes(t)
 	}
-	if !s.isFormat1 && t.Body.Revocation == nil {
+	if s.rules.HasExpiringOutcomes && t.Body.Revocation == nil {
 		t.RepeatSlot = s.declareKey(Key{
 			Name: t.repeatKey.getName(), Space: SpaceExpiring, Shard: uint8(t.getHomeShard()), Need: NeedData,
 		})
@@ -106,11 +106,11 @@ func (s *Section) declareSystemKeys(b *Block, t *Transaction, meteredCount int) 
 	}
 	if s.IsCross && declaresDebt(t, meteredCount) {
 		t.DebtSlot = s.declareSystemKey(locateCrossDebt(t.Opened, b.ShardCount))
-		if !s.isFormat1 {
+		if s.rules.HasChargeMarkers {
 			t.ChargeMarkerSlot = s.declareKey(t.BuildChargeMarkerKey(int(s.Keys[t.DebtSlot].Shard)))
 		}
 	}
-	if approval := t.Body.Approval; approval != nil && !s.isFormat1 {
+	if approval := t.Body.Approval; approval != nil && s.rules.HasOrderedApprovals {
 		digest := sha256.Sum256(approval.Source)
 		name := contract.BuildMarkerKey(approval.Contract, digest[:])
 		// Nothing else declares these keys, so their slots are consecutive.
@@ -147,7 +147,7 @@ func (s *Section) declareRecordKeys(b *Block, t *Transaction, slots []int32) []i
 			shard = key.ShardHash.GetShard(b.ShardCount)
 		}
 		space, _ := FindSpace(b.Header, key.Collection)
-		slot := s.declareKey(Key{Name: key.Name, Space: space, Shard: uint8(shard), Need: ComputeNeed(key, s.isFormat1)})
+		slot := s.declareKey(Key{Name: key.Name, Space: space, Shard: uint8(shard), Need: ComputeNeed(key, s.rules)})
 		slots = append(slots, slot)
 	}
 	t.Slots = slots[len(slots)-len(keys):]

@@ -37,7 +37,7 @@ const (
 // assignSteps gives each metered transaction its share of the steps, and returns their number.
 func (s *Section) assignSteps(height uint64) (meteredCount int) {
 	isMetered := func(t *Transaction) bool {
-		return t.Body != nil && t.Body.IsMetered() && (s.isFormat1 || t.IsAdmitted())
+		return t.Body != nil && t.Body.IsMetered() && (!s.rules.PlansOnlyAdmitted || t.IsAdmitted())
 	}
 	for index := range s.Transactions {
 		if isMetered(&s.Transactions[index]) {
@@ -58,7 +58,7 @@ func (s *Section) assignSteps(height uint64) (meteredCount int) {
 			retries = append(retries, t)
 		}
 	}
-	if len(retries) > 0 && !s.isFormat1 {
+	if len(retries) > 0 && s.rules.RanksExpensiveRetries {
 		retries = rankRetries(retries, height)
 	}
 	// The first retry gets the whole limit, and the sum grows with the logarithm of their number.
@@ -99,7 +99,7 @@ func (s *Section) assignWriteAllowances(height uint64, positionCount int) {
 			continue
 		}
 		t.WriteAllowance = int32(crossWriteBytes/positionCount + writeAmplification*len(t.Body.Encoded))
-		if !s.isFormat1 && t.Opened.IsExpensive && !t.Body.IsReadOnly() && !hasRetry[t.Opened.ClientHash] {
+		if s.rules.RanksExpensiveRetries && t.Opened.IsExpensive && !t.Body.IsReadOnly() && !hasRetry[t.Opened.ClientHash] {
 			hasRetry[t.Opened.ClientHash] = true
 			retries = append(retries, t)
 		}

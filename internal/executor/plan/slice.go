@@ -96,6 +96,6 @@ func (b *Block) visitSlots(t *Transaction, visit func(slot int32, need Need)) {
 		}
 	}
 	for index, slot := range t.Slots {
-		visit(slot, ComputeNeed(&t.Body.Keys[index], b.Cross.isFormat1))
+		visit(slot, ComputeNeed(&t.Body.Keys[index], b.Cross.rules))
 	}
 }

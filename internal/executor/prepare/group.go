@@ -37,7 +37,7 @@ func appendSubmissions(list []plan.Submission, batch *ledger.Batch) []plan.Submi
 // listEncapsulations returns the distinct encapsulations whose sessions open batches, in order of appearance.
 // A block of format 1 needs no exchange of sessions, and its record has no such list.
 func (s *Stage) listEncapsulations(header *ledger.Header, batches ...*ledger.Batch) (list []seal.Encapsulation) {
-	if header.GetFormat() == ledger.Format1 {
+	if !header.GetRules().HasSessions {
 		return nil
 	}
 	opener := s.Keys.GetOpener(header)
@@ -109,7 +109,7 @@ func (s *Stage) openParts(parts []part) {
 		for index := range p.submissions {
 			p.submissions[index].SetOpened(p.group.open(p.submissions[index].Source))
 		}
-		if p.group.header.GetFormat() == ledger.Format1 {
+		if !p.group.header.GetRules().HasSessions {
 			s.authenticateFormat1(p)
 		}
 	}

@@ -98,7 +98,7 @@ func (s *streamedSet) removeBatch(digest ledger.Hash) *streamedBatch {
 // It parses the batch on the event loop, since that takes less time than its digest did.
 func (s *Stage) AddBatch(received *stream.Batch) {
 	set, header := s.streamed, s.lastHeader
-	if header == nil || header.GetFormat() == ledger.Format1 || set.batches[received.Digest] != nil ||
+	if header == nil || !header.GetRules().HasSessions || set.batches[received.Digest] != nil ||
 		!set.hasQuotaFor(received.Origin, usage{byteCount: len(received.Encoded)}) {
 		return
 	}

@@ -53,7 +53,7 @@ func interleaveClients(height uint64, queries []*apply.Answer) []*apply.Answer {
 func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) (err error) {
 	budget := query.NewBudget(len(queries))
 	var reserve *query.Budget
-	if header.GetFormat() != ledger.Format1 && len(queries) > 1 {
+	if header.GetRules().InterleavesQueries && len(queries) > 1 {
 		queries = interleaveClients(header.Height, queries)
 		reserve = query.NewReserve()
 	}

@@ -77,7 +77,7 @@ func (b *Builder) BuildRecord(r *apply.Run, bundle *Bundle, parentDigest ledger.
 		BundleStatement: stored.BundleStatement, BundleBody: stored.BundleBody, Queries: stored.Queries,
 	}}
 	b.setEncapsulations(record, r.Block.Encapsulations)
-	if header.GetFormat() != ledger.Format1 {
+	if header.GetRules().StoresBundlesSeparately {
 		record.Bundle, record.SaltSeed = separateBundle(&record.BlockRecord), deriveSaltSeed(r.Block)
 	}
 	return record

@@ -89,7 +89,7 @@ func (b *Bundle) Sign(answers []apply.Answer, sequence uint64) (*wire.Message, e
 	bundle, statement := b.buffers.groupReplies(answers), b.builder.newStatement(b.block.Header, sequence)
 	body := submission.BuildBundle(bundle, statement)
 	b.stored.BundleStatement, b.stored.BundleBody = wire.Encode(statement), body
-	if b.block.Header.GetFormat() == ledger.Format1 {
+	if !b.block.Header.GetRules().StoresBundlesSeparately {
 		omitPages(&b.stored, bundle, answers, queries)
 	}
 	replyBufferPool.Put(b.buffers)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -27,7 +26,7 @@ func separateBundle(record *wire.BlockRecord) *wire.BlockRecord {
 
 // loadBundle undoes separateBundle for a stored record.
 func (b *Builder) loadBundle(record *Record) error {
-	if record.ParsedHeader.GetFormat() == ledger.Format1 {
+	if !record.ParsedHeader.GetRules().StoresBundlesSeparately {
 		return nil
 	}
 	encoded, found, err := b.Store.GetBundle(uint64(b.Collection.ID), record.ParsedHeader.Height)

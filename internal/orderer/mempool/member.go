@@ -174,7 +174,7 @@ func (m *member) checkBody(batch *ledger.Batch, parent *ledger.Header) error {
 	switch {
 	case m.isRemote(&batch.BatchSummary):
 		return errors.New("batch belongs in a remote section")
-	case !batch.IsRecovery && parent.GetFormat() != ledger.CurrentFormat:
+	case !batch.IsRecovery && !parent.GetRules().AcceptsSubmissions:
 		return errors.New("batch holds submissions before the format change")
 	case batch.IsRecovery && m.isRemoteCluster(batch.Origin.Cluster()):
 		// Such a batch voids its origin's availability votes.

@@ -171,7 +171,8 @@ func (e *Executor) applyTransaction(collection *ledger.Collection, transaction *
 		}
 		values[index] = e.records[recordKey{key.Collection, string(key.Name)}]
 	}
-	result, writes := transaction.Execute(&contract.Environment{Position: e.positions[collection.ID], Registry: &contract.Registry{}}, values)
+	env := &contract.Environment{Rules: collection.Format.GetRules(), Position: e.positions[collection.ID], Registry: &contract.Registry{}}
+	result, writes := transaction.Execute(env, values)
 	for _, write := range writes {
 		e.records[recordKey{collection.ID, string(transaction.Keys[write.KeyIndex].Name)}] = write.Value
 	}

@@ -1,0 +1,88 @@
+package ledger
+
+// Rules names everything in which the validity or the execution of a block depends on its format. Code tests a field
+// of the block's Rules, and never compares formats.
+//
+// Executors sign their results, so the rules of a released format never change. A new behavior gets a new field,
+// which only the unreleased format sets. Each format's value is in its own file. The values are read-only.
+type Rules struct {
+	// Ordering.
+
+	// AcceptsSubmissions: orderers admit new submissions. Without it, a log only drains and changes its format.
+	AcceptsSubmissions bool
+	// HasClockEras: a timestamp may step back, which starts a clock era and expires earlier submissions.
+	HasClockEras bool
+	// HasReplyReservations: section summaries and the log size include the bytes reserved for replies.
+	HasReplyReservations bool
+	// HasRemoteSections: the voters of a private collection hold only the digests of other shards' batches.
+	HasRemoteSections bool
+	// HasDelegationKeys: a seat in the descriptor may name a delegation key.
+	HasDelegationKeys bool
+
+	// Decryption and authentication.
+
+	// HasSessions: submissions share HPKE sessions, and are signed outside the ciphertext.
+	HasSessions bool
+
+	// Outcomes and retries.
+
+	// HasExpiringOutcomes: outcomes are stored under the client's name in the expiring key space, with their reads.
+	HasExpiringOutcomes bool
+	// HasOutcomeCopies: a cross-shard transaction stores and checks its outcome on several shards.
+	HasOutcomeCopies bool
+	// MarksProvisionalRefusals: a call of a replaced contract version, or of version 0, is refused as upgraded, and
+	// Result.Provisional decides whether the refusal is stored.
+	MarksProvisionalRefusals bool
+
+	// Budgets.
+
+	// PlansOnlyAdmitted: transactions that are not admitted, such as a revoked client's, get no share of a budget.
+	PlansOnlyAdmitted bool
+	// RanksExpensiveRetries: each client's first expensive retry gets a larger share, in an order that rotates.
+	RanksExpensiveRetries bool
+	// LoadsFairly: a section loads only the values that it needs, within a share and a limit per transaction.
+	LoadsFairly bool
+	// ExemptsSubmittedBytes: the write budget excludes the size of the transaction itself.
+	ExemptsSubmittedBytes bool
+	// HasChargeMarkers: a copy of a transaction adds step debt only once, and compilation adds debt too.
+	HasChargeMarkers bool
+	// InterleavesQueries: the queries of a block share its query budget by client.
+	InterleavesQueries bool
+
+	// Contracts.
+
+	// HasCorrectedDialect: new contract versions get the corrected built-in functions and the check of their source text.
+	HasCorrectedDialect bool
+	// RejectsLossyJSON: a conversion from or to JSON that would lose information fails.
+	RejectsLossyJSON bool
+	// HasStableMessages: a failure's message does not depend on the interpreter's wording.
+	HasStableMessages bool
+	// HasOrderedApprovals: approvals record their position, and may be tentative, reviewed or superseded.
+	HasOrderedApprovals bool
+	// PrunesAllContracts: an approval drops the expired versions of every contract.
+	PrunesAllContracts bool
+	// CountsContractsPerCompany: other companies' proposals do not count towards the limit of contracts.
+	CountsContractsPerCompany bool
+	// ReportsLogTime: the result of an inspection includes the log time.
+	ReportsLogTime bool
+
+	// Block records and replies.
+
+	// KeepsWriteOrder: a block record lists the writes in the order of execution, instead of sorted.
+	KeepsWriteOrder bool
+	// StoresBundlesSeparately: a reply bundle is stored with its query pages, outside the block record.
+	StoresBundlesSeparately bool
+	// ReleasesEmptyBundles: a cluster releases a bundle even if none of its submissions in the block decrypts.
+	ReleasesEmptyBundles bool
+	// HasSnapshots: blocks count towards the snapshot schedule.
+	HasSnapshots bool
+}
+
+var rulesByFormat = [...]*Rules{Format1: new(buildFormat1Rules()), Format2: new(buildFormat2Rules()), Format3: new(buildFormat3Rules())}
+
+// GetRules returns the rules of the format. Parsers reject an unknown format. So that an unchecked field cannot cause a
+// panic, it has the rules of the nearest known one.
+func (f Format) GetRules() *Rules { return rulesByFormat[min(max(f, Format1), Format3)] }
+
+// GetRules returns the rules of the block.
+func (h *Header) GetRules() *Rules { return h.GetFormat().GetRules() }

@@ -1,0 +1,20 @@
+package ledger
+
+// buildFormat3Rules returns the rules of the unreleased format, in the order of the fields of Rules.
+func buildFormat3Rules() Rules {
+	rules := buildFormat2Rules()
+
+	// Ordering.
+
+	// Decryption and authentication.
+
+	// Outcomes and retries.
+
+	// Budgets.
+
+	// Contracts.
+
+	// Block records and replies.
+
+	return rules
+}
