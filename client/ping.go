@@ -19,6 +19,9 @@ const (
 	slowMargin = 15 * time.Millisecond
 	// silenceTimeout is how long an orderer that owes an answer may send nothing.
 	silenceTimeout = 150 * time.Millisecond
+	// silentConnectionTimeout is the silence after which the connection is replaced. TCP
+	// cannot detect a proxy that acknowledges the data and no longer forwards it.
+	silentConnectionTimeout = 10 * time.Second
 	// A delay estimate moves by these fractions of its error. It falls slowly,
 	// so that an orderer which stalls repeatedly is avoided between its stalls too.
 	delayIncreaseDivisor = 2
@@ -91,6 +94,27 @@ func (m *delayMeter) measureDelay(now time.Time) (delay time.Duration, isMeasure
 	return max(m.estimate, now.Sub(m.pingSentAt)), m.hasSample, now.Sub(m.silentSince) >= silenceTimeout+2*m.estimate
 }
 
+// getSilence returns for how long an orderer that owes an answer has sent nothing, as of the last measureDelay.
+func (m *delayMeter) getSilence(now time.Time) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.pingSentAt.IsZero() {
+		return 0
+	}
+	return now.Sub(m.silentSince)
+}
+
+// closeIfSilent ends a connection that has carried neither a message nor a part of one for silentConnectionTimeout.
+func (l *link) closeIfSilent(now time.Time) {
+	current := l.state.Load().connection
+	if current == nil || l.meter.getSilence(now) < silentConnectionTimeout {
+		return
+	}
+	if reporter, canReport := current.(transferReporter); !canReport || now.Sub(reporter.GetLastTransferTime()) >= silentConnectionTimeout {
+		_ = current.Close() // maintainConnection then dials again.
+	}
+}
+
 // pingState is a cluster's comparison of its orderers.
 type pingState struct {
 	// The routes report their submissions since the last round, and an answer that is late.
@@ -118,6 +142,7 @@ func (c *cluster) compareOrderers(now time.Time) {
 		}
 		if isSilent {
 			silent |= l.bit
+			l.closeIfSilent(now)
 		}
 	}
 	slices.Sort(measured)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -128,5 +129,19 @@ func checkRetryOfLostSubmissions(t *testing.T, arrivalInterval time.Duration) {
 		if elapsed := time.Since(recoveredAt); elapsed > 3*time.Second {
 			t.Errorf("the last receipt came %s after the cluster had recovered", elapsed)
 		}
+	})
+}
+
+func TestSilentConnectionsAreReplaced(t *testing.T) {
+	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+		c.runLoad(t, time.Second)
+		c.runLocked(func() {
+			for _, connection := range c.connections {
+				connection.isSilent = true
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*silentConnectionTimeout)
+		defer cancel()
+		requireStatus(t, submitAsync(ctx, c.client, increment), StatusApplied)
 	})
 }

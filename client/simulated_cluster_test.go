@@ -43,6 +43,8 @@ type simulatedConnection struct {
 	outbound chan *wire.Message
 	ctx      context.Context
 	cancel   context.CancelFunc
+	// isSilent makes the connection discard what the client sends.
+	isSilent bool
 }
 
 // runSimulated runs test with a client whose preferred orderer in the collection "maker" has index 0.
@@ -93,6 +95,8 @@ func (c *simulatedConnection) SendPaced(message *wire.Message, _ time.Duration) 
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	switch {
+	case c.isSilent:
+		return nil
 	case message.GetPing() != nil:
 		cluster.pingCount++
 	case message.GetKeyCheck() != nil:
