@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -21,10 +22,14 @@ type exitCoder interface {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
+	command, err := newRootCommand().ExecuteContextC(ctx)
 	stop()
 	if err == nil {
 		return
+	}
+	if path := command.CommandPath(); path == "cordon node" || path == "cordon gateway" {
+		// A failed server must exit, and so be restarted, even if nobody reads its log.
+		time.AfterFunc(time.Second, func() { os.Exit(1) })
 	}
 	fmt.Fprintln(os.Stderr, "cordon:", err)
 	if coder, ok := errors.AsType[exitCoder](err); ok {

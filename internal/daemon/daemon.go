@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/logqueue"
 	"pinegate.example/cordon/internal/separation"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
@@ -36,6 +38,7 @@ type daemon struct {
 	configPath string
 	// reloads receives SIGHUP.
 	reloads    chan os.Signal
+	log        *logqueue.Writer
 	logger     *slog.Logger
 	newMachine MachineFactory
 	lockFile   *os.File
@@ -81,7 +84,10 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("node configuration %s: %w", options.ConfigPath, err)
 	}
 	name := d.directory.FormatNodeName(id)
-	d.logger = slog.New(newLogHandler(options)).With("node", name)
+	logqueue.IgnoreBrokenPipes()
+	d.log = logqueue.NewWriter(os.Stderr, func(lineCount uint64) { d.logger.Warn("the log was not read", "dropped_lines", lineCount) })
+	defer d.log.Close()
+	d.logger = slog.New(newLogHandler(d.log, options)).With("node", name)
 	if !nodeConfig.DevelopmentMode {
 		claim, err := separation.Enforce(ctx, nodeConfig, d.directory, d.logger)
 		if ctx.Err() != nil && err != nil {
@@ -105,12 +111,12 @@ func Run(ctx context.Context, options Options) error {
 	return nil
 }
 
-func newLogHandler(options Options) slog.Handler {
+func newLogHandler(log io.Writer, options Options) slog.Handler {
 	handlerOptions := &slog.HandlerOptions{Level: options.LogLevel}
 	if options.LogsJSON {
-		return slog.NewJSONHandler(os.Stderr, handlerOptions)
+		return slog.NewJSONHandler(log, handlerOptions)
 	}
-	return slog.NewTextHandler(os.Stderr, handlerOptions)
+	return slog.NewTextHandler(log, handlerOptions)
 }
 
 // runWithRecovery runs the node, and starts it again whenever its store turns out to be corrupt.

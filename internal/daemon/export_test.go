@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
 
+	"pinegate.example/cordon/internal/logqueue"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -26,7 +28,7 @@ func ReportFatalStorageError(config *wire.NodeConfig, cause error) {
 	// POSIX locks belong to the process, so this takes the lock that Run holds.
 	lockFile, _ := acquireLock(config.DataDirectory)
 	logger := slog.New(slog.NewTextHandler(fileCreatingLog{config.DataDirectory}, nil))
-	(&daemon{configuration: configuration{config: config}, logger: logger, lockFile: lockFile}).handleFatalStorageError(cause)
+	(&daemon{configuration: configuration{config: config}, log: logqueue.NewWriter(io.Discard, nil), logger: logger, lockFile: lockFile}).handleFatalStorageError(cause)
 }
 
 // ScrubImmediately shortens the pauses of every later scrub.

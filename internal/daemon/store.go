@@ -73,6 +73,7 @@ func (d *daemon) handleFatalStorageError(err error) {
 		err = errors.Join(err, d.restartProcess(err))
 	}
 	d.logger.Error("stopping", "cause", err)
+	d.log.Flush()
 	os.Exit(1)
 }
 
@@ -82,6 +83,7 @@ func (d *daemon) restartProcess(corruption error) error {
 		_, err = unix.FcntlInt(d.lockFile.Fd(), unix.F_SETFD, 0) // Clears close-on-exec.
 	}
 	if err == nil {
+		d.log.Flush()
 		environment := append(os.Environ(), corruptionVariable+"="+corruption.Error())
 		err = syscall.Exec(executable, os.Args, environment) //nolint:gosec // The process's own arguments.
 	}

@@ -21,6 +21,7 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/logqueue"
 	"pinegate.example/cordon/internal/pagebudget"
 )
 
@@ -102,12 +103,17 @@ func Run(ctx context.Context, options Options, stderr io.Writer) error {
 	if tlsConfig != nil {
 		listener, scheme = tls.NewListener(listener, tlsConfig), "https"
 	}
+	logqueue.IgnoreBrokenPipes()
+	queuedLog := logqueue.NewWriter(stderr, func(lineCount uint64) {
+		fmt.Fprintln(stderr, lineCount, "lines were dropped, because the log was not read")
+	})
+	defer queuedLog.Close()
 	server := &http.Server{
-		Handler: g, ErrorLog: log.New(stderr, "", log.LstdFlags), DisableGeneralOptionsHandler: true, MaxHeaderBytes: maxHeaderBytes,
+		Handler: g, ErrorLog: log.New(queuedLog, "", log.LstdFlags), DisableGeneralOptionsHandler: true, MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 	}
 	defer server.Close()
-	fmt.Fprintf(stderr, "listening on %s://%s as a client of %s; the bearer token is in %s\n", scheme, listener.Addr(), g.ledger.GetCompany(), options.TokenPath)
+	fmt.Fprintf(queuedLog, "listening on %s://%s as a client of %s; the bearer token is in %s\n", scheme, listener.Addr(), g.ledger.GetCompany(), options.TokenPath)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	select {
@@ -118,7 +124,7 @@ func Run(ctx context.Context, options Options, stderr io.Writer) error {
 	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.Timeout+shutdownMargin)
 	defer cancel()
 	if server.Shutdown(shutdownCtx) != nil {
-		fmt.Fprintln(stderr, "closing the connections that did not finish within", options.Timeout+shutdownMargin)
+		fmt.Fprintln(queuedLog, "closing the connections that did not finish within", options.Timeout+shutdownMargin)
 	}
 	return nil
 }
