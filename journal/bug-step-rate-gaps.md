@@ -5,7 +5,7 @@ discarded because it caused a worse bug.
 
 ## The rates of several keys add up
 
-The test is `TestStepsOfSeveralKeysAreBounded`. A company issues names as freely as keys, so only a debt per company bounds the sum.
+The test is `TestKnownBugSeveralKeysExceedTheStepRate`. A company issues names as freely as keys, so only a debt per company bounds the sum.
 
 - **Attempt:** One debt per company in place of the keys', with three times their rate and burst.
 - **Result:** Four keys sent an endless call in each of 20 blocks, 100 ms apart. Of a fifth key's calls of 15,000 steps, 2 of 20 applied

@@ -58,7 +58,7 @@ func TestRetriesOfOneClientDoNotStarveAnother(t *testing.T) {
 }
 
 // The rate limit is per key, so a company that issues more keys gets more of its partners' executors.
-func TestStepsOfSeveralKeysAreBounded(t *testing.T) {
+func TestKnownBugSeveralKeysExceedTheStepRate(t *testing.T) {
 	require.SkipIfShort(t)
 	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
 		const keyCount = 3 * burstCallCount

@@ -35,7 +35,19 @@ func (c *consortium) issueClientWith(name, flags string) (profileFlag string) {
 	return "--profile=" + c.getPath(name+".json")
 }
 
+// revocationForms holds the file that "client revoke" writes, and one that only the executors enforce.
+var revocationForms = []struct {
+	name     string
+	editFile func(t testing.TB, path string)
+}{{"complete", func(testing.TB, string) {}}, {"executors", harness.RemoveCertificateRevocations}}
+
 func TestOperationsIssueAndRevokeClients(t *testing.T) {
+	for _, form := range revocationForms {
+		t.Run(form.name, func(t *testing.T) { checkIssueAndRevokeClients(t, form.editFile) })
+	}
+}
+
+func checkIssueAndRevokeClients(t *testing.T, editFile func(t testing.TB, path string)) {
 	topology := twoCompanies
 	topology.ShardCount = 2
 	c := startConsortium(t, topology, harness.UseFrequentCheckpoints)
@@ -57,7 +69,7 @@ func TestOperationsIssueAndRevokeClients(t *testing.T) {
 	stopFlood := startFlood(t, c.getPath("stolen.json"))
 	expectFailure(t, "no client is named", "client", "revoke", "--dir", c.GetCompanyDirectory("maker"), "--name", "stolne", "--output", c.getPath("revocation.json"))
 	c.runAs("maker", "client revoke --name stolen --output %s", c.getPath("revocation.json"))
-	harness.RemoveCertificateRevocations(t, c.getPath("revocation.json"))
+	editFile(t, c.getPath("revocation.json"))
 	submit := []string{"client", "submit-revocation", c.getPath("revocation.json")}
 	expectFailure(t, "revokes this profile", append(submit, stolen)...)
 	expectFailure(t, `not from "supplier"`, append(submit, c.issueClient("supplier", "partner"))...)
@@ -98,7 +110,7 @@ func TestOperationsIssueAndRevokeClients(t *testing.T) {
 
 	// Without the partner the shared collection has no quorum, and a repetition completes the revocation.
 	c.runAs("maker", "client revoke --key %s --output %s", listed[0].Key, c.getPath("second.json"))
-	harness.RemoveCertificateRevocations(t, c.getPath("second.json"))
+	editFile(t, c.getPath("second.json"))
 	submit = []string{"client", "submit-revocation", c.getPath("second.json"), reader, "--timeout"}
 	c.PauseNodes(c.ListCompanyNodes("supplier")...)
 	expectFailure(t, "collections may still accept", append(submit, "500ms")...)

@@ -42,17 +42,21 @@ func TestOperationsRotateCollectionKeys(t *testing.T) {
 	updates := c.writeUpdates("supplier")
 	emptied, paused := c.FindNode("maker-s0-executor0"), c.FindNode("maker-s0-executor1")
 	for _, secret := range require.Value(config.ReadNodeConfig(emptied.GetConfigPath())).CollectionSecrets {
+		directories := []string{exchange, c.GetCompanyDirectory("maker"), c.GetCompanyDirectory("supplier")}
 		for _, node := range c.Nodes {
-			if node.ID.Role() != ledger.RoleExecutor && secret.KeyEpoch > 0 {
-				c.expectNoFileHolds(filepath.Dir(node.GetConfigPath()), secret.Share.MacKey)
+			if node.ID.Role() != ledger.RoleExecutor {
+				directories = append(directories, filepath.Dir(node.GetConfigPath()))
 				if node.Company == "supplier" {
-					c.expectNoFileHolds(filepath.Join(updates, node.Name), secret.Share.MacKey)
+					directories = append(directories, filepath.Join(updates, node.Name))
 				}
 			}
 		}
-		for _, directory := range []string{exchange, updates, c.GetCompanyDirectory("maker"), c.GetCompanyDirectory("supplier")} {
+		for _, directory := range directories {
+			c.expectNoFileHolds(directory, secret.Share.MacKey)
 			c.expectNoFileHolds(directory, secret.Share.Scalar)
 		}
+		// The supplier's executors get the same MAC key, but other shares.
+		c.expectNoFileHolds(updates, secret.Share.Scalar)
 		if paths := require.Value(keyringtest.FindWholeKey(c.getPath(), secret.Share.PublicKey)); len(paths) > 0 {
 			t.Errorf("the whole key of key epoch %d is in %v", secret.KeyEpoch, paths)
 		}

@@ -141,11 +141,13 @@ func (m *mixedRun) rotateKeys() {
 }
 
 func (m *mixedRun) revokeClient() {
-	name, output := fmt.Sprint("client", len(m.revokedProfiles)), m.newOutputPath()
-	m.revokedProfiles = append(m.revokedProfiles, m.issueClient("maker", name))
-	m.runAs("maker", "client revoke --name %s --output %s", name, output)
-	harness.RemoveCertificateRevocations(m.t, output)
-	harness.RunCommand(m.t, "client", "submit-revocation", output, m.issueClient("maker", name+"-successor"), "--timeout", harness.Timeout.String())
+	for _, form := range revocationForms {
+		name, output := fmt.Sprint("client", len(m.revokedProfiles)), m.newOutputPath()
+		m.revokedProfiles = append(m.revokedProfiles, m.issueClient("maker", name))
+		m.runAs("maker", "client revoke --name %s --output %s", name, output)
+		form.editFile(m.t, output)
+		harness.RunCommand(m.t, "client", "submit-revocation", output, m.issueClient("maker", name+"-successor"), "--timeout", harness.Timeout.String())
+	}
 }
 
 // restoreBackups restores the backups from before every change.
