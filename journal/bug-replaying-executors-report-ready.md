@@ -9,6 +9,13 @@
 **Fix.** `node replay` stores an executor's height and an orderer's checkpoint height, and the node is not ready below that. An
 executor that had lost its blocks knows no such height, but its cluster's orderers do.
 
-**Cost.** `dev up` waits for the whole replay. The recomputed state is still not compared with the discarded checkpoint.
+**Cost.** `dev up` waits for the whole replay.
+
+**Later: the comparison.** At first nothing compared the recomputed state with the discarded one, so a program with other rules could have
+rewritten confirmed results unnoticed. The saved height now has the executor's state digest or the orderer's state MAC as its value, which
+v0.2.0 ignores. Either alone is too little. Executors that lost their blocks have no digest, and orderers know nothing past their checkpoint.
+An executor compares before it stores the block, so that a restart compares again, and executes no later block before that. An orderer
+compares only certified statements, so no faulty node can stop it. Blocks after both heights remain uncompared, since nothing recorded their
+result. The tests are `TestExecutorStopsIfReplayGivesAnotherState` and `TestOrdererStopsIfReplayGivesAnotherCheckpoint`.
 
 **Test.** `TestReplayingClusterIsNotReadyBeforeItsEarlierHeight`.

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -71,4 +72,17 @@ func (p *pipeline) verifyCheckpoint(checkpoint ledger.Checkpoint) {
 		p.fail(statesync.ErrDiverged)
 	}
 	p.verifiedHeight = checkpoint.Height
+}
+
+// checkReplayedDigest compares the state after a block with the one that "cordon node replay" discarded there.
+func (w *worker) checkReplayedDigest(height uint64, digest ledger.Hash) error {
+	if height == w.replayHeight && len(w.replayDigest) > 0 && !bytes.Equal(digest[:], w.replayDigest) {
+		return fmt.Errorf("block %d: %w", height, ledger.ErrReplayDiverged)
+	}
+	return nil
+}
+
+// awaitsReplayCheck reports whether the next block would execute on a state that checkReplayedDigest has yet to compare.
+func (p *pipeline) awaitsReplayCheck() bool {
+	return p.executed.height == p.worker.replayHeight && len(p.unstored) > 0
 }

@@ -31,6 +31,9 @@ type worker struct {
 	store      *records.Store
 	keys       epochKeys
 	releases   *release.Builder
+	// replayHeight is the height from before "cordon node replay", or zero, and replayDigest the state digest there.
+	replayHeight uint64
+	replayDigest []byte
 }
 
 // New returns an executor that resumes from the progress records in store.

@@ -72,8 +72,6 @@ type pipeline struct {
 	// progress is the last stored block, and executed the last executed one.
 	progress progress
 	executed executedPoint
-	// replayHeight is the height from before "cordon node replay", or zero.
-	replayHeight uint64
 	// storedCheckpointHeight is the last stable checkpoint that dropReleasedBundles found stored.
 	storedCheckpointHeight uint64
 	// The last checkpoints that verifyCheckpoint and dropSalvage have handled.
@@ -110,7 +108,7 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 	if p.progress, err = w.loadProgress(root); err != nil {
 		return nil, err
 	}
-	if p.replayHeight, err = w.store.GetReplayHeight(uint64(w.collection.ID)); err != nil {
+	if w.replayHeight, w.replayDigest, err = w.store.GetReplayTarget(uint64(w.collection.ID)); err != nil {
 		return nil, err
 	}
 	if err := w.checkStoreOrigin(p.progress); err != nil {
@@ -221,7 +219,7 @@ func (p *pipeline) advance() {
 }
 
 func (p *pipeline) canExecute() bool {
-	return p.hasGenesis && !p.replica.IsFetching() && !p.isExecuting && len(p.unstored) < maxUnstoredBlocks
+	return p.hasGenesis && !p.replica.IsFetching() && !p.isExecuting && len(p.unstored) < maxUnstoredBlocks && !p.awaitsReplayCheck()
 }
 
 // followCheckpoint starts a state transfer if execution cannot reach the stable checkpoint.
@@ -370,7 +368,7 @@ func (p *pipeline) publishProgress(reached progress) {
 
 func (p *pipeline) isReady() bool {
 	return p.hasWholeHistory() && !p.replica.IsFetching() && p.readiness.IsReady() && p.inbox.isCaughtUp(p.progress.height) &&
-		p.readiness.GetHolders().IsConfirmed() && p.progress.height >= p.replayHeight
+		p.readiness.GetHolders().IsConfirmed() && p.progress.height >= p.worker.replayHeight
 }
 
 // describeWait returns CollectionStatus.WaitingFor.
@@ -401,7 +399,7 @@ func (p *pipeline) describeWait() string {
 		return fmt.Sprintf("the update with key epoch %d", p.inbox.checkpoint.KeyEpoch)
 	case p.inbox.unsupportedHeight > p.progress.height:
 		return fmt.Sprintf("the update that block %d needs, according to a filter", p.inbox.unsupportedHeight)
-	case !p.inbox.isCaughtUp(p.progress.height), p.progress.height < p.replayHeight:
+	case !p.inbox.isCaughtUp(p.progress.height), p.progress.height < p.worker.replayHeight:
 		return fmt.Sprintf("a filter to deliver or rule out block %d", p.progress.height+1)
 	case !p.readiness.IsReady():
 		return "the heights of the cluster's other executors"

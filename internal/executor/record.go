@@ -127,6 +127,9 @@ func (r *blockRun) storeBlock(parent progress) error {
 	if record.Digest, err = statedigest.Compute(*buffer); err != nil {
 		return err
 	}
+	if err := w.checkReplayedDigest(header.Height, record.Digest); err != nil {
+		return err
+	}
 	r.stored = new(w.getProgress(record))
 	if record.Snapshots == nil {
 		r.stored.logCost, r.stored.schedule, r.stored.scheduleHeight = logCost, parent.schedule, parent.scheduleHeight

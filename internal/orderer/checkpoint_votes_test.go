@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
@@ -52,6 +53,39 @@ func TestClusterWithoutAnyDiskStopsWaitingForCheckpoint(t *testing.T) {
 	for _, o := range c.orderers {
 		if !o.findLog(privateName).catchUp.hasCheckpoint() {
 			t.Errorf("%s still waits for the checkpoint of peers that have all lost theirs", o.self)
+		}
+	}
+}
+
+func TestOrdererStopsIfReplayGivesAnotherCheckpoint(t *testing.T) {
+	for stateMAC, expectedHeight := range map[string]uint64{"earlier": 1, "other": 0} {
+		c := startCluster(t)
+		attestCheckpoint := func(stateMAC string) {
+			collection := c.subject.collection.ID
+			encoded := wire.Encode(&wire.Statement{Collection: uint64(collection), Company: 1, Sequence: 1, Height: 1, StateMac: []byte(stateMAC)})
+			for _, o := range c.orderers {
+				o.findLog(privateName).checkpoints.AttestCheckpoint(requireValue(ledger.ParseStatement(collection, ownCluster, encoded)), nil)
+			}
+			c.Network.RunFor(time.Second)
+		}
+		attestCheckpoint("earlier")
+		for _, host := range c.ListHosts() {
+			host.Crash()
+			require.NoError(t, DiscardCheckpoints(c.stores[host.GetID().Index()]))
+			host.Restart()
+		}
+		c.RunFor(time.Second)
+		attestCheckpoint(stateMAC)
+		for index, o := range c.orderers {
+			if height := o.findLog(privateName).checkpoints.GetHeldHeight(); height != expectedHeight {
+				t.Fatalf("state MAC %q: the held height is %d, expected %d", stateMAC, height, expectedHeight)
+			}
+			if expectedHeight == 0 {
+				require.ErrorIs(t, c.Failures[index].Cause, ledger.ErrReplayDiverged)
+			}
+		}
+		if expectedHeight == 0 {
+			c.Failures = c.Failures[len(c.orderers):]
 		}
 	}
 }

@@ -70,16 +70,20 @@ func (l *collectionLog) loadCheckpoints() error {
 	if !found {
 		stored = nil
 	}
+	discarded, _, err := l.store.records.Get(l.store.buildKey(keyReplayHeight), kv.LatestVersion)
+	if err != nil {
+		return err
+	}
 	config := checkpoint.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection.ID,
 		Signer: l.signer, ReleaseKey: l.releaseKey, ClusterPeers: l.clusterPeers,
+		Discarded: ledger.Checkpoint{Height: discarded.Version, StateMAC: discarded.Value},
 	}
 	// The record has passed its checksum, so a failure shows no damage.
 	if l.checkpoints, err = checkpoint.NewVoter(l.env, config, logAdapter{l}, stored); err != nil {
 		return fmt.Errorf("stored checkpoint: %w; the configuration lacks an update, or the store is another cluster's", err)
 	}
-	l.store.replayHeight, err = l.store.readLastHeight(keyReplayHeight)
-	return err
+	return nil
 }
 
 // startCheckpoints applies the stored checkpoint, and repeats the stored vote.
@@ -106,17 +110,18 @@ func (l *collectionLog) handleStableCheckpoint(stable ledger.Checkpoint) {
 // its blocks into the firewall from height 1, unless a peer or a filter still has a checkpoint.
 func DiscardCheckpoints(store kv.Store) error {
 	var batch kv.Batch
-	if err := store.Scan([]byte{keyCheckpoint}, kv.GetPrefixEnd([]byte{keyCheckpoint}), func(entry kv.Entry) bool {
-		var stable wire.StableCheckpoint
-		var statement wire.Statement
-		if stable.UnmarshalVT(entry.Value) == nil && statement.UnmarshalVT(stable.Statement) == nil {
-			batch.Set(append([]byte{keyReplayHeight}, entry.Key[1:]...), statement.Height, nil)
-		}
-		return true
-	}); err != nil {
-		return err
-	}
 	for _, kind := range [...]byte{keyCheckpoint, keyCheckpointVote} {
+		// A vote counts too, since it is synced and the stable checkpoint may not be.
+		if err := store.Scan([]byte{kind}, kv.GetPrefixEnd([]byte{kind}), func(entry kv.Entry) bool {
+			var stable wire.StableCheckpoint
+			var statement wire.Statement
+			if stable.UnmarshalVT(entry.Value) == nil && statement.UnmarshalVT(stable.Statement) == nil {
+				batch.Set(append([]byte{keyReplayHeight}, entry.Key[1:]...), statement.Height, statement.StateMac)
+			}
+			return true
+		}); err != nil {
+			return err
+		}
 		batch.DeleteRange([]byte{kind}, kv.GetPrefixEnd([]byte{kind}))
 	}
 	return errors.Join(store.Apply(&batch), store.Sync())

@@ -98,8 +98,8 @@ func (l *collectionLog) describeRecoveryWait() string {
 		return fmt.Sprintf("the delivery of block %d", l.history.delivered.Height+1)
 	case !l.catchUp.hasCheckpoint():
 		return "the stable checkpoint from this cluster's other orderers"
-	case l.checkpoints.GetStable().Height < l.store.replayHeight:
-		return fmt.Sprintf("this cluster's executors to execute the log again through block %d", l.store.replayHeight)
+	case l.checkpoints.GetStable().Height < l.checkpoints.Discarded.Height:
+		return fmt.Sprintf("this cluster's executors to execute the log again through block %d", l.checkpoints.Discarded.Height)
 	case l.store.firstHeight > 1:
 		return fmt.Sprintf("blocks 1 to %d from this cluster's other orderers", l.store.firstHeight-1)
 	case len(l.store.damagedHeights) > 0:

@@ -39,7 +39,7 @@ const (
 	keyCheckpointVote = 'q'
 	// keyCheckpointRecovery is empty. It is present from a start without a voting record until catchUp has the checkpoint.
 	keyCheckpointRecovery = 'r'
-	// keyReplayHeight is empty. Its highest version is the height of the stable checkpoint that DiscardCheckpoints deleted.
+	// keyReplayHeight holds a state MAC. Its highest version is the height of the stable checkpoint that DiscardCheckpoints deleted.
 	keyReplayHeight = 't'
 	// keyStarted is empty. It marks a shared collection that had formed a quorum before its first block.
 	keyStarted      = 'u'
@@ -81,8 +81,6 @@ type logStore struct {
 	deliveredHeight, flushedHeight uint64
 	// unorderedLocations holds the bodies that saveUnordered wrote, for their blocks to refer to.
 	unorderedLocations map[ledger.Hash]*wire.BatchLocation
-	// replayHeight is the highest version of keyReplayHeight.
-	replayHeight uint64
 }
 
 func newLogStore(o *Orderer, collection *ledger.Collection) *logStore {

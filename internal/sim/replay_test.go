@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // The log has cross-shard transactions, reads of a dependency, and blocks that a retired key attested.
@@ -109,5 +112,32 @@ func TestSingleExecutorRecoversDiscardedBlocks(t *testing.T) {
 			require.NoError(t, w.runLoad(MinTransactionCount))
 			require.NoError(t, w.Finish())
 		})
+	}
+}
+
+func TestExecutorStopsIfReplayGivesAnotherState(t *testing.T) {
+	require.SkipIfShort(t)
+	w := startWorld(t, NewTopology(1, 1, 1, 1, "a"))
+	require.NoError(t, w.runLoad(MinTransactionCount))
+	require.NoError(t, w.AwaitConvergence())
+	for _, n := range w.Nodes {
+		n.Crash(KillProcess)
+	}
+	executor := w.GetNode(firstCluster.Executor(0))
+	store, collection := records.NewStore(executor.Store), uint64(executor.Directory.Collections[0].ID)
+	var progress wire.ExecutorProgress
+	encoded, _, err := store.GetProgress(collection)
+	require.NoError(t, errors.Join(err, progress.UnmarshalVT(encoded)))
+	progress.Digest[0] ^= 1
+	require.NoError(t, store.Update(collection, func(batch *records.Batch) { batch.PutProgress(wire.Encode(&progress)) }))
+	for _, n := range w.ListNodes(func(n *Node) bool { return n.ID.Role() != ledger.RoleFilter }) {
+		require.NoError(t, daemon.RewindStore(n.Store, n.ID.Role(), n.Directory))
+	}
+	w.restartNodes()
+	require.ErrorIs(t, w.RunFor(time.Minute), ledger.ErrReplayDiverged)
+	encoded, _, err = records.NewStore(executor.Store).GetProgress(collection)
+	var reached wire.ExecutorProgress
+	if require.NoError(t, errors.Join(err, reached.UnmarshalVT(encoded))); reached.Height >= progress.Height {
+		t.Errorf("the executor has stored block %d, so a restart would skip the comparison at block %d", reached.Height, progress.Height)
 	}
 }

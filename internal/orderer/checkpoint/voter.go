@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -46,6 +47,9 @@ type Config struct {
 	ReleaseKey crypto.ThresholdVerifier
 	// ClusterPeers are the other orderers of this cluster.
 	ClusterPeers []ledger.NodeID
+	// Discarded has the height and the state MAC of the stable checkpoint from before "cordon node replay".
+	// The MAC is empty if there was none, or if v0.2.0 discarded it.
+	Discarded ledger.Checkpoint
 }
 
 // Voter votes for the checkpoints that leave the firewall. f+1 attestations make one stable.
@@ -125,6 +129,9 @@ func (v *Voter) AdoptCheckpoint(proof *wire.StableCheckpoint) error {
 	if err != nil || stable.Height == v.stable.Height || !v.log.KnowsGeneration(stable.Generation) {
 		return err
 	}
+	if v.failIfReplayDiverged(stable.Height, stable.StateMAC) {
+		return nil
+	}
 	v.stable = stable
 	v.log.SaveStableCheckpoint(stable.Proof)
 	if stable.Height > v.votedHeight {
@@ -141,6 +148,15 @@ func (v *Voter) AdoptCheckpoint(proof *wire.StableCheckpoint) error {
 	return nil
 }
 
+// failIfReplayDiverged stops the node if a certified state contradicts the discarded checkpoint.
+func (v *Voter) failIfReplayDiverged(height uint64, stateMAC []byte) (hasFailed bool) {
+	if height != v.Discarded.Height || len(v.Discarded.StateMAC) == 0 || bytes.Equal(stateMAC, v.Discarded.StateMAC) {
+		return false
+	}
+	v.env.Fail(fmt.Errorf("collection %q at block %d: %w", v.Directory.FindCollection(v.Collection).Name, height, ledger.ErrReplayDiverged))
+	return true
+}
+
 // NeedsVote reports whether this orderer has yet to attest the checkpoint.
 func (v *Voter) NeedsVote(statement *ledger.Statement) bool {
 	return statement.Height > v.GetHeldHeight()
@@ -148,7 +164,7 @@ func (v *Voter) NeedsVote(statement *ledger.Statement) bool {
 
 // AttestCheckpoint votes for a checkpoint whose threshold signature is valid.
 func (v *Voter) AttestCheckpoint(statement *ledger.Statement, releaseSignature []byte) {
-	if !v.NeedsVote(statement) {
+	if !v.NeedsVote(statement) || v.failIfReplayDiverged(statement.Height, statement.StateMac) {
 		return
 	}
 	v.votedHeight = statement.Height

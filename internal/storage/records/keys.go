@@ -72,7 +72,7 @@ const (
 	metadataHistory = 'H'
 	// metadataRecovering is present from a start with an empty disk until the recovery ends.
 	metadataRecovering = 'e'
-	// metadataReplayHeight is empty. Its highest version is the height that the collection had before DiscardBlocks.
+	// metadataReplayHeight holds a state digest. Its highest version is the height that the collection had before DiscardBlocks.
 	metadataReplayHeight = 'Y'
 )
 

@@ -130,7 +130,7 @@ func (f DamagedFile) selectLogEnd(history *wire.HistoryState, segmentNames []str
 
 // DiscardBlocks returns a collection to its genesis, while no Store uses backend.
 func DiscardBlocks(backend kv.Store, collection uint64) error {
-	if err := NewStore(backend).saveReplayHeight(collection); err != nil {
+	if err := NewStore(backend).saveReplayTarget(collection); err != nil {
 		return err
 	}
 	return DamagedFile{kind: kindValues, collection: collection}.Discard(backend)
