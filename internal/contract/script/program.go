@@ -71,7 +71,7 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 
 // parseSource returns the rewritten syntax tree of source, and the names that it needs.
 func parseSource(fileName, source string, usesFormat1Dialect bool) (*syntax.File, *rewriter, starlark.StringDict) {
-	file, err := dialect.Parse(fileName, source, 0)
+	file, err := parseWithFixedLetters(fileName, source)
 	failOnError(err)
 	r := &rewriter{predeclared: predeclared}
 	if usesFormat1Dialect {
