@@ -32,7 +32,9 @@ func DealShare(random io.Reader, share []byte, threshold, shareCount int) (commi
 		return nil, nil, err
 	}
 	defer clear(polynomial)
-	polynomial[0].SetBytes(share)
+	if err := polynomial[0].UnmarshalBinary(share); err != nil {
+		return nil, nil, err
+	}
 	for degree := range polynomial {
 		var commitment circl.G2
 		commitment.ScalarMult(&polynomial[degree], circl.G2Generator())
@@ -136,7 +138,9 @@ func CombineSubShares(dealings []Dealing, subShares [][]byte) ([]byte, error) {
 	}
 	var share, term circl.Scalar
 	for index, subShare := range subShares {
-		term.SetBytes(subShare)
+		if len(subShare) != SecretShareSize || term.UnmarshalBinary(subShare) != nil {
+			return nil, fmt.Errorf("sub-share %d is not a scalar of %d bytes below the group order", index, SecretShareSize)
+		}
 		term.Mul(&term, &weights[index])
 		share.Add(&share, &term)
 	}

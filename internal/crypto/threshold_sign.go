@@ -10,8 +10,10 @@ import (
 
 // shareSigner computes share * H(message) as (share * mask) * (H(message) / mask), with a fresh random mask.
 //
-// gnark-crypto's multiplication is not constant-time, but each of its two scalars is uniform and
-// independent of the share. Only circl's constant-time field arithmetic touches the share itself.
+// gnark-crypto's multiplication is not constant-time, but each of its two scalars by itself is uniform and
+// independent of the share, so averaging the times of many signatures reveals nothing. Their product is the share, so the
+// mask does not stop an observer who recovers both from one signing. The share itself passes only through circl's
+// field arithmetic: Scalar.UnmarshalBinary, unlike SetBytes, does not use math/big.
 // A shorter mask is faster but loses that independence. See journal/share-signing.md.
 type shareSigner struct {
 	share circl.Scalar
@@ -22,8 +24,7 @@ func (librarySuite) NewShareSigner(share []byte) (Signer, error) {
 		return nil, err
 	}
 	signer := &shareSigner{}
-	signer.share.SetBytes(share)
-	return signer, nil
+	return signer, signer.share.UnmarshalBinary(share)
 }
 
 // splitShare returns two fresh uniform scalars whose product is the share.
