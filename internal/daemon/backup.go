@@ -11,12 +11,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/votelog"
 )
@@ -66,7 +66,7 @@ func (s *backupServer) writeArchive(archive *zip.Writer) error {
 			return err
 		}
 		copiedBytes, err := io.Copy(member, file)
-		if errors.Is(err, syscall.EIO) && votelog.CopySegmentAroundGaps(member, s.store, entry.Name(), copiedBytes) {
+		if files.IsDiskDamage(err) && votelog.CopySegmentAroundGaps(member, s.store, entry.Name(), copiedBytes) {
 			err = nil
 		}
 		if err = errors.Join(err, file.Close()); err != nil {

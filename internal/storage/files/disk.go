@@ -34,7 +34,13 @@ func (d *DiskDirectory) getPath(name string) string { return filepath.Join(d.pat
 func (d *DiskDirectory) MeasureFreeBytes() (uint64, error) {
 	var fileSystem syscall.Statfs_t
 	err := syscall.Statfs(d.path, &fileSystem)
-	return fileSystem.Bavail * uint64(fileSystem.Bsize), err
+	return fileSystem.Bavail * getCountedBlockBytes(&fileSystem), err
+}
+
+// IsDiskDamage reports whether err is the operating system's report of an unreadable sector, a failed
+// checksum of the file system, or inconsistent metadata.
+func IsDiskDamage(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errnoCorruptMetadata)
 }
 
 // Create implements Directory.
@@ -63,6 +69,9 @@ func (d *DiskDirectory) Open(name string) (File, error) {
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, newMissingFileError(name)
+	}
+	if IsDiskDamage(err) {
+		return nil, &CorruptionError{name, err}
 	}
 	if err != nil {
 		return nil, err
@@ -163,7 +172,7 @@ func (f *diskFile) ReadAt(buffer []byte, offset int64) error {
 	case err == nil:
 	case offset < 0 || errors.Is(err, io.EOF):
 		return newShortReadError(f.name, offset, len(buffer))
-	case errors.Is(err, syscall.EIO):
+	case IsDiskDamage(err):
 		return &CorruptionError{f.name, err}
 	}
 	return err
@@ -184,6 +193,21 @@ func (f *diskFile) Sync() error {
 		f.syncError = f.file.Sync()
 	}
 	return f.syncError
+}
+
+func (f *diskFile) RewriteFrom(offset int64) error {
+	size := f.size.Load()
+	buffer := make([]byte, min(max(size-offset, 0), copyBufferBytes))
+	for ; offset < size; offset += copyBufferBytes {
+		buffer = buffer[:min(size-offset, copyBufferBytes)]
+		if err := f.ReadAt(buffer, offset); err != nil {
+			return err
+		}
+		if _, err := f.file.WriteAt(buffer, offset); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *diskFile) Truncate(size int64) error {

@@ -36,6 +36,9 @@ type File interface {
 	Append(data []byte) error
 	// Sync makes every earlier Append durable. After an error the caller must not write again.
 	Sync() error
+	// RewriteFrom writes the bytes from offset on again, unchanged, so that the next Sync covers them. After a failed
+	// Sync, also in an earlier process, the kernel may serve bytes from its cache that it will never write by itself.
+	RewriteFrom(offset int64) error
 	// Truncate shortens the file to size bytes, and syncs it.
 	Truncate(size int64) error
 	// Close releases the file, without a Sync.

@@ -22,6 +22,8 @@ type memoryFile struct {
 	name        string
 	data        []byte
 	syncedBytes int
+	// No Sync writes the bytes from droppedStart to droppedEnd, which a failed one has marked as clean, as Linux does.
+	droppedStart, droppedEnd int
 }
 
 // NewMemoryDirectory returns an empty directory.
@@ -89,7 +91,13 @@ func (d *MemoryDirectory) Crash(selectKeptBytes func(unsyncedBytes int) int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(d.files)) {
-		if file := d.files[name]; len(file.data) > file.syncedBytes {
+		file := d.files[name]
+		if end := min(file.droppedEnd, file.syncedBytes); file.droppedStart < end {
+			file.data = slices.Clone(file.data)
+			clear(file.data[file.droppedStart:end])
+		}
+		file.droppedStart, file.droppedEnd = 0, 0
+		if len(file.data) > file.syncedBytes {
 			file.syncedBytes += selectKeptBytes(len(file.data) - file.syncedBytes)
 			file.data = slices.Clip(file.data[:file.syncedBytes])
 		}
@@ -115,7 +123,7 @@ func (d *MemoryDirectory) Clone() *MemoryDirectory {
 	defer d.mutex.RUnlock()
 	clone := NewMemoryDirectory()
 	for name, file := range d.files {
-		clone.files[name] = &memoryFile{clone, name, slices.Clip(file.data), file.syncedBytes}
+		clone.files[name] = &memoryFile{clone, name, slices.Clip(file.data), file.syncedBytes, file.droppedStart, file.droppedEnd}
 	}
 	return clone
 }
@@ -164,10 +172,24 @@ func (f *memoryFile) Append(data []byte) error {
 func (f *memoryFile) Sync() error {
 	f.directory.mutex.Lock()
 	defer f.directory.mutex.Unlock()
-	if f.directory.syncError == nil {
+	switch {
+	case f.directory.syncError == nil:
 		f.syncedBytes = len(f.data)
+	case f.droppedStart < f.droppedEnd:
+		f.droppedEnd = len(f.data)
+	default:
+		f.droppedStart, f.droppedEnd = f.syncedBytes, len(f.data)
 	}
 	return f.directory.syncError
+}
+
+func (f *memoryFile) RewriteFrom(offset int64) error {
+	f.directory.mutex.Lock()
+	defer f.directory.mutex.Unlock()
+	if f.directory.writeError == nil {
+		f.droppedEnd = min(f.droppedEnd, int(offset))
+	}
+	return f.directory.writeError
 }
 
 func (f *memoryFile) Truncate(size int64) error {

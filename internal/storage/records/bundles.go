@@ -37,8 +37,8 @@ func (c *collection) appendBundle(batch *Batch) (err error) {
 	return err
 }
 
-// checkBundleRange detects a missing first or last segment of the bundle log, and a shortened last one.
-func (c *collection) checkBundleRange() error {
+// loadBundleRange gives the bundle log its synced end. It detects a missing first or last segment, and a shortened last one.
+func (c *collection) loadBundleRange() error {
 	requiredStart, startError := c.loadOffset(metadataBundlesStart)
 	requiredEnd, endError := c.loadOffset(metadataBundlesEnd)
 	if err := errors.Join(startError, endError); err != nil {
@@ -48,6 +48,7 @@ func (c *collection) checkBundleRange() error {
 		return fmt.Errorf("%w: %s* hold the offsets %d to %d, expected at least %d to %d",
 			kv.ErrCorrupt, c.bundles.series, start, end, requiredStart, requiredEnd)
 	}
+	c.bundles.setSyncedEnd(requiredEnd)
 	return nil
 }
 

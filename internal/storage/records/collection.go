@@ -128,7 +128,7 @@ func (c *collection) loadOffset(kind byte) (int64, error) {
 
 // replayLog indexes the intact batches that no run covers. They must include every synced one.
 func (c *collection) replayLog() (err error) {
-	if err := c.checkBundleRange(); err != nil {
+	if err := c.loadBundleRange(); err != nil {
 		return err
 	}
 	if c.recordedEnd, err = c.loadOffset(metadataSyncedEnd); err != nil {
@@ -140,6 +140,7 @@ func (c *collection) replayLog() (err error) {
 	if start, end := c.log.getRange(); start > 0 || end < indexedEnd {
 		return fmt.Errorf("%w: %s* hold the offsets %d to %d, expected 0 to at least %d", kv.ErrCorrupt, c.log.series, start, end, indexedEnd)
 	}
+	c.log.setSyncedEnd(max(c.recordedEnd, indexedEnd))
 	var frameError error
 	validEnd, err := c.log.scanFrames(indexedEnd, func(payloadOffset int64, payload []byte) bool {
 		isIntact := payloadOffset < c.recordedEnd

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"pinegate.example/cordon/internal/storage/files"
@@ -27,6 +28,12 @@ type segmentedLog struct {
 	segmentBytes int64
 	// segments points to an immutable list.
 	segments atomic.Pointer[[]segment]
+
+	// tailMutex keeps a truncation from overlapping the rewrite of inheritedTail.
+	tailMutex sync.Mutex
+	// inheritedTail is the last segment of an earlier process until it has been rewritten from inheritedOffset, and otherwise nil.
+	inheritedTail   files.File
+	inheritedOffset int64
 }
 
 func openLog(directory files.Directory, series fileSeries, segmentBytes int64) (*segmentedLog, error) {
@@ -100,8 +107,31 @@ func (l *segmentedLog) startSegment() error {
 	return nil
 }
 
-// syncEnd makes every earlier appendFrame durable.
+// setSyncedEnd takes the offset up to which an earlier process is known to have synced the log. That process's
+// sync of the later bytes may have failed, so the first syncEnd writes them again.
+func (l *segmentedLog) setSyncedEnd(offset int64) {
+	if segments := l.listSegments(); len(segments) > 0 && segments[len(segments)-1].getEnd() > offset {
+		last := segments[len(segments)-1]
+		l.inheritedTail, l.inheritedOffset = last.file, max(offset-last.start, 0)
+	}
+}
+
+func (l *segmentedLog) rewriteInheritedTail() (err error) {
+	l.tailMutex.Lock()
+	defer l.tailMutex.Unlock()
+	if l.inheritedTail != nil {
+		if err = l.inheritedTail.RewriteFrom(l.inheritedOffset); err == nil {
+			l.inheritedTail = nil
+		}
+	}
+	return err
+}
+
+// syncEnd makes every byte of the log durable.
 func (l *segmentedLog) syncEnd() error {
+	if err := l.rewriteInheritedTail(); err != nil {
+		return err
+	}
 	if segments := l.listSegments(); len(segments) > 0 {
 		return segments[len(segments)-1].file.Sync()
 	}
@@ -128,6 +158,8 @@ func (l *segmentedLog) scanFrames(offset int64, visit func(payloadOffset int64, 
 
 // truncateTo durably removes the bytes from offset end on.
 func (l *segmentedLog) truncateTo(end int64) error {
+	l.tailMutex.Lock()
+	defer l.tailMutex.Unlock()
 	segments := l.listSegments()
 	for len(segments) > 0 && segments[len(segments)-1].getEnd() > end {
 		last := segments[len(segments)-1]

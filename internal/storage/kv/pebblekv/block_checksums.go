@@ -2,7 +2,6 @@ package pebblekv
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"math/bits"
 	"path/filepath"
@@ -40,7 +39,7 @@ type blockFile struct {
 
 func (f blockFile) ReadAt(block []byte, offset int64) (int, error) {
 	byteCount, err := f.File.ReadAt(block, offset)
-	if errors.Is(err, syscall.EIO) {
+	if files.IsDiskDamage(err) {
 		// The conversion of format 1 distinguishes damaged blocks by their errors.
 		return 0, files.NewCorruptionError(f.name, "%w in the block at offset %d", syscall.EIO, offset)
 	}

@@ -43,7 +43,7 @@ func convertError(err error) error {
 // isCorruption reports whether err means that a file is invalid, missing, too short or unreadable.
 // Pebble marks only the first as corruption, and has no error value for a table of the wrong size.
 func isCorruption(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) ||
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || files.IsDiskDamage(err) ||
 		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || strings.Contains(err.Error(), "object size mismatch")
 }
 
