@@ -19,3 +19,4 @@ compares only certified statements, so no faulty node can stop it. Blocks after 
 result. The tests are `TestExecutorStopsIfReplayGivesAnotherState` and `TestOrdererStopsIfReplayGivesAnotherCheckpoint`.
 
 **Test.** `TestReplayingClusterIsNotReadyBeforeItsEarlierHeight`.
+An independent model-written review found that a conversion with a broken hash chain saved an unverified digest, which would have stopped an honest replay.

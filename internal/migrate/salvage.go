@@ -41,7 +41,7 @@ func (c *conversion) salvageBlocks(ctx context.Context, convertedHeight uint64) 
 		return err
 	}
 	c.store = records.NewStoreWithLimits(c.backend, c.Limits)
-	return records.DiscardBlocks(c.backend, c.collection)
+	return records.DiscardUnverifiedBlocks(c.backend, c.collection)
 }
 
 // scanReadableBlocks visits the block records from height on, and continues after each damaged one.

@@ -66,7 +66,7 @@ func TestOrdererStopsIfReplayGivesAnotherCheckpoint(t *testing.T) {
 			for _, o := range c.orderers {
 				o.findLog(privateName).checkpoints.AttestCheckpoint(requireValue(ledger.ParseStatement(collection, ownCluster, encoded)), nil)
 			}
-			c.Network.RunFor(time.Second)
+			c.RunFor(time.Second)
 		}
 		attestCheckpoint("earlier")
 		for _, host := range c.ListHosts() {

@@ -169,6 +169,7 @@ func (l *segmentedLog) truncateTo(end int64) error {
 		if err := l.directory.Remove(last.file.GetName()); err != nil {
 			return err
 		}
+		l.inheritedTail = nil
 		remaining := segments[:len(segments)-1]
 		l.segments.Store(&remaining)
 		segments = remaining

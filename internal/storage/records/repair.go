@@ -130,7 +130,16 @@ func (f DamagedFile) selectLogEnd(history *wire.HistoryState, segmentNames []str
 
 // DiscardBlocks returns a collection to its genesis, while no Store uses backend.
 func DiscardBlocks(backend kv.Store, collection uint64) error {
-	if err := NewStore(backend).saveReplayTarget(collection); err != nil {
+	return discardBlocks(backend, collection, true)
+}
+
+// DiscardUnverifiedBlocks is DiscardBlocks for blocks whose state digest may be wrong, so that no replay is compared with it.
+func DiscardUnverifiedBlocks(backend kv.Store, collection uint64) error {
+	return discardBlocks(backend, collection, false)
+}
+
+func discardBlocks(backend kv.Store, collection uint64, keepsDigest bool) error {
+	if err := NewStore(backend).saveReplayTarget(collection, keepsDigest); err != nil {
 		return err
 	}
 	return DamagedFile{kind: kindValues, collection: collection}.Discard(backend)
