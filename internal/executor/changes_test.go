@@ -111,7 +111,7 @@ var getRotatedFixture = sync.OnceValue(func() *fixture {
 // rotateKey makes the next block of "maker" start key epoch 2, and returns a session with that key.
 func (w *world) rotateKey() *submission.Session {
 	log, key := w.private, submission.PublicKey{Epoch: 2, Bytes: require.Value(seal.NewCollectionKey(rotatedSecret)).GetPublicKey()}
-	log.change = &wire.Change{Collection: uint64(log.collection.ID), KeyEpoch: key.Epoch, PublicKey: key.Bytes, FormatVersion: ledger.CurrentFormat.Encode()}
+	log.change = &wire.Change{Collection: uint64(log.collection.ID), KeyEpoch: key.Epoch, PublicKey: key.Bytes, FormatVersion: ledger.Format2.Encode()}
 	return require.Value(submission.NewSessionWithKey(rand.NewChaCha8([32]byte{1}), w.GetMember(maker).Directory, log.collection, key))
 }
 

@@ -139,6 +139,7 @@ func (e *Executor) GetStatus() node.Status {
 			Height:           p.progress.height,
 			Position:         p.progress.position,
 			CheckpointHeight: p.inbox.checkpoint.Height,
+			Format:           p.progress.format,
 			WaitingFor:       p.describeWait(),
 		})
 	}

@@ -20,6 +20,7 @@ type progress struct {
 	sequence   uint64
 	digest     ledger.Hash
 	generation uint32
+	format     ledger.Format
 	logCost    uint64
 	// schedule is read-only. It is that of the record at scheduleHeight, or nil.
 	schedule       *wire.SnapshotSchedule
@@ -38,7 +39,7 @@ func (w *worker) loadProgress(genesisRoot records.GenesisRoot) (progress, error)
 	encoded, found, err := w.store.GetProgress(uint64(w.collection.ID))
 	genesis := ledger.NewGenesisHeader(w.collection)
 	if err != nil || !found {
-		return progress{logPoint: getLogPoint(genesis), digest: genesisRoot, generation: w.getGeneration(genesis)}, err
+		return progress{logPoint: getLogPoint(genesis), digest: genesisRoot, generation: w.getGeneration(genesis), format: genesis.GetFormat()}, err
 	}
 	var stored wire.ExecutorProgress
 	if stored.UnmarshalVT(encoded) != nil || len(stored.Digest) != len(ledger.Hash{}) {
@@ -46,14 +47,14 @@ func (w *worker) loadProgress(genesisRoot records.GenesisRoot) (progress, error)
 	}
 	loaded := progress{
 		logPoint: logPoint{stored.Height, stored.Position, genesis.Hash}, sequence: stored.Sequence, digest: ledger.Hash(stored.Digest),
-		generation: stored.Generation, logCost: stored.LogCost, scheduleHeight: stored.ScheduleHeight,
+		generation: stored.Generation, logCost: stored.LogCost, scheduleHeight: stored.ScheduleHeight, format: genesis.GetFormat(),
 	}
 	if stored.Height > 0 {
 		record, err := w.loadRecordWithoutWrites(stored.Height)
 		if err != nil {
 			return progress{}, err
 		}
-		loaded.headerHash = record.ParsedHeader.Hash
+		loaded.headerHash, loaded.format = record.ParsedHeader.Hash, record.ParsedHeader.GetFormat()
 	}
 	if stored.ScheduleHeight > 0 {
 		record, err := w.loadRecordWithoutWrites(stored.ScheduleHeight)
@@ -83,7 +84,7 @@ func (w *worker) getProgress(r *release.Record) progress {
 	header := r.ParsedHeader
 	reached := progress{
 		logPoint: getLogPoint(header),
-		sequence: r.Sequence, digest: r.Digest, generation: w.getGeneration(header),
+		sequence: r.Sequence, digest: r.Digest, generation: w.getGeneration(header), format: header.GetFormat(),
 	}
 	if r.Snapshots != nil {
 		reached.logCost, reached.schedule, reached.scheduleHeight = r.Snapshots.LogCost, proto.CloneOf(r.Snapshots), header.Height

@@ -108,6 +108,9 @@ func (c *collection) getStatus() node.CollectionStatus {
 		Position:         c.deliveries.lastPosition,
 		CheckpointHeight: c.checkpoint.Height,
 	}
+	if header := c.deliveries.lastHeader; header != nil {
+		status.Format = header.GetFormat()
+	}
 	switch {
 	case !c.isProbed:
 		status.WaitingFor = "a probe from an outer neighbor"

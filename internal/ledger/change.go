@@ -27,20 +27,20 @@ func ParseChange(encoded []byte) (*Change, error) {
 	if err := change.UnmarshalVTUnsafe(change.Encoded); err != nil {
 		return nil, fmt.Errorf("decode change: %w", err)
 	}
+	if err := checkFormatVersion(change.FormatVersion); err != nil {
+		return nil, fmt.Errorf("change: %w", err)
+	}
 	isRotation, kindCount := change.KeyEpoch != 0, 0
-	for _, isKind := range []bool{isRotation, change.AddedDependency != 0, change.Seat != nil} {
+	for _, isKind := range []bool{isRotation, change.AddedDependency != 0, change.Seat != nil, change.IsFormatChange()} {
 		if isKind {
 			kindCount++
 		}
 	}
 	if kindCount != 1 || isRotation != (len(change.PublicKey) > 0) {
-		return nil, errors.New("change must have one of a dependency, a key epoch with a public key, and a seat")
+		return nil, errors.New("change must have one of a dependency, a key epoch with a public key, a seat, and a format")
 	}
-	if change.FormatVersion != 0 && !isRotation {
-		return nil, errors.New("change has a format version, but is not a key rotation")
-	}
-	if err := checkFormatVersion(change.FormatVersion); err != nil {
-		return nil, fmt.Errorf("change: %w", err)
+	if change.FormatVersion != 0 && !isRotation && !change.IsFormatChange() {
+		return nil, errors.New("change to format 2 is not a key rotation")
 	}
 	return change, nil
 }
@@ -76,10 +76,18 @@ func (c *Change) ListApprovers(collection *Collection) []CompanyID {
 	return approvers
 }
 
-// IsApplicable reports whether a child of parent may carry the change. Once false, it stays false.
+// IsPending reports whether a descendant of parent may carry the change. Once false, it stays false.
+func (c *Change) IsPending(parent *Header) bool {
+	return c.IsApplicable(parent) || c.IsFormatChange() && c.GetFormat() > parent.GetFormat()
+}
+
+// IsApplicable reports whether a child of parent may carry the change.
 func (c *Change) IsApplicable(parent *Header) bool {
+	if c.IsFormatChange() {
+		return c.GetFormat() == parent.GetFormat()+1
+	}
 	if c.KeyEpoch != 0 {
-		return c.KeyEpoch > parent.KeyEpoch && c.GetFormat() >= parent.GetFormat()
+		return c.KeyEpoch > parent.KeyEpoch && c.GetFormat() >= min(parent.GetFormat(), Format2)
 	}
 	if c.Seat != nil {
 		seat, isMember := parent.collection.FindSeat(CompanyID(c.Seat.Company))
@@ -95,8 +103,10 @@ func setConfiguration(fields *wire.Header, parent *Header, change *Change) {
 	fields.FormatVersion = parent.FormatVersion
 	switch {
 	case change == nil:
+	case change.IsFormatChange():
+		fields.FormatVersion = change.FormatVersion
 	case change.KeyEpoch != 0:
-		fields.KeyEpoch, fields.FormatVersion = change.KeyEpoch, change.FormatVersion
+		fields.KeyEpoch, fields.FormatVersion = change.KeyEpoch, max(change.FormatVersion, parent.FormatVersion)
 	case change.Seat != nil:
 		fields.SeatVersions = make([]*wire.SeatVersion, len(parent.collection.Seats))
 		for index, seat := range parent.collection.Seats {
@@ -121,8 +131,12 @@ func checkConfiguration(header, parent *Header) error {
 	}
 	var expected wire.Header
 	setConfiguration(&expected, parent, header.Change)
-	if header.FormatVersion != expected.FormatVersion {
+	if header.FormatVersion != expected.FormatVersion || header.FormatStartLogSeconds != deriveFormatStart(&header.Header, parent, header.Change) {
 		return errors.New("its format does not follow from its parent's and its change")
+	}
+	// So every batch has the same rules in its block and in that block's parent.
+	if header.Change.IsFormatChange() && header.CountBytes()+header.CountTransactions() > 0 {
+		return errors.New("it changes the format, but is not empty")
 	}
 	if !slices.Equal(header.AddedDependencies, expected.AddedDependencies) || header.KeyEpoch != expected.KeyEpoch ||
 		!slices.EqualFunc(header.SeatVersions, expected.SeatVersions, isSameVersion) {

@@ -2,19 +2,21 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/wire"
 )
 
-// Format selects the encodings and the execution rules of a block. A collection starts in its descriptor's format.
-// Only a key rotation raises the format, so all blocks of a key epoch have the same one.
+// Format selects the encodings and the Rules of a block. A collection starts in its descriptor's format. It leaves
+// format 1 at a key rotation, and every later format at a format change, which keeps the key.
 type Format uint32
 
-// The formats that this program reads. It creates collections and key epochs only in CurrentFormat.
+// The formats that this program reads. It creates collections in CurrentFormat if all members support that.
 const (
 	Format1       Format = 1
 	Format2       Format = 2
 	Format3       Format = 3
-	CurrentFormat        = Format2
+	CurrentFormat        = Format3
 )
 
 // Encode returns the value of a format_version field. Format 1 predates that field, so its value is zero.
@@ -35,15 +37,50 @@ func checkFormatVersion(version uint32) error {
 	return nil
 }
 
+// GetWireVersion returns the first supported wire version whose programs know the format.
+func (f Format) GetWireVersion() wire.ProtocolVersion {
+	if f >= Format3 {
+		return wire.Version3
+	}
+	return wire.Version2
+}
+
 // GetFormat returns the format of the block.
 func (h *Header) GetFormat() Format { return DecodeFormat(h.FormatVersion) }
 
-// GetFormat returns the format of the key epoch that a key rotation starts.
+// HasEarlierOutcomes reports whether an outcome from before the collection's change to format 3 may be unexpired.
+func (h *Header) HasEarlierOutcomes() bool {
+	const maxAgeSeconds = uint64((OutcomeRetention + MaxLogTimeStep) / time.Second)
+	return h.FormatStartLogSeconds != 0 && h.GetLogSeconds() <= h.FormatStartLogSeconds+maxAgeSeconds
+}
+
+// deriveFormatStart returns the FormatStartLogSeconds of a child of parent. change may be nil.
+func deriveFormatStart(fields *wire.Header, parent *Header, change *Change) uint64 {
+	if change.IsFormatChange() {
+		return uint64((fields.TimestampNs + fields.LogTimeOffsetNs) / int64(time.Second))
+	}
+	return parent.FormatStartLogSeconds
+}
+
+// NewFormatChange returns the change that takes collection from the previous format to format, which is at least 3.
+func NewFormatChange(collection CollectionID, format Format) *wire.Change {
+	return &wire.Change{Collection: uint64(collection), FormatVersion: format.Encode()}
+}
+
+// IsFormatChange reports whether c, which may be nil, only raises the format.
+func (c *Change) IsFormatChange() bool { return c != nil && c.GetFormat() > Format2 }
+
+// GetFormat returns the format that the collection has at least, once its log has the change.
 func (c *Change) GetFormat() Format { return DecodeFormat(c.FormatVersion) }
 
-// IsFormatApproved reports whether the collection started in CurrentFormat, or the directory's company has approved a
-// key rotation to it.
-func (c *Collection) IsFormatApproved() bool {
-	return c.Format == CurrentFormat ||
-		slices.ContainsFunc(c.Approvals, func(approval *Approval) bool { return approval.GetFormat() == CurrentFormat })
+// GetApprovedFormat returns the descriptor's format, or the highest one that the directory's company has approved.
+func (c *Collection) GetApprovedFormat() Format {
+	format := c.Format
+	for _, approval := range c.Approvals {
+		format = max(format, approval.GetFormat())
+	}
+	return format
 }
+
+// IsFormatApproved reports whether the collection needs no approval of the directory's company to leave format 1.
+func (c *Collection) IsFormatApproved() bool { return c.GetApprovedFormat() >= Format2 }

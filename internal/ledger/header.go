@@ -26,6 +26,8 @@ type Header struct {
 	Dependencies []CollectionID
 	// Change is the decoded SignedChange, or nil.
 	Change *Change
+	// FormatStartLogSeconds is that of wire.HeaderExtension, and zero before format 3.
+	FormatStartLogSeconds uint64
 
 	collection *Collection
 }
@@ -44,7 +46,8 @@ func (p Parameters) NewHeader(parent *Header, fields *wire.Header) *Header {
 	fields.ParentHash = parent.Hash[:]
 	fields.FirstPosition = parent.GetLastPosition() + 1
 	fields.LogBytes = parent.LogBytes + p.computeCharge(fields)
-	header, err := decodeHeader(parent.collection, wire.Encode(fields))
+	extension := &wire.HeaderExtension{FormatStartLogSeconds: deriveFormatStart(fields, parent, change)}
+	header, err := decodeHeader(parent.collection, wire.AppendEncoded(wire.Encode(fields), extension))
 	if err != nil {
 		panic(fmt.Sprintf("decode a header just encoded: %v", err))
 	}
@@ -69,6 +72,13 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 	}
 	if err := checkFormatVersion(header.FormatVersion); err != nil {
 		return nil, err
+	}
+	if header.GetRules().HasHeaderExtension {
+		var extension wire.HeaderExtension
+		if err := extension.UnmarshalVTUnsafe(encoded); err != nil {
+			return nil, err
+		}
+		header.FormatStartLogSeconds = extension.FormatStartLogSeconds
 	}
 	for _, id := range header.AddedDependencies {
 		header.Dependencies = append(header.Dependencies, CollectionID(id))

@@ -10,6 +10,8 @@ type Rules struct {
 
 	// AcceptsSubmissions: orderers admit new submissions. Without it, a log only drains and changes its format.
 	AcceptsSubmissions bool
+	// HasHeaderExtension: a header also has the fields of wire.HeaderExtension.
+	HasHeaderExtension bool
 	// HasClockEras: a timestamp may step back, which starts a clock era and expires earlier submissions.
 	HasClockEras bool
 	// HasReplyReservations: section summaries and the log size include the bytes reserved for replies.

@@ -5,6 +5,7 @@ func buildFormat3Rules() Rules {
 	rules := buildFormat2Rules()
 
 	// Ordering.
+	rules.HasHeaderExtension = true
 
 	// Decryption and authentication.
 

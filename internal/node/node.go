@@ -80,6 +80,10 @@ type CollectionStatus struct {
 	Height           uint64 `json:"height"`
 	Position         uint64 `json:"position"`
 	CheckpointHeight uint64 `json:"checkpoint_height"`
+	// Format is that of the block at Height, or zero while the node does not know it.
+	Format ledger.Format `json:"format,omitempty"`
+	// MissingFormatApprovals names the members whose approval of ledger.CurrentFormat a voter lacks.
+	MissingFormatApprovals []string `json:"missing_format_approvals,omitempty"`
 	// Term and Leader are set by the orderers of the committee.
 	Term   uint64 `json:"term,omitempty"`
 	Leader string `json:"leader,omitempty"`
@@ -128,6 +132,9 @@ type Env interface {
 	TrackTransmission(collection ledger.CollectionID, peer ledger.NodeID) TransmissionTracker
 	// IsLinkDown reports whether the last link event of peer was HandleLinkDown.
 	IsLinkDown(peer ledger.NodeID) bool
+	// GetWireVersion returns the version of the latest connection to peer, and wire.Version2 before the first. It changes
+	// only just before HandleLinkUp. A message that is queued for one connection is never sent on a later one.
+	GetWireVersion(peer ledger.NodeID) wire.ProtocolVersion
 	// NewTimer returns a stopped timer that calls fire on the event loop.
 	NewTimer(fire func()) Timer
 	// NewPreciseTimer is NewTimer for a timer whose messages must leave at a time that does not

@@ -48,7 +48,9 @@ func (o *approvalOffer) listPending() (pending []*ledger.Approval) {
 
 // buildMessage returns nil if no approval is pending. An orderer that has lost its voting record offers
 // no seat, so a seat is ready only if 2f+1 of its orderers can vote. Fewer could never order a recovery batch.
-func (o *approvalOffer) buildMessage() *wire.Message {
+// The offer omits formats that a peer of version does not know. It is sent even if that leaves it empty, since a
+// link has no negotiated version until a message has made it connect.
+func (o *approvalOffer) buildMessage(version wire.ProtocolVersion) *wire.Message {
 	pending := o.listPending()
 	if len(pending) == 0 {
 		return nil
@@ -56,7 +58,7 @@ func (o *approvalOffer) buildMessage() *wire.Message {
 	log, offer := o.log, &wire.ChangeApprovals{}
 	isRecovering := log.isRecoveringFollower() || log.voter != nil && log.voter.replica.IsRecovering()
 	for _, approval := range pending {
-		if approval.Seat == nil || !isRecovering {
+		if (approval.Seat == nil || !isRecovering) && approval.GetFormat().GetWireVersion() <= version {
 			offer.Approvals = append(offer.Approvals, approval.Encode())
 		}
 	}
@@ -65,7 +67,7 @@ func (o *approvalOffer) buildMessage() *wire.Message {
 
 // isChangePending reports whether the committed log could still take change.
 func (l *collectionLog) isChangePending(change *ledger.Change) bool {
-	return change.IsApplicable(l.history.committed)
+	return change.IsPending(l.history.committed)
 }
 
 func (o *approvalOffer) restart() {
@@ -74,13 +76,15 @@ func (o *approvalOffer) restart() {
 }
 
 func (o *approvalOffer) sendToVoters() {
-	log, message := o.log, o.buildMessage()
+	log, message := o.log, o.buildMessage(wire.CurrentVersion)
 	if message == nil {
 		o.timer.Stop()
 		return
 	}
 	o.timer.Reset(o.backoff.GetNextDelay())
-	log.send(message, log.listOtherVoters()...)
+	for _, peer := range log.listOtherVoters() {
+		o.sendToVoter(peer)
+	}
 	if log.voter != nil {
 		if err := log.voter.changes.handleOffer(log.self, message.GetApprovals()); err != nil {
 			log.env.Fail(err)
@@ -91,8 +95,17 @@ func (o *approvalOffer) sendToVoters() {
 // handleLinkUp repeats the offer to a voter, which forgets it when it restarts.
 func (o *approvalOffer) handleLinkUp(peer ledger.NodeID) {
 	if o.timer.IsRunning() && slices.Contains(o.log.committee.Voters, peer) {
-		if message := o.buildMessage(); message != nil {
-			o.log.send(message, peer)
-		}
+		o.sendToVoter(peer)
 	}
+}
+
+func (o *approvalOffer) sendToVoter(peer ledger.NodeID) {
+	if message := o.buildMessage(o.log.env.GetWireVersion(peer)); message != nil {
+		o.log.send(message, peer)
+	}
+}
+
+// countAwaitedChanges excludes a format change, without which the collection works fully.
+func (o *approvalOffer) countAwaitedChanges() int {
+	return len(slices.DeleteFunc(o.listPending(), (*ledger.Approval).IsFormatChange))
 }

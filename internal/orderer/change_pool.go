@@ -106,11 +106,13 @@ func (p *changePool) clear() {
 
 // update drops the changes that nobody offers or that the log has, and times the ready ones.
 func (p *changePool) update() {
+	log := p.voter.log
 	p.changes = slices.DeleteFunc(p.changes, func(offered *offeredChange) bool {
-		return len(offered.senders) == 0 || !p.voter.log.isChangePending(offered.Change)
+		return len(offered.senders) == 0 || !log.isChangePending(offered.Change)
 	})
 	for _, offered := range p.changes {
-		offered.isReady = p.isOfferedEverywhere(offered) && !p.voter.log.exceedsEpochRate(offered.Change, p.voter.log.env.Now())
+		offered.isReady = offered.IsApplicable(log.history.committed) && len(p.listMissingApprovers(offered)) == 0 &&
+			!log.exceedsEpochRate(offered.Change, log.env.Now())
 	}
 	if p.hasReadyChange() {
 		node.StartTimer(p.timer, p.getTimeout())
@@ -119,8 +121,8 @@ func (p *changePool) update() {
 	}
 }
 
-// isOfferedEverywhere reports whether 2f+1 orderers of every cluster of every approver offer the change.
-func (p *changePool) isOfferedEverywhere(offered *offeredChange) bool {
+// listMissingApprovers returns the approvers with a cluster in which fewer than 2f+1 orderers offer the change.
+func (p *changePool) listMissingApprovers(offered *offeredChange) (missing []ledger.CompanyID) {
 	log := p.voter.log
 	senderCounts := map[ledger.ClusterID]int{}
 	for sender := range offered.senders { // The counts do not depend on the order.
@@ -129,11 +131,29 @@ func (p *changePool) isOfferedEverywhere(offered *offeredChange) bool {
 	for _, company := range offered.ListApprovers(log.collection) {
 		for shard := range log.directory.ShardCount {
 			if senderCounts[ledger.ClusterID{Company: company, Shard: shard}] <= 2*log.directory.OrdererFaults {
-				return false
+				missing = append(missing, company)
+				break
 			}
 		}
 	}
-	return true
+	return missing
+}
+
+// listMissingFormatApprovals names the members that do not offer the change to ledger.CurrentFormat, unless the log has it.
+func (p *changePool) listMissingFormatApprovals() (names []string) {
+	log := p.voter.log
+	change, err := ledger.ParseChange(wire.Encode(ledger.NewFormatChange(log.collection.ID, ledger.CurrentFormat)))
+	if err != nil || !log.isChangePending(change) {
+		return nil
+	}
+	offered := &offeredChange{Change: change}
+	if index, found := p.findChange(change); found {
+		offered = p.changes[index]
+	}
+	for _, company := range p.listMissingApprovers(offered) {
+		names = append(names, log.directory.FindCompany(company).Name)
+	}
+	return names
 }
 
 func (p *changePool) hasReadyChange() bool {

@@ -35,7 +35,7 @@ func getCollectionID(name string) uint64 {
 }
 
 func buildRotation(keyEpoch uint32) *wire.Change {
-	return &wire.Change{Collection: getCollectionID(privateName), KeyEpoch: keyEpoch, PublicKey: []byte{1}, FormatVersion: ledger.CurrentFormat.Encode()}
+	return &wire.Change{Collection: getCollectionID(privateName), KeyEpoch: keyEpoch, PublicKey: []byte{1}, FormatVersion: ledger.Format2.Encode()}
 }
 
 func buildAddition(name string) *wire.Change {
@@ -122,7 +122,7 @@ func TestAbandonedRotationsDisplaceNoOtherApproval(t *testing.T) {
 	}
 	c := startClusterWith(t, omitLargest(buildDirectory()))
 	c.updateOrderer(c.subject.self.Index(), omitLargest(buildDirectory(changes...)))
-	offered := c.subject.offer.buildMessage().GetApprovals().GetApprovals()
+	offered := c.subject.offer.buildMessage(wire.CurrentVersion).GetApprovals().GetApprovals()
 	for _, expected := range []*wire.Change{changes[0], changes[len(changes)-1]} {
 		if !slices.ContainsFunc(offered, func(approval *wire.ChangeApproval) bool { return slices.Equal(approval.Change, wire.Encode(expected)) }) {
 			t.Errorf("the offer of %d approvals lacks %v", len(offered), expected)

@@ -31,14 +31,15 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		CheckpointHeight:   l.checkpoints.GetStable().Height,
 		Epoch:              l.committee.Epoch,
 		ClockSkewSeconds:   int64(l.getClockSkew() / time.Second),
-		PendingChangeCount: len(l.offer.listPending()),
+		PendingChangeCount: l.offer.countAwaitedChanges(),
+		Format:             l.history.delivered.GetFormat(),
 		PendingWork:        l.describePendingWork(),
 		LacksPartners:      l.lacksPartners(),
 	}
 	switch {
 	case l.voter != nil:
 		status.Term, status.Leader = consensus.GetTermNumber(l.voter.replica.GetTerm()), l.directory.FormatNodeName(l.getLeader())
-		status.WaitingFor = l.voter.describeWait()
+		status.WaitingFor, status.MissingFormatApprovals = l.voter.describeWait(), l.voter.changes.listMissingFormatApprovals()
 	case l.deliverer.IsAwaitingBodies():
 		status.WaitingFor = fmt.Sprintf("batches of block %d from this cluster's other orderers", status.Height+1)
 	case !l.catchUp.isCaughtUp():

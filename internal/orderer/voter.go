@@ -131,6 +131,9 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 		return v.assembleBlock(term, parent, mempool.Content{}, nil)
 	}
 	change := v.changes.selectChange(parent)
+	if change.IsFormatChange() {
+		return v.assembleBlock(term, parent, mempool.Content{}, change)
+	}
 	isRequired = isRequired || change != nil
 	if !isRequired {
 		if !v.log.mempool.HasOrderableBatch() {

@@ -106,6 +106,9 @@ func (w *World) countCollectionChanges() {
 			}
 			w.Counters["change/dependency added"] += int(min(header.Change.AddedDependency, 1))
 			w.Counters["change/key rotated"] += int(min(header.Change.KeyEpoch, 1))
+			if header.Change.IsFormatChange() {
+				w.Counters["change/format raised"]++
+			}
 		}
 	}
 }

@@ -65,7 +65,9 @@ func buildDeployment(topology Topology, suite crypto.Suite) (*deployment, error)
 		}
 	}
 	d := &deployment{workload: &workload.Workload{ShardCount: topology.ShardCount, InitialBalance: InitialBalance, Companies: topology.Companies}}
-	options := provision.Options{GenesisRoots: map[string][]ledger.Hash{}, GetAddress: getUnusedAddress, LateCollections: topology.LateCollections}
+	options := provision.Options{
+		GenesisRoots: map[string][]ledger.Hash{}, GetAddress: getUnusedAddress, LateCollections: topology.LateCollections, Format: topology.Format,
+	}
 	for _, collection := range topology.Collections {
 		options.GenesisRoots[collection.Name] = roots
 		d.workload.Collections = append(d.workload.Collections,

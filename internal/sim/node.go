@@ -52,11 +52,14 @@ type Node struct {
 	isRetiring, hasRetiredKey bool
 	// startedAt is the virtual time of the last start.
 	startedAt time.Duration
+	// wireVersion is the newest that the node supports from its next start.
+	wireVersion wire.ProtocolVersion
 }
 
 func (n *Node) buildMachine(env node.Env) (node.Machine, error) {
 	w := n.world
 	n.startedAt = w.Network.GetElapsed()
+	w.Network.FindHost(n.ID).SetWireVersion(n.wireVersion)
 	var store kv.Store
 	if n.ID.Role() == ledger.RoleOrderer {
 		store = &observedStore{Store: n.Store, node: n}

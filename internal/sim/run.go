@@ -6,6 +6,9 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // Result describes one run.
@@ -24,6 +27,9 @@ func RunSeed(seed uint64, options Options) (result Result) {
 	if HasCollectionChanges(seed) {
 		result.Topology.LateCollections = result.Topology.drawLateCollections()
 	}
+	if HasUpgrade(seed) {
+		result.Topology.Format = ledger.Format2
+	}
 	defer func() {
 		if cause := recover(); cause != nil {
 			result.Err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
@@ -38,6 +44,11 @@ func RunSeed(seed uint64, options Options) (result Result) {
 		w.drawByzantineNodes()
 	}
 	w.hasChanges, w.hasCollectionChanges = HasChanges(seed), HasCollectionChanges(seed)
+	if w.hasUpgrade = HasUpgrade(seed); w.hasUpgrade {
+		for _, n := range w.Nodes {
+			n.SetWireVersion(drawElement(w.Random, []wire.ProtocolVersion{wire.Version2, wire.CurrentVersion}))
+		}
+	}
 	result.Err = w.runRandomScenario(HasOutcomeExpiry(seed))
 	w.countCollectionChanges()
 	w.Counters["run/events"] = int(w.Network.CountEvents())

@@ -85,6 +85,7 @@ func (w *World) runFaultPhase() error {
 	defer w.startFaultyClient()()
 	defer w.startQueries()()
 	defer w.startChanges()()
+	defer w.startUpgrade()()
 	defer w.startContracts()()
 	if !w.runEvents(maxFaultPhase, func() bool {
 		return w.CountReceipts() >= initialCount+MinTransactionCount && w.Network.GetElapsed() >= startedAt+minFaultPhase

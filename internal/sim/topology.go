@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
 )
 
 // topologyCount bounds the topologies that seeds draw from, so that each is provisioned once per process.
@@ -17,6 +18,8 @@ type Topology struct {
 	provision.Spec
 	// LateCollections are no dependencies until a change adds them.
 	LateCollections []string
+	// Format is the one in which the collections start. Zero means ledger.CurrentFormat. See Operator.ApproveFormat.
+	Format ledger.Format
 }
 
 // NewTopology returns a consortium with the given shard count, fault bounds and
@@ -43,12 +46,15 @@ func (t Topology) String() string {
 	for _, collection := range t.Collections {
 		collections = append(collections, fmt.Sprintf("{%s %v}", collection.Name, collection.Members))
 	}
-	var late string
+	var options string
 	if len(t.LateCollections) > 0 {
-		late = fmt.Sprintf(" late_collections=%v", t.LateCollections)
+		options = fmt.Sprintf(" late_collections=%v", t.LateCollections)
+	}
+	if t.Format != 0 {
+		options += fmt.Sprintf(" format=%d", t.Format)
 	}
 	return fmt.Sprintf("shards=%d f=%d g=%d h=%d checkpoint_bytes=%d companies=%v collections=%v%s",
-		t.ShardCount, t.OrdererFaults, t.ExecutorFaults, t.FilterFaults, t.CheckpointBytes, t.Companies, collections, late)
+		t.ShardCount, t.OrdererFaults, t.ExecutorFaults, t.FilterFaults, t.CheckpointBytes, t.Companies, collections, options)
 }
 
 func (t Topology) countNodes() int {

@@ -68,8 +68,8 @@ type World struct {
 	contracts    contractLoad
 	violation    error
 	// operators is indexed by company ID minus one.
-	operators                        []*Operator
-	hasChanges, hasCollectionChanges bool
+	operators                                    []*Operator
+	hasChanges, hasCollectionChanges, hasUpgrade bool
 }
 
 // NewWorld returns a world whose nodes have their initial disks and have not started.
@@ -88,7 +88,7 @@ func NewWorld(seed uint64, topology Topology, options Options) (*World, error) {
 		w.Collections = append(w.Collections, directory.FindCollection(w.Parameters.ComputeCollectionID(collection.Name)))
 	}
 	for index, config := range d.consortium.Nodes {
-		n := &Node{ID: ledger.NodeID(config.Node), Config: config, Factory: daemon.NewMachine, world: w}
+		n := &Node{ID: ledger.NodeID(config.Node), Config: config, Factory: daemon.NewMachine, world: w, wireVersion: wire.CurrentVersion}
 		n.Directory = w.GetDirectory(n.ID.Cluster().Company)
 		if store := d.initialStores[index]; store != nil {
 			n.Store = store.Clone()
@@ -104,6 +104,7 @@ func NewWorld(seed uint64, topology Topology, options Options) (*World, error) {
 	w.installTracing()
 	w.Network.OnEventEnd = w.monitor.readiness.checkHost
 	w.Network.OnSend = func(from *simnet.Host, to ledger.NodeID, message *wire.Message) {
+		w.checkWireVersion(from, to, message)
 		w.monitor.observeMessage(from.GetID(), to, message)
 		for _, observe := range w.SendObservers {
 			observe(from.GetID(), to, message)

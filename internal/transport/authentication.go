@@ -12,13 +12,6 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-const (
-	// nodeProtocolName is required between nodes, because v0.1.0 takes the messages of format 2 for misbehavior.
-	nodeProtocolName = "cordon/2"
-	// format1ProtocolName is the only one that v0.1.0 offers.
-	format1ProtocolName = "cordon/1"
-)
-
 // authenticator presents one identity and verifies those of peers. It is safe for concurrent use.
 type authenticator struct {
 	directory   *ledger.Directory
@@ -54,7 +47,7 @@ func newAuthenticator(directory *ledger.Directory, self ledger.NodeID, identity 
 func (a *authenticator) buildTLSConfig(checkPeer func(ledger.NodeID) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		NextProtos:   []string{nodeProtocolName, format1ProtocolName},
+		NextProtos:   []string{version3ProtocolName, version2ProtocolName},
 		Certificates: []tls.Certificate{a.certificate},
 		ClientAuth:   tls.RequireAnyClientCert,
 		// VerifyConnection replaces the verification by host name and root pool.
@@ -63,7 +56,7 @@ func (a *authenticator) buildTLSConfig(checkPeer func(ledger.NodeID) error) *tls
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if state.NegotiatedProtocol == "" {
-				return fmt.Errorf("peer does not speak protocol %s", nodeProtocolName)
+				return fmt.Errorf("peer does not speak protocol %s or %s", version3ProtocolName, version2ProtocolName)
 			}
 			if len(state.PeerCertificates) != 1 {
 				return fmt.Errorf("peer sent %d certificates, expected 1", len(state.PeerCertificates))
@@ -71,9 +64,6 @@ func (a *authenticator) buildTLSConfig(checkPeer func(ledger.NodeID) error) *tls
 			peer, err := a.verifyCertificate(state.PeerCertificates[0])
 			if err != nil {
 				return err
-			}
-			if state.NegotiatedProtocol != nodeProtocolName && a.self.Role() != ledger.RoleClient && peer.Role() != ledger.RoleClient {
-				return fmt.Errorf("%s still runs v0.1.0; see docs/upgrade.md", a.directory.FormatNodeName(peer))
 			}
 			return checkPeer(peer)
 		},

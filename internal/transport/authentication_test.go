@@ -183,13 +183,14 @@ func TestInvalidFrameEndsTheConnection(t *testing.T) {
 }
 
 // Version 0.1.0 takes the messages of format 2 for misbehavior.
-func TestNodeWithProtocolOfFormat1IsRefused(t *testing.T) {
+func TestPeerWithProtocolOfFormat1IsRefused(t *testing.T) {
 	consortium := transporttest.NewConsortium(t)
 	address := consortium.GetAddress(0, startNode(t, consortium, maker.Orderer(0)).id)
 	partner := consortium.BuildNodeConfig(t, supplier.Orderer(0)).Tls
 	if _, _, err := dialWithProtocol(t, address, partner, 1, "cordon/1"); err == nil {
 		t.Error("the handshake of a node with protocol cordon/1 succeeded")
 	}
-	_, _, err := dialWithProtocol(t, address, consortium.BuildClientProfile(t, maker.Company).Tls, 1, "cordon/1")
-	requireNoError(t, err)
+	if _, _, err := dialWithProtocol(t, address, consortium.BuildClientProfile(t, maker.Company).Tls, 1, "cordon/1"); err == nil {
+		t.Error("the handshake of a client with protocol cordon/1 succeeded")
+	}
 }

@@ -75,13 +75,11 @@ func dialOrdererSession(ctx context.Context, profile *wire.ClientProfile, authen
 	if index < 0 || !authenticator.directory.IsPathAllowed(authenticator.self, orderer) {
 		return nil, errors.New("the client profile does not list it as an orderer of its company")
 	}
-	s, err := authenticator.dialSession(ctx, orderer, nil, profile.Orderers[index].Address, greeting{})
-	if err == nil && s.tls.ConnectionState().NegotiatedProtocol == format1ProtocolName {
-		_ = s.socket.Close()
-		return nil, errors.New("it still runs v0.1.0, so use a client of that version until its upgrade; see docs/upgrade.md")
-	}
-	return s, err
+	return authenticator.dialSession(ctx, orderer, nil, profile.Orderers[index].Address, greeting{})
 }
+
+// GetWireVersion returns the version that the connection has negotiated.
+func (c *ClientConn) GetWireVersion() wire.ProtocolVersion { return c.session.getWireVersion() }
 
 // Send encodes and queues message without blocking. Messages that are queued
 // during one write share the next. After an error, message was not sent. Send is

@@ -4,7 +4,8 @@
 // that one event loop reads and writes every socket, without blocking and
 // without a handoff. A ClientConn is a client's side.
 //
-// After the TLS handshake (ALPN cordon/2) the dialer sends a greeting and the
+// The TLS handshake negotiates the wire version with ALPN; see wire_version.go.
+// After it, the dialer sends a greeting and the
 // acceptor answers with one; see handshake.go. Then both send frames: a 4-byte
 // big-endian length and an encoded wire.Message. Between orderers, bulk frames
 // are cut into fragments, so that other frames can overtake them; see link_queue.go.

@@ -89,7 +89,7 @@ func (a *authenticator) dialSession(ctx context.Context, peer ledger.NodeID, sou
 			if !hasCertificate && isClosedByDialer(err) {
 				return fmt.Errorf("%w: %w", errClosedBeforeCertificate, err)
 			}
-			return err
+			return explainVersionError(err)
 		}
 		if err := binary.Read(s.tls, binary.BigEndian, &s.greeting); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/transport/poller"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // link is the state for one peer. A node's link outlives its connections; a client's does not.
@@ -20,8 +21,9 @@ type link struct {
 	isDown bool
 	// isRevoked is set for a client whose certificate is revoked.
 	isRevoked bool
-	// peerGreeting is that of the latest connection.
+	// peerGreeting and wireVersion are those of the latest connection.
 	peerGreeting greeting
+	wireVersion  wire.ProtocolVersion
 
 	// certificateTime is the start of the validity of the newest certificate that the peer has shown.
 	certificateTime time.Time
@@ -84,7 +86,7 @@ func (n *Network) attachSession(l *link, s *session, preamble []byte) {
 	c := &connection{link: l, socket: s.socket, tls: s.tls, establishedAt: time.Now()}
 	c.splitter = n.newSplitter(l.peer)
 	l.connection, l.peerGreeting, l.queue.regular.remainder = c, s.greeting, preamble
-	l.certificateTime = s.getCertificateTime()
+	l.certificateTime, l.wireVersion = s.getCertificateTime(), s.getWireVersion()
 	n.connections[c.socket.descriptor] = c
 	err := n.poller.Add(c.socket.descriptor)
 	if err == nil && n.isBetweenCompanies(l) {

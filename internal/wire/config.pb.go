@@ -698,7 +698,7 @@ type Change struct {
 	PublicKey       []byte                 `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Replaces the seat of its company.
 	Seat *Seat `protobuf:"bytes,5,opt,name=seat,proto3" json:"seat,omitempty"`
-	// In a key rotation, the format of the new key epoch. Zero means format 1.
+	// In a key rotation 2, or zero if v0.1.0 approved it. From 3, the change only raises the format to this one.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

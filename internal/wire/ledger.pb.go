@@ -577,6 +577,53 @@ func (x *Header) GetTimestampLeadMs() uint32 {
 	return 0
 }
 
+// HeaderExtension holds the fields of a header since format 3, and decodes from the same bytes as Header.
+// They are not in Header, because a committed header of an earlier format may have any content under these numbers.
+type HeaderExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log time of the block that changed the format, or zero if the collection started in its format.
+	FormatStartLogSeconds uint64 `protobuf:"varint,28,opt,name=format_start_log_seconds,json=formatStartLogSeconds,proto3" json:"format_start_log_seconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *HeaderExtension) Reset() {
+	*x = HeaderExtension{}
+	mi := &file_cordon_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeaderExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeaderExtension) ProtoMessage() {}
+
+func (x *HeaderExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeaderExtension.ProtoReflect.Descriptor instead.
+func (*HeaderExtension) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HeaderExtension) GetFormatStartLogSeconds() uint64 {
+	if x != nil {
+		return x.FormatStartLogSeconds
+	}
+	return 0
+}
+
 // SeatVersion holds the numbers of a Seat.
 type SeatVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -588,7 +635,7 @@ type SeatVersion struct {
 
 func (x *SeatVersion) Reset() {
 	*x = SeatVersion{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[5]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +647,7 @@ func (x *SeatVersion) String() string {
 func (*SeatVersion) ProtoMessage() {}
 
 func (x *SeatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[5]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +660,7 @@ func (x *SeatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatVersion.ProtoReflect.Descriptor instead.
 func (*SeatVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SeatVersion) GetRevision() uint32 {
@@ -642,7 +689,7 @@ type SignedChange struct {
 
 func (x *SignedChange) Reset() {
 	*x = SignedChange{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +701,7 @@ func (x *SignedChange) String() string {
 func (*SignedChange) ProtoMessage() {}
 
 func (x *SignedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +714,7 @@ func (x *SignedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedChange.ProtoReflect.Descriptor instead.
 func (*SignedChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignedChange) GetChange() []byte {
@@ -698,7 +745,7 @@ type SectionSummary struct {
 
 func (x *SectionSummary) Reset() {
 	*x = SectionSummary{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +757,7 @@ func (x *SectionSummary) String() string {
 func (*SectionSummary) ProtoMessage() {}
 
 func (x *SectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +770,7 @@ func (x *SectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SectionSummary.ProtoReflect.Descriptor instead.
 func (*SectionSummary) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SectionSummary) GetTransactionCount() uint32 {
@@ -765,7 +812,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +824,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +837,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Signature) GetSigner() uint32 {
@@ -827,7 +874,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +886,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +899,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Delivery) GetHeader() []byte {
@@ -911,7 +958,7 @@ type StreamedBatch struct {
 
 func (x *StreamedBatch) Reset() {
 	*x = StreamedBatch{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +970,7 @@ func (x *StreamedBatch) String() string {
 func (*StreamedBatch) ProtoMessage() {}
 
 func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +983,7 @@ func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedBatch.ProtoReflect.Descriptor instead.
 func (*StreamedBatch) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamedBatch) GetBatch() []byte {
@@ -987,7 +1034,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1046,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1059,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Statement) GetCollection() uint64 {
@@ -1117,7 +1164,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1176,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1189,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Release) GetStatement() []byte {
@@ -1190,7 +1237,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1249,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1262,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Bundle) GetSubmissions() []*SubmissionReplies {
@@ -1237,7 +1284,7 @@ type SubmissionReplies struct {
 
 func (x *SubmissionReplies) Reset() {
 	*x = SubmissionReplies{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1296,7 @@ func (x *SubmissionReplies) String() string {
 func (*SubmissionReplies) ProtoMessage() {}
 
 func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1309,7 @@ func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReplies.ProtoReflect.Descriptor instead.
 func (*SubmissionReplies) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubmissionReplies) GetSubmissionId() []byte {
@@ -1293,7 +1340,7 @@ type StableCheckpoint struct {
 
 func (x *StableCheckpoint) Reset() {
 	*x = StableCheckpoint{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1352,7 @@ func (x *StableCheckpoint) String() string {
 func (*StableCheckpoint) ProtoMessage() {}
 
 func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1365,7 @@ func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StableCheckpoint.ProtoReflect.Descriptor instead.
 func (*StableCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StableCheckpoint) GetStatement() []byte {
@@ -1386,7 +1433,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x04 \x01(\fR\rrecoveryNonce\x12\x1f\n" +
 	"\vbase_height\x18\x05 \x01(\x04R\n" +
 	"baseHeight\x12-\n" +
-	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignature\"\xf6\x05\n" +
+	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignature\"\xfc\x05\n" +
 	"\x06Header\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1410,7 +1457,9 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
 	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
 	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\x12*\n" +
-	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMs\"I\n" +
+	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"J\n" +
+	"\x0fHeaderExtension\x127\n" +
+	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\"I\n" +
 	"\vSeatVersion\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x1e\n" +
 	"\n" +
@@ -1490,33 +1539,34 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
 	(*MinimumPosition)(nil),   // 1: cordon.v1.MinimumPosition
 	(*Submission)(nil),        // 2: cordon.v1.Submission
 	(*Batch)(nil),             // 3: cordon.v1.Batch
 	(*Header)(nil),            // 4: cordon.v1.Header
-	(*SeatVersion)(nil),       // 5: cordon.v1.SeatVersion
-	(*SignedChange)(nil),      // 6: cordon.v1.SignedChange
-	(*SectionSummary)(nil),    // 7: cordon.v1.SectionSummary
-	(*Signature)(nil),         // 8: cordon.v1.Signature
-	(*Delivery)(nil),          // 9: cordon.v1.Delivery
-	(*StreamedBatch)(nil),     // 10: cordon.v1.StreamedBatch
-	(*Statement)(nil),         // 11: cordon.v1.Statement
-	(*Release)(nil),           // 12: cordon.v1.Release
-	(*Bundle)(nil),            // 13: cordon.v1.Bundle
-	(*SubmissionReplies)(nil), // 14: cordon.v1.SubmissionReplies
-	(*StableCheckpoint)(nil),  // 15: cordon.v1.StableCheckpoint
+	(*HeaderExtension)(nil),   // 5: cordon.v1.HeaderExtension
+	(*SeatVersion)(nil),       // 6: cordon.v1.SeatVersion
+	(*SignedChange)(nil),      // 7: cordon.v1.SignedChange
+	(*SectionSummary)(nil),    // 8: cordon.v1.SectionSummary
+	(*Signature)(nil),         // 9: cordon.v1.Signature
+	(*Delivery)(nil),          // 10: cordon.v1.Delivery
+	(*StreamedBatch)(nil),     // 11: cordon.v1.StreamedBatch
+	(*Statement)(nil),         // 12: cordon.v1.Statement
+	(*Release)(nil),           // 13: cordon.v1.Release
+	(*Bundle)(nil),            // 14: cordon.v1.Bundle
+	(*SubmissionReplies)(nil), // 15: cordon.v1.SubmissionReplies
+	(*StableCheckpoint)(nil),  // 16: cordon.v1.StableCheckpoint
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
-	7,  // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
-	6,  // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
-	5,  // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
-	8,  // 4: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	14, // 5: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
-	8,  // 6: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
+	8,  // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
+	7,  // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
+	6,  // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
+	9,  // 4: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
+	15, // 5: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	9,  // 6: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1535,7 +1585,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,11 @@ package main
 func init() {
 	const format1 = "internal/storage/kv/pebblekv/format1.go"
 	mutations = append(mutations, []mutation{
+		{"Format: no format is skipped", "internal/ledger/change.go", "c.GetFormat() == parent.GetFormat()+1", "c.GetFormat() > parent.GetFormat()"},
+		{"Format: a rotation keeps it", "internal/ledger/change.go", "max(change.FormatVersion, parent.FormatVersion)", "change.FormatVersion"},
+		disable("Format: the block of the change is empty", "internal/ledger/change.go", "header.CountBytes()+header.CountTransactions() > 0"),
+		{"Format: earlier headers have no extension", "internal/ledger/header.go", "header.GetRules().HasHeaderExtension", "true"},
+		{"Format: no offer in wire version 2", "internal/orderer/approval_offer.go", "o.log.env.GetWireVersion(peer)", "wire.CurrentVersion"},
 		{"Upgrade: current manifests", "internal/deploy/local/format_change.go", "directory.PublishManifest(exchangeDirectory)", "nil"},
 		disable("Upgrade: synced entries of format 1", format1, "syncedSequence > recoveredSequence"),
 	}...)

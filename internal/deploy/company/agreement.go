@@ -249,7 +249,7 @@ func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, er
 		if err != nil {
 			return nil, fmt.Errorf("collection %q: %w", collection.Name, err)
 		}
-		c.WasAcceptedInEarlierFormat = ledger.Format(descriptor.FormatVersion) < ledger.CurrentFormat
+		c.WasAcceptedInEarlierFormat = ledger.Format(descriptor.FormatVersion) < ledger.Format2
 	}
 	signaturesByPeer, err := receiveRound[[]byte](d, exchangeDirectory, signatureRound)
 	if err != nil {

@@ -202,7 +202,7 @@ func (d *Directory) CheckFormatApproved(ids ...ledger.CollectionID) error {
 	for _, collection := range member.Directory.Collections {
 		if !collection.IsFormatApproved() && slices.Contains(ids, collection.ID) {
 			err = errors.Join(err, fmt.Errorf("collection %q: %q has approved no key of format %d; it must start the next rotation itself",
-				collection.Name, d.getName(), ledger.CurrentFormat))
+				collection.Name, d.getName(), ledger.Format2))
 		}
 	}
 	return err

@@ -44,7 +44,7 @@ func (d *Directory) buildContext(messageName string) []byte {
 	format := ledger.Format1
 	if strings.HasSuffix(messageName, "."+keyRound+".json") {
 		// A program approves a key for its own format, so the approvals of two formats would never match.
-		format = ledger.CurrentFormat
+		format = ledger.Format2
 	}
 	return d.buildContextForFormat(messageName, format)
 }

@@ -25,6 +25,8 @@ type Options struct {
 	GetAddress   AddressFunc
 	// LateCollections are in no other descriptor, as if they had been created last.
 	LateCollections []string
+	// Format is that of every descriptor. Zero means ledger.CurrentFormat.
+	Format ledger.Format
 }
 
 // Consortium holds the secrets of all companies, so it suits only development and tests.
@@ -73,7 +75,7 @@ func ProvisionConsortium(env Environment, spec Spec, options Options) (*Consorti
 		parties[name], manifests = &party{Company: company, seats: seats}, append(manifests, company.Manifest)
 	}
 	for _, collection := range spec.Collections {
-		terms := Terms{Name: collection.Name, Dependencies: ListDependencies(collection, spec.Collections)}
+		terms := Terms{Name: collection.Name, Dependencies: ListDependencies(collection, spec.Collections), Format: options.Format}
 		terms.Dependencies = slices.DeleteFunc(terms.Dependencies, func(name string) bool { return slices.Contains(options.LateCollections, name) })
 		if terms.GenesisRoots, err = options.getGenesisRoots(collection.Name, spec.ShardCount); err != nil {
 			return nil, err

@@ -55,7 +55,7 @@ func (m *Member) ApproveKeys(env Environment, secrets ...*wire.CollectionSecret)
 		}
 		changes = append(changes, &wire.Change{
 			Collection: secret.Collection, KeyEpoch: secret.KeyEpoch, PublicKey: key.GetPublicKey(),
-			FormatVersion: ledger.CurrentFormat.Encode(),
+			FormatVersion: ledger.Format2.Encode(),
 		})
 	}
 	approved, err := m.ApproveChange(env, changes...)

@@ -93,5 +93,5 @@ func findKeyFormat(collection *ledger.Collection, keyEpoch uint32) ledger.Format
 			return approval.GetFormat()
 		}
 	}
-	return ledger.CurrentFormat
+	return ledger.Format2
 }

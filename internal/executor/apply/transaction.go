@@ -6,7 +6,6 @@ import (
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/executor/plan"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -45,7 +44,7 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	if t.Body.HasUnboundCall() {
 		// The installed versions alone refuse it, so all shards have the same result.
 		effect, err := r.executeBody(s, t, 0)
-		if err != nil || !contract.IsRecorded(effect.Result, ledger.Format2.GetRules()) {
+		if err != nil || !contract.IsRecorded(effect.Result, r.environment.Rules) {
 			return Answer{t, effect.Result, t.Position}, err
 		}
 		r.writeFences(s, t, effect.Result)

@@ -41,6 +41,11 @@ func (h *host) IsLinkDown(peer ledger.NodeID) bool {
 	return peer != h.self && h.network.IsLinkDown(peer)
 }
 
+// GetWireVersion implements node.Env.
+func (h *host) GetWireVersion(peer ledger.NodeID) wire.ProtocolVersion {
+	return h.network.GetWireVersion(peer)
+}
+
 // Random implements node.Env.
 func (h *host) Random() io.Reader { return rand.Reader }
 

@@ -21,6 +21,8 @@ type hostEnv struct {
 	random    *rand.ChaCha8
 	logger    *slog.Logger
 	downPeers map[ledger.NodeID]bool
+	// wireVersions holds the version of the latest connection to each peer.
+	wireVersions map[ledger.NodeID]wire.ProtocolVersion
 }
 
 func newHostEnv(host *Host) *hostEnv {
@@ -29,6 +31,7 @@ func newHostEnv(host *Host) *hostEnv {
 	return &hostEnv{
 		host: host, network: host.network, random: rand.NewChaCha8(seed),
 		logger: host.network.Logger.With("node", host.id), downPeers: map[ledger.NodeID]bool{},
+		wireVersions: map[ledger.NodeID]wire.ProtocolVersion{},
 	}
 }
 
@@ -47,6 +50,10 @@ func (e *hostEnv) IsLinkDown(peer ledger.NodeID) bool { return e.downPeers[peer]
 func (e *hostEnv) NewTimer(fire func()) node.Timer    { return &timer{env: e, fire: fire} }
 func (e *hostEnv) Random() io.Reader                  { return e.random }
 func (e *hostEnv) Logger() *slog.Logger               { return e.logger }
+
+func (e *hostEnv) GetWireVersion(peer ledger.NodeID) wire.ProtocolVersion {
+	return max(e.wireVersions[peer], wire.Version2)
+}
 
 func (e *hostEnv) Send(message *wire.Message, to ...ledger.NodeID) {
 	n := e.network

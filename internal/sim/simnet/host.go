@@ -8,6 +8,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // BuildFunc constructs a host's machine, once per start.
@@ -19,6 +20,7 @@ type Host struct {
 	id          ledger.NodeID
 	build       BuildFunc
 	clockOffset time.Duration
+	wireVersion wire.ProtocolVersion
 	// directions holds the outgoing direction of each link, in order of creation.
 	directions       []*direction
 	directionsByPeer map[*Host]*direction
@@ -50,6 +52,18 @@ func (h *Host) IsRunning() bool { return h.env != nil }
 
 // SetClockOffset sets the error of the host's clock. Timers are not affected.
 func (h *Host) SetClockOffset(offset time.Duration) { h.clockOffset = offset }
+
+// SetWireVersion sets the highest version of the host's later connections. The default is wire.CurrentVersion.
+func (h *Host) SetWireVersion(version wire.ProtocolVersion) { h.wireVersion = version }
+
+// UsesVersion2 reports whether a message that the running host now sends to peer can travel on a connection of wire.Version2.
+func (h *Host) UsesVersion2(peer ledger.NodeID) bool {
+	if version, isNegotiated := h.env.wireVersions[peer]; isNegotiated {
+		return version == wire.Version2
+	}
+	target := h.network.FindHost(peer)
+	return h.wireVersion == wire.Version2 || target != nil && target.wireVersion == wire.Version2
+}
 
 // Pause defers the host's events until Resume. Its links stay up.
 func (h *Host) Pause() { h.isPaused = h.IsRunning() }

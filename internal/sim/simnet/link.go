@@ -159,8 +159,8 @@ func (d *direction) connect() {
 		d.link.connection++
 	}
 	for _, end := range []*direction{d, d.reverse} {
-		if connection := d.link.connection; d.link.isConnected {
-			end.scheduleLinkEvent(end.reverse.lastArrival, func() { end.reportUp(connection) })
+		if connection, version := d.link.connection, min(d.source.wireVersion, d.target.wireVersion); d.link.isConnected {
+			end.scheduleLinkEvent(end.reverse.lastArrival, func() { end.reportUp(connection, version) })
 		} else if end.isDialing {
 			end.scheduleLinkEvent(end.reverse.lastArrival, end.reportDown)
 		}
@@ -182,7 +182,8 @@ func (d *direction) disconnect(isNoticed bool) {
 	d.link.isConnected = false
 }
 
-func (d *direction) reportUp(connection uint64) {
+func (d *direction) reportUp(connection uint64, version wire.ProtocolVersion) {
+	d.source.env.wireVersions[d.target.id] = version
 	pending := d.pending
 	d.state, d.connection, d.isDialing, d.pending = stateUp, connection, false, nil
 	for _, encoded := range pending {

@@ -103,7 +103,7 @@ func (n *Network) resolveHosts(id ledger.NodeID) []*Host {
 }
 
 func (n *Network) createHost(id ledger.NodeID) *Host {
-	host := &Host{network: n, id: id, directionsByPeer: map[*Host]*direction{}}
+	host := &Host{network: n, id: id, wireVersion: wire.CurrentVersion, directionsByPeer: map[*Host]*direction{}}
 	n.hostsByID[id] = append(n.hostsByID[id], host)
 	return host
 }

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// HasUpgrade reports whether RunSeed starts in format 2 and wire version 2, as it does for a third of the seeds.
+func HasUpgrade(seed uint64) bool { return rand.New(rand.NewPCG(seed, 30)).IntN(3) == 0 }
+
+// SetWireVersion installs a program whose newest wire version is version. It restarts a running node.
+func (n *Node) SetWireVersion(version wire.ProtocolVersion) {
+	if n.wireVersion = version; n.IsRunning() {
+		n.Crash(KillProcess)
+		n.Restart()
+	}
+}
+
+// UpgradeNodes starts to install the current program on the company's nodes, one at a time. It rolls some back first.
+func (o *Operator) UpgradeNodes() {
+	w := o.world
+	var repeated []*Node
+	addInstallation := func(n *Node, version wire.ProtocolVersion) { o.addStep(func() { n.SetWireVersion(version) }) }
+	for _, index := range w.Random.Perm(len(w.Nodes)) {
+		if n := w.Nodes[index]; n.ID.Cluster().Company == o.Member.GetID() && n.wireVersion != wire.CurrentVersion {
+			if addInstallation(n, wire.CurrentVersion); w.Random.IntN(8) == 0 {
+				addInstallation(n, wire.Version2)
+				repeated = append(repeated, n)
+			}
+		}
+	}
+	for _, n := range repeated {
+		addInstallation(n, wire.CurrentVersion)
+	}
+}
+
+// ApproveFormat approves ledger.CurrentFormat in each of the company's collections, and starts to update its nodes.
+func (o *Operator) ApproveFormat() {
+	o.world.Tracef("company %d approves format %d", o.Member.GetID(), ledger.CurrentFormat)
+	for _, collection := range o.Member.Directory.Collections {
+		o.ApproveChanges(ledger.NewFormatChange(collection.ID, ledger.CurrentFormat))
+	}
+	o.UpdateNodes(func(*Node) bool { return true })
+}
+
+// startUpgrade makes each company install the current program and then approve its format, at times of its own.
+// A company may end the run before either step. The returned function stops that, and completes the updates at once.
+func (w *World) startUpgrade() (stop func()) {
+	if !w.hasUpgrade {
+		return func() {}
+	}
+	isStopped := false
+	var runOnceIdle func(o *Operator, step func())
+	runOnceIdle = func(o *Operator, step func()) {
+		w.Network.Schedule(w.drawDuration(10*time.Millisecond, time.Second), func() {
+			switch {
+			case isStopped:
+			case o.IsIdle():
+				step()
+			default:
+				runOnceIdle(o, step)
+			}
+		})
+	}
+	for _, o := range w.operators {
+		runOnceIdle(o, func() {
+			o.UpgradeNodes()
+			runOnceIdle(o, o.ApproveFormat)
+		})
+	}
+	return func() {
+		isStopped = true
+		for _, o := range w.operators {
+			o.completeUpdates()
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func startPreviousRelease(t *testing.T) *World {
+	t.Helper()
+	topology := NewTopology(2, 1, 1, 1, "a+b", "a", "b")
+	topology.Format = ledger.Format2
+	w := require.Value(NewWorld(1, topology, Options{}))
+	for _, n := range w.Nodes {
+		n.SetWireVersion(wire.Version2)
+	}
+	w.Start()
+	require.NoError(t, w.runLoad(20))
+	return w
+}
+
+func TestCollectionChangesFormatOnceEveryMemberHasApproved(t *testing.T) {
+	w := startPreviousRelease(t)
+	upgradeCompany := func(company ledger.CompanyID, missingByCollection map[string][]string) {
+		t.Helper()
+		o, stopLoad := w.GetOperator(company), w.StartLoad(200*time.Millisecond)
+		o.UpgradeNodes()
+		o.ApproveFormat()
+		require.NoError(t, w.RunUntil(time.Minute, "the updates", o.IsIdle))
+		stopLoad()
+		require.NoError(t, w.AwaitReceipts())
+		require.NoError(t, w.RunFor(30*time.Second))
+		for _, n := range w.ListNodes(func(n *Node) bool { return n.ID.Role() != ledger.RoleFilter && n.wireVersion == wire.CurrentVersion }) {
+			for _, status := range n.GetStatus().Collections {
+				checkFormatStatus(t, n.ID, status, missingByCollection[status.Name])
+			}
+		}
+	}
+	upgradeCompany(1, map[string][]string{"a+b": {"b"}})
+	upgradeCompany(2, nil)
+	require.NoError(t, w.runLoad(50))
+	require.NoError(t, w.Finish())
+}
+
+func checkFormatStatus(t *testing.T, id ledger.NodeID, status node.CollectionStatus, missing []string) {
+	t.Helper()
+	expected := ledger.Format3
+	if len(missing) > 0 {
+		expected = ledger.Format2
+	}
+	isVoter := status.Leader != ""
+	if status.Format != expected || status.PendingChangeCount != 0 || isVoter && !slices.Equal(status.MissingFormatApprovals, missing) {
+		t.Errorf("%s has the status %+v, expected format %d without the approvals of %v", id, status, expected, missing)
+	}
+}
+
+func TestMessageUnknownToWireVersion2IsViolation(t *testing.T) {
+	for _, message := range []*wire.Message{
+		{Body: &wire.Message_Announcements{Announcements: &wire.Announcements{}}},
+		{Body: &wire.Message_Rejection{Rejection: &wire.Rejection{Reason: 99}}},
+		{Body: &wire.Message_Approvals{Approvals: &wire.ChangeApprovals{
+			Approvals: []*wire.ChangeApproval{{Change: wire.Encode(ledger.NewFormatChange(1, ledger.Format3))}},
+		}}},
+	} {
+		w := startPreviousRelease(t)
+		message.Collection = uint64(w.Collections[0].ID)
+		w.Nodes[0].Host.GetEnv().Send(message, w.Nodes[1].ID)
+		if w.violation == nil || !strings.Contains(w.violation.Error(), "in wire version 2") {
+			t.Errorf("the violation after %v is %v, expected one of the wire version", message, w.violation)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+
+	"pinegate.example/cordon/internal/wire"
+)
+
+// The ALPN names of the wire versions. An acceptor selects the first of its own that the dialer offers.
+const (
+	version3ProtocolName = "cordon/3"
+	version2ProtocolName = "cordon/2"
+)
+
+// alertNoApplicationProtocol is the TLS alert of an acceptor that supports none of the offered names.
+const alertNoApplicationProtocol tls.AlertError = 120
+
+func (s *session) getWireVersion() wire.ProtocolVersion {
+	if s.tls.ConnectionState().NegotiatedProtocol == version3ProtocolName {
+		return wire.Version3
+	}
+	return wire.Version2
+}
+
+// explainVersionError adds the cause to the error of a handshake with a peer that shares no wire version.
+func explainVersionError(err error) error {
+	// Package tls does not export the type of a received alert.
+	if remote, found := errors.AsType[*net.OpError](err); found && remote.Err.Error() == alertNoApplicationProtocol.Error() {
+		return fmt.Errorf("%w: the peer still runs v0.1.0, or is two releases ahead of this program; see docs/upgrade.md", err)
+	}
+	return err
+}

@@ -1,0 +1,41 @@
+# Upgrading one node at a time
+
+## Problem
+
+The upgrade from v0.1.0 stopped every node of every company at once, and could not be undone. A second one would have
+been worse: two conditions compared a log's format with the program's newest, so raising that constant made three orderer
+tests fail with `not_ready`. Version 0.2.0 also reports every unknown message, and every approval of an unknown format, as
+misbehavior, and drops the rest of such an offer.
+
+## Design
+
+**Rules.** `ledger.Rules` has one field for each behavior that depends on the format, and one value per format. The header
+selects it. It is passed as a pointer, so that code which forgets it panics in its first test instead of executing format 1.
+
+**Wire version.** The TLS handshake negotiates `cordon/3` or `cordon/2` with ALPN. The greeting has a fixed size and no
+version, so v0.2.0 leaves no other choice. A link's queue ends with its connection, so a message that was built for
+version 3 cannot reach a peer that has been rolled back. Before its first connection a link counts as version 2.
+
+**Format change.** A `Change` with only `format_version = 3` raises the format by one. It needs every member's signature,
+like a key rotation, and is proposed only once 2f+1 orderers of each cluster of each member offer it. It is offered only on
+links of version 3. A company signs it only when all of its nodes run the new program, so no honest node of v0.2.0 receives a
+block of format 3.
+
+- The block of the change is empty. Some checks of a batch use the parent's header and others the block's own, and an empty
+  block makes the two agree for every batch. It is also a checkpoint.
+- A key rotation keeps `format_version = 2` in every format, and the header takes the maximum. Members must sign equal
+  bytes, and a rotation may be open while one of them upgrades.
+- A header of format 3 states the log time of the change, so that an executor knows from the header alone whether an outcome
+  of format 2 can still exist.
+
+## Rejected
+
+- *A new field in `Header`.* Version 0.2.0 skips unknown fields, so a faulty leader can commit a header of format 2 with any
+  wire type under any unused number. A decoder that knows the number fails on the wrong wire type, and could not read that log.
+  `HeaderExtension` decodes from the same bytes, and only in format 3. The same holds for every message inside a block.
+- *A key rotation for each format*, as for format 2. It needs a message from the first member to each other one, in turns,
+  and format 3 changes nothing about keys.
+
+## Review
+
+An independent model-written review of the format change found no fault, and ran a key rotation across both programs.
