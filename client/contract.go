@@ -132,8 +132,23 @@ func (e *RefusedError) Error() string {
 // newly protects: a write to one of them after c.ReviewedPosition makes it refused, or later outdated.
 // It is also refused if, after the start of this call, another source is installed or a later call of the company
 // approves one. An approval with an unknown outcome therefore never undoes a later one that has applied.
-// The error is a *NotSentError, an *UnknownError or a *RefusedError.
+// The error is a *NotSentError, an *UnknownError or a *RefusedError. An empty source is not sent; see RetireContract.
 func (c *Client) ApproveContract(ctx context.Context, collection string, approved Contract) (*Approval, error) {
+	if len(bytes.Trim(approved.Source, "\ufeff \t\r\n")) == 0 {
+		return nil, &NotSentError{Cause: fmt.Errorf("%w: the source is empty; to retire the contract, use RetireContract, "+
+			`"cordon contract retire" or DELETE on the contract's gateway path`, ErrInvalid)}
+	}
+	return c.approveSource(ctx, collection, approved)
+}
+
+// RetireContract is ApproveContract for the contract's retirement, which is a version with an empty source. Once every
+// member has approved that, the contract has no functions and protects no prefix. Its records stay.
+// If no version is installed, RetireContract withdraws the company's approval.
+func (c *Client) RetireContract(ctx context.Context, collection, name string) (*Approval, error) {
+	return c.approveSource(ctx, collection, Contract{Name: name})
+}
+
+func (c *Client) approveSource(ctx context.Context, collection string, approved Contract) (*Approval, error) {
 	target, err := c.findTarget(collection)
 	if err != nil {
 		return nil, &NotSentError{Cause: err}

@@ -86,6 +86,7 @@ func (f *benchFlags) newPrepareCommand() *cobra.Command {
 	f.addDeploymentFlags(command)
 	command.Flags().StringVar(&remoteOptions.InventoryPath, "inventory", "", "inventory `file` of all companies' machines; each then runs bench preload")
 	command.Flags().BoolVar(&remoteOptions.IsDevelopment, "development", false, "with --inventory, skip the nodes' separation checks, to rehearse on one machine")
+	markFlagPrerequisite(command, "development", "inventory")
 	command.Flags().IntVar(&ordererFaults, "orderer-faults", 0, "f, instead of the workload's (default 1)")
 	command.Flags().IntVar(&executorFaults, "executor-faults", 0, "g, instead of the workload's (default 1)")
 	command.Flags().IntVar(&filterFaults, "filter-faults", 0, "h, instead of the workload's (default 1)")

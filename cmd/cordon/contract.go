@@ -10,8 +10,8 @@ import (
 )
 
 func newContractCommand() *cobra.Command {
-	return newGroupCommand("contract", "Test, approve, inspect and call contracts",
-		newContractTestCommand(), newContractApproveCommand(), newContractListCommand(), newContractShowCommand(), newContractCallCommand())
+	return newGroupCommand("contract", "Test, approve, inspect, call and retire contracts", newContractTestCommand(),
+		newContractApproveCommand(), newContractRetireCommand(), newContractListCommand(), newContractShowCommand(), newContractCallCommand())
 }
 
 func addContractFlags(command *cobra.Command) *clientcli.Options {
@@ -42,6 +42,22 @@ func newContractApproveCommand() *cobra.Command {
 		}
 		return clientcli.ApproveContract(command.Context(), command.InOrStdin(), command.OutOrStdout(),
 			*options, arguments[0], *name, arguments[1], reviewedPosition)
+	}
+	return command
+}
+
+func newContractRetireCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "retire COLLECTION NAME",
+		Short: "Approve a contract's retirement for your company",
+		Long: "Approve a contract's retirement for your company, in place of its earlier approval. Once every member has done so,\n" +
+			"it has no functions, and its records are no longer protected. Before the first version, this withdraws the approval.",
+		Example: "  cordon contract retire maker-a stock --as maker-a",
+		Args:    cobra.ExactArgs(2),
+	}
+	options := addContractFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return clientcli.RetireContract(command.Context(), command.OutOrStdout(), *options, arguments[0], arguments[1])
 	}
 	return command
 }

@@ -60,8 +60,8 @@ func newRootCommand() *cobra.Command {
 	addSection("Queries", handleInterrupts(append(newQueryCommands(), newExportCommand())...)...)
 	addSection("Provisioning", newCompanyCommand(), newCollectionCommand(), newImportCommand(), newClientCommand(), newOperatorCommand())
 	addSection("Operations", newNodeCommand(), newNetCommand(), newStatusCommand(), newAuditCommand())
-	requireDecimalFlags(root)
-	requireNonemptyFlags(root)
+	enforceStrictFlags(root)
+	root.PersistentPreRunE = checkFlagPrerequisites
 	return root
 }
 

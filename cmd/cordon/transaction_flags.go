@@ -68,6 +68,7 @@ func addIdentityFlags(command *cobra.Command, options *clientcli.Options) {
 	flags.StringVar(&options.ProfilePath, "profile", "", "client profile `file` (default $"+clientcli.ProfileVariable+")")
 	flags.StringVar(&options.Company, "as", "", "use the first client of `company` in the deployment at --dir")
 	flags.StringVar(&options.Directory, "dir", ".cordon", "`directory` of the deployment for --as")
+	markFlagPrerequisite(command, "dir", "as")
 }
 
 func addAfterFlag(command *cobra.Command, options *clientcli.Options) {
@@ -96,5 +97,5 @@ func parseFlagsAroundNumbers(command *cobra.Command, arguments []string) ([]stri
 	for index := range positional {
 		positional[index] = strings.TrimPrefix(positional[index], mask)
 	}
-	return positional, nil
+	return positional, checkFlagPrerequisites(command, positional)
 }

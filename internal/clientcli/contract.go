@@ -27,7 +27,7 @@ func ParseCall(operands []string, path string, stdin io.Reader) ([]clientjson.Op
 		}
 		operands = append(operands, string(trimByteOrderMark(text)))
 	}
-	if len(operands) == 2 {
+	if len(operands) == 2 && path == "" {
 		operands = append(operands, "null")
 	}
 	if len(operands) != 3 {
@@ -72,8 +72,24 @@ func ApproveContract(
 		return err
 	}
 	name = cmp.Or(name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	return runApproval(ctx, stdout, options, collection, name, func(ctx context.Context, ledger *client.Client) (*client.Approval, error) {
+		return ledger.ApproveContract(ctx, collection, client.Contract{Name: name, Source: source, ReviewedPosition: reviewedPosition})
+	})
+}
+
+// RetireContract approves the retirement of the named contract.
+func RetireContract(ctx context.Context, stdout io.Writer, options Options, collection, name string) error {
+	return runApproval(ctx, stdout, options, collection, name, func(ctx context.Context, ledger *client.Client) (*client.Approval, error) {
+		return ledger.RetireContract(ctx, collection, name)
+	})
+}
+
+// runApproval calls submit, and prints its outcome.
+func runApproval(
+	ctx context.Context, stdout io.Writer, options Options, collection, name string, submit func(context.Context, *client.Client) (*client.Approval, error),
+) error {
 	return options.runWithClient(ctx, func(ctx context.Context, ledger *client.Client) error {
-		approval, err := ledger.ApproveContract(ctx, collection, client.Contract{Name: name, Source: source, ReviewedPosition: reviewedPosition})
+		approval, err := submit(ctx, ledger)
 		switch {
 		case err != nil:
 			return explainApprovalError(err)

@@ -93,7 +93,7 @@ func setField(o *clientjson.Operation, field, text string) (err error) {
 		o.Destinations = append(o.Destinations, text)
 		return checkDestination(text)
 	case "function":
-		o.Function = text
+		o.Function = &text
 	case "arguments":
 		o.Arguments, err = parseCallArguments(text)
 		return err

@@ -77,8 +77,8 @@ func explainQueryError(err error) error {
 
 // runGetQuery answers get operations, all of one collection, as of options.At.
 func runGetQuery(ctx context.Context, stdout, stderr io.Writer, options Options, collection string, operations []clientjson.Operation) error {
-	if options.ReceiptPath != "" || options.Disclosure != nil {
-		return errors.New("--at excludes --receipt and --disclose")
+	if options.ReceiptPath != "" || options.Disclosure != nil || options.IdempotencyKey != "" {
+		return errors.New("--at excludes --receipt, --disclose and --idempotency-key")
 	}
 	keys := make([]string, len(operations))
 	for index, operation := range operations {

@@ -17,6 +17,7 @@ import (
 
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/strictjson"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -49,7 +50,10 @@ func VerifyReceipt(stdin io.Reader, stdout io.Writer, receiptPath, keysPath stri
 		return err
 	}
 	var file submission.ReceiptFile
-	if json.Unmarshal(trimByteOrderMark(content), &file) != nil || file.Format != submission.ReceiptFileFormat {
+	if err := strictjson.Unmarshal(trimByteOrderMark(content), &file); err != nil {
+		return fmt.Errorf("%s is not a %s file, which --receipt writes: %w", receiptPath, submission.ReceiptFileFormat, err)
+	}
+	if file.Format != submission.ReceiptFileFormat {
 		return fmt.Errorf("%s is not a %s file, which --receipt writes", receiptPath, submission.ReceiptFileFormat)
 	}
 	verified, err := verifyReceiptFile(directory, &file)

@@ -139,22 +139,17 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 	return errors.Join(outcomeErr, err, saveErr)
 }
 
-func observePositions(ledger *client.Client, entries []string) error {
-	for _, entry := range entries {
-		collection, position, err := clientjson.ParseMinimumPosition(entry)
+func observePositions(ledger *client.Client, ids []string) error {
+	for _, id := range ids {
+		entries, err := clientjson.ParseTransactionID(id)
 		if err != nil {
 			return fmt.Errorf("--after %w", err)
 		}
-		if err := ledger.ObservePosition(collection, position); err != nil {
-			return fmt.Errorf("--after: %w", err)
-		}
-		dependencyPositions, err := clientjson.ParseDependencyPositions(entry)
-		if err != nil {
-			return fmt.Errorf("--after %w", err)
-		}
-		for dependency, position := range dependencyPositions {
-			// This fails only for a collection that is newer than the profile, which cannot read it.
-			_ = ledger.ObservePosition(dependency, position)
+		for index, entry := range entries {
+			// A dependency's entry fails only for a collection that is newer than the profile, which cannot read it.
+			if err := ledger.ObservePosition(entry.Collection, entry.Position); err != nil && index == 0 {
+				return fmt.Errorf("--after: %w", err)
+			}
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/strictjson"
 )
 
 const (
@@ -22,8 +23,6 @@ const (
 	// maxUncheckedBytes is the longest text that is decoded without checkDecodedSize, which takes a second pass.
 	maxUncheckedBytes = 4 << 10
 )
-
-var decodeOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true))
 
 var errEmptySource = errors.New("from is empty; name a collection, or omit it")
 
@@ -39,7 +38,7 @@ func (n *SourceName) UnmarshalText(text []byte) error {
 }
 
 // DecodeOperations decodes a JSON array of operations. It rejects what it could not
-// keep intact: an unknown or repeated field, invalid UTF-8 and an unpaired surrogate.
+// keep intact: an unknown, repeated or null field, invalid UTF-8 and an unpaired surrogate.
 func DecodeOperations(text []byte) (operations []Operation, err error) {
 	if !utf8.Valid(text) {
 		return nil, errors.New(`the text is not UTF-8; give binary data as "value_base64"`)
@@ -50,7 +49,7 @@ func DecodeOperations(text []byte) (operations []Operation, err error) {
 			return nil, err
 		}
 	}
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
+	decoder, decodeOptions := jsontext.NewDecoder(bytes.NewBuffer(text)), strictjson.SelectOptions(text)
 	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
 		return nil, errors.New(`the text is not a JSON array such as [{"op":"get","key":"k"}]`)
 	}
@@ -59,12 +58,8 @@ func DecodeOperations(text []byte) (operations []Operation, err error) {
 			return nil, fmt.Errorf("the array has more than %d operations", maxOperationCount)
 		}
 		operations = append(operations, Operation{})
-		startOffset := decoder.InputOffset()
 		if err := json.UnmarshalDecode(decoder, &operations[len(operations)-1], decodeOptions); err != nil {
 			return nil, fmt.Errorf("operation %d: %w", len(operations)-1, explainDecodeError(err))
-		}
-		if err := rejectNullSource(bytes.TrimLeft(text[startOffset:decoder.InputOffset()], ", \t\r\n")); err != nil {
-			return nil, fmt.Errorf("operation %d: %w", len(operations)-1, err)
 		}
 	}
 	if _, err := decoder.ReadToken(); err != nil {
@@ -76,38 +71,9 @@ func DecodeOperations(text []byte) (operations []Operation, err error) {
 	return operations, nil
 }
 
-// rejectNullSource checks a JSON operation for a null source, for which the decoder skips SourceName.UnmarshalText.
-func rejectNullSource(operation []byte) error {
-	if !bytes.Contains(operation, []byte("null")) {
-		return nil
-	}
-	var fields struct{ From jsontext.Value }
-	if err := json.Unmarshal(operation, &fields, json.MatchCaseInsensitiveNames(true)); err != nil {
-		return explainDecodeError(err)
-	}
-	if fields.From.Kind() == 'n' {
-		return errors.New("from is null; name a collection, or omit it")
-	}
-	return nil
-}
-
-// explainDecodeError replaces the decoder's message, which can quote a value.
 func explainDecodeError(err error) error {
-	if syntactic, isSyntactic := errors.AsType[*jsontext.SyntacticError](err); isSyntactic {
-		if errors.Is(err, jsontext.ErrDuplicateName) {
-			return fmt.Errorf("repeated field at byte %d", syntactic.ByteOffset)
-		}
-		return fmt.Errorf("invalid or incomplete JSON at byte %d", syntactic.ByteOffset)
-	}
-	semantic, isSemantic := errors.AsType[*json.SemanticError](err)
-	switch {
-	case errors.Is(err, errEmptySource):
+	if errors.Is(err, errEmptySource) {
 		return errEmptySource
-	case !isSemantic:
-		return errors.New("invalid or incomplete JSON")
-	case errors.Is(err, json.ErrUnknownName):
-		return fmt.Errorf("unknown field %.64q", semantic.JSONPointer.LastToken())
-	default:
-		return fmt.Errorf("%s has the wrong type or range, expected %s", semantic.JSONPointer, semantic.GoType)
 	}
+	return strictjson.ExplainError(err)
 }

@@ -34,7 +34,7 @@ func checkDecodedSize(text []byte) error {
 			}
 			fieldName, _ = jsontext.AppendUnquote(fieldName[:0], scalar) // It is empty at the end of the operation.
 		case depth <= memberDepth:
-		case bytes.EqualFold(fieldName, []byte("arguments")):
+		case string(fieldName) == "arguments":
 			// This is a lower bound on the compact JSON that the SDK sends.
 			argumentBytes += max(len(scalar), 1)
 		case decoder.StackDepth() > memberDepth:

@@ -25,7 +25,7 @@ type Operation struct {
 	Position     *uint64    `json:"position"`
 	Destinations []string   `json:"to"`
 	// A call has its contract in Key.
-	Function  string          `json:"function"`
+	Function  *string         `json:"function"`
 	Arguments json.RawMessage `json:"arguments"`
 }
 
@@ -46,7 +46,7 @@ var operationSyntaxes = map[string]operationSyntax{
 		return client.Copy(string(o.From), o.Key, o.Destinations...)
 	}},
 	"call": {[]string{"function", "arguments"}, nil, func(o *Operation, _ []byte) client.Operation {
-		return client.Call(o.Key, o.Function, o.Arguments)
+		return client.Call(o.Key, *o.Function, o.Arguments)
 	}},
 	"require-exists": {nil, []string{"from"}, func(o *Operation, _ []byte) client.Operation { return client.RequireExists(o.Key) }},
 	"require-absent": {nil, []string{"from"}, func(o *Operation, _ []byte) client.Operation { return client.RequireAbsent(o.Key) }},
@@ -90,10 +90,13 @@ func (o *Operation) convert() (client.Operation, error) {
 	if err != nil {
 		return client.Operation{}, err
 	}
+	if o.Key == "" {
+		return client.Operation{}, fmt.Errorf(`%s needs a nonempty "key"`, o.Name)
+	}
 	presence := map[string]bool{
 		"from": o.From != "", "value": o.Value != nil || o.ValueBase64 != nil, "amount": o.Amount != nil,
-		"min": o.Minimum != nil, "max": o.Maximum != nil, "position": o.Position != nil, "to": len(o.Destinations) > 0,
-		"function": o.Function != "", "arguments": o.Arguments != nil,
+		"min": o.Minimum != nil, "max": o.Maximum != nil, "position": o.Position != nil, "to": o.Destinations != nil,
+		"function": o.Function != nil, "arguments": o.Arguments != nil,
 	}
 	for _, field := range slices.Sorted(maps.Keys(presence)) {
 		isRequired := slices.Contains(syntax.required, field)

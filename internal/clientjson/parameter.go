@@ -9,47 +9,48 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
+// CollectionPosition is one entry of a transaction ID.
+type CollectionPosition struct {
+	Collection string
+	Position   uint64
+}
+
 // ParsePosition takes a number, or a transaction ID that has a position of collection.
 func ParsePosition(text, collection string) (uint64, error) {
 	if position, err := strconv.ParseUint(text, 10, 64); err == nil {
 		return position, nil
 	}
-	for entry := range strings.FieldsFuncSeq(text, func(character rune) bool { return strings.ContainsRune("[], ", character) }) {
-		if number, isMatch := strings.CutPrefix(entry, collection+":"); isMatch {
-			if position, err := strconv.ParseUint(number, 10, 64); err == nil {
-				return position, nil
-			}
+	entries, _ := ParseTransactionID(text) // An invalid ID has no entries.
+	for _, entry := range entries {
+		if entry.Collection == collection {
+			return entry.Position, nil
 		}
 	}
 	return 0, fmt.Errorf("%q is neither a position such as 42, nor a transaction ID with an entry such as %s:42", text, collection)
 }
 
-// ParseMinimumPosition parses COLLECTION:POSITION. Of a whole transaction ID, it returns the first position.
-func ParseMinimumPosition(entry string) (collection string, position uint64, err error) {
-	collection, text, _ := strings.Cut(entry, ":")
-	text, _, _ = strings.Cut(text, "[")
-	if position, err = strconv.ParseUint(text, 10, 64); err != nil {
-		return "", 0, fmt.Errorf("%q is not COLLECTION:POSITION", entry)
-	}
-	return collection, position, nil
-}
-
-// ParseDependencyPositions returns, by collection, the entries in the brackets of a transaction ID, which may have none.
-func ParseDependencyPositions(id string) (map[string]uint64, error) {
-	_, entries, isOpened := strings.Cut(id, "[")
-	entries, isClosed := strings.CutSuffix(entries, "]")
-	if isOpened != isClosed || strings.ContainsAny(entries, "[]") {
+// ParseTransactionID parses COLLECTION:POSITION, which its dependencies' entries may follow in brackets.
+func ParseTransactionID(id string) ([]CollectionPosition, error) {
+	first, dependencies, isOpened := strings.Cut(id, "[")
+	dependencies, isClosed := strings.CutSuffix(dependencies, "]")
+	if isOpened != isClosed || strings.ContainsAny(dependencies, "[]") {
 		return nil, fmt.Errorf("%q is not a transaction ID such as region:1[all:2]", id)
 	}
-	positions := make(map[string]uint64)
-	for entry := range strings.FieldsFuncSeq(entries, func(character rune) bool { return character == ',' || character == ' ' }) {
-		collection, position, err := ParseMinimumPosition(entry)
+	var entries []CollectionPosition
+	isListed := map[string]bool{}
+	isSeparator := func(character rune) bool { return character == ',' || character == ' ' }
+	for _, text := range append([]string{first}, strings.FieldsFunc(dependencies, isSeparator)...) {
+		collection, number, _ := strings.Cut(text, ":")
+		position, err := strconv.ParseUint(number, 10, 64)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%q is not COLLECTION:POSITION", text)
 		}
-		positions[collection] = max(positions[collection], position)
+		if isListed[collection] {
+			return nil, fmt.Errorf("%q has two positions of %q", id, collection)
+		}
+		entries, isListed[collection] = append(entries, CollectionPosition{collection, position}), true
 	}
-	return positions, nil
+	return entries, nil
 }
 
 // ParseDisclosure parses the names of a receipt's parts. Nil selects all but the dependencies.

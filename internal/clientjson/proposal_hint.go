@@ -2,6 +2,7 @@ package clientjson
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,6 +31,10 @@ func ExplainProposals(ctx context.Context, ledger *client.Client, collection str
 		if slices.Contains(proposal.ApprovedBy, ledger.GetCompany()) {
 			own, other = proposal, proposals[0]
 		}
+	}
+	if other.Digest == fmt.Sprintf("%x", sha256.Sum256(nil)) {
+		return fmt.Sprintf("%s approved the retirement of %s, and %s a source. To agree to the retirement, run: cordon contract retire %s %[2]s",
+			strings.Join(other.ApprovedBy, ", "), contract.Name, strings.Join(own.ApprovedBy, ", "), collection)
 	}
 	// Without the sources, the advice is only less specific.
 	difference := ""

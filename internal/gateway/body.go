@@ -31,9 +31,6 @@ const (
 
 // readBody sets e.body. Even after an error, the caller must call releaseBody.
 func (e *exchange) readBody(maxBytes int64) error {
-	if err := checkWriteHeaders(e.request); err != nil {
-		return err
-	}
 	header, lengthBound := e.request.Header, e.request.ContentLength
 	switch {
 	case lengthBound == 0:

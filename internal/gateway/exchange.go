@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 )
 
 // exchange is one authenticated request and its response.
@@ -26,7 +28,7 @@ type exchange struct {
 }
 
 func (e *exchange) runRoute(route *route) error {
-	if err := e.parseParameters(route.parameters); err != nil {
+	if err := cmp.Or(e.parseParameters(route.parameters), checkHeaders(e.request)); err != nil {
 		return err
 	}
 	// Package http reports the length 0 for an omitted body, and for any of HTTP/1.0 without this header.
@@ -41,6 +43,8 @@ func (e *exchange) runRoute(route *route) error {
 	var cancel context.CancelFunc
 	e.ctx, cancel = context.WithTimeout(e.request.Context(), e.timeout)
 	defer cancel()
+	// Package http does not extend a deadline that has passed, so none is set during the wait for the ledger.
+	_ = http.NewResponseController(e.writer).SetWriteDeadline(time.Time{})
 	// The server writes an unsent header and a stream's last chunk after the handler has returned.
 	defer renewWriteDeadline(e.writer)
 	return route.handle(e)
@@ -48,6 +52,9 @@ func (e *exchange) runRoute(route *route) error {
 
 // collectionParameters can hold a collection's name, which may have a plus sign and never has a space.
 var collectionParameters = []string{"via", "at", "after", "until", "disclose"}
+
+// emptiableParameters have a meaningful empty value: all keys, and the first page.
+var emptiableParameters = []string{"prefix", "cursor"}
 
 // parseParameters rejects an unknown parameter, since ignoring a misspelled one would give a wrong answer.
 func (e *exchange) parseParameters(accepted []string) (err error) {
@@ -60,10 +67,11 @@ func (e *exchange) parseParameters(accepted []string) (err error) {
 		case slices.Contains(accepted, name+"..."):
 		case !slices.Contains(accepted, name) || strings.HasSuffix(name, "..."):
 			return newProblem(codeInvalidRequest, "unknown parameter %.32q, expected one of %q", name, accepted)
-		case name == "via" && values[0] == "":
-			return newProblem(codeInvalidRequest, "the parameter via is empty")
 		case len(values) > 1:
 			return newProblem(codeInvalidRequest, "the parameter %s is repeated", name)
+		}
+		if slices.Contains(values, "") && !slices.Contains(emptiableParameters, name) {
+			return newProblem(codeInvalidRequest, "the parameter %s is empty", name)
 		}
 		if slices.Contains(collectionParameters, name) {
 			for index := range values {
@@ -78,5 +86,5 @@ func (e *exchange) requireParameter(name string) (string, error) {
 	if value := e.parameters.Get(name); value != "" {
 		return value, nil
 	}
-	return "", newProblem(codeInvalidRequest, "the parameter %s is missing or empty", name)
+	return "", newProblem(codeInvalidRequest, "the parameter %s is missing", name)
 }

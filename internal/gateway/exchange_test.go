@@ -12,19 +12,9 @@ import (
 	"pinegate.example/cordon/internal/require"
 )
 
-type writeDeadlineRecorder struct {
-	http.ResponseWriter
-	deadline time.Time
-}
-
-func (r *writeDeadlineRecorder) SetWriteDeadline(deadline time.Time) error {
-	r.deadline = deadline
-	return nil
-}
-
 func TestResponseCanEndAfterASilenceLongerThanTheWriteTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		recorder := &writeDeadlineRecorder{httptest.NewRecorder(), time.Now().Add(writeTimeout)}
+		recorder := &expiringRecorder{httptest.NewRecorder(), time.Now().Add(writeTimeout)}
 		g := &gateway{timeout: time.Hour, bodyBytes: semaphore.NewWeighted(0)}
 		e := &exchange{gateway: g, writer: recorder, request: httptest.NewRequest(http.MethodGet, "/", nil)}
 		require.NoError(t, e.runRoute(&route{handle: func(*exchange) error {

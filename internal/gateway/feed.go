@@ -11,6 +11,8 @@ import (
 	"pinegate.example/cordon/internal/clientjson"
 )
 
+const eventsContentType = "text/event-stream"
+
 // eventWriter writes server-sent events. An event's ID is the position through which the feed is complete.
 type eventWriter struct{ *stream }
 
@@ -57,7 +59,23 @@ type feedPosition struct {
 	Position uint64 `json:"position"`
 }
 
+// streamFeed reports a temporary error to an EventSource as an event, since any status but 200 would stop it permanently.
 func (e *exchange) streamFeed() error {
+	err := e.sendEvents()
+	if err == nil || !e.prefersMediaType(eventsContentType) {
+		return err
+	}
+	failure := convertError(err)
+	if failure.Status != codeOverloaded.status && failure.Status != codeUnavailable.status {
+		return failure
+	}
+	// A connection starts with an empty event ID, so the event repeats the caller's, which sendEvents has validated.
+	sendBytes(e.writer, http.StatusOK, eventsContentType,
+		fmt.Appendf(nil, "retry: 1000\nevent: problem\nid: %s\ndata: %s\n", e.request.Header.Get("Last-Event-ID"), encodeLine(failure)))
+	return nil
+}
+
+func (e *exchange) sendEvents() error {
 	query, err := e.parseQuery("until")
 	if err != nil {
 		return err
@@ -71,11 +89,14 @@ func (e *exchange) streamFeed() error {
 		e.writer.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	output, err := e.openStream("text/event-stream", ": keep-alive\n\n")
+	output, err := e.openStream(eventsContentType, ": keep-alive\n\n")
 	if err != nil {
 		return err
 	}
 	defer output.close()
+	if e.request.Method == http.MethodHead {
+		return nil
+	}
 	// The first event gives a caller that has seen no change an ID to resume from.
 	events := &eventWriter{stream: output}
 	if err = events.writeEvent("start", position, feedPosition{position}); err == nil {

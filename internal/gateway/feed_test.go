@@ -32,7 +32,7 @@ type stalledRecorder struct {
 }
 
 func (r *stalledRecorder) SetWriteDeadline(deadline time.Time) error {
-	if !deadline.After(time.Now()) {
+	if !deadline.IsZero() && !deadline.After(time.Now()) {
 		r.interrupt()
 	}
 	return nil

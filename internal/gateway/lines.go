@@ -4,18 +4,12 @@ import (
 	"context"
 	"iter"
 	"net/http"
-	"strings"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/clientjson"
 )
 
 const linesContentType = "application/x-ndjson"
-
-// acceptsLines is false if the caller takes a page too, as a generated client that lists every type does.
-func (e *exchange) acceptsLines() bool {
-	return strings.EqualFold(e.request.Header.Get("Accept"), linesContentType)
-}
 
 // sendLines answers with every item of a query, one per line. Unlike pages, it
 // overlaps the ledger's work with encoding and sending; see journal/gateway.md.
@@ -36,7 +30,7 @@ func sendLines[T, J any](e *exchange, subject string, iterate func(context.Conte
 	defer output.close()
 	hasResponded := false
 	for item, err := range iterate(output.ctx, query, subject) {
-		if err != nil && !hasResponded {
+		if err != nil && !hasResponded || e.request.Method == http.MethodHead {
 			return err
 		}
 		if hasResponded = true; err == nil {

@@ -4,8 +4,9 @@ info:
   version: "1"
   description: |
     One client of a Cordon ledger. Every answer comes from a receipt that the gateway has verified.
-    A query parameter is percent-encoded bytes, in which + is a space. An unknown parameter is an error.
-    Amounts and positions are 64-bit integers.
+    A query parameter is percent-encoded bytes, in which + is a space. An unknown, repeated or empty parameter is an error,
+    but prefix and cursor may be empty. Amounts and positions are 64-bit integers, without a decimal point or an exponent.
+    Every text response is UTF-8, and every GET also answers HEAD.
     x-stream-content describes a response that the caller selects with Accept. It is not under content, where a
     generated client would get the union of a page and a line as its type.
 servers:
@@ -41,7 +42,7 @@ paths:
         - $ref: "#/components/parameters/disclose"
         - name: after
           in: query
-          description: COLLECTION:POSITION or a transaction ID. That dependency is read at this position or later.
+          description: COLLECTION:POSITION or a transaction ID. Each dependency that it names is read at that position or later.
           schema: {type: array, maxItems: 64, items: {type: string}}
       requestBody:
         required: true
@@ -140,7 +141,7 @@ paths:
         - $ref: "#/components/parameters/cursor"
       responses:
         "200":
-          description: One page or, if Accept is exactly application/x-ndjson, every item on a line of its own.
+          description: One page or, if Accept prefers application/x-ndjson to JSON, every item on a line of its own.
           content:
             application/json: {schema: {$ref: "#/components/schemas/RecordPage"}}
           x-stream-content:
@@ -159,7 +160,7 @@ paths:
         - $ref: "#/components/parameters/cursor"
       responses:
         "200":
-          description: One page or, if Accept is exactly application/x-ndjson, every item on a line of its own.
+          description: One page or, if Accept prefers application/x-ndjson to JSON, every item on a line of its own.
           content:
             application/json: {schema: {$ref: "#/components/schemas/VersionPage"}}
           x-stream-content:
@@ -198,6 +199,7 @@ paths:
           description: |
             Events of the types start (first) and end (at until), whose data is a FeedPosition; message, the default
             type, whose data is a Change; and problem (last), whose data is a Problem. Every id is a position.
+            If Accept prefers text/event-stream, a 429 or 503 is sent as one problem event with the id of Last-Event-ID.
           content: {text/event-stream: {}}
         "204": {description: The feed has already reached until.}
         default: {$ref: "#/components/responses/Problem"}
@@ -225,6 +227,19 @@ paths:
           description: The contract.
           content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Contract"}], required: [source, source_digest]}}}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: retireContract
+      summary: Approve the contract's retirement for this company or, before the first version, withdraw its approval
+      parameters:
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: The approval applied. The contract is retired once waiting_for is empty.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Approval"}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/NotSent"}
   /v1/collections/{collection}/contracts/{name}/approval:
     put:
       operationId: approveContract
@@ -238,7 +253,7 @@ paths:
           schema: {type: string}
       requestBody:
         required: true
-        description: The Starlark source, at most 128 KiB. Every member must approve the same bytes.
+        description: The nonempty Starlark source, at most 128 KiB. Every member must approve the same bytes.
         content: {application/octet-stream: {}}
       responses:
         "200":

@@ -59,7 +59,7 @@ func (e *exchange) getRecord() error {
 		return newProblem(codeRecordAbsent, "the record does not exist at %s:%d", e.collection, snapshot.Position)
 	}
 	e.writer.Header().Set("Cordon-Record-Position", strconv.FormatUint(value.Position, 10))
-	sendBytes(e.writer, http.StatusOK, "application/octet-stream", value.Data)
+	sendBytes(e.writer, http.StatusOK, binaryContentType, value.Data)
 	return nil
 }
 
@@ -81,7 +81,7 @@ func (e *exchange) getValues() error {
 }
 
 func (e *exchange) scanRecords() error {
-	if e.acceptsLines() {
+	if e.prefersMediaType(linesContentType) {
 		return sendLines(e, e.parameters.Get("prefix"), e.ledger.Scan, clientjson.ConvertRecord)
 	}
 	return sendPage(e, "at", e.parameters.Get("prefix"), e.ledger.GetScanPage, clientjson.ConvertRecord)
@@ -92,7 +92,7 @@ func (e *exchange) getHistory() error {
 	if err != nil {
 		return err
 	}
-	if e.acceptsLines() {
+	if e.prefersMediaType(linesContentType) {
 		return sendLines(e, key, e.ledger.GetHistory, clientjson.ConvertVersion)
 	}
 	return sendPage(e, "at", key, e.ledger.GetHistoryPage, clientjson.ConvertVersion)

@@ -11,7 +11,10 @@ import (
 	"pinegate.example/cordon/internal/clientjson"
 )
 
-const writeChunkBytes = 64 << 10
+const (
+	writeChunkBytes   = 64 << 10
+	binaryContentType = "application/octet-stream"
+)
 
 // deadlineWriter fails once its reader has taken writeTimeout for one chunk.
 type deadlineWriter struct{ http.ResponseWriter }
@@ -36,14 +39,22 @@ func sendBytes(writer http.ResponseWriter, status int, contentType string, body 
 	_, _ = deadlineWriter{writer}.Write(body)
 }
 
-// renewWriteDeadline follows a wait for the ledger, which may have outlasted the deadline. An empty body does not renew it.
+// renewWriteDeadline follows a wait for the ledger, during which the response has no deadline.
 func renewWriteDeadline(writer http.ResponseWriter) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
 }
 
+// setContentType states the charset of every text, because common clients otherwise assume Latin-1 or guess.
+func setContentType(writer http.ResponseWriter, mediaType string) {
+	if mediaType != binaryContentType {
+		mediaType += "; charset=utf-8"
+	}
+	writer.Header().Set("Content-Type", mediaType)
+}
+
 func sendHeader(writer http.ResponseWriter, status int, contentType string, contentLength int) {
 	renewWriteDeadline(writer)
-	writer.Header().Set("Content-Type", contentType)
+	setContentType(writer, contentType)
 	writer.Header().Set("Content-Length", strconv.Itoa(contentLength))
 	writer.WriteHeader(status)
 }

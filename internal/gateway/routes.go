@@ -45,6 +45,7 @@ var routes = []route{
 	{http.MethodGet, collectionPath + "/feed", []string{"prefix", "after", "until", "via"}, 0, (*exchange).streamFeed},
 	{http.MethodGet, collectionPath + "/contracts", nil, 0, (*exchange).listContracts},
 	{http.MethodGet, collectionPath + "/contracts/{name}", []string{"digest"}, 0, (*exchange).getContract},
+	{http.MethodDelete, collectionPath + "/contracts/{name}", nil, 0, (*exchange).retireContract},
 	{http.MethodPut, collectionPath + "/contracts/{name}/approval", []string{"at"}, script.MaxSourceBytes, (*exchange).approveContract},
 }
 
@@ -81,11 +82,15 @@ func sendUnknownPath(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (g *gateway) dispatchMethod(candidates []route, writer http.ResponseWriter, request *http.Request) {
-	index := slices.IndexFunc(candidates, func(r route) bool { return r.method == request.Method })
+	index := slices.IndexFunc(candidates, func(r route) bool {
+		return r.method == request.Method || r.method == http.MethodGet && isReadRequest(request)
+	})
 	if index < 0 {
 		var methods []string
 		for _, candidate := range candidates {
-			methods = append(methods, candidate.method)
+			if methods = append(methods, candidate.method); candidate.method == http.MethodGet {
+				methods = append(methods, http.MethodHead)
+			}
 		}
 		writer.Header().Set("Allow", strings.Join(methods, ", "))
 		sendProblem(writer, newProblem(codeWrongMethod, "this path takes %s", strings.Join(methods, ", ")))
@@ -94,7 +99,7 @@ func (g *gateway) dispatchMethod(candidates []route, writer http.ResponseWriter,
 	e := &exchange{gateway: g, writer: writer, request: request, collection: request.PathValue("collection")}
 	if err := e.runRoute(&candidates[index]); err != nil {
 		failure := convertError(err)
-		if request.Method != http.MethodGet && failure.Outcome == nil {
+		if !isReadRequest(request) && failure.Outcome == nil {
 			failure.Outcome = e.buildNotSentOutcome(err)
 		}
 		sendProblem(writer, failure)

@@ -110,7 +110,9 @@ func Run(ctx context.Context, options Options, stderr io.Writer) error {
 	defer queuedLog.Close()
 	server := &http.Server{
 		Handler: g, ErrorLog: log.New(queuedLog, "", log.LstdFlags), DisableGeneralOptionsHandler: true, MaxHeaderBytes: maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout,
+		// This deadline must outlast the reading of a body, after which the handler replaces it.
+		WriteTimeout: requestTimeout + options.Timeout + writeTimeout,
 	}
 	defer server.Close()
 	fmt.Fprintf(queuedLog, "listening on %s://%s as a client of %s; the bearer token is in %s\n", scheme, listener.Addr(), g.ledger.GetCompany(), options.TokenPath)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bufio"
 	"context"
-	"net/http"
 	"sync"
 	"time"
 
@@ -23,7 +22,7 @@ type stream struct {
 	// ctx ends when the caller disconnects, a flush fails or the shutdown begins.
 	ctx    context.Context
 	cancel context.CancelFunc
-	writer http.ResponseWriter
+	writer *streamWriter
 	// keepAlive is written after keepAliveInterval without data.
 	keepAlive string
 	// release returns the stream's slot.
@@ -41,9 +40,10 @@ func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
 	if !slots.streams.TryAcquire(1) {
 		return nil, newProblem(codeOverloaded, "the open streams have reached the limit of %d", maxStreamCount)
 	}
-	s := &stream{writer: e.writer, keepAlive: keepAlive, buffer: bufio.NewWriterSize(deadlineWriter{e.writer}, writeChunkBytes)}
+	writer := &streamWriter{response: e.writer}
+	s := &stream{writer: writer, keepAlive: keepAlive, buffer: bufio.NewWriterSize(writer, writeChunkBytes)}
 	account := &pagebudget.Account{
-		Budget: e.streamPages, FetchSlots: slots.streamFetches, Reserve: slots.streamReserve, Disconnect: s.interruptWrite,
+		Budget: e.streamPages, FetchSlots: slots.streamFetches, Reserve: slots.streamReserve, Disconnect: writer.interruptWrite,
 	}
 	s.ctx, s.cancel = context.WithCancel(pagebudget.WithAccount(e.request.Context(), account))
 	unregister := context.AfterFunc(e.stopping, s.cancel)
@@ -51,13 +51,9 @@ func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
 		unregister()
 		slots.streams.Release(1)
 	}
-	e.writer.Header().Set("Content-Type", contentType)
+	setContentType(e.writer, contentType)
+	e.writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold the events in its buffer.
 	return s, nil
-}
-
-// interruptWrite fails a write that is waiting for the reader, as writeTimeout would. A later write renews the deadline.
-func (s *stream) interruptWrite() {
-	_ = http.NewResponseController(s.writer).SetWriteDeadline(time.Now())
 }
 
 // Write is writeItem for data.
@@ -92,7 +88,7 @@ func (s *stream) flushBuffer() {
 	}
 	s.isFlushScheduled = false
 	s.timer.Reset(keepAliveInterval)
-	if s.buffer.Flush() != nil || http.NewResponseController(s.writer).Flush() != nil {
+	if s.buffer.Flush() != nil || s.writer.flushResponse() != nil {
 		s.cancel()
 	}
 }

@@ -130,17 +130,22 @@ func (e *exchange) parseDisclosure() (*client.Disclosure, error) {
 // waitForMinimumPositions makes the client observe each position in "after" through a query's receipt.
 // Client.ObservePosition would trust the caller, whose wrong position would then stall all other callers.
 func (e *exchange) waitForMinimumPositions() error {
-	entries := e.parameters["after"]
-	if len(entries) > maxMinimumPositionCount {
-		return newProblem(codeInvalidRequest, "the parameter after has %d values, expected at most %d", len(entries), maxMinimumPositionCount)
+	ids := e.parameters["after"]
+	if len(ids) > maxMinimumPositionCount {
+		return newProblem(codeInvalidRequest, "the parameter after has %d values, expected at most %d", len(ids), maxMinimumPositionCount)
 	}
-	for _, entry := range entries {
-		collection, position, err := clientjson.ParseMinimumPosition(entry)
+	for _, id := range ids {
+		entries, err := clientjson.ParseTransactionID(id)
 		if err != nil {
 			return newProblem(codeInvalidRequest, "after: %v", err)
 		}
-		if _, err := e.ledger.GetAt(e.ctx, client.Query{Collection: collection, Via: e.collection, At: &position}); err != nil {
-			return fmt.Errorf("after: %w", err)
+		for index, entry := range entries {
+			_, err := e.ledger.GetAt(e.ctx, client.Query{Collection: entry.Collection, Via: e.collection, At: &entry.Position})
+			// An ID also lists dependencies that this transaction cannot read.
+			isUnreadable := errors.Is(err, client.ErrUnknownCollection) || errors.Is(err, client.ErrNotADependency) || errors.Is(err, client.ErrNoCredential)
+			if err != nil && (index == 0 || !isUnreadable) {
+				return fmt.Errorf("after: %w", err)
+			}
 		}
 	}
 	return nil
@@ -174,7 +179,14 @@ func (e *exchange) approveContract() error {
 		return err
 	}
 	approved := client.Contract{Name: e.request.PathValue("name"), Source: e.body, ReviewedPosition: review.At}
-	approval, err := e.ledger.ApproveContract(e.ctx, e.collection, approved)
+	return e.sendApproval(e.ledger.ApproveContract(e.ctx, e.collection, approved))
+}
+
+func (e *exchange) retireContract() error {
+	return e.sendApproval(e.ledger.RetireContract(e.ctx, e.collection, e.request.PathValue("name")))
+}
+
+func (e *exchange) sendApproval(approval *client.Approval, err error) error {
 	if err == nil {
 		return e.sendJSON(clientjson.DescribeApproval(e.ctx, e.ledger, e.collection, approval))
 	}

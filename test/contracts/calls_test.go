@@ -163,7 +163,7 @@ func (c consortium) testRetryAfterUpgrade(t *testing.T) {
 	}
 	requireEqual(t, submitOperations(t, admin, "b", "retry3", client.Call("retried", "count", "other")).Reason, client.ReasonIdempotencyKeyReused)
 
-	approveContract(t, admin, "b", "retried", "")
+	require.Value(admin.RetireContract(newContext(t), "b", "retried"))
 	requireEqual(t, submitOperations(t, outdated, "b", "", client.Call("retried", "count", "late")).Reason, client.ReasonContractUpgraded)
 	requireFirstReceipts(outdated, admin, c.openClient(t, "b", 0))
 	requireEqual(t, describeReceipt(submitOperations(t, admin, "b", "", client.Add("retried/total", 0))), "applied 4")

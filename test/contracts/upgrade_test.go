@@ -33,7 +33,7 @@ func (c consortium) testUpgradeDuringSearch(t *testing.T) {
 		approveContract(t, admin, "b", "restored", fmt.Sprint(endlessSource, "#", index))
 	}
 	approveContract(t, admin, "b", "restored", buildCounter("restored", 1))
-	approveContract(t, admin, "b", "restored", "")
+	require.Value(admin.RetireContract(newContext(t), "b", "restored"))
 	transaction := client.Transaction{Collection: "b", IdempotencyKey: "restored", Operations: []client.Operation{client.Call("restored", "count", "1")}}
 	results := make(chan client.Result, 1)
 	searcher.SubmitAsync(newContext(t), transaction, func(result client.Result) { results <- result })

@@ -13,7 +13,7 @@ import (
 	"pinegate.example/cordon/internal/submission/submissiontest"
 )
 
-// An empty body would empty the record, or retire the contract.
+// An empty body would empty the record.
 func TestPutWithoutBodyLengthSendsNothing(t *testing.T) {
 	cluster := submissiontest.StartCluster(t)
 	c := startCaller(t, cluster.WriteProfile(), filepath.Join(t.TempDir(), "token"))

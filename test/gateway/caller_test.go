@@ -160,7 +160,10 @@ func (c *caller) validateResponse(t *testing.T, response *http.Response, content
 			pointer = reference[1:]
 		}
 	}
-	contentType := response.Header.Get("Content-Type")
+	contentType, hasCharset := strings.CutSuffix(response.Header.Get("Content-Type"), "; charset=utf-8")
+	if hasCharset == (contentType == "" || contentType == "application/octet-stream") {
+		t.Errorf("%s answered with the Content-Type %q, expected a charset exactly for text", response.Request.URL.Path, response.Header.Get("Content-Type"))
+	}
 	if contentType == "" && len(content) == 0 && c.findNode(pointer)["content"] == nil {
 		return
 	}

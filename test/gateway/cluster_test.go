@@ -179,4 +179,12 @@ def greet(ctx, args):
 	c.maker.expect(t, 200, events, "POST all/transactions", fmt.Sprintf(call, `"a\n\nid: 9"`))
 	feed.expectEvent(t, "", events)
 	c.maker.expect(t, 409, `"detail":"contract_refused: no name"`, "POST all/transactions", fmt.Sprintf(call, "null"))
+	c.maker.expect(t, 200, "", "PUT all/contracts/old/approval", `PROTECTED_PREFIXES = ["old/"]`)
+	c.supplier.expect(t, 200, `"version":1`, "PUT all/contracts/old/approval", `PROTECTED_PREFIXES = ["old/"]`)
+	c.maker.expect(t, 200, `"waiting_for":["supplier"]`, "DELETE all/contracts/old", "")
+	c.supplier.expect(t, 400, "the source is empty", "PUT all/contracts/old/approval", "")
+	c.supplier.expect(t, 200, "cordon contract retire all old", "PUT all/contracts/old/approval", "# Another source.")
+	c.supplier.expect(t, 409, "", "PUT all/record?key=old/1", "")
+	c.supplier.expect(t, 200, `"waiting_for":[]..."version":2`, "DELETE all/contracts/old", "")
+	c.supplier.expect(t, 200, "applied", "PUT all/record?key=old/1", "")
 }

@@ -45,6 +45,14 @@ func (c *consortium) testFeed(t *testing.T) {
 	_, err := feed.input.ReadByte()
 	require.ErrorIs(t, err, io.EOF)
 	c.maker.expect(t, 204, "", "GET "+target, "", fmt.Sprint("Last-Event-ID: ", end.id))
+	for _, path := range []string{"all/feed", "all/records", "all/record?key=feed/0"} {
+		// The requests share a connection, so one that did not end would block the next.
+		response := require.Value(c.maker.client.Do(c.maker.buildRequest(newContext(t), "HEAD "+path, "", "Accept: application/x-ndjson")))
+		require.NoError(t, response.Body.Close())
+		if isStream := !strings.Contains(path, "key="); response.StatusCode != 200 || isStream != (response.Header.Get("X-Accel-Buffering") == "no") {
+			t.Errorf("HEAD %s got %d and the headers %v", path, response.StatusCode, response.Header)
+		}
+	}
 	c.maker.expect(t, 400, "position_not_reached", "GET all/feed", "", "Last-Event-ID: 999999999")
 }
 

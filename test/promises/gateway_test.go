@@ -111,7 +111,12 @@ func encodeOperations(r *request) []byte {
 		case "put", "require-equals":
 			encoded["value_base64"] = append([]byte{}, o.Data...)
 		case "add":
-			encoded["amount"], encoded["min"], encoded["max"] = o.Amount, o.Minimum, o.Maximum
+			encoded["amount"] = o.Amount
+			for name, bound := range map[string]*int64{"min": o.Minimum, "max": o.Maximum} {
+				if bound != nil {
+					encoded[name] = bound
+				}
+			}
 		case "transfer":
 			encoded["amount"], encoded["to"] = o.Amount, o.To
 		case "copy":

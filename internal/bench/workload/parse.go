@@ -1,15 +1,15 @@
 package workload
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"pinegate.example/cordon/internal/strictjson"
 )
 
 // requiredFields lists, for the field that holds an object or an array of
@@ -36,7 +36,7 @@ func Load(path string) (*Workload, error) {
 	return w, nil
 }
 
-// Parse decodes and validates a workload. It rejects unknown and missing fields.
+// Parse decodes and validates a workload. It rejects unknown, repeated, null and missing fields.
 func Parse(reader io.Reader) (*Workload, error) {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, unicode.BOMOverride(unicode.UTF8.NewDecoder())), MaxFileBytes+1))
 	if err != nil {
@@ -45,15 +45,10 @@ func Parse(reader io.Reader) (*Workload, error) {
 	if len(text) > MaxFileBytes {
 		return nil, fmt.Errorf("the file exceeds %d bytes", MaxFileBytes)
 	}
-	var document any
-	if err := json.Unmarshal(text, &document); err != nil {
-		return nil, locateError(text, err)
-	}
 	w := &Workload{OrdererFaults: 1, ExecutorFaults: 1, FilterFaults: 1}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(w); err != nil {
-		return nil, locateError(text, err)
+	var document any
+	if err := cmp.Or(strictjson.Unmarshal(text, w), strictjson.Unmarshal(text, &document)); err != nil {
+		return nil, err
 	}
 	if err := checkRequiredFields(document, "", "$"); err != nil {
 		return nil, err
@@ -62,19 +57,6 @@ func Parse(reader io.Reader) (*Workload, error) {
 		return nil, err
 	}
 	return w, nil
-}
-
-// locateError adds the line number to a JSON error that has an offset.
-func locateError(text []byte, err error) error {
-	findLine := func(offset int64) int { return 1 + bytes.Count(text[:min(offset, int64(len(text)))], []byte("\n")) }
-	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("line %d: invalid JSON: %w", findLine(syntaxError.Offset), err)
-	}
-	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return fmt.Errorf("line %d: field %q has the JSON value %s, expected type %s",
-			findLine(typeError.Offset), typeError.Field, typeError.Value, typeError.Type)
-	}
-	return err
 }
 
 // checkRequiredFields walks value, which is held by the field fieldName at path.

@@ -52,8 +52,11 @@ func TestParseAcceptsByteOrderMarks(t *testing.T) {
 
 func TestParseNamesTheCause(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
-		{`"rate":2000`, `"rate":"2000"`, `line 3: field "phases.rate" has the JSON value string`},
-		{`"rate":2000`, `"rate":2000,`, "line 3: invalid JSON"},
+		{`"rate":2000`, `"rate":"2000"`, `line 3: /phases/0/rate has the wrong type`},
+		{`"rate":2000`, `"rate":2000,"rate":1`, "line 3: repeated field"},
+		{`"rate":2000`, `"rate":2000,"RATE":1`, `unknown field "RATE"`},
+		{`"members":["a"]`, `"members":["a"],"document_bytes":null`, "document_bytes is null"},
+		{`"rate":2000`, `"rate":2000,`, "line 3: invalid or incomplete JSON"},
 		{`"rate":2000`, `"rates":2000`, `unknown field "rates"`},
 		{`"rate":2000,`, ``, `$.phases[0]: field "rate" is missing`},
 		{`"rate":2000`, `"rate":-1`, `phase "peak": rate is -1`},

@@ -82,12 +82,15 @@ func ParseMap(keyKind string, mapping *yaml.Node, parseEntry func(key, value *ya
 	}
 	lineByKey := map[string]int{}
 	for pair := range slices.Chunk(mapping.Content, 2) {
-		key := pair[0]
+		key, value := resolveAlias(pair[0]), resolveAlias(pair[1])
+		if err := rejectExplicitNull(key.Value, value); err != nil {
+			return err
+		}
 		if line, isDuplicate := lineByKey[key.Value]; isDuplicate {
 			return NewLineError(key, "%s %q is already set on line %d", keyKind, key.Value, line)
 		}
 		lineByKey[key.Value] = key.Line
-		if err := parseEntry(key, resolveAlias(pair[1])); err != nil {
+		if err := parseEntry(key, value); err != nil {
 			return err
 		}
 	}
@@ -103,6 +106,9 @@ func ParseList(field string, list *yaml.Node, parseItem func(*yaml.Node) error) 
 		return NewLineError(list, "%s has %d items, expected at most %d", field, len(list.Content), MaxItemCount)
 	}
 	for _, item := range list.Content {
+		if err := rejectExplicitNull("an item of "+field, resolveAlias(item)); err != nil {
+			return err
+		}
 		if err := parseItem(resolveAlias(item)); err != nil {
 			return err
 		}
@@ -123,7 +129,7 @@ func ParseNamesInto(names *[]string) FieldParser {
 // ParseNameInto returns a parser of one scalar.
 func ParseNameInto(name *string) FieldParser {
 	return func(field string, node *yaml.Node) error {
-		if node.Kind != yaml.ScalarNode || len(node.Value) > MaxNameBytes {
+		if node.Kind != yaml.ScalarNode || node.Value == "" || len(node.Value) > MaxNameBytes {
 			return NewLineError(node, "%s: expected a plain name of at most %d characters", field, MaxNameBytes)
 		}
 		*name = node.Value
@@ -146,6 +152,14 @@ func ParseCountInto(count *int) FieldParser {
 // NewLineError returns an error that starts with the line of node.
 func NewLineError(node *yaml.Node, format string, arguments ...any) error {
 	return fmt.Errorf("line %d: %w", node.Line, fmt.Errorf(format, arguments...))
+}
+
+// rejectExplicitNull keeps a parser from taking null or ~ for a name. A field without any value is an empty list or map.
+func rejectExplicitNull(subject string, node *yaml.Node) error {
+	if isNull(node) && node.Value != "" {
+		return NewLineError(node, "%.80s is null; give a value, or omit it", subject)
+	}
+	return nil
 }
 
 func resolveAlias(node *yaml.Node) *yaml.Node {

@@ -108,7 +108,7 @@ func serveFromLoop[T any](h *host, getAnswer func() T, writeAnswer func(http.Res
 }
 
 func writeJSON[T any](writer http.ResponseWriter, _ *http.Request, answer T) {
-	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Type", "application/json; charset=utf-8")
 	_ = json.NewEncoder(writer).Encode(answer) // It fails only if the caller has disconnected.
 }
 
