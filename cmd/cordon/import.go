@@ -34,7 +34,13 @@ func newImportCommand() *cobra.Command {
 		if duplicate, isDuplicate := errors.AsType[*records.DuplicateKeyError](err); isDuplicate {
 			err = files.LocateDuplicate(duplicate.Key)
 		}
-		return fmt.Sprintf("Imported %d records with the digest %s. Next: cordon collection propose", recordCount, digest), err
+		if err != nil {
+			return "", err
+		}
+		for _, line := range files.DescribeSkippedRows() {
+			command.PrintErrln(line)
+		}
+		return fmt.Sprintf("Imported %d records with the digest %s. Next: cordon collection propose", recordCount, digest), nil
 	})
 	command.Args = cobra.MinimumNArgs(2)
 	command.Example = "  cordon import maker+supplier lots.csv --dir company --config consortium.yaml --key 'Lot number' --prefix lot/"
@@ -46,6 +52,8 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&files.Format, "format", "", "the files' `format`, csv or jsonl (default: by extension)")
 	flags.StringVar(&files.Encoding, "encoding", "", "the `encoding` of files without a byte-order mark, such as windows-1252 (default: UTF-8)")
 	flags.IntVar(&files.HeaderLine, "header-line", 0, "the line `number` of the header in each CSV file (default: detected)")
+	flags.StringArrayVar(&files.SkipLines, "skip-lines", nil, "skip the CSV rows on the lines `[FILE:]FIRST[-LAST]`; repeatable")
+	flags.StringArrayVar(&files.RecordLines, "record-lines", nil, "import the CSV rows on the lines `[FILE:]FIRST[-LAST]` as records; repeatable")
 	return command
 }
 

@@ -2,178 +2,183 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-const (
-	// recordRemedy resolves every ambiguity, because JSON Lines has no titles, headers or footers.
-	recordRemedy = "if it is a record, move it to a JSON Lines file"
-	footerRemedy = "delete it and any other footer or, if it is a record, move it up or to a JSON Lines file"
-)
-
-var footerPattern = regexp.MustCompile(`(?i)^(page \d+( ?(of|/) ?\d+)?$|(printed|exported|generated) (on|at|by)\b|end of report$)`)
-
-var totalLabels = bytes.Split([]byte("total,totals,grand total,sum"), []byte(","))
-
-// rowFilter separates records from the other rows of a file, which may be several concatenated exports.
-type rowFilter struct {
+// csvReader separates the records of a file, which may be several concatenated exports, from its other rows. A row that
+// fits the header is a record inside a table. At a table's edge it could be a title or a footer too, and the user decides.
+type csvReader struct {
 	*table
-	sample recordSample
-	// footerLine is the line of a total or a page footer that only possible footers have followed, and otherwise 0.
-	footerLine int
-	footerKind string
-	// possibleTitleLine is the line of the last record that has one cell or resembles a title. It could be a title of the next
-	// export if that export's header is among the next titleRowCount rows.
-	possibleTitleLine, titleRowCount int
-	// titleLine is the line of a repeated title that no header has followed yet, and otherwise 0.
-	titleLine int
-	// exportLine is the line of the first nonempty row since the last byte-order mark if it was taken for a record, and otherwise 0.
-	exportLine int
-	// isExportEmpty means that all rows since a byte-order mark were empty.
-	isExportEmpty bool
-	// followsSingleCell means that the last record has only a key, in another format than the record before it.
-	followsSingleCell, followsEmptyRow, hasRecord bool
+	lineSelection
+	visit  visitFunc
+	report *skipReport
+	footer footerDetector
+	// titles holds the skipped rows above the first header, and titleCellCounts their numbers of nonempty cells.
+	titles          map[string]bool
+	titleCellCounts []int
+	// keyOnlyTitleLine is the line of a skipped title that would be a record with only its key, or 0.
+	keyOnlyTitleLine int
+	// repeatedTitleLine is the line of a repeated title that no header has followed yet, or 0.
+	repeatedTitleLine int
+	// titleShapedLine is the line of the last record if it has as many cells as a title or starts an export, and otherwise 0.
+	titleShapedLine int
+	lastLine        int
+	hasRecord       bool
+	key, value      []byte
 }
 
-func (o Options) readCSV(text *textReader, visit visitFunc) error {
-	t, err := o.readHeader(text)
+func (o Options) readCSV(text *textReader, selection lineSelection, report *skipReport, visit visitFunc) error {
+	t, preamble, err := o.readHeader(text, selection.skipped)
 	if err != nil {
 		return err
 	}
-	filter := rowFilter{table: t}
-	var key, value []byte
-	err = text.scanRows(t.firstRowLine, t.parser.splitRow, func(line int, row []byte) error {
-		isRecord, err := filter.classifyRow(line, row, t.parser.cells)
-		if !isRecord {
-			return err
-		}
-		key, value, err = t.convertRow(t.parser.cells, key[:0], value[:0])
-		if err != nil {
-			return err
-		}
-		return visit(line, key, value)
-	})
-	switch {
-	case err != nil:
+	if selection.records.hasLine(t.headerLine) {
+		return fmt.Errorf("--record-lines includes line %d, which is the header; select another with --header-line", t.headerLine)
+	}
+	r := &csvReader{
+		table: t, lineSelection: selection, visit: visit, report: report, footer: newFooterDetector(t), titles: map[string]bool{}, lastLine: t.headerLine,
+	}
+	if err := r.readPreamble(text, preamble); err != nil {
 		return err
-	case filter.footerLine > 0:
-		return fmt.Errorf("line %d: the last row looks like %s (notes below it do not count); %s",
-			filter.footerLine, filter.footerKind, footerRemedy)
-	case filter.titleLine > 0:
-		return fmt.Errorf("line %d: it repeats a title, but no header follows; delete it or, %s", filter.titleLine, recordRemedy)
+	}
+	if err := text.scanRows(t.firstRowLine, t.parser.splitRow, r.readRow); err != nil {
+		return err
+	}
+	for _, lines := range slices.Concat(selection.skipped, selection.records) {
+		if lines.first > r.lastLine {
+			return fmt.Errorf("a flag selects line %d, but the last row starts on line %d", lines.first, r.lastLine)
+		}
+	}
+	return cmp.Or(r.checkNoTitle(r.repeatedTitleLine), r.checkNoFooter())
+}
+
+// readPreamble reads the rows above the header. Sorting a file with its header leaves records there.
+func (r *csvReader) readPreamble(text *textReader, preamble []byte) error {
+	// ambiguous is the current run of rows that fit the header. It is a title if none has a value and an empty row follows.
+	var ambiguous lineRange
+	hasValue := countNonemptyCells(r.columns) == 1
+	for line := 1; len(preamble) > 0; {
+		length, row, err := r.parser.splitRow(preamble, true)
+		cellCount := countNonemptyCells(r.parser.cells)
+		if err != nil {
+			length, row, _ = splitLine(preamble, true) // A title need not be valid CSV.
+			cellCount = 1
+		}
+		isExcelDirective := line == 1 && string(trimLine(row)) == "sep="+string(rune(r.parser.separator))
+		fitsHeader := err == nil && !isExcelDirective && r.fitsHeader(r.parser.cells)
+		switch {
+		case cellCount == 0:
+			if r.report.addLine(line); !hasValue && ambiguous.first > 0 {
+				r.keyOnlyTitleLine, ambiguous = ambiguous.first, lineRange{}
+			}
+		case r.records.hasLine(line):
+			if err = cmp.Or(err, text.checkDecoding(row)); err == nil {
+				err = r.visitRecord(line)
+			}
+			if err != nil {
+				return fmt.Errorf("line %d: %w", line, err)
+			}
+		default:
+			if fitsHeader && r.HeaderLine == 0 && !r.skipped.hasLine(line) {
+				ambiguous, hasValue = lineRange{cmp.Or(ambiguous.first, line), line}, hasValue || cellCount > 1
+			}
+			if r.titles[string(trimLine(row))] = true; fitsHeader && !slices.Contains(r.titleCellCounts, cellCount) {
+				r.titleCellCounts = append(r.titleCellCounts, cellCount)
+			}
+			r.report.addLine(line)
+		}
+		line, preamble = line+countLineEndings(row), preamble[length:]
+	}
+	if ambiguous.first > 0 {
+		return r.newAmbiguityError(ambiguous, "a title above the header")
 	}
 	return nil
 }
 
-// classifyRow returns false for an empty row, and for a repeated title or header.
-func (f *rowFilter) classifyRow(line int, row []byte, cells [][]byte) (isRecord bool, err error) {
-	cellCount, isHeader := countNonemptyCells(cells), slices.EqualFunc(cells, f.columns, matchesName)
-	followsEmptyRow := f.followsEmptyRow
-	f.followsEmptyRow = cellCount == 0
-	isHeaderLikely := followsEmptyRow || !f.hasRecord && matchesName(cells[0], f.columns[f.keyIndexes[0]])
-	var key []byte
-	if index := f.keyIndexes[0]; index < len(cells) {
-		key = bytes.TrimSpace(cells[index])
+// readRow reads a row below the header, whose cells are in r.parser.
+func (r *csvReader) readRow(line int, row []byte) error {
+	cells, cellCount := r.parser.cells, countNonemptyCells(r.parser.cells)
+	if err := r.checkSelectedRowStarts(r.lastLine, line); err != nil {
+		return err
 	}
-	hasMark := bytes.HasPrefix(row, byteOrderMark)
-	startsExport := hasMark || f.isExportEmpty
-	f.isExportEmpty = startsExport && cellCount == 0
-	if startsExport {
-		f.exportLine = 0
-	} else if isHeader && f.exportLine > 0 && line-f.exportLine < maxHeaderLine {
-		// That row precedes the header of its own export.
-		f.possibleTitleLine, f.titleRowCount = f.exportLine, 1
-	}
-	precedesRecords := startsExport || f.exportLine > 0 && f.titleRowCount > 0 && line-f.exportLine < f.headerLine
+	r.lastLine = line
 	switch {
-	case cellCount == 0:
-	case f.parser.hasDittoMarks(row):
-		return false, errors.New(`a cell that is only " starts a quoted cell with the next rows; ` +
-			"replace such ditto marks with their values or, " + recordRemedy)
-	case isHeader && f.footerLine > 0:
-		return false, fmt.Errorf("line %d, above this repeated header, looks like %s; %s", f.footerLine, f.footerKind, footerRemedy)
-	case isHeader && (f.titleRowCount > 0 || f.acceptsNewTitle() && followsEmptyRow && f.followsSingleCell && len(f.titles) == 0):
-		return false, fmt.Errorf("line %d, above this repeated header, looks like a title; "+
-			"delete it or, if it is a record, delete this header", f.possibleTitleLine)
-	case isHeader:
-		f.titleLine = 0
-	case f.titles[string(trimLine(row))]:
-		f.titleLine, f.titleRowCount = line, max(f.titleRowCount-1, 0)
-	case f.titleLine > 0:
-		return false, fmt.Errorf("expected the header, because line %d repeats a title; delete that line or, %s",
-			f.titleLine, recordRemedy)
-	case f.resemblesHeader(cells, line, isHeaderLikely) && !f.continuesSeries(key), precedesRecords && hasAnyName(cells, f.columns):
-		return false, f.newAmbiguousHeaderError(line)
+	case cellCount == 0 || r.skipped.hasLine(line):
+	case r.records.hasLine(line):
+		if err := r.readRecord(line, row, cellCount); err != nil {
+			return err
+		}
+		r.titleShapedLine = 0
+		r.footer.acceptRows()
+		return nil
+	case slices.EqualFunc(cells, r.columns, matchesName):
+		if err := cmp.Or(r.checkNoFooter(), r.checkNoTitle(r.titleShapedLine)); err != nil {
+			return err
+		}
+		r.footer, r.repeatedTitleLine = newFooterDetector(r.table), 0
+	case r.titles[string(trimLine(row))]:
+		r.repeatedTitleLine = line
+	case r.parser.hasDittoMarks(row):
+		return fmt.Errorf(`a cell that is only " starts a quoted cell with the next rows; replace such ditto marks with their values or, `+
+			"if it is one record, pass --record-lines %s%d", r.flagPrefix, line)
+	case r.resemblesHeader(cells, cellCount, !r.hasRecord), len(r.columns) == 1 && line <= maxHeaderLine && r.parseHeader(row, line, 0) != nil:
+		return fmt.Errorf("%w. If it is the header, pass --header-line %d, and if it starts another table, put that in its own file",
+			r.newAmbiguityError(lineRange{line, line}, "a header"), line)
 	default:
-		if f.observeRecord(line, key, cells, cellCount); startsExport {
-			f.exportLine = line
+		return r.readRecord(line, row, cellCount)
+	}
+	r.report.addLine(line)
+	return nil
+}
+
+func (r *csvReader) readRecord(line int, row []byte, cellCount int) error {
+	if err := r.visitRecord(line); err != nil {
+		if !r.fitsHeader(r.parser.cells) {
+			return fmt.Errorf("%w; if the row is not a record, pass --skip-lines %s%d", err, r.flagPrefix, line)
 		}
-		return true, nil
+		return err
 	}
-	return false, nil
+	if r.hasRecord, r.titleShapedLine = true, 0; slices.Contains(r.titleCellCounts, cellCount) || bytes.HasPrefix(row, byteOrderMark) {
+		r.titleShapedLine = line
+	}
+	r.footer.observeRow(line, r.parser.cells, cellCount)
+	if cellCount == 1 && r.keyOnlyTitleLine > 0 {
+		return r.checkNoTitle(r.keyOnlyTitleLine) // The table has records of that title's shape.
+	}
+	return r.checkNoTitle(r.repeatedTitleLine)
 }
 
-// continuesSeries reports whether key shows that its row is a record, even if other cells are column names.
-func (f *rowFilter) continuesSeries(key []byte) bool {
-	return f.sample.isInSeries(key) && findColumn(f.columns, key) < 0 && !slices.ContainsFunc(f.columns, isLabel)
+func (r *csvReader) visitRecord(line int) (err error) {
+	if r.key, r.value, err = r.convertRow(r.parser.cells, r.key[:0], r.value[:0]); err != nil {
+		return err
+	}
+	return r.visit(line, r.key, r.value)
 }
 
-// observeRecord notes whether a row could be a title, a total or a footer, which only the rows below it decide.
-func (f *rowFilter) observeRecord(line int, key []byte, cells [][]byte, cellCount int) {
-	isNote := len(f.otherColumns) > 0 && (cellCount == 1 && f.sample.hasMoreWords(cells[0]) || isLabel(cells[0]))
-	isSparse := cellCount == 1 || cellCount < f.sample.cellCount
-	f.hasRecord, f.titleRowCount = true, max(f.titleRowCount-1, 0)
-	f.followsSingleCell = cellCount == 1 && len(f.otherColumns) > 0 && !f.sample.hasKeyFormat(key)
-	if cellCount == 1 || f.resemblesTitle(cells) {
-		f.possibleTitleLine, f.titleRowCount = line, len(f.titles)
+// checkNoTitle refuses the possible title on titleLine, unless that is 0.
+func (r *csvReader) checkNoTitle(titleLine int) error {
+	if titleLine == 0 {
+		return nil
 	}
-	if isNote && f.acceptsNewTitle() {
-		f.possibleTitleLine, f.titleRowCount = line, max(len(f.titles), 1)
-	}
-	switch {
-	case findColumn(totalLabels, bytes.Trim(key, " :")) >= 0:
-		f.footerLine, f.footerKind = line, "a spreadsheet's total"
-	case f.footerLine > 0 && (isLabel(cells[0]) || footerPattern.Match(key)):
-	case f.footerLine > 0 && f.sample.cellCount > 0 && (isNote || cellCount < f.sample.cellCount && !f.sample.hasKeyFormat(key)):
-		// These rows continue the footer. The weaker signs count only if a record precedes it.
-	case isSparse && footerPattern.Match(key) && !f.sample.isInSeries(key):
-		f.footerLine, f.footerKind = line, "a page footer"
-	default:
-		if f.footerLine = 0; !isNote {
-			f.sample.setRecord(key, cells[0], cellCount)
-		}
-	}
+	return r.newAmbiguityError(lineRange{titleLine, titleLine}, "a title")
 }
 
-// acceptsNewTitle reports whether a later export may have a title although the first has none.
-func (t *table) acceptsNewTitle() bool { return t.HeaderLine == 0 && len(t.otherColumns) > 0 }
-
-// resemblesTitle reports whether a row starts with the first cell or two words of a title, or is incomplete in the same way as one.
-func (t *table) resemblesTitle(cells [][]byte) bool {
-	cellCount := countNonemptyCells(cells)
-	return slices.ContainsFunc(t.titleCells, func(title [][]byte) bool {
-		hasSameShape := cellCount < countNonemptyCells(t.columns) && cellCount == countNonemptyCells(title) &&
-			isLabel(cells[0]) == isLabel(title[0])
-		for index := range min(len(cells), len(title)) {
-			hasSameShape = hasSameShape && (len(cells[index]) == 0) == (len(title[index]) == 0)
-		}
-		return hasSameShape || len(cells[0]) > 0 && bytes.Equal(selectFirstWords(cells[0]), selectFirstWords(title[0]))
-	})
+func (r *csvReader) checkNoFooter() error {
+	if !r.footer.hasFooter() {
+		return nil
+	}
+	return r.newAmbiguityError(r.footer.lines, "a total, footer or title")
 }
 
-// selectFirstWords returns cell up to its second space.
-func selectFirstWords(cell []byte) []byte {
-	start := bytes.IndexByte(cell, ' ') + 1
-	if length := bytes.IndexByte(cell[start:], ' '); length > 0 {
-		return cell[:start+length]
-	}
-	return cell
+// fitsHeader reports whether cells has the shape of a record: the header's columns, and a key.
+func (t *table) fitsHeader(cells [][]byte) bool {
+	return t.checkCells(cells) == nil && !slices.ContainsFunc(t.keyIndexes, func(index int) bool { return len(bytes.TrimSpace(cells[index])) == 0 })
 }
 
 func (t *table) checkCells(cells [][]byte) error {
@@ -182,8 +187,6 @@ func (t *table) checkCells(cells [][]byte) error {
 		case isNamed && index >= len(cells):
 			return fmt.Errorf("the row ends before column %q", t.columns[index])
 		case index >= len(cells):
-		case !utf8.Valid(cells[index]):
-			return errors.New("the text is not UTF-8; pass its --encoding, such as windows-1252")
 		case isNamed || len(bytes.TrimSpace(cells[index])) == 0:
 		case index > 0:
 			return fmt.Errorf("column %d has no name in the header; name it, or quote any cell that contains %q",
@@ -199,6 +202,9 @@ func (t *table) checkCells(cells [][]byte) error {
 func (t *table) convertRow(cells [][]byte, key, value []byte) (_, _ []byte, err error) {
 	if err := t.checkCells(cells); err != nil {
 		return nil, nil, err
+	}
+	if slices.ContainsFunc(cells, func(cell []byte) bool { return !utf8.Valid(cell) }) {
+		return nil, nil, errors.New("the text is not UTF-8; pass its --encoding, such as windows-1252")
 	}
 	for index, columnIndex := range t.keyIndexes {
 		if key, err = t.appendKeyPart(key, index, bytes.TrimSpace(cells[columnIndex])); err != nil {

@@ -18,6 +18,9 @@ func TestHeaderLineResolvesAnAmbiguousHeader(t *testing.T) {
 		-1: "",
 	} {
 		options := Options{KeyColumns: []string{"lot"}, HeaderLine: headerLine}
+		if headerLine == 1 {
+			options.RecordLines = []string{"2"}
+		}
 		records, err := readRecords(writeFiles(t, options, "a.csv", "Lot,2027\nLot,Qty\nA1,5\n"))
 		if records != expected || (err != nil) != (expected == "") {
 			t.Errorf("header line %d gives the records %q and the error %v, expected %q", headerLine, records, err, expected)
@@ -60,26 +63,26 @@ func TestRowsRoundTripAcrossBufferBoundaries(t *testing.T) {
 
 func TestExportsThatDifferAreRefused(t *testing.T) {
 	for _, test := range []struct{ valueColumn, content, expected string }{
-		{"status", "lot,state\nA,ok\nlot,status,site\nB,ok,Basel\n", "line 3: both this line and line 1"},
-		{"", "In Basel,,\nDate:,1,\n\nlot,a,b\nA,1,2\nIn Lyon,,\nDate:,2,\n\nlot,a,b\nB,1,2\n", "looks like a title"},
-		{"qty", "lot,qty,price\nA,1,500\nlot,price,quantity\nB,700,2\n", "line 3: both this line"},
-		{"", "lot,qty,price\nA,1,500\nLot no.,price,qty\nB,700,2\n", "line 3: both this line"},
-		{"", "lot,qty\nA,1\n\uFEFFLot no.,qty\nB,2\n", "line 3: both this line"},
-		{"", "lot,qty,site\nA,1,x\nQ1,lot,site\n2,B,y\n", "line 3: both this line"},
-		{"", "Report,Stock,Lot\n,,\nSite,Lot,Stock 2027\nBasel,A,1\n", "line 3: both this line"},
-		{"", "Sorted by,Lot\nLot,Stock 2027\nA,1\n", "line 2: both this line"},
-		{"", "Sorted by:,Lot\nYear:,2027\nLot,Stock 2027\nA,1\n", "line 3: both this line"},
+		{"status", "lot,state\nA,ok\nlot,status,site\nB,ok,Basel\n", `line 1: the header has no column "status"`},
+		{"", "In Basel,,\nDate:,1,\n\nlot,a,b\nA,1,2\nIn Lyon,,\nDate:,2,\n\nlot,a,b\nB,1,2\n", "line 1: it could be a record or a title"},
+		{"qty", "lot,qty,price\nA,1,500\nlot,price,quantity\nB,700,2\n", "line 3: it could be a record or a header"},
+		{"", "lot,qty,price\nA,1,500\nLot no.,price,qty\nB,700,2\n", "line 3: it could be a record or a header"},
+		{"", "lot,qty\nA,1\n\uFEFFLot no.,qty\nB,2\n", "line 3: it could be a record or a header"},
+		{"", "lot,qty,site\nA,1,x\nQ1,lot,site\n2,B,y\n", "line 3: it could be a record or a header"},
+		{"", "Report,Stock,Lot\n,,\nSite,Lot,Stock 2027\nBasel,A,1\n", "line 3: it could be a record or a header"},
+		{"", "Sorted by,Lot\nLot,Stock 2027\nA,1\n", "line 2: it could be a record or a header"},
+		{"", "Sorted by:,Lot\nYear:,2027\nLot,Stock 2027\nA,1\n", "line 3: it could be a record or a header"},
 		{"qty", "Stock\nlot,qty\nA,1\uFEFFStock\nlot,qty\nB,2", "line 3: an unquoted cell has a byte-order mark"},
-		{"", "lot,qty\nA,1\nTotal,1\n,\nExported on Friday,\nBy:,Ada\n", "line 3: the last row looks like"},
+		{"", "lot,qty\nA,1\nB,4\nTotal,5\n,\nExported on Friday,\nBy:,Ada\n", "--skip-lines 4-7"},
 		{"", "lot\tsite\nA\tBasel\nB\t\"\nC\tLyon\nD\t\"\n", "line 3: a cell that is only"},
-		{"", "lot,qty\nA,1\nLyon,\n,\nlot,qty\nB,2\n", "line 3, above this repeated header"},
-		{"", "lot,qty\nA,1\nPage 1 of 2,\nlot,qty\nB,2\n", "line 3, above this repeated header"},
-		{"", "Stock in Lyon,1\n\nlot,qty\nA,1\nStock in Paris,2\n\nlot,qty\nB,1\n", "line 5, above this repeated header"},
-		{"", "Date:,1\n\nlot,qty\nA,1\nDate:,2\n\nlot,qty\nB,1\n", "line 5, above this repeated header"},
-		{"", "\"Date:\",1\n\nlot,qty\nA,1\n\"Date:\",2\n\nlot,qty\nB,1\n", "line 5, above this repeated header"},
+		{"", "lot,qty\nA,1\nLyon,\n,\nlot,qty\nB,2\n", "line 3: it could be a record or a total, footer or title"},
+		{"", "lot,qty\nA,1\nPage 1 of 2,\nlot,qty\nB,2\n", "line 3: it could be a record or a total, footer or title"},
+		{"", "Stock in Lyon,1\n\nlot,qty\nA,1\nStock in Paris,2\n\nlot,qty\nB,1\n", "line 1: it could be a record or a title"},
+		{"", "Date:,1\n\nlot,qty\nA,1\nDate:,2\n\nlot,qty\nB,1\n", "line 1: it could be a record or a title"},
+		{"", "\"Date:\",1\n\nlot,qty\nA,1\n\"Date:\",2\n\nlot,qty\nB,1\n", "line 1: it could be a record or a title"},
 		{"", "In Basel,1,\nlot,a,b\nA,1,2\nIn Lyon,2,\nlot,a,b\nB,1,2\n", "line 1: it could be a record"},
-		{"", "In Basel:,1,\nlot,a,b\nA,1,2\nIn Lyon:,2,\nlot,a,b\nB,1,2\n", "line 4, above this repeated header"},
-		{"", "In Basel,,\nDate:,1,\nlot,a,b\nA,1,2\nIn Lyon,,\nDate:,1,\nlot,a,b\nB,1,2\n", "line 5, above this repeated header"},
+		{"", "In Basel:,1,\nlot,a,b\nA,1,2\nIn Lyon:,2,\nlot,a,b\nB,1,2\n", "line 1: it could be a record or a title"},
+		{"", "In Basel,,\nDate:,1,\nlot,a,b\nA,1,2\nIn Lyon,,\nDate:,1,\nlot,a,b\nB,1,2\n", "line 1: it could be a record or a title"},
 	} {
 		options := Options{KeyColumns: []string{"lot"}, ValueColumn: test.valueColumn}
 		records, err := readRecords(writeFiles(t, options, "a.csv", test.content))
@@ -99,7 +102,7 @@ func TestSeparatorInQuotedColumnNameTrimsNoValue(t *testing.T) {
 
 func TestRecordWithEmptyCellMayEndAPage(t *testing.T) {
 	options := Options{KeyColumns: []string{"lot"}, ValueColumn: "qty"}
-	records, err := readRecords(writeFiles(t, options, "a.csv", "Stock,,\nlot,qty,note\nA,1,\nlot,qty,note\nB,2,x\n"))
+	records, err := readRecords(writeFiles(t, options, "a.csv", "Stock,,\n\nlot,qty,note\nA,1,\nlot,qty,note\nB,2,x\n"))
 	if records != "A=1\nB=2\n" || err != nil {
 		t.Errorf("the records are %q and the error is %v, expected A and B", records, err)
 	}
@@ -108,16 +111,7 @@ func TestRecordWithEmptyCellMayEndAPage(t *testing.T) {
 func TestHeaderLineAcceptsNoChangedHeader(t *testing.T) {
 	options := Options{KeyColumns: []string{"lot"}, HeaderLine: 1}
 	records, err := readRecords(writeFiles(t, options, "a.csv", "lot,qty,price\nA,1,500\nlot,price,quantity\nB,700,2\n"))
-	if err == nil || !strings.Contains(err.Error(), "line 3: it repeats the header with other columns") {
+	if err == nil || !strings.Contains(err.Error(), "line 3: it could be a record or a header") {
 		t.Errorf("the records are %q and the error is %v, expected an error at line 3", records, err)
-	}
-}
-
-func TestTitlesWithLabelsAreSkipped(t *testing.T) {
-	const expected = `A={"lot":"A","Q1":"1","note":""}` + "\n"
-	for _, content := range []string{"Date:,2027-01-07,\nlot,Q1,note\nA,1,\nlot,Q1,note\n", "Sorted by:,lot,\nlot,Q1,note\nA,1,\n"} {
-		if records, err := readRecords(writeFiles(t, lotKey, "a.csv", content)); records != expected || err != nil {
-			t.Errorf("%q gives the records %q and the error %v, expected %q", content, records, err, expected)
-		}
 	}
 }

@@ -8,7 +8,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"pinegate.example/cordon/internal/deploy/genesis"
@@ -37,6 +39,8 @@ type Options struct {
 	Encoding string
 	// HeaderLine is the line number of the header in each CSV file. Zero means that it is detected.
 	HeaderLine int
+	// SkipLines and RecordLines choose the reading of CSV rows, each by [FILE:]FIRST[-LAST]. FILE is optional if there is only one.
+	SkipLines, RecordLines []string
 }
 
 // visitFunc receives a record and the line on which its row starts. It must copy what it retains.
@@ -48,6 +52,18 @@ type Files struct {
 	Paths []string
 	// ReadBytes counts the bytes read from all files.
 	ReadBytes atomic.Int64
+	// skipReports maps the path of each CSV file that has been read to its *skipReport.
+	skipReports sync.Map
+}
+
+// DescribeSkippedRows returns one line for each file that had empty rows, titles or other skipped rows. Reading must have ended.
+func (f *Files) DescribeSkippedRows() (lines []string) {
+	for _, path := range f.Paths {
+		if report, isRead := f.skipReports.Load(path); isRead && report.(*skipReport).rowCount > 0 {
+			lines = append(lines, fmt.Sprintf("Rows skipped in %s: %s", path, report))
+		}
+	}
+	return lines
 }
 
 // GetSource returns the files' records. The files are read concurrently.
@@ -77,7 +93,18 @@ func (f *Files) LocateDuplicate(duplicateKey []byte) error {
 	return errors.New("two rows have the same key")
 }
 
+func (f *Files) isJSONLines(path string) bool {
+	return slices.Contains([]string{"jsonl", "ndjson", "json"}, cmp.Or(f.Format, strings.ToLower(strings.TrimPrefix(filepath.Ext(path), "."))))
+}
+
 func (f *Files) readFile(path string, visit visitFunc) error {
+	if f.HeaderLine != 0 && !slices.ContainsFunc(f.Paths, func(other string) bool { return !f.isJSONLines(other) }) {
+		return errors.New("--header-line needs a CSV file")
+	}
+	selection, err := f.selectLines(path)
+	if err != nil {
+		return err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -94,11 +121,12 @@ func (f *Files) readFile(path string, visit visitFunc) error {
 		}
 		return visit(line, key, value)
 	}
-	switch cmp.Or(f.Format, strings.ToLower(strings.TrimPrefix(filepath.Ext(path), "."))) {
-	case "jsonl", "ndjson", "json":
+	if f.isJSONLines(path) {
 		err = f.readJSONLines(text, checkAndVisit)
-	default:
-		err = f.readCSV(text, checkAndVisit)
+	} else {
+		report := &skipReport{}
+		f.skipReports.Store(path, report)
+		err = f.readCSV(text, selection, report, checkAndVisit)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -60,7 +60,7 @@ func TestColumnsSelectKeyAndValue(t *testing.T) {
 func TestInvalidRowIsLocatedAndNotQuoted(t *testing.T) {
 	for _, test := range []struct{ name, content, expected string }{
 		{"a.csv", "id,value\nsecret,1\n", "--key"},
-		{"a.csv", "key,value\nsecret,1\nTotal,1\n\n", "line 3: the last row looks like"},
+		{"a.csv", "key,value\na,1\nb,4\nsecret,5\n\n", "line 4: it could be a record or a total"},
 		{"a.csv", "key,Value,value\n", "line 1: the name of column 3"},
 		{"a.csv", "title\nkey,value\na,\"1\n2\"\n,secret\n", `line 5: key column "key"`},
 		{"a.csv", "key,value\nsecret,1,5\n", "line 2: column 3 has no name"},

@@ -78,7 +78,9 @@ func (r *textReader) scanRows(firstLine int, split bufio.SplitFunc, visit func(l
 		if err == nil {
 			err = visit(line, scanner.Bytes())
 		}
-		if err != nil {
+		if errors.Is(err, errAmbiguousRow) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 		line += countLineEndings(scanner.Bytes())
