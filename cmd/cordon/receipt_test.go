@@ -54,7 +54,7 @@ func TestReceiptVerifiesOfflineAndShowsOnlyChosenParts(t *testing.T) {
 	t.Setenv(clientcli.ProfileVariable, cluster.WriteProfile())
 	t.Chdir(t.TempDir())
 	keys, fingerprintLine := runForOutput(t, "receipt keys")
-	requireContents(t, keys, []string{`"maker"`, "release_key"}, []string{"supplier", "collections", "descriptor", "seed", "private", "tls"})
+	requireContents(t, keys, []string{`"maker"`, "release_key"}, []string{"supplier", "collections", "descriptor", "seed", "private", `"tls`, "_tls"})
 	require.NoError(t, os.WriteFile("keys", []byte("\ufeff"+keys), 0o600))
 	const copyLot = "copy maker lot/42 archive --from all --idempotency-key once"
 	runTransactionSteps(t, []transactionStep{
