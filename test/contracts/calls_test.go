@@ -115,7 +115,7 @@ func (c consortium) testCommands(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "stock.star")
 	require.NoError(t, os.WriteFile(path, []byte(source), 0o600))
 	run("a", "approve", shared, path)
-	requireContains(run("a", "approve", shared, os.DevNull, "--name", "stock"), "withdrew")
+	requireContains(run("a", "retire", shared, "stock"), "withdrew")
 	digest := fmt.Sprintf("%x", sha256.Sum256([]byte(source)))
 	requireEqual(t, run("b", "show", shared, "stock", "--raw", "--digest", digest), source)
 	requireContains(run("a", "approve", shared, path), "waiting for b")

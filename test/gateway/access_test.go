@@ -41,7 +41,7 @@ func TestRejectedRequestsSendNothing(t *testing.T) {
 		{put, "secret", "Host: localhost.site.example:8470", 403, "wrong_host"},
 		{"GET maker/record/k", "", "", 404, "unknown_path"},
 		{"GET all/../maker/record?key=k", "", "", 404, "unknown_path"},
-		{"POST maker/record?key=k", "secret", "", 405, "GET, PUT, DELETE"},
+		{"POST maker/record?key=k", "secret", "", 405, "GET, HEAD, PUT, DELETE"},
 		{"PUT supplier/record?key=k", "secret", "", 404, `unknown_collection...all, maker..."not_sent"`},
 		{put, "secret", "Idempotency-Key: ", 400, `0 Idempotency-Key headers..."not_sent"`},
 		{put, "secret", `Idempotency-Key: ""`, 400, "1 to 64"},
