@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,7 +63,7 @@ func TestEveryCommandRejectsExcessArguments(t *testing.T) {
 			return
 		}
 		// The usage line names each positional argument in upper case, and so the value of each flag.
-		words, arguments := strings.Fields(command.Use), append(path, "1")
+		words, arguments := strings.Fields(command.Use), append(slices.Clone(path), "1")
 		for index := 1; index < len(words); index++ {
 			if words[index] != strings.ToLower(words[index]) && !strings.Contains(words[index-1], "--") {
 				arguments = append(arguments, "1")

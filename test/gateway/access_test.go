@@ -58,7 +58,7 @@ func TestRejectedRequestsSendNothing(t *testing.T) {
 		{"PUT maker/record", "secret", "", 400, "key is missing"},
 		{"GET maker/records?prefx=a", "", "", 400, `unknown parameter \"prefx\"`},
 		{"GET maker/records?limit=0", "", "", 400, "1 to 100000"},
-		{"GET maker/records?at=", "", "", 400, "at: "},
+		{"GET maker/records?at=", "", "", 400, "at is empty"},
 		{"GET maker/records?cursor=c1", "", "", 400, "cursor is damaged"},
 		{"GET maker/feed", "", "Last-Event-ID: -1", 400, "Last-Event-ID"},
 		{"GET maker/values?via=all", "", "", 400, "not_a_dependency"},

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -47,9 +48,10 @@ func (c *consortium) testFeed(t *testing.T) {
 	c.maker.expect(t, 204, "", "GET "+target, "", fmt.Sprint("Last-Event-ID: ", end.id))
 	for _, path := range []string{"all/feed", "all/records", "all/record?key=feed/0"} {
 		// The requests share a connection, so one that did not end would block the next.
-		response := require.Value(c.maker.client.Do(c.maker.buildRequest(newContext(t), "HEAD "+path, "", "Accept: application/x-ndjson")))
+		response, err := c.maker.client.Do(c.maker.buildRequest(newContext(t), "HEAD "+path, "", "Accept: application/x-ndjson"))
+		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		if isStream := !strings.Contains(path, "key="); response.StatusCode != 200 || isStream != (response.Header.Get("X-Accel-Buffering") == "no") {
+		if isStream := !strings.Contains(path, "key="); response.StatusCode != http.StatusOK || isStream != (response.Header.Get("X-Accel-Buffering") == "no") {
 			t.Errorf("HEAD %s got %d and the headers %v", path, response.StatusCode, response.Header)
 		}
 	}
