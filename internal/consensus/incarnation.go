@@ -165,9 +165,7 @@ func (r *Replica) isIncarnationWitnessed() bool {
 	answers := maps.Clone(r.quorumLoss.answers)
 	answers[r.Self] = r.buildOwnWitnessAnswer()
 	maps.DeleteFunc(answers, func(_ ledger.NodeID, answer witnessAnswer) bool {
-		// A witness without syncedTerm runs version 0.1.0, which stores no incarnations.
-		isLegacy := answer.isWitness && answer.syncedTerm == 0
-		return !isLegacy && compareIncarnations(answer.incarnations.findIncarnation(r.Self), r.incarnations.announced) != 0
+		return compareIncarnations(answer.incarnations.findIncarnation(r.Self), r.incarnations.announced) != 0
 	})
 	return r.hasWitnesses(answers, func(witnessAnswer) bool { return true })
 }

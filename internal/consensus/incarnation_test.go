@@ -177,6 +177,20 @@ func TestStartWaitsUntilWitnessesHaveSyncedIncarnation(t *testing.T) {
 	}
 }
 
+func TestAnswerWithoutIncarnationIsNoWitness(t *testing.T) {
+	w := newWorld(t, newFixture(1))
+	v := w.getLeader(3)
+	w.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
+		if status := message.GetStatus(); status != nil && to.GetID() == v.Self {
+			status.SyncedTerm, status.Incarnations = 0, consensus.IncarnationList(status.Incarnations).DropOrderer(v.Self)
+		}
+		return true
+	}
+	if w.restartVoter(v.Self, v.durableRecord).IsVoting() {
+		t.Error("the voter votes, although no answer had its incarnation")
+	}
+}
+
 // Neither voter's answers count, as when they come from superseded disks.
 func TestStartingVotersDoNotAnswerRequestsWithRequestsForever(t *testing.T) {
 	w := newWorld(t, newFixture(1))

@@ -85,7 +85,6 @@ func (r *Replica) restore(snapshot Snapshot) {
 	r.joining.isCaughtUp = snapshot.IsCaughtUp
 	r.joining.hasKey = r.holdsCommitteeKey()
 	r.restoreIncarnations(record)
-	// A record of an earlier epoch counts too, since a syncedTerm of zero identifies version 0.1.0.
 	if GetEpoch(record.GetTerm()) <= r.committee.Epoch {
 		r.syncedTerm = record.GetTerm()
 	}

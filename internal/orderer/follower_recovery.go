@@ -33,7 +33,7 @@ type followerRecovery struct {
 	synced consensus.IncarnationList
 	// isChecked means that enough orderers have answered since the start to reveal a later disk of this one.
 	isChecked bool
-	// witnesses has each peer's last answer in this epoch and on its latest connection, which is nil from version 0.1.0.
+	// witnesses has each peer's last answer in this epoch and on its latest connection.
 	witnesses map[ledger.NodeID]*wire.WitnessState
 	// mergedAt holds, by peer, when its message last caused a write of record.
 	mergedAt map[ledger.NodeID]time.Time

@@ -75,10 +75,9 @@ func (r *followerRecovery) handleWitnessState(from ledger.NodeID, state *wire.Wi
 		return fmt.Errorf("catch-up answer with %d incarnations for %d orderers", count, r.log.directory.OrdererCount())
 	}
 	if r.mergeIncarnations(from, state.GetIncarnations()...) {
-		if state != nil {
-			state = &wire.WitnessState{Recovering: state.Recovering, Incarnations: consensus.IncarnationList(state.Incarnations).DropSignatures()}
+		r.witnesses[from] = &wire.WitnessState{
+			Recovering: state.GetRecovering(), Incarnations: consensus.IncarnationList(state.GetIncarnations()).DropSignatures(),
 		}
-		r.witnesses[from] = state
 		r.advance()
 	}
 	return nil
@@ -90,8 +89,8 @@ func (r *followerRecovery) isAnnouncementWitnessed() bool {
 	for _, peer := range r.log.clusterPeers {
 		state, hasAnswered := r.witnesses[peer]
 		held, latest := consensus.IncarnationList(state.GetIncarnations()), r.record.Incarnations
-		// Version 0.1.0 stores no incarnations. A peer that lacks its own latest one runs on a superseded disk.
-		if !hasAnswered || state != nil && (held.IsBehind(latest, r.log.self) || !state.Recovering && held.IsBehind(latest, peer)) {
+		// A peer that lacks its own latest one runs on a superseded disk.
+		if !hasAnswered || held.IsBehind(latest, r.log.self) || !state.Recovering && held.IsBehind(latest, peer) {
 			continue
 		}
 		if holderCount++; !state.GetRecovering() {

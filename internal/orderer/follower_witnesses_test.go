@@ -53,3 +53,18 @@ func TestFollowerLimitsWritesForIncarnationsOfOnePeer(t *testing.T) {
 		t.Fatal("the follower ignored the repeated answer")
 	}
 }
+
+func TestAnswerWithoutWitnessStateEndsNoRecovery(t *testing.T) {
+	log := startCluster(t).subject
+	log.voter = nil
+	recovery := log.followerRecovery
+	require.NoError(t, recovery.load())
+	recovery.isNeeded, recovery.announced = true, consensus.SignDeferredIncarnation(log.buildConsensusConfig(), 1, 1)
+	recovery.record.Incarnations = consensus.IncarnationList{recovery.announced}
+	for _, peer := range log.clusterPeers {
+		require.NoError(t, recovery.handleWitnessState(peer, nil))
+	}
+	if !recovery.isNeeded {
+		t.Error("the recovery has ended, although no answer had its incarnation")
+	}
+}
