@@ -14,7 +14,7 @@ company's receivers, and `cancel_case` requires all of them.
 **Rejected.** Cancelling a case in every receiver's collection would show it to rivals and need all of them online, and
 the same packs could still ship under another SSCC.
 
-**Still open.** A client of the sender can compute the digest itself (`TestKnownBugForgedDispatchDigestDoublesStock`).
+**A limit.** A client of the sender can compute the digest itself. [No design binds the sender](old-disks-and-false-data.md).
 
 **Why no contract can prevent it.** Take two histories that differ only in the sender's private collection: in one the case is
 dispatched, and in the other it is cancelled. The receiver's executors run `ship` on the same records in both, so only

@@ -16,8 +16,8 @@ forgotten finalize vote.
 | Its incarnation lapsed with a key or a delegation | Detected by the next epoch's incarnation. One with a delegation also stays valid | The same, and `TestIncarnationOutlivesItsDelegation` |
 | A replacement's, whose number equals that of a later recovery | Detected by the incarnation of the first epoch with its key | `TestSupersededDiskRecoversAlthoughItHasCaughtUp` |
 | The witnesses have lost their seat | Not reproduced: the new seat copies the incarnations from the answers. It now also witnesses new ones | `TestPartnersNewSeatDetectsSupersededDisks` |
-| A snapshot from the last run | Open. [No fix exists](bug-old-disk-votes-twice.md) with 3f+1 orderers | `TestKnownBugVoterOnOldDiskReportsBelowItsFinalizeVote` |
-| More than f copies, in a quorum with orderers that missed their later starts | Open | `TestKnownBugTwoOldCopiesFormQuorumWithReturningVoter` |
+| A snapshot from the last run | Open. [No fix exists](bug-old-disk-votes-twice.md) with 3f+1 orderers | `TestOnlyVolumeSnapshotFromLastRunCountsAgainstFaultBound` |
+| More than f copies, in a quorum with orderers that missed their later starts | Open | `TestOnlyVolumeSnapshotsFormQuorumWithReturningVoter` |
 | The witnesses run v0.1.0 | Cannot occur: nodes refuse a peer of that version | `TestNodeWithProtocolOfFormat1IsRefused` |
 
 The quorum of the last but one row has the same disks as in a run without those starts, in which it must proceed. Only a start that waits for more

@@ -25,7 +25,7 @@ the next block needs a leader change: at once if f+1 voters of the leader's clus
 and `TestRestartDuringOutageCostsOneTerm`.
 
 **What cannot be fixed with 3f+1 orderers.** An old disk still counts against f, because its report can omit a forgotten finalize vote
-(`TestKnownBugVoterOnOldDiskReportsBelowItsFinalizeVote`). Take the orderers V, A, C and L.
+(`TestOnlyVolumeSnapshotFromLastRunCountsAgainstFaultBound`). Take the orderers V, A, C and L.
 
 1. V, A and L commit a block while C is cut off. V restarts on an older disk, A is cut off, and L denies the block.
 2. No such block exists. A has stopped, V restarts on its current disk, and L is honest.

@@ -16,10 +16,10 @@ epoch 0: a voter stored the certificate and every section, a follower only its s
 if one of the last 4,096 blocks, within 256 MiB, lacks its own. It stops at its last recovery batch, since it may have been restored from a peer's
 backup (`TestVotesOfFormat1FitOnlyAnAttester`).
 
-**Open.** Stores that differ in none of these name no owner (`TestKnownBugStoreWithoutBlockFitsAnyShard`), and no check can refuse them:
+**Undetectable.** Stores that differ in none of these name no owner, and no check can refuse them:
 v0.1.0 provisions every orderer with the same entries, a voting record holds only certificates that all voters share, and two voters
-that attested all of each other's blocks store the same attestations. A refusal of such bytes would also hit their owner. Distrusting every
-converted voting record is no fix either, since all orderers convert at once, and 2f+1 without votes halt a private collection.
+that attested all of each other's blocks store the same attestations. A refusal of such bytes would also hit their owner. Every
+converted voting record therefore [counts as a copy](old-disks-and-false-data.md#what-is-fixed).
 Blocks of later epochs are not inspected.
 
 **Tests.** `TestForeignStoreOfFormat1IsRefusedUnchanged`, `TestStoreWithoutCheckpointFitsOnlyItsCluster`. Both original scripts pass. With the

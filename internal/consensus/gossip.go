@@ -142,7 +142,7 @@ func getStatedProgress(status *wire.Status) progress {
 func (r *Replica) answerStatus(from ledger.NodeID, request uint64, stated progress) {
 	answer := r.buildStatus()
 	answer.AnswerTo, answer.Certificates = request, r.selectCertificates(stated)
-	answer.RejoinTerm = r.joining.rejoinTerm
+	answer.RejoinTerm = r.getRejoinTerm()
 	if hasNonce := request > 1; hasNonce {
 		answer.Incarnations = r.incarnations.synced
 	}

@@ -134,7 +134,7 @@ func (r *Replica) restartRecovery() {
 		r.env.Logger().Warn(SupersededWarning, "collection", r.Collection.Name)
 	}
 	j.isRecovering, j.isSalvaged, j.isVoting = true, false, false
-	j.recoveryBatches, j.rejoinTerm = RecoveryBatches{}, 0
+	j.recoveryBatches, j.rejoinTerm, j.copied = RecoveryBatches{}, 0, nil
 	r.incarnations.announced, r.incarnations.isWitnessed, r.quorumLoss.rejoinTerm = nil, false, 0
 	r.recordOwnAnswer()
 	r.scheduleGossip()

@@ -44,8 +44,10 @@ type joiningState struct {
 
 	// isRecovering means that the replica may have signed votes that it has forgotten.
 	isRecovering bool
-	// isSalvaged is VotingRecord.Salvaged.
+	// isSalvaged makes a recovering replica a witness. It comes from VotingRecord.Salvaged or from promoteCopiedRecord.
 	isSalvaged bool
+	// copied is nil unless the replica is recovering from a copied record.
+	copied *copiedRecord
 	// The first of recoveryBatches to commit sets rejoinTerm and batchCommittedAt.
 	recoveryBatches  RecoveryBatches
 	rejoinTerm       uint64
@@ -104,7 +106,7 @@ func (r *Replica) requestJoinStatus(peers ...ledger.NodeID) {
 	status.Request, status.Incarnations = r.joining.nonce, r.incarnations.synced
 	pending := peers
 	if r.joining.isRecovering {
-		status.RejoinTerm = r.quorumLoss.rejoinTerm
+		status.RejoinTerm = r.getRequestedTerm()
 	} else if !r.needsWitnesses() {
 		pending = slices.DeleteFunc(r.joining.answers.ListPending(r.finalization.GetHeight()), func(voter ledger.NodeID) bool {
 			return !slices.Contains(peers, voter)
@@ -152,7 +154,7 @@ func (r *Replica) advanceJoining() {
 	}
 	if canRejoin && (!j.hasKey || r.isIncarnationWitnessed()) &&
 		(r.rules.Term >= j.rejoinTerm || timing.GetRemaining(rejoinTimeout, j.batchCommittedAt, r.env.Now()) <= 0) {
-		j.isRecovering, j.isSalvaged, j.isRejoinUnsynced = false, false, true
+		j.isRecovering, j.isSalvaged, j.copied, j.isRejoinUnsynced = false, false, nil, true
 		if !j.hasKey {
 			r.incarnations.setLatest(SignDeferredIncarnation(r.Config, r.committee.Epoch, r.committed.Height))
 		}

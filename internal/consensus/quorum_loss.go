@@ -167,7 +167,10 @@ func (r *Replica) requestTerm(term uint64) {
 // recoverFromWitnesses runs once per gossip period while the replica recovers.
 func (r *Replica) recoverFromWitnesses() {
 	q := &r.quorumLoss
-	if !r.isQuorumLost() || r.incarnations.announced != nil {
+	if !r.isQuorumLost() {
+		return
+	}
+	if r.promoteCopiedRecord(); r.incarnations.announced != nil {
 		return
 	}
 	q.answers[r.Self] = r.buildOwnWitnessAnswer()

@@ -81,7 +81,10 @@ func (r *Replica) restore(snapshot Snapshot) {
 	r.joining.hasInitialRecord = record != nil && len(record.VotedHash) == 0
 	// This replica would overwrite the record of a later epoch.
 	r.joining.isSalvaged = record.GetSalvaged() && GetEpoch(record.GetTerm()) <= r.committee.Epoch
-	r.joining.isRecovering = record == nil || record.Recovering
+	r.joining.isRecovering = record == nil || record.Recovering || record.Copied
+	if record.GetCopied() && GetEpoch(record.Term) <= r.committee.Epoch {
+		r.joining.copied = &copiedRecord{rejoinTerm: record.RejoinTerm}
+	}
 	r.joining.isCaughtUp = snapshot.IsCaughtUp
 	r.joining.hasKey = r.holdsCommitteeKey()
 	r.restoreIncarnations(record)
@@ -251,7 +254,7 @@ func (r *Replica) GetLeader() ledger.NodeID { return r.committee.GetLeader(r.rul
 func (r *Replica) DescribeWait() string {
 	switch {
 	case r.joining.isRecovering && r.isQuorumLost():
-		return "all orderers of its cluster, and a voting record in every quorum, since more than f have lost their votes"
+		return "all orderers of its cluster, and a voting record in every quorum, since more than f have lost their votes or run on copied files"
 	case !r.joining.hasQuorum:
 		return "the status of a quorum of the committee"
 	case r.findMissingCertificate() != nil:
@@ -295,6 +298,7 @@ func (r *Replica) saveRecord(then func()) {
 	if r.hasEnded {
 		return
 	}
+	isCopied := r.joining.copied != nil
 	r.storage.SaveRecord(&wire.VotingRecord{
 		Term:          r.rules.Term,
 		VotedTerm:     r.rules.Voted.Term,
@@ -303,10 +307,11 @@ func (r *Replica) saveRecord(then func()) {
 		VoteUnchecked: r.isVoteUnchecked,
 		Notarization:  r.notarization,
 		Complaint:     r.complaint,
-		Recovering:    r.joining.isRecovering,
+		Recovering:    r.joining.isRecovering && !isCopied,
+		Copied:        isCopied,
 		Voter:         uint32(r.Self),
-		RejoinTerm:    r.joining.rejoinTerm,
-		Salvaged:      r.joining.isSalvaged,
+		RejoinTerm:    r.getRejoinTerm(),
+		Salvaged:      r.joining.isSalvaged && !isCopied,
 		Incarnations:  r.incarnations.latest,
 	})
 	startedAt, term, incarnations := r.env.Now(), r.rules.Term, r.incarnations.latest

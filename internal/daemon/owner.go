@@ -53,8 +53,9 @@ func (d *daemon) checkFormat1Owner(ctx context.Context) error {
 	options := selectStoreOptions(d.config)
 	options.Logger, options.OnFatal = d.logger, d.handleFatalStorageError
 	store, err := pebblekv.InspectFormat1(d.config.DataDirectory, options)
-	if err == nil {
-		if id := ledger.NodeID(d.config.Node); id.Role() == ledger.RoleExecutor {
+	id, isFormat1 := ledger.NodeID(d.config.Node), err == nil
+	if isFormat1 {
+		if id.Role() == ledger.RoleExecutor {
 			err = migrate.CheckRecordOrigin(ctx, store, d.directory, id.Cluster(), d.isForeignGenesisRoot)
 		} else {
 			err = errors.Join(d.checkStoreOwner(store), orderer.CheckStoredCollections(store, d.directory),
@@ -64,6 +65,10 @@ func (d *daemon) checkFormat1Owner(ctx context.Context) error {
 	}
 	if errors.Is(err, kv.ErrForeignStore) {
 		return fmt.Errorf("%s: %w", d.config.DataDirectory, err)
+	}
+	if isFormat1 && id.Role() == ledger.RoleOrderer {
+		// Two orderers' stores can pass each other's checks, so the votes may still be another orderer's.
+		return invalidateStoreIdentity(d.config.DataDirectory)
 	}
 	return nil
 }

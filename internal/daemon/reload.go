@@ -46,7 +46,12 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 			return err
 		}
 		operatorHandlers := map[string]http.Handler{}
-		if ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer {
+		isOrderer := ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer
+		if isOrderer {
+			// This follows installIncoming, since a copy's assertion that it has never voted may be old too.
+			if err := d.checkStoreIdentity(store); err != nil {
+				return err
+			}
 			operatorHandlers[audit.Pattern] = audit.NewHandler(store, d.directory)
 		}
 		machineContext, stopMachine := context.WithCancel(ctx)
@@ -69,6 +74,9 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 		}, host.WithAdminHandlers(adminHandlers), host.WithOperatorHandlers(operatorHandlers))
 		stopMachine()
 		d.configuration = <-next
+		if isOrderer {
+			d.renewStoreIdentity()
+		}
 		if err := errors.Join(err, scrub.Wait()); err != nil {
 			return err
 		}

@@ -58,7 +58,7 @@ func (r *followerRecovery) load() error {
 	if voter := ledger.NodeID(record.Voter); voter != 0 && voter != r.log.self {
 		record, found = &wire.VotingRecord{}, false
 	}
-	r.isNeeded = !found || record.Recovering
+	r.isNeeded = !found || record.Recovering || record.Copied
 	record.Incarnations = consensus.IncarnationList(record.Incarnations).DropRetired(r.log.buildConsensusConfig())
 	r.record, r.synced = record, consensus.IncarnationList(record.Incarnations).DropOrderer(r.log.self)
 	r.announced, r.witnesses = nil, map[ledger.NodeID]*wire.WitnessState{}

@@ -60,7 +60,7 @@ func (r *followerRecovery) mergeIncarnations(from ledger.NodeID, received ...*wi
 		if !r.isNeeded {
 			r.log.env.Logger().Warn(consensus.SupersededWarning, "collection", r.log.collection.Name)
 		}
-		r.isNeeded, r.announced, r.record.Salvaged = true, nil, false
+		r.isNeeded, r.announced, r.record.Salvaged, r.record.Copied = true, nil, false, false
 		r.scheduleBatch()
 	} else if timing.GetRemaining(minMergeInterval, r.mergedAt[from], r.log.env.Now()) > 0 {
 		return false

@@ -41,3 +41,20 @@ func DiscardVotes(store kv.Store) error {
 	batch.DeleteRange([]byte{keyCheckpoint}, kv.GetPrefixEnd([]byte{keyCheckpoint}))
 	return errors.Join(store.Apply(&batch), store.Sync())
 }
+
+// MarkVotesCopied durably sets VotingRecord.Copied in every voting record of store that is not recovering anyway.
+func MarkVotesCopied(store kv.Store) error {
+	var batch kv.Batch
+	err := store.Scan([]byte{keyVotingRecord}, kv.GetPrefixEnd([]byte{keyVotingRecord}), func(entry kv.Entry) bool {
+		// The orderer reports a record that it cannot decode.
+		if record := new(wire.VotingRecord); record.UnmarshalVT(entry.Value) == nil && !record.Recovering {
+			record.Copied = true
+			batch.Set(entry.Key, 0, wire.Encode(record))
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.Apply(&batch), store.Sync())
+}

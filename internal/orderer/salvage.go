@@ -23,7 +23,7 @@ func SalvageVotes(damaged kv.Store, directory *ledger.Directory) *kv.Batch {
 }
 
 func isRecordComplete(record *wire.VotingRecord) bool {
-	return (!record.Recovering || record.Salvaged) && record.Term >= record.RejoinTerm
+	return (!record.Recovering || record.Salvaged) && !record.Copied && record.Term >= record.RejoinTerm
 }
 
 // hasVotes reports whether the store has a voting record that did not come from SalvageVotes.

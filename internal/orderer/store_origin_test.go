@@ -110,17 +110,3 @@ func TestVotesOfFormat1FitOnlyAnAttester(t *testing.T) {
 	require.NoError(t, errors.Join(CheckStoredVoter(store, directory, seat.Orderer(0)), CheckStoredVoter(store, directory, seat.Orderer(1))))
 	require.ErrorIs(t, CheckStoredVoter(store, directory, seat.Orderer(2)), kv.ErrForeignStore)
 }
-
-// Version 0.1.0 recorded no owner, and a voting record names no cluster.
-func TestKnownBugStoreWithoutBlockFitsAnyShard(t *testing.T) {
-	store, directory := memorykv.New(), &ledger.Directory{Collections: []*ledger.Collection{{ID: 1}}}
-	var batch kv.Batch
-	batch.Set(buildKey(keyVotingRecord, 1), 0, wire.Encode(&wire.VotingRecord{Term: 2}))
-	require.NoError(t, store.Apply(&batch))
-	var violation error
-	if CheckStoredCluster(store, directory, ledger.ClusterID{Company: 1}) == nil &&
-		CheckStoredCluster(store, directory, ledger.ClusterID{Company: 1, Shard: 1}) == nil {
-		violation = errors.New("orderers of two shards accept the same voting record")
-	}
-	require.ExpectFailure(t, violation, "orderers of two shards accept the same voting record")
-}

@@ -928,7 +928,10 @@ type VotingRecord struct {
 	// The orderer is recovering because it lost the rest of its store. This record has all of its votes.
 	Salvaged bool `protobuf:"varint,15,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	// The latest known incarnation of each voter, or of each orderer of a follower's cluster. Unless this orderer is recovering, its own is this disk's.
-	Incarnations  []*Incarnation `protobuf:"bytes,16,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Incarnations []*Incarnation `protobuf:"bytes,16,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// The record may be an old one or another orderer's, so the orderer is recovering. A voter leaves the field
+	// recovering unset, with which v0.2.0 would halt a cluster that was copied as a whole.
+	Copied        bool `protobuf:"varint,17,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1050,13 @@ func (x *VotingRecord) GetIncarnations() []*Incarnation {
 	return nil
 }
 
+func (x *VotingRecord) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
 var File_cordon_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_consensus_proto_rawDesc = "" +
@@ -1124,7 +1134,7 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
 	"signatures\x12\x18\n" +
-	"\arequest\x18\x03 \x01(\bR\arequest\"\xbf\x03\n" +
+	"\arequest\x18\x03 \x01(\bR\arequest\"\xd7\x03\n" +
 	"\fVotingRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -1142,7 +1152,8 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\vrejoin_term\x18\x0e \x01(\x04R\n" +
 	"rejoinTerm\x12\x1a\n" +
 	"\bsalvaged\x18\x0f \x01(\bR\bsalvaged\x12:\n" +
-	"\fincarnations\x18\x10 \x03(\v2\x16.cordon.v1.IncarnationR\fincarnations*m\n" +
+	"\fincarnations\x18\x10 \x03(\v2\x16.cordon.v1.IncarnationR\fincarnations\x12\x16\n" +
+	"\x06copied\x18\x11 \x01(\bR\x06copied*m\n" +
 	"\bVoteKind\x12\x19\n" +
 	"\x15VOTE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12VOTE_KIND_NOTARIZE\x10\x01\x12\x16\n" +

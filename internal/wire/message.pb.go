@@ -1203,7 +1203,7 @@ type CatchUpAnswer struct {
 	RecoveryNonce uint64 `protobuf:"fixed64,16,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
 	// The sender is a voter that cannot catch up until other members' orderers return. It affects only the receiver's status.
 	LacksPartners bool `protobuf:"varint,17,opt,name=lacks_partners,json=lacksPartners,proto3" json:"lacks_partners,omitempty"`
-	// Set if the receiver is in the sender's cluster, except by version 0.1.0.
+	// Set if the receiver is in the sender's cluster.
 	Witness *WitnessState `protobuf:"bytes,18,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The collection is shared, and the sender has never had a block, a notarization or the answers of a quorum.
 	IsUnstarted   bool `protobuf:"varint,19,opt,name=is_unstarted,json=isUnstarted,proto3" json:"is_unstarted,omitempty"`

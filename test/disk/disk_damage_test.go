@@ -153,6 +153,7 @@ func hasQuarantinedStore(node local.Node) bool {
 func restoreOldCopy(t *testing.T, dataDirectory string) {
 	require.NoError(t, os.RemoveAll(dataDirectory))
 	require.NoError(t, os.Rename(dataDirectory+oldCopySuffix, dataDirectory))
+	harness.HideCopy(t, dataDirectory)
 }
 
 func moveLogIntoTable(t *testing.T, dataDirectory string) {

@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/bench"
 	"pinegate.example/cordon/internal/bench/workload"
+	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/genesis"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/provision"
@@ -187,4 +188,10 @@ func EraseDisk(t testing.TB, dataDirectory string) {
 	t.Helper()
 	require.NoError(t, os.RemoveAll(dataDirectory))
 	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+}
+
+// HideCopy makes a copy of a data directory as undetectable as a snapshot of its volume.
+func HideCopy(t testing.TB, dataDirectory string) {
+	t.Helper()
+	require.NoError(t, os.RemoveAll(filepath.Join(dataDirectory, daemon.IdentityFileName)))
 }

@@ -3,7 +3,7 @@ package main
 // These checks keep a voter with a lost or old voting record from contradicting its votes.
 func init() {
 	const abstention, incarnation = "internal/consensus/abstention.go", "internal/consensus/incarnation.go"
-	const quorumLoss = "internal/consensus/quorum_loss.go"
+	const quorumLoss, copied = "internal/consensus/quorum_loss.go", "internal/consensus/copied_record.go"
 	mutations = append(mutations, []mutation{
 		{"Voting record: a commit is synced before its attestation", "internal/orderer/voter.go",
 			"v.log.store.Sync(func() { v.log.deliverer.AttestThrough(height) })", "v.log.deliverer.AttestThrough(height)"},
@@ -21,5 +21,9 @@ func init() {
 		{"Voting record: a witness has synced the rejoin term", quorumLoss, "a.syncedTerm >= q.rejoinTerm && ", ""},
 		{"Voting record: the witnesses' notarizations", quorumLoss, " && !a.notarized.IsAfter(r.rules.Notarized)", ""},
 		{"Voting record: every quorum has a witness", quorumLoss, " && !r.committee.ContainsQuorum(others)", ""},
+		disable("Voting record: a copy recovers", "internal/consensus/replica.go", "record.Copied"),
+		{"Voting record: a copy waits for its whole cluster", copied, "if !hasAnswered {", "if !hasAnswered && false {"},
+		disable("Voting record: a copy is a witness only if needed", copied, "nonWitnessCount <= 2*r.committee.faults"),
+		{"Voting record: a copy has its cluster's notarizations", copied, " && !answer.notarized.IsAfter(r.rules.Notarized)", ""},
 	}...)
 }

@@ -201,5 +201,6 @@ func isOrderer(node local.Node) bool { return node.ID.Role() == ledger.RoleOrder
 func (in *injector) replaceDirectory(destination, source string) {
 	require.NoError(in.t, os.RemoveAll(destination))
 	require.NoError(in.t, os.CopyFS(destination, os.DirFS(source)))
+	harness.HideCopy(in.t, destination)
 	in.syncTree(destination)
 }

@@ -66,3 +66,13 @@ def test_only_a_dispatched_case_ships(t):
     for args in [dict(CASE, dispatch = None), dict(CASE, case = "C2"), dict(CASE, packs = ["P1", "P3"])]:
         t.assert_contains(t.expect_refusal("ship", args, **SENDER), "dispatch_case")
     t.assert_contains(t.expect_refusal("ship", CASE, company = "maker", collection = "maker+distributor-b"), "dispatch_case")
+
+def test_sender_is_not_bound_to_its_private_stock(t):
+    """The sender's stock is its own statement, so a digest that it computes without dispatch_case passes. No other company's does."""
+    release_lot(t)
+
+    # The SHA-256 of ["maker+distributor-a","C2","L1",["P1","P2"]], which has no secret.
+    forged = dict(CASE, case = "C2", dispatch = "5f2e9f8b3676b19dda7fc14c2900cc8159ca9c0d5a08a7fa0bd44a03dec377b9")
+    t.assert_contains(t.expect_refusal("ship", forged, **RECEIVER), "only the sender ships")
+    t.call("ship", forged, **SENDER)
+    t.assert_equal(t.get_json("shipment/C2")["status"], "in_transit")

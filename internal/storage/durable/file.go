@@ -47,7 +47,7 @@ func ReplaceFileAfter(path string, content []byte, mode fs.FileMode, beforeRenam
 
 // ReplaceFileWith is ReplaceFile for the output of write. If write fails, path is unchanged.
 func ReplaceFileWith(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	return replaceFile(path, func(file *os.File) error { return errors.Join(write(file), file.Chmod(mode)) })
+	return ReplaceOpenFile(path, func(file *os.File) error { return errors.Join(write(file), file.Chmod(mode)) })
 }
 
 // RewriteFile atomically and durably replaces the content of the existing file at path. The new file has the owner,
@@ -62,7 +62,7 @@ func RewriteFile(path string, content []byte) error {
 		return err
 	}
 	owner := info.Sys().(*syscall.Stat_t)
-	err = replaceFile(path, func(file *os.File) error {
+	err = ReplaceOpenFile(path, func(file *os.File) error {
 		_, err := file.Write(content)
 		return errors.Join(err, file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(info.Mode().Perm()))
 	})
@@ -72,7 +72,8 @@ func RewriteFile(path string, content []byte) error {
 	return SyncPath(filepath.Dir(path))
 }
 
-func replaceFile(path string, prepare func(*os.File) error) error {
+// ReplaceOpenFile is ReplaceFileWith for a prepare function that needs the new file itself, which has mode 0600.
+func ReplaceOpenFile(path string, prepare func(*os.File) error) error {
 	return installFile(path, prepare, os.Rename)
 }
 

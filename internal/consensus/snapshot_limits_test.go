@@ -1,18 +1,31 @@
 package consensus_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
+// These tests assert both sides of a limit of the fault model: an orderer detects copied files, but not a snapshot of its volume.
+
+func runForSnapshotAndCopy(t *testing.T, run func(t *testing.T, isCopied bool)) {
+	t.Run("volume snapshot", func(t *testing.T) { run(t, false) })
+	t.Run("copied files", func(t *testing.T) { run(t, true) })
+}
+
+func TestOnlyVolumeSnapshotFromLastRunCountsAgainstFaultBound(t *testing.T) {
+	runForSnapshotAndCopy(t, testReportAfterForgottenFinalizeVote)
+}
+
+func TestOnlyVolumeSnapshotsFormQuorumWithReturningVoter(t *testing.T) {
+	runForSnapshotAndCopy(t, testTwoOldDisksWithReturningVoter)
+}
+
 // The leader shows a notarization only to the voter, whose finalize vote reaches nobody else.
 // The answers to the restarted voter are then those of a run in which it never saw the notarization.
-func TestKnownBugVoterOnOldDiskReportsBelowItsFinalizeVote(t *testing.T) {
+func testReportAfterForgottenFinalizeVote(t *testing.T, isCopied bool) {
 	w := newWorld(t, newFixture(1))
 	leader, voter := w.committee.GetLeader(1), w.getLeader(3)
 	w.commitBatch(w.voters[leader], w.buildBatch(1))
@@ -25,11 +38,12 @@ func TestKnownBugVoterOnOldDiskReportsBelowItsFinalizeVote(t *testing.T) {
 	if w.RunFor(time.Second); len(*rounds) == 0 {
 		t.Fatal("the voter did not vote to finalize the block")
 	}
+	oldRecord.Copied = isCopied
 	voter = w.restartVoter(voter.Self, oldRecord)
-	var violation error
+	hasFalseReport := false
 	w.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
 		if report := message.GetTermStart().GetReport(); report != nil && from.GetID() == voter.Self && report.NotarizedHeight < 2 {
-			violation = errors.New("the voter reported a round below one that it voted to finalize")
+			hasFalseReport = true
 		}
 		return true
 	}
@@ -38,18 +52,13 @@ func TestKnownBugVoterOnOldDiskReportsBelowItsFinalizeVote(t *testing.T) {
 		w.voters[id].Complain()
 	}
 	w.RunFor(time.Second)
-	require.ExpectFailure(t, violation, "the voter reported a round below one that it voted to finalize")
-}
-
-func checkNotVoting(v *testVoter) error {
-	if v.IsVoting() {
-		return errors.New("the voter votes on a copy from before its last start")
+	if hasFalseReport == isCopied {
+		t.Errorf("hasFalseReport is %t, expected %t", hasFalseReport, !isCopied)
 	}
-	return nil
 }
 
 // Only the stopped voter and the two lost disks have witnessed the starts after the copies.
-func TestKnownBugTwoOldCopiesFormQuorumWithReturningVoter(t *testing.T) {
+func testTwoOldDisksWithReturningVoter(t *testing.T, isCopied bool) {
 	w := newWorld(t, newFixture(1))
 	ids := w.committee.Voters
 	copies := []*wire.VotingRecord{w.voters[ids[2]].durableRecord, w.voters[ids[3]].durableRecord}
@@ -61,7 +70,11 @@ func TestKnownBugTwoOldCopiesFormQuorumWithReturningVoter(t *testing.T) {
 	w.crashVoter(ids[0])
 	restartOnCopies()
 	w.crashVoter(ids[1])
+	copies[0].Copied, copies[1].Copied = isCopied, isCopied
 	restartOnCopies()
 	w.restartVoter(ids[0], w.voters[ids[0]].durableRecord)
-	require.ExpectFailure(t, checkNotVoting(w.voters[ids[2]]), "the voter votes on a copy from before its last start")
+	w.RunFor(20 * time.Second)
+	if isVoting := w.voters[ids[2]].IsVoting(); isVoting == isCopied {
+		t.Errorf("isVoting is %t on a disk from before the voter's last start, expected %t", isVoting, !isCopied)
+	}
 }
