@@ -77,6 +77,8 @@ ID wins only once per attempt, since its dial may be waiting on a dead route.
 
 ## Failure detection
 
+Superseded in part by [heartbeats](silent-connections-and-logs.md).
+
 Application heartbeats would wake every idle process, so the kernel does it: keepalives after 2 s and a
 `TCP_USER_TIMEOUT` of 5 s. With the interface taken down, the link was reported down after 5.6 s when idle and 5.3 s with
 data in flight, and up 20 ms after the interface returned. A peer whose loop was stalled for 13 s stayed connected. One

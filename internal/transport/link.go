@@ -58,6 +58,9 @@ type connection struct {
 	isFull, isWritableWatched bool
 	// writtenBytes counts the ciphertext that the kernel has taken.
 	writtenBytes uint64
+	// readBytes counts the ciphertext that was read.
+	readBytes uint64
+	activity  activity
 	// noticedAt is the time of the last transfer notice to a client.
 	noticedAt time.Time
 	// accountedBytes is a client connection's share of clientAccounts.bufferedBytes.

@@ -59,7 +59,8 @@ type Network struct {
 	// unflushed have output for Flush, and undelivered have input for Poll.
 	unflushed, undelivered []*connection
 	// monitored await the next stall check.
-	monitored []*connection
+	monitored     []*connection
+	activityTimer *time.Timer
 	// The buffers are shared by all connections, so that an idle one holds none.
 	ciphertext, plaintext []byte
 
@@ -107,6 +108,7 @@ func Listen(config *wire.NodeConfig, directory *ledger.Directory, logger *slog.L
 		return nil, err
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.scheduleActivityCheck()
 	listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive, Control: n.routes.bindListener}
 	listenConfig.SetMultipathTCP(false) // Multipath TCP lacks socket options that configureDescriptor sets.
 	for _, address := range config.ListenAddresses {
@@ -196,6 +198,7 @@ func (n *Network) GetWireVersion(peer ledger.NodeID) wire.ProtocolVersion {
 // are already posted.
 func (n *Network) Close() error {
 	n.cancel()
+	n.activityTimer.Stop()
 	var errs []error
 	for _, listener := range n.listeners {
 		errs = append(errs, listener.Close())

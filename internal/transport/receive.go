@@ -28,6 +28,7 @@ func (n *Network) readSocket(c *connection) {
 	case count == 0:
 		n.failConnection(c, io.EOF)
 	default:
+		c.readBytes += uint64(count)
 		n.decryptInput(c, n.ciphertext[:count])
 	}
 }
@@ -82,6 +83,9 @@ func (n *Network) deliverMessage(c *connection, encoded []byte) {
 	message, err := decodeMessage(c.link.peer.Role(), n.self.Role(), encoded)
 	if err != nil {
 		n.rejectInput(c, err)
+		return
+	}
+	if n.isHeartbeat(c.link, message) {
 		return
 	}
 	traffic := n.traffic.findEntry(encoded)
