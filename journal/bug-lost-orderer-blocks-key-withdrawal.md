@@ -1,4 +1,6 @@
-# The loss of the orderers' first updates and of one orderer blocks later updates (partly open)
+# The loss of the orderers' first updates and of one orderer blocks later updates
+
+The [signed node state](signed-node-state.md) has since closed the open case, and replaced the escrow keys and the tests that this entry names.
 
 **Found by** a model, as a lead about the [escrow keys](../docs/keys.md#update-keys), and reproduced in a Go test.
 

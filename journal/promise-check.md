@@ -205,7 +205,7 @@ Checkpoints count request bytes and blocks, not replies, so the bundles of large
 
 ### As a user
 
-The README's commands for a consortium and `cordon demo` worked as written. So did `docs/upgrade.md`, for three separately provisioned
+The README's commands for a consortium and `cordon demo` worked as written. So did `docs/upgrade-v0.1.0.md`, for three separately provisioned
 companies of v0.1.0. A private collection ran before the partners had upgraded. Old profiles, receipts, idempotency keys and a
 backup stayed valid, and a reissued profile found an outcome from before the upgrade.
 

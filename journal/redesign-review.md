@@ -106,7 +106,7 @@ Two earlier model-written reviews had looked for siblings of the faults of v0.1.
 | A stale update gave an orderer without its votes an initial voting record | Fixed | The original test passes |
 | After a clock error, a retry skipped a replaced contract version | Fixed | The original test passes |
 | Contracts rounded decimals and replaced unpaired surrogates | Fixed in format 2 | The committed tests pass |
-| A damaged import made every executor quarantine its store at the upgrade | Fixed. Other collections answer, but `dev up` stops the nodes at its timeout, as `docs/upgrade.md` now says | Processes |
+| A damaged import made every executor quarantine its store at the upgrade | Fixed. Other collections answer, but `dev up` stops the nodes at its timeout, as `docs/upgrade-v0.1.0.md` now says | Processes |
 | `dev up` could not upgrade a deployment that had gained a collection | Fixed | Processes |
 | The conversion kept history that was computed from a wrong import | Fixed, for one executor and for all | Processes, and the repaired store's contents |
 | A reader of the same keys made a writer fail | Fixed | The original test passes |

@@ -43,7 +43,7 @@ func newDirectoryCommand(use, summary string, run func(*company.Directory) (stri
 func newCompanyCommand() *cobra.Command {
 	return newGroupCommand("company", "Provision one company's keys and machines",
 		newCompanyInitCommand(), newManifestCommand(), newAddPeerCommand(), newBundleCommand(),
-		newReplaceNodeCommand(), newReplaceExecutorCommand(), newFinishReshareCommand(), newUpdateCommand(), newRecoverCommand())
+		newReplaceNodeCommand(), newReplaceExecutorCommand(), newFinishReshareCommand(), newUpdateCommand(), newConfirmCommand(), newRecoverCommand())
 }
 
 func newCompanyInitCommand() *cobra.Command {
@@ -142,7 +142,6 @@ func newBundleCommand() *cobra.Command {
 
 func newCollectionCommand() *cobra.Command {
 	var exchangeDirectory, specPath string
-	var configPaths []string
 	propose := newDirectoryCommand("propose", "Send each peer this company's terms of the collections that they share", func(directory *company.Directory) (string, error) {
 		if err := replaceCollections(directory, specPath); err != nil {
 			return "", err
@@ -154,13 +153,9 @@ func newCollectionCommand() *cobra.Command {
 		return "Signed. Once the peers' signatures have arrived: cordon collection accept", directory.Sign(exchangeDirectory)
 	})
 	accept := newDirectoryCommand("accept", "Verify every member's signature, and fix the collections", func(directory *company.Directory) (string, error) {
-		if err := directory.LoadEscrowSecrets(configPaths); err != nil {
-			return "", err
-		}
 		collections, err := directory.Accept(exchangeDirectory)
 		return fmt.Sprintf("Collections accepted: %d. Next: cordon company bundle, or update if the nodes exist", len(collections)), err
 	})
-	accept.Flags().StringArrayVar(&configPaths, "from", nil, "an orderer's current configuration `file`, once after the upgrade or a recovery")
 	for _, command := range []*cobra.Command{propose, sign, accept} {
 		addExchangeFlag(command, &exchangeDirectory)
 	}

@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"pinegate.example/cordon/internal/node/host"
 )
 
 // exitCoder is an error that selects the process's exit code.
@@ -43,7 +44,7 @@ func newRootCommand() *cobra.Command {
 		Use:           "cordon",
 		Short:         "A confidential, sharded, Byzantine-fault-tolerant ledger for consortia",
 		Example:       "  cordon demo\n  cordon dev up\n  cordon put all lot/42 released --as maker-a",
-		Version:       getVersion(),
+		Version:       host.GetProgramVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -63,12 +64,4 @@ func newRootCommand() *cobra.Command {
 	enforceStrictFlags(root)
 	root.PersistentPreRunE = checkFlagPrerequisites
 	return root
-}
-
-// getVersion returns the tag or pseudo-version that the Go toolchain recorded in the binary.
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

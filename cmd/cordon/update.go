@@ -3,38 +3,35 @@ package main
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"pinegate.example/cordon/internal/deploy/company"
 	"pinegate.example/cordon/internal/deploy/local"
+	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/transport"
 )
 
 func newUpdateCommand() *cobra.Command {
 	var inventoryPath string
-	var configPaths []string
 	var options company.UpdateOptions
 	const summary = "Write each node's update: new collections and partners, and a new TLS certificate"
 	command := newDirectoryCommand("update", summary, func(directory *company.Directory) (_ string, err error) {
 		if options.Inventory, err = loadOptionalInventory(inventoryPath); err != nil {
 			return "", err
 		}
-		if err := directory.LoadEscrowSecrets(configPaths); err != nil {
-			return "", err
-		}
 		revision, err := directory.WriteUpdates(options)
-		return fmt.Sprintf("Wrote revision %d to %s. Next, on one node of each cluster at a time and executors first: cordon node apply", revision, options.OutputDirectory), err
+		return fmt.Sprintf("Wrote revision %d to %s. Next, on one node of each cluster at a time and executors first: cordon node apply", revision, options.OutputDirectory) +
+			describeWithheldRotations(directory), err
 	})
 	addRequiredFlag(command, &options.OutputDirectory, "output", "new `directory` for the updates")
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file`, if an address or a partner is new")
 	command.Flags().DurationVar(&options.CertificateLifetime, "certificate-lifetime", transport.DefaultCertificateLifetime,
 		"how long the new certificates, and those of replacements until the next update, are valid")
 	command.Flags().StringVar(&options.ExchangeDirectory, "exchange", "", "`directory` with newer manifests of partners (default: the last one used)")
-	command.Flags().StringArrayVar(&configPaths, "from", nil, "an orderer's current configuration `file`, to restore the keys of a lost update; "+
-		"or, repeated, the public fields of each executor's, to confirm that they have those keys")
 	return command
 }
 
@@ -46,8 +43,7 @@ func newRecoverCommand() *cobra.Command {
 		return fmt.Sprintf("Recovered revision %d. Next, send the partners a new manifest: cordon company manifest", revision), err
 	})
 	command.Flags().StringArrayVar(&configPaths, "from", nil,
-		"a current configuration `file`; repeat it for f+1 orderers of one cluster and, during a resharing, for its last row of filters; "+
-			"to withdraw the keys of a lost update, for all orderers")
+		"a current configuration `file`; repeat it for f+1 orderers of one cluster and, during a resharing, for its last row of filters")
 	command.MarkFlagsOneRequired("from")
 	return command
 }
@@ -69,7 +65,8 @@ func newApplyCommand() *cobra.Command {
 			}
 			outcome, err := applyUpdate(ctx, configPath, arguments[0])
 			if err == nil {
-				_, err = fmt.Fprintf(command.OutOrStdout(), "Applied the update; %s.\n", outcome)
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Applied the update; %s.\nThe node's state, for \"cordon company confirm\": %s\n",
+					outcome, filepath.Join(arguments[0], nodestate.FileName))
 			}
 			return err
 		},

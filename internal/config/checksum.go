@@ -11,11 +11,11 @@ import (
 )
 
 // computeChecksum covers the fields that no operator edits, and that a node cannot verify otherwise.
-func computeChecksum(config *wire.NodeConfig, secrets []*wire.CollectionSecret) []byte {
+func computeChecksum(config *wire.NodeConfig) []byte {
 	covered := &wire.NodeConfig{
 		Directory: config.Directory, SigningSeed: config.SigningSeed, ReleaseShare: config.ReleaseShare, UpdateSecret: config.UpdateSecret,
 	}
-	for _, secret := range secrets {
+	for _, secret := range config.CollectionSecrets {
 		if secret.GetKeyEpoch() > 0 && len(secret.GetSecret()) > 0 {
 			covered.CollectionSecrets = append(covered.CollectionSecrets, secret)
 		}
@@ -34,16 +34,12 @@ func addChecksum(config *wire.NodeConfig) (*wire.NodeConfig, error) {
 	if err := protojson.Unmarshal(content, stored); err != nil {
 		return nil, redactDecodeError(err)
 	}
-	stored.Checksum = computeChecksum(stored, stored.CollectionSecrets)
+	stored.Checksum = computeChecksum(stored)
 	return stored, nil
 }
 
-// verifyAndClearChecksum accepts a configuration without a checksum, as v0.1.0 wrote it, and one whose
-// checksum was computed without its rotated keys.
 func verifyAndClearChecksum(config *wire.NodeConfig) error {
-	isValid := bytes.Equal(config.Checksum, computeChecksum(config, config.CollectionSecrets)) ||
-		bytes.Equal(config.Checksum, computeChecksum(config, nil))
-	if len(config.Checksum) > 0 && !isValid {
+	if !bytes.Equal(config.Checksum, computeChecksum(config)) {
 		return errors.New("the directory or a key fails the checksum; restore the file from a copy, or replace the node")
 	}
 	config.Checksum = nil

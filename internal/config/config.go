@@ -13,38 +13,46 @@ import (
 // FormatVersion is the format_version that this program reads and writes.
 const FormatVersion = 1
 
-// ReadNodeConfig reads a node's configuration as it is stored. It does not check the key pair, which
-// neither the node's replacement nor a recovery of the company directory needs.
-func ReadNodeConfig(path string) (*wire.NodeConfig, error) {
-	return readNodeConfig(path, false)
-}
-
-func readNodeConfig(path string, needsKeyPair bool) (*wire.NodeConfig, error) {
+// ReadUnverifiedNodeConfig is ReadNodeConfig, but also accepts a file without a checksum, as v0.1.0 wrote it.
+// Any value of such a file may be damaged, so the caller must verify those that it uses.
+func ReadUnverifiedNodeConfig(path string) (_ *wire.NodeConfig, hasChecksum bool, _ error) {
 	config := &wire.NodeConfig{}
 	err := readFile(path, config)
-	if err == nil && needsKeyPair && len(config.Checksum) == 0 {
-		err = checkKeyPair(config)
-	}
-	if err == nil {
+	if hasChecksum = len(config.Checksum) > 0; err == nil && hasChecksum {
 		err = verifyAndClearChecksum(config)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("load node configuration %s: %w", path, err)
+		return nil, false, fmt.Errorf("load node configuration %s: %w", path, err)
 	}
-	return config, nil
+	return config, hasChecksum, nil
 }
 
-// LoadNodeConfig reads a node's configuration, and checks the key pair of one without a checksum.
-// It makes data_directory and admin_socket absolute, resolving them against the directory of path.
+// ReadNodeConfig reads a node's configuration as it is stored, and verifies its checksum.
+func ReadNodeConfig(path string) (*wire.NodeConfig, error) {
+	config, hasChecksum, err := ReadUnverifiedNodeConfig(path)
+	if err == nil && !hasChecksum {
+		return nil, fmt.Errorf("node configuration %s has no checksum; if v0.1.0 wrote it, apply the node's update first, "+
+			"or run \"cordon dev up\" in a development deployment; see docs/upgrade-v0.1.0.md", path)
+	}
+	return config, err
+}
+
+// LoadNodeConfig is ReadNodeConfig followed by ResolvePaths.
 func LoadNodeConfig(path string) (*wire.NodeConfig, error) {
-	config, err := readNodeConfig(path, true)
+	config, err := ReadNodeConfig(path)
 	if err != nil {
 		return nil, err
 	}
+	return ResolvePaths(path, config)
+}
+
+// ResolvePaths returns a copy of stored whose data_directory and admin_socket are resolved against the directory of path.
+func ResolvePaths(path string, stored *wire.NodeConfig) (*wire.NodeConfig, error) {
 	baseDirectory, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return nil, fmt.Errorf("load node configuration %s: %w", path, err)
 	}
+	config := proto.CloneOf(stored)
 	for _, field := range []*string{&config.DataDirectory, &config.AdminSocket} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(baseDirectory, *field)

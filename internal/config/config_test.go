@@ -110,11 +110,15 @@ func TestChecksumCoversRotatedKeyOfFormat1(t *testing.T) {
 	}
 }
 
-func TestChecksumWithoutRotatedKeysIsAccepted(t *testing.T) {
+func TestNodeConfigWithoutChecksumIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "config.json")
-	stored := require.Value(addChecksum(&wire.NodeConfig{FormatVersion: FormatVersion, UpdateSecret: []byte("update")}))
-	stored.CollectionSecrets = []*wire.CollectionSecret{{Collection: 1, KeyEpoch: 1, Secret: []byte("secret")}}
-	require.NoError(t, writeFile(path, stored))
-	_, err := LoadNodeConfig(path)
-	require.NoError(t, err)
+	require.NoError(t, writeFile(path, &wire.NodeConfig{FormatVersion: FormatVersion, Node: 7}))
+	for _, readConfig := range []func(string) (*wire.NodeConfig, error){ReadNodeConfig, LoadNodeConfig} {
+		if _, err := readConfig(path); err == nil || !strings.Contains(err.Error(), "has no checksum") {
+			t.Errorf("the error is %v, expected one that names the missing checksum", err)
+		}
+	}
+	if stored, hasChecksum, err := ReadUnverifiedNodeConfig(path); stored.GetNode() != 7 || hasChecksum || err != nil {
+		t.Errorf("ReadUnverifiedNodeConfig = %v, %t, %v; expected node 7 without a checksum", stored, hasChecksum, err)
+	}
 }

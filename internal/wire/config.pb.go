@@ -1041,7 +1041,7 @@ type CollectionSecret struct {
 	Secret   []byte    `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
 	KeyEpoch uint32    `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	Share    *KeyShare `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
-	// The company directory no longer names this key epoch, so other executors may lack it.
+	// The company directory has dropped this key epoch or no longer names it, so other executors may lack it.
 	IsAbandoned   bool `protobuf:"varint,5,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1212,7 +1212,7 @@ type NodeConfig struct {
 	ReleaseShare      []byte              `protobuf:"bytes,10,opt,name=release_share,json=releaseShare,proto3" json:"release_share,omitempty"`
 	CollectionSecrets []*CollectionSecret `protobuf:"bytes,11,rep,name=collection_secrets,json=collectionSecrets,proto3" json:"collection_secrets,omitempty"`
 	Reshare           *ReshareState       `protobuf:"bytes,30,opt,name=reshare,proto3" json:"reshare,omitempty"`
-	// Decrypts NodeUpdate.issued_keys. It comes from the bundle, a resharing or an update, and may be empty.
+	// Decrypts NodeUpdate.issued_keys. It comes from the bundle or a resharing. Otherwise the executor generates it in its first update.
 	UpdateSecret []byte `protobuf:"bytes,31,opt,name=update_secret,json=updateSecret,proto3" json:"update_secret,omitempty"`
 	// The number of nodes on this machine, which divide its cores and memory.
 	NodesOnMachine uint32 `protobuf:"varint,12,opt,name=nodes_on_machine,json=nodesOnMachine,proto3" json:"nodes_on_machine,omitempty"`
@@ -1229,8 +1229,7 @@ type NodeConfig struct {
 	RevokedCertificates []byte `protobuf:"bytes,40,opt,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
 	// Executors only. The time of the company directory's last recovery before that update, or zero.
 	RecoveryTimeNs int64 `protobuf:"varint,32,opt,name=recovery_time_ns,json=recoveryTimeNs,proto3" json:"recovery_time_ns,omitempty"`
-	// Orderers only. The secrets from the first update after the upgrade and after each recovery. With them, the company
-	// directory obtains that update's IssuedKeys, encrypted to the executors' release shares.
+	// Orderers only. Only v0.2.0 writes and uses these.
 	EscrowSecrets [][]byte `protobuf:"bytes,33,rep,name=escrow_secrets,json=escrowSecrets,proto3" json:"escrow_secrets,omitempty"`
 	// Only in the file: the SHA-256 of a NodeConfig with just directory, signing_seed, release_share, update_secret
 	// and the collection_secrets of format 1 with a key epoch above zero.
@@ -1539,10 +1538,9 @@ type NodeUpdate struct {
 	IssuedKeys [][]byte `protobuf:"bytes,5,rep,name=issued_keys,json=issuedKeys,proto3" json:"issued_keys,omitempty"`
 	// For a survivor of that resharing, the plaintext of its ReshareEntry.encrypted_salt.
 	RecoverySalt []byte `protobuf:"bytes,6,opt,name=recovery_salt,json=recoverySalt,proto3" json:"recovery_salt,omitempty"`
-	// An orderer below this revision, or without escrow secrets, stores those in config. Any other omits the last one.
-	FirstEscrowRevision uint64 `protobuf:"varint,7,opt,name=first_escrow_revision,json=firstEscrowRevision,proto3" json:"first_escrow_revision,omitempty"`
-	// An orderer below that revision refuses the update, which approves a key that may be lost.
-	NeedsEarlierEscrowSecret bool `protobuf:"varint,8,opt,name=needs_earlier_escrow_secret,json=needsEarlierEscrowSecret,proto3" json:"needs_earlier_escrow_secret,omitempty"`
+	// Only v0.2.0 writes and uses these two, together with config.escrow_secrets.
+	FirstEscrowRevision      uint64 `protobuf:"varint,7,opt,name=first_escrow_revision,json=firstEscrowRevision,proto3" json:"first_escrow_revision,omitempty"`
+	NeedsEarlierEscrowSecret bool   `protobuf:"varint,8,opt,name=needs_earlier_escrow_secret,json=needsEarlierEscrowSecret,proto3" json:"needs_earlier_escrow_secret,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -1637,7 +1635,7 @@ func (x *NodeUpdate) GetNeedsEarlierEscrowSecret() bool {
 type IssuedKeys struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Secrets []*CollectionSecret    `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
-	// The NodeConfig.update_secret of that update, if any.
+	// The NodeConfig.update_secret of that update, if v0.2.0 wrote one.
 	UpdateSecret  []byte `protobuf:"bytes,2,opt,name=update_secret,json=updateSecret,proto3" json:"update_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

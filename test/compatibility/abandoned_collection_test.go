@@ -53,8 +53,8 @@ func TestAbandonedCollectionDoesNotBlockFormatChange(t *testing.T) {
 }
 
 func readNodeDirectory(node local.Node) (*wire.NodeConfig, *ledger.Directory) {
-	nodeConfig := require.Value(config.ReadNodeConfig(node.GetConfigPath()))
-	return nodeConfig, require.Value(ledger.NewDirectory(nodeConfig.Directory, crypto.NewSuite()))
+	nodeConfig, _, err := config.ReadUnverifiedNodeConfig(node.GetConfigPath())
+	return require.Value(nodeConfig, err), require.Value(ledger.NewDirectory(nodeConfig.Directory, crypto.NewSuite()))
 }
 
 func (f fixture) rotateSharedKey(t *testing.T) {

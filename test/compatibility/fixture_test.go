@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"testing"
 
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -33,7 +34,19 @@ func TestMain(m *testing.M) { harness.Main(m) }
 type fixture struct{ *harness.Deployment }
 
 // openFixture extracts the archive into a new directory, with new addresses and no node running.
+// openFixture is extractFixture, but adds the configurations' checksums, so that nodes can start before the format change.
 func openFixture(t *testing.T, archivePath string) fixture {
+	f := extractFixture(t, archivePath)
+	for _, node := range f.Nodes {
+		nodeConfig, hasChecksum, err := config.ReadUnverifiedNodeConfig(node.GetConfigPath())
+		if require.NoError(t, err); !hasChecksum {
+			require.NoError(t, config.RewriteNodeConfig(node.GetConfigPath(), nodeConfig))
+		}
+	}
+	return f
+}
+
+func extractFixture(t *testing.T, archivePath string) fixture {
 	directory := filepath.Join(harness.ReserveMachine(t), "deployment")
 	archive := require.Value(zip.OpenReader(archivePath))
 	defer archive.Close()

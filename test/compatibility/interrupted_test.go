@@ -14,7 +14,7 @@ import (
 // TestInterruptedFixtureOpens upgrades a deployment that stopped at unequal heights, with work in every stage. The
 // README describes its state.
 func TestInterruptedFixtureOpens(t *testing.T) {
-	f := openFixture(t, "testdata/interrupted/v0.1.0.zip")
+	f := extractFixture(t, "testdata/interrupted/v0.1.0.zip")
 	require.Value(f.UpgradeFormat(t.Context()))
 	// Executor 1 has the digests that v0.1.0 computed, and executor 2 now executes the same blocks. Without executor 0,
 	// the checkpoint at the format change is stable only if the two agree on every byte.

@@ -15,7 +15,7 @@ import (
 
 // The maker encrypts the new key of the collection all to the supplier, whose manifest it holds in a stale copy.
 func TestFormatChangeUsesCurrentMessageKey(t *testing.T) {
-	f := openFixture(t, "testdata/v0.1.0.zip")
+	f := extractFixture(t, "testdata/v0.1.0.zip")
 	f.replaceMessageKey(t, "supplier")
 	for _, expected := range []bool{true, false} {
 		if isUpgraded, err := f.UpgradeFormat(t.Context()); err != nil || isUpgraded != expected {

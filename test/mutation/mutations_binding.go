@@ -28,9 +28,8 @@ func init() {
 		{"Binding: a delegation's collection", "internal/ledger/delegation.go", "c.GenesisHash[:], ", ""},
 		{"Binding: a delegation's orderer", "internal/ledger/delegation.go", "(nil, uint32(orderer))", "(nil, 0)"},
 		{"Binding: a delegation's signature", "internal/ledger/delegation.go", "|| !delegator.Verify(", "|| false && !delegator.Verify("},
-		disable("Binding: a configuration's checksum", "internal/config/checksum.go", "len(config.Checksum) > 0"),
-		disable("Binding: a signing seed without a checksum", "internal/config/key_pair.go", "len(config.SigningSeed) > 0"),
-		disable("Binding: a release share without a checksum", "internal/config/key_pair.go", "len(config.ReleaseShare) > 0"),
+		disable("Binding: a configuration's checksum", "internal/config/checksum.go", "!bytes.Equal(config.Checksum, computeChecksum(config))"),
+		disable("Binding: a configuration needs a checksum", "internal/config/config.go", "!hasChecksum"),
 		{"Binding: a retirement outlasts a restart", retirement, "maps.Copy(g.byNode, stored)", "maps.Copy(stored, stored)"},
 		disable("Binding: a retirement closes connections", retirement, "l != nil && l.connection != nil"),
 	}...)

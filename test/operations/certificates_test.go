@@ -92,7 +92,7 @@ func TestOperationsRepeatedApplyFinishesLoadedUpdate(t *testing.T) {
 		return err
 	})
 	harness.RunCommand(t, "node", "apply", "--config", executor.GetConfigPath(), updateDirectory)
-	if entries := require.Value(os.ReadDir(updateDirectory)); len(entries) > 0 {
+	if entries := require.Value(os.ReadDir(updateDirectory)); len(entries) != 1 || entries[0].Name() != "state.json" {
 		t.Errorf("apply left %v", entries)
 	}
 }

@@ -42,7 +42,7 @@ func (c ceremony) updateNodes(output string, nodes ...string) {
 func (c ceremony) requireRotationAndResharing() {
 	c.Helper()
 	c.requireNoError(c.rotateKeys("a", "a"))
-	c.updateNodes("rotated", allExecutors...)
+	c.updateAndConfirm("rotated", allExecutors...)
 	c.replaceMachine("a-s0-executor2", &wiring.Inventory{})
 	c.updateNodes("reshared", append([]string{firstOrderer}, allExecutors...)...)
 	approvals := c.readConfig(firstOrderer).Directory.Approvals
@@ -99,22 +99,6 @@ func TestRecoveredDirectoryAcceptsNoKeyInReservedEpoch(t *testing.T) {
 	c.requireNoError(errors.Join(c.rotateKeys("a", "a+b"), c.acceptKeys("b", "a"), c.rotateKeys("b", "a+b"), c.acceptKeys("a", "b")))
 }
 
-func TestRotationInLostFirstUpdateIsWithdrawn(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	c.runSteps("a", removeExecutorKeys)
-	c.requireNoError(c.rotateKeys("a", "a"))
-	c.updateNodes("lost", firstExecutor)
-	c.requireNoError(c.writeUpdates("later"))
-	c.requireError(c.applyUpdate("later", "a-s0-executor1"), "cordon company recover")
-	c.requireError(c.recoverFromNodes(allOrderers[:3]...), "including a-s0-orderer3")
-	c.requireNoError(c.recoverFromNodes(allOrderers...))
-	c.requireRotationAndResharing()
-
-	c.requireNoError(c.writeUpdates("unapplied"))
-	c.requireError(c.recoverFromNodes(allOrderers...), "no key to withdraw")
-}
-
 func TestRecoveryTakesCollectionThatOnlyExecutorsHave(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
@@ -157,7 +141,6 @@ func TestExecutorRefusesUpdateThatOnlyNamesAnotherKey(t *testing.T) {
 	c.replaceTree(companyPath, backupPath)
 	c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("same-revision"), c.writeUpdates("stale")))
 	c.requireError(c.applyUpdate("stale", firstExecutor), "another key in key epoch 1")
-	c.requireNoError(c.recoverFromNodes(allOrderers...))
 	c.requireRotationAndResharing()
 }
 

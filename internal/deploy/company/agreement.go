@@ -249,7 +249,6 @@ func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, er
 		if err != nil {
 			return nil, fmt.Errorf("collection %q: %w", collection.Name, err)
 		}
-		c.WasAcceptedInEarlierFormat = ledger.Format(descriptor.FormatVersion) < ledger.Format2
 	}
 	signaturesByPeer, err := receiveRound[[]byte](d, exchangeDirectory, signatureRound)
 	if err != nil {
@@ -312,6 +311,7 @@ func (d *Directory) join() (*provision.Member, error) {
 		if d.isAccepted(collection) {
 			agreement := d.state.Collections[collection.Name].Agreement
 			agreement.IsAbandoned = collection.IsAbandoned
+			agreement.WithheldKeyEpochs = slices.Collect(maps.Keys(d.state.Collections[collection.Name].WithheldKeys))
 			agreements = append(agreements, agreement)
 		}
 	}

@@ -103,7 +103,7 @@ func (d *Directory) buildConfigs(member *provision.Member, plan *wiring.Plan, na
 		}
 		nodeConfig, err := member.BuildNodeConfig(d.env, machine.Node, plan.GetAddress)
 		if err == nil {
-			err = errors.Join(GenerateUpdateSecret(d.env.Random, nodeConfig), d.storeUpdateKey(nodeConfig, false))
+			err = errors.Join(GenerateUpdateSecret(d.env.Random, nodeConfig), d.storeUpdateKey(nodeConfig))
 		}
 		if err != nil {
 			return nil, err
@@ -143,8 +143,7 @@ func (d *Directory) rebuildConfig(member *provision.Member, plan *wiring.Plan, p
 		return nil, fmt.Errorf("%s is of an executor whose replacement is not finished", path)
 	}
 	nodeConfig.Revision, nodeConfig.Reshare, nodeConfig.UpdateSecret = earlier.Revision, earlier.Reshare, earlier.UpdateSecret
-	nodeConfig.EscrowSecrets, nodeConfig.RevokedCertificates = earlier.EscrowSecrets, earlier.RevokedCertificates
-	nodeConfig.RecoveryTimeNs = earlier.RecoveryTimeNs
+	nodeConfig.RevokedCertificates, nodeConfig.RecoveryTimeNs = earlier.RevokedCertificates, earlier.RecoveryTimeNs
 	return []*wire.NodeConfig{nodeConfig}, reshare.SwitchShare(nodeConfig)
 }
 

@@ -21,7 +21,7 @@ func SaveConsortium(parentDirectory string, spec provision.Spec, consortium *pro
 		}
 	}
 	for _, nodeConfig := range consortium.Nodes {
-		if err := directories[ledger.NodeID(nodeConfig.Node).Cluster().Company-1].storeUpdateKey(nodeConfig, false); err != nil {
+		if err := directories[ledger.NodeID(nodeConfig.Node).Cluster().Company-1].storeUpdateKey(nodeConfig); err != nil {
 			return err
 		}
 	}

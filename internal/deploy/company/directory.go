@@ -38,8 +38,6 @@ type Directory struct {
 	// recoveredOutput is the absolute path of the output that Open completed, if any.
 	recoveredOutput string
 	warnings        []string
-	// escrowSecrets is set by LoadEscrowSecrets.
-	escrowSecrets [][]byte
 }
 
 // state is the content of company.json.
@@ -72,9 +70,10 @@ type state struct {
 	ReshareRequest []byte `json:"reshare_request,omitempty"`
 	// ReshareSecret is the secret of that request's recovery key.
 	ReshareSecret []byte `json:"reshare_secret,omitempty"`
-	// ExecutorKeys is by node ID. It lacks the executors of v0.1.0 until their first update.
+	// ExecutorKeys is by node ID. It lacks the executors of v0.1.0 until their states are confirmed.
 	ExecutorKeys map[uint32]executorKeys `json:"executor_keys,omitempty"`
-	Escrow       escrowState             `json:"escrow,omitzero"`
+	// NodeStates is by node ID.
+	NodeStates map[uint32]confirmedState `json:"node_states,omitempty"`
 	// ReshareSerial is that of the last request, and the certificate generation of that request's replacements.
 	ReshareSerial uint32 `json:"reshare_serial,omitempty"`
 	// Inventory is the last one that nodes were configured from, and ReshareInventory that of ReshareRequest. Either may be nil.
@@ -101,8 +100,8 @@ type collectionState struct {
 	// Its secret is erased once every executor has been given it.
 	Agreement  provision.Agreement `json:"agreement"`
 	IsAccepted bool                `json:"is_accepted"`
-	// WasAcceptedInEarlierFormat means that Accept, unlike that of v0.1.0, has to change the descriptor's format.
-	WasAcceptedInEarlierFormat bool `json:"was_accepted_in_earlier_format,omitempty"`
+	// WithheldKeys is by key epoch.
+	WithheldKeys map[uint32]withheldKey `json:"withheld_keys,omitempty"`
 	// DelegationSeed is the secret of Offer.Seat.DelegationKey, until the first update with the collection.
 	DelegationSeed []byte `json:"delegation_seed,omitempty"`
 	// ReservedKeyEpoch is the highest key epoch in which executors may have a key that RecoverState has abandoned.

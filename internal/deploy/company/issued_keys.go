@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
@@ -15,32 +16,12 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// The extensions have the same length, on which loadIssuedKeys relies.
-const issuedKeysExtension, escrowedKeysExtension = ".bin", ".esc"
+const issuedKeysExtension = ".bin"
 
 // getIssuedKeysPath returns the directory with the keys that updates have given executor in one share generation. They
 // are encrypted by encryptIssuedKeys. A resharing passes them on to the next generation.
 func (d *Directory) getIssuedKeysPath(executor ledger.NodeID, generation uint32) string {
 	return filepath.Join(d.path, fmt.Sprintf("keys-%d-%d-%d", executor.Cluster().Shard, generation, executor.Index()))
-}
-
-// issueKeys takes changes, the configuration of an update. Unless an executor's update secret is from its bundle or a
-// resharing, issueKeys adds a new one, which the previous one decrypts. The secret of any update thus yields all later ones.
-func (d *Directory) issueKeys(changes *wire.NodeConfig, key escrowKey) error {
-	if executor := ledger.NodeID(changes.Node); d.needsUpdateSecret(executor) {
-		if err := GenerateUpdateSecret(d.env.Random, changes); err != nil {
-			return err
-		}
-		issued := &wire.IssuedKeys{Secrets: changes.CollectionSecrets, UpdateSecret: changes.UpdateSecret}
-		ciphertext, err := d.encryptEscrowedKeys(executor, key, wire.Encode(issued))
-		if err == nil {
-			err = d.writeKeysFile(changes, escrowedKeysExtension, ciphertext)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return errors.Join(d.saveIssuedKeys(changes), d.storeUpdateKey(changes, true))
 }
 
 // saveIssuedKeys durably stores the keys in changes, if it has any. Without an update key it stores only those of
@@ -51,9 +32,6 @@ func (d *Directory) saveIssuedKeys(changes *wire.NodeConfig) error {
 	issued := &wire.IssuedKeys{Secrets: slices.DeleteFunc(slices.Clone(changes.CollectionSecrets), func(secret *wire.CollectionSecret) bool {
 		return !keyring.HasKey(secret) || secret.Share != nil && !hasUpdateKey
 	})}
-	if hasUpdateKey {
-		issued.UpdateSecret = changes.UpdateSecret
-	}
 	if issued.SizeVT() == 0 {
 		return nil
 	}
@@ -61,16 +39,11 @@ func (d *Directory) saveIssuedKeys(changes *wire.NodeConfig) error {
 	if err != nil {
 		return err
 	}
-	return d.writeKeysFile(changes, issuedKeysExtension, ciphertext)
-}
-
-func (d *Directory) writeKeysFile(changes *wire.NodeConfig, extension string, ciphertext []byte) error {
-	executor := ledger.NodeID(changes.Node)
 	parent := d.getIssuedKeysPath(executor, d.company.Manifest.Clusters[executor.Cluster().Shard].ShareGeneration)
 	if err := os.MkdirAll(parent, 0o700); err != nil {
 		return err
 	}
-	path := filepath.Join(parent, fmt.Sprint(changes.Revision, extension))
+	path := filepath.Join(parent, fmt.Sprint(changes.Revision, issuedKeysExtension))
 	return errors.Join(durable.ReplaceFile(path, ciphertext, 0o600), durable.SyncTree(parent))
 }
 
@@ -79,7 +52,8 @@ func (d *Directory) encryptIssuedKeys(executor ledger.NodeID, plaintext []byte) 
 	if updateKey := d.getExecutorKeys(executor).UpdateKey; len(updateKey) > 0 {
 		return seal.EncryptMessage(d.env.Random, updateKey, []byte(keyring.IssuedKeysContext), plaintext)
 	}
-	return d.encryptToReleaseShare(executor, plaintext)
+	shareKeys := d.company.Manifest.Clusters[executor.Cluster().Shard].ShareKeys
+	return crypto.EncryptToShare(d.env.Random, shareKeys[executor.Index()], plaintext)
 }
 
 // loadIssuedKeys returns the value of NodeUpdate.IssuedKeys for executor.
@@ -92,20 +66,14 @@ func (d *Directory) loadIssuedKeys(executor ledger.NodeID) (ciphertexts [][]byte
 	// The names are decimal revisions, which ReadDir has sorted lexicographically.
 	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return len(a.Name()) - len(b.Name()) })
 	for _, entry := range entries {
-		extension := filepath.Ext(entry.Name())
-		if extension != issuedKeysExtension && extension != escrowedKeysExtension {
+		if filepath.Ext(entry.Name()) != issuedKeysExtension {
 			continue
 		}
 		ciphertext, err := os.ReadFile(filepath.Join(parent, entry.Name()))
 		if err != nil {
 			return nil, err
 		}
-		if extension == escrowedKeysExtension {
-			ciphertext = d.decryptEscrowedKeys(ciphertext)
-		}
-		if ciphertext != nil {
-			ciphertexts = append(ciphertexts, ciphertext)
-		}
+		ciphertexts = append(ciphertexts, ciphertext)
 	}
 	return ciphertexts, nil
 }

@@ -187,8 +187,10 @@ func (d *Directory) approveKeys(member *provision.Member, secrets map[string]*wi
 	if member, err = member.ApproveKeys(d.env, ordered...); err != nil {
 		return nil, err
 	}
+	d.releaseConfirmedKeys()
 	for name, secret := range secrets {
 		d.state.Collections[name].Agreement = member.GetAgreement(ledger.CollectionID(secret.Collection))
+		d.dropUnconfirmedKeys(name)
 	}
 	return rotations, nil
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/update"
@@ -138,4 +139,24 @@ func TestRepeatedAcceptKeysDeletesAcceptedMessage(t *testing.T) {
 	c.requireNoError(c.acceptKeys("b", "a"))
 	c.requireNoError(c.rotateKeys("a", "a+b"))
 	c.requireNoError(c.acceptKeys("b", "a"))
+}
+
+// Only the approval has the public key of a rotated key of format 1.
+func TestFirstUpdateChecksRotatedKeyOfConfigWithoutChecksum(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	stored := c.readConfig(firstExecutor)
+	c.runSteps("a", func(d *Directory) error {
+		stored.CollectionSecrets = append(stored.CollectionSecrets, d.state.Collections["a"].Agreement.RotatedSecrets[0])
+		return nil
+	})
+	c.requireNoError(errors.Join(c.writeUpdates("rotation"), c.writeUpdates("first")))
+	flipBitAndApply := func() error {
+		stored.CollectionSecrets[len(stored.CollectionSecrets)-1].Secret[0] ^= 1
+		c.requireNoError(os.WriteFile(c.getConfigPath(firstExecutor), require.Value(protojson.Marshal(stored)), 0o600))
+		return c.applyUpdate("first", firstExecutor)
+	}
+	c.requireError(flipBitAndApply(), `key epoch 1 in collection "a" does not match the approved public key`)
+	c.requireNoError(flipBitAndApply())
 }

@@ -189,7 +189,7 @@ func TestRepeatedApplyFinishesInterruptedOne(t *testing.T) {
 	c.requireNoError(c.applyUpdate("updates", firstOrderer))
 	c.requireNoError(os.Remove(c.listPaths("bundles/a/a-s0-orderer0/data/incoming-*")[0]))
 	c.requireNoError(c.applyUpdate("undeleted", firstOrderer))
-	if c.countIncoming(firstOrderer, "") > 0 || len(c.listPaths("undeleted/a-s0-orderer0/*")) > 0 {
+	if c.countIncoming(firstOrderer, "") > 0 || len(c.listPaths("undeleted/a-s0-orderer0/update.json")) > 0 {
 		t.Error("the repetition wrote the initial voting state again, or kept the update")
 	}
 }

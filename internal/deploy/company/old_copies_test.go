@@ -10,7 +10,6 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/wiring"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 )
 
@@ -75,18 +74,17 @@ func TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys(t *testing.T) {
 		for index := range 10 {
 			c.requireNoError(c.writeUpdates(fmt.Sprint("earlier", index)))
 		}
-		c.requireNoError(c.applyUpdate("earlier1", firstExecutor))
+		c.requireNoError(errors.Join(c.applyUpdate("earlier1", firstExecutor), c.confirmStates("earlier1")))
 		c.requireError(c.applyRotationToCopy(), `key epoch 1 of collection "a" is in an earlier update`)
 	})
 }
 
-// The restored directory encrypts to an update secret that the executor's last update has superseded.
 func TestRestoredDirectoryKeepsKeysOfRefusedUpdate(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	c.runSteps("a", removeExecutorKeys)
-	c.updateNodes("first", firstExecutor)
+	c.updateAndConfirm("first", firstExecutor)
 	c.replaceTree(backupPath, companyPath)
 	c.updateNodes("second", firstExecutor)
 	c.replaceTree(companyPath, backupPath)
@@ -96,37 +94,17 @@ func TestRestoredDirectoryKeepsKeysOfRefusedUpdate(t *testing.T) {
 	c.requireKeysOf("refused")
 }
 
-// The failed command leaves issued keys with an update secret to which the directory encrypts nothing.
-func TestUpdateSecretOfFailedUpdateHidesNoLaterKey(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	c.runSteps("a", removeExecutorKeys)
-	c.updateNodes("first", firstExecutor)
-	c.requireError(c.runStep("a", func(d *Directory) error {
-		_, err := d.WriteUpdates(UpdateOptions{
-			OutputDirectory: filepath.Join(c.root, "failed"), replaced: ledger.NodeID(c.readConfig("a-s0-executor2").Node),
-			writeBundle: func(string) error { return errors.New("the output disk is full") },
-		})
-		return err
-	}), "the output disk is full")
-	// The resharing of another shard takes the failed update's revision, so no later update overwrites its file.
-	c.runSteps("a", func(d *Directory) error {
-		d.advanceRevision()
-		return d.saveState()
-	})
-	c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("lost")))
-	c.updateNodes("later", firstExecutor)
-	c.requireKeysOf("lost")
-}
-
 func TestNewCollectionNeedsUpdateKeys(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("a", removeExecutorKeys)
 	c.runSteps("ac", c.proposePair, c.sign)
-	c.requireError(c.runStep("a", c.accept), "no update keys yet")
-	c.updateNodes("first", firstExecutor, firstOrderer)
-	c.runSteps("a", c.acceptWithEscrow)
+	c.confirmCurrentStates(allExecutors[:2]...)
+	c.requireError(c.runStep("a", c.accept), "no update keys of a-s0-executor2;")
+	c.confirmCurrentStates(allExecutors[2])
+	c.runSteps("a", c.accept, removeExecutorKeys)
+	c.requireError(c.writeUpdates("refused"), "no update keys of a-s0-executor0,")
+	c.confirmCurrentStates(allExecutors...)
 	c.requireNoError(errors.Join(c.writeUpdates("lost"), c.writeUpdates("later"), c.applyAfterLoss("later", firstExecutor)))
 	c.requireKeysOf("lost")
 }

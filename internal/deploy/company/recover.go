@@ -21,16 +21,12 @@ const maxRecoveryCount = 16
 // RecoverState brings a directory that was restored from an old backup to the revision of the orderers with the
 // configurations at configPaths, and returns that. It takes their collections, approvals, public keys and peers' addresses.
 // If configPaths also has those of filters with a later revision, it takes that revision and its public keys instead.
-// If the directory is ahead of all of them, it withdraws the key rotations of the lost updates.
 func (d *Directory) RecoverState(configPaths []string) (revision uint64, err error) {
 	files, err := d.readConfigFiles(configPaths)
 	if err != nil {
 		return 0, err
 	}
 	d.state.RecoveryTimeNs = max(d.env.Now.UnixNano(), d.state.RecoveryTimeNs+1)
-	if !slices.ContainsFunc(files, func(file configFile) bool { return file.Revision >= d.state.Revision }) {
-		return d.state.Revision, d.withdrawLostKeys(selectRole(files, ledger.RoleOrderer))
-	}
 	if err := d.adoptPeerAddresses(selectRole(files, ledger.RoleOrderer)); err != nil {
 		return 0, err
 	}
@@ -68,8 +64,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	// Survivors may have seen the serial of an unfinished resharing. Each recovery from one backup skips more serials.
 	d.state.ReshareSerial = max(d.state.ReshareSerial, uint32(d.env.Now.Unix())) + uint32(d.state.Revision)
 	d.state.ReshareRequest, d.state.Inventory, d.state.ReshareInventory = nil, nil, nil
-	maps.DeleteFunc(d.state.ExecutorKeys, func(_ uint32, keys executorKeys) bool { return keys.IsFromUpdate })
-	d.state.Escrow = escrowState{HadRotation: d.state.Escrow.HasRotation || d.state.Escrow.HadRotation}
+	d.state.NodeStates = nil
 	if _, err := d.join(); err != nil {
 		return 0, err
 	}

@@ -19,7 +19,8 @@ type configFile struct {
 
 func (d *Directory) readConfigFiles(paths []string) (files []configFile, _ error) {
 	for _, path := range paths {
-		nodeConfig, err := config.ReadNodeConfig(path)
+		// A recovery uses only values that are signed, or on which over f nodes agree.
+		nodeConfig, _, err := config.ReadUnverifiedNodeConfig(path)
 		if err != nil {
 			return nil, err
 		}

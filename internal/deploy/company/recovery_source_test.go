@@ -1,10 +1,12 @@
 package company
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/wiring"
 )
 
@@ -56,6 +58,7 @@ func TestRecoveryAdoptsApprovalOfSingleOrderer(t *testing.T) {
 		companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 		c.replaceTree(backupPath, companyPath)
 		c.requireNoError(c.rotateKeys("a", "a"))
+		c.updateAndConfirm("shares", allExecutors...)
 		c.updateNodes("lost", firstExecutor, firstOrderer)
 		c.replaceTree(companyPath, backupPath)
 		if isOmittedAtFirst {
@@ -76,14 +79,18 @@ func TestRecoveryAdoptsNoSecondKeyOfOneEpoch(t *testing.T) {
 	c := startBundledCeremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	c.replaceTree(backupPath, companyPath)
-	for output, nodes := range map[string][]string{"stale": {firstOrderer}, "current": {firstExecutor, "a-s0-orderer1", "a-s0-orderer2"}} {
-		c.requireNoError(c.rotateKeys("a", "a"))
-		c.updateNodes(output, nodes...)
-		if output == "stale" {
-			c.updateNodes("later", nodes...)
-		}
-		c.replaceTree(companyPath, backupPath)
-	}
+	// A faulty executor confirms the keys of both copies of the directory.
+	faulty := c.readConfig(allExecutors[1])
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.updateAndConfirm("stale-shares", allExecutors[1:]...)
+	c.updateNodes("stale", firstOrderer)
+	c.updateNodes("later", firstOrderer)
+	c.requireApprovedEpochs(firstOrderer, 1)
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(errors.Join(config.RewriteNodeConfig(c.getConfigPath(allExecutors[1]), faulty), c.rotateKeys("a", "a")))
+	c.updateAndConfirm("current-shares", allExecutors[:2]...)
+	c.updateNodes("current", firstExecutor, "a-s0-orderer1", "a-s0-orderer2")
+	c.replaceTree(companyPath, backupPath)
 	c.requireNoError(c.recoverFromNodes(firstOrderer, "a-s0-orderer1", "a-s0-orderer2"))
 	c.updateNodes("recovered", firstExecutor, "a-s0-orderer1")
 }

@@ -113,7 +113,7 @@ func TestRepeatedAcceptAfterUpdateChangesFormat(t *testing.T) {
 	}
 }
 
-func TestKnownBugRepeatedAcceptAfterRecoveryOmitsFormatChange(t *testing.T) {
+func TestRepeatedAcceptAfterRecoveryChangesFormat(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
@@ -125,29 +125,8 @@ func TestKnownBugRepeatedAcceptAfterRecoveryOmitsFormatChange(t *testing.T) {
 	c.replaceTree(companyPath, backupPath)
 	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
 	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
-	require.ExpectFailure(t, c.runStep("a", checkPairFormat), "has approved no key of format 2")
-
-	// The README names this workaround.
-	c.runSteps("a", func(d *Directory) error {
-		_, err := d.UpgradeCollections(c.exchange)
-		return err
-	})
-	c.requireNoError(c.acceptKeys("c", "a"))
+	require.ErrorIs(t, c.runStep("c", c.accept), errAccepted)
 	c.runSteps("ac", checkPairFormat)
-}
-
-func TestRepeatedAcceptKeepsFormatOfRunningCollection(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
-	c.interruptAccept("a")
-	c.runSteps("a", func(d *Directory) error {
-		d.state.Collections["a+c"].WasAcceptedInEarlierFormat = false // v0.1.0 does not write this field.
-		return d.saveState()
-	})
-	c.requireNoError(c.writeUpdates("running"))
-	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
-	c.requireError(c.runStep("a", checkPairFormat), "has approved no key")
 }
 
 // An existing output makes the repetition fail, and the next update omits an unrecorded revocation.

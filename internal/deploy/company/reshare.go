@@ -111,6 +111,7 @@ func (d *Directory) joinForReshare() (*provision.Member, error) {
 	if d.hasUnissuedCollections() {
 		return nil, errors.New("the nodes lack a collection or a key that was accepted; update them, and then start the replacement")
 	}
+	d.releaseConfirmedKeys() // A replaced executor's confirmation ends, and an orderer's bundle needs the approvals of the updates.
 	return d.join()
 }
 

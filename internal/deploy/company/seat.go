@@ -127,11 +127,6 @@ func (d *Directory) ReplaceNode(options BundleOptions) (needsUpdatesFirst bool, 
 		return false, errors.New("an executor's share must be reshared; run \"cordon company replace-executor\"")
 	}
 	isOrderer := node.Role() == ledger.RoleOrderer
-	if isOrderer {
-		if err := d.checkEscrowHolders(member, node); err != nil {
-			return false, err
-		}
-	}
 	generation := ledger.FindCertificateGeneration(member.Manifest.CertificateGenerations, node) + 1
 	if err := errors.Join(d.issueCertificate(nodeConfig, generation), d.retireCertificates(node, generation)); err != nil {
 		return false, err
@@ -142,7 +137,7 @@ func (d *Directory) ReplaceNode(options BundleOptions) (needsUpdatesFirst bool, 
 		}
 	}
 	_, err = d.WriteUpdates(UpdateOptions{
-		Inventory: options.Inventory, OutputDirectory: options.OutputDirectory, replaced: node, writeBundle: writeBundle, bundleConfig: nodeConfig,
+		Inventory: options.Inventory, OutputDirectory: options.OutputDirectory, replaced: node, writeBundle: writeBundle,
 	})
 	return isOrderer, err
 }

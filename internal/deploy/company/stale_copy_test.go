@@ -2,6 +2,7 @@ package company
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -43,6 +44,11 @@ func TestUpdateFromOldCompanyDirectoryIsRefused(t *testing.T) {
 		c.requireNoError(c.rotateKeys("a", "a"))
 		c.requireNoError(c.writeUpdates(output))
 	}
+	approveKey := func(c ceremony, output string) {
+		c.requireNoError(c.rotateKeys("a", "a"))
+		c.updateAndConfirm("shares", allExecutors...)
+		c.requireNoError(c.writeUpdates(output))
+	}
 	addCollection := func(c ceremony, output string) {
 		for _, step := range []func(*Directory) error{c.proposePair, c.sign, c.accept} {
 			c.requireNoError(c.runStep("ac", step))
@@ -62,8 +68,8 @@ func TestUpdateFromOldCompanyDirectoryIsRefused(t *testing.T) {
 		beforeRestore, afterRestore func(c ceremony, output string)
 		nodes                       []string
 	}{
-		"another key of the same epoch": {rotateKey, rotateKey, []string{executor, orderer}},
-		"omitted key epoch":             {rotateKey, changeNothing, []string{executor, orderer}},
+		"another key of the same epoch": {approveKey, rotateKey, []string{executor, orderer}},
+		"omitted key epoch":             {approveKey, changeNothing, []string{executor, orderer}},
 		"omitted collection":            {addCollection, changeNothing, []string{executor, filter, orderer}},
 		"retired orderer key":           {replaceOrderer, changeNothing, []string{executor, filter, orderer}},
 		"another replacement key":       {replaceOrderer, replaceOrderer, []string{executor, filter, orderer}},
@@ -74,7 +80,7 @@ func TestUpdateFromOldCompanyDirectoryIsRefused(t *testing.T) {
 			c.replaceTree(backupPath, companyPath)
 			test.beforeRestore(c, "current")
 			c.replaceTree(companyPath, backupPath)
-			c.requireNoError(c.writeUpdates("same-revision"))
+			c.requireNoError(errors.Join(c.writeUpdates("revision-1"), c.writeUpdates("revision-2")))
 			test.afterRestore(c, "stale")
 			for _, node := range test.nodes {
 				c.requireNoError(c.applyUpdate("current", node))

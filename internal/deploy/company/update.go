@@ -27,12 +27,12 @@ type UpdateOptions struct {
 	CertificateLifetime time.Duration
 	// ExchangeDirectory may have newer manifests of the peers. Empty means the last one, for new addresses only.
 	ExchangeDirectory string
+	// IsFormatChangeChecked means that the caller has every member's directory, and has checked their approvals of format 2.
+	IsFormatChangeChecked bool
 
 	// replaced gets the files of writeBundle instead of an update, unless it is zero.
 	replaced    ledger.NodeID
 	writeBundle func(stagingDirectory string) error
-	// bundleConfig is the configuration that writeBundle writes. It gets the update's escrow secret.
-	bundleConfig *wire.NodeConfig
 }
 
 // WriteUpdates writes, for each node, the company's collections and partners, the secrets that it
@@ -55,6 +55,8 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	} else if options.replaced == 0 {
 		d.refreshPeerAddresses()
 	}
+	d.releaseConfirmedKeys()
+	d.withholdUnissuedKeys()
 	if err := d.approveCurrentKeys(); err != nil {
 		return 0, err
 	}
@@ -65,6 +67,14 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	nodes := member.Parameters.ListCompanyNodes(member.GetID())
 	if index := slices.IndexFunc(nodes, d.hasKey); index >= 0 {
 		return 0, fmt.Errorf("%s has no bundle yet; run \"cordon company bundle\" first", nodes[index].FormatName(d.getName()))
+	}
+	if !options.IsFormatChangeChecked {
+		if err := d.checkFormat1Exit(member); err != nil {
+			return 0, err
+		}
+	}
+	if err := d.checkNewCollectionKeys(member); err != nil {
+		return 0, err
 	}
 	if options.CertificateLifetime < 0 {
 		return 0, errors.New("the certificate lifetime is negative")
@@ -84,13 +94,6 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	d.state.CertificateLifetime = cmp.Or(options.CertificateLifetime, d.state.CertificateLifetime)
 	member.TLSAuthority.Lifetime = d.state.CertificateLifetime
 	d.advanceRevision()
-	escrow, err := d.generateEscrowKey()
-	if err != nil {
-		return 0, err
-	}
-	if options.bundleConfig != nil {
-		d.addEscrowSecret(&wire.NodeUpdate{Config: options.bundleConfig}, escrow)
-	}
 	return d.state.Revision, d.commitOutput(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, node := range nodes {
 			if node == options.replaced {
@@ -105,12 +108,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			}
 			update, err := d.buildUpdate(member, nodePlan, node)
 			if err == nil {
-				d.addEscrowSecret(update, escrow)
-				d.recordExecutorCertificate(update.Config)
-				err = d.issueKeys(update.Config, escrow)
-			}
-			if err == nil && len(update.Config.UpdateSecret) > 0 {
-				update.IssuedKeys, err = d.loadIssuedKeys(node) // They now include the new update secret.
+				err = d.saveIssuedKeys(update.Config)
 			}
 			if path := filepath.Join(stagingDirectory, node.FormatName(d.getName())); err == nil {
 				getGenesisPath := func(id ledger.CollectionID) string { return config.GetUpdateGenesisPath(path, uint64(id)) }
@@ -119,9 +117,6 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			if err != nil {
 				return err
 			}
-		}
-		if escrow.secret != nil && !d.state.Escrow.IsApplied && d.hasUnissuedCollections() {
-			d.state.Escrow.HasRotation = true
 		}
 		d.eraseCollectionSecrets()
 		return nil
@@ -167,7 +162,7 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 	}
 	update := &wire.NodeUpdate{Config: nodeConfig}
 	if err == nil && node.Role() == ledger.RoleExecutor {
-		nodeConfig.Directory.Approvals = member.EncodeOrdererDirectory().Approvals
+		nodeConfig.Directory.Approvals = member.ListUnsignedRotations()
 		update.RecoverySalt, nodeConfig.RecoveryTimeNs = d.getExecutorKeys(node).RecoverySalt, d.state.RecoveryTimeNs
 		if update.ReshareTranscript, err = d.encodeLastTranscript(node.Cluster().Shard); err == nil {
 			update.IssuedKeys, err = d.loadIssuedKeys(node)

@@ -18,7 +18,7 @@ import (
 // upgradeDirectoryName holds the messages and updates of a format change, and exists until that is complete.
 const upgradeDirectoryName = "upgrade"
 
-// UpgradeFormat does for every company what docs/upgrade.md asks of its operator, if a collection has an earlier
+// UpgradeFormat does for every company what docs/upgrade-v0.1.0.md asks of its operator, if a collection has an earlier
 // format. The orderers then commit the format change. A call after an interruption continues with the remaining steps.
 func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err error) {
 	workDirectory := filepath.Join(d.Directory, upgradeDirectoryName)
@@ -72,7 +72,7 @@ func (d *Deployment) listClientProfilePaths(company string) (paths []string) {
 func (d *Deployment) listUnapprovedCollections() (ids []ledger.CollectionID, err error) {
 	memberCounts, isUnapproved := map[ledger.CollectionID]int{}, map[ledger.CollectionID]bool{}
 	for _, node := range slices.CompactFunc(slices.Clone(d.Nodes), func(a, b Node) bool { return a.Company == b.Company }) {
-		nodeConfig, err := config.ReadNodeConfig(node.GetConfigPath())
+		nodeConfig, _, err := config.ReadUnverifiedNodeConfig(node.GetConfigPath())
 		if err != nil {
 			return nil, err
 		}
@@ -118,7 +118,7 @@ func (d *Deployment) updateCompany(ctx context.Context, name, updateDirectory st
 	// Opening the company's directory completes the updates of an interrupted call.
 	if err := d.useCompany(name, func(directory *company.Directory) (err error) {
 		if durable.IsAbsent(updateDirectory) {
-			_, err = directory.WriteUpdates(company.UpdateOptions{OutputDirectory: updateDirectory})
+			_, err = directory.WriteUpdates(company.UpdateOptions{OutputDirectory: updateDirectory, IsFormatChangeChecked: true})
 		}
 		return err
 	}); err != nil {

@@ -69,3 +69,16 @@ func (m *Member) ApproveKeys(env Environment, secrets ...*wire.CollectionSecret)
 	}
 	return approved, nil
 }
+
+// ListUnsignedRotations returns the company's key rotations, with which an executor checks its shares.
+// They have no signatures, so a faulty executor cannot disclose a withheld approval to an orderer.
+func (m *Member) ListUnsignedRotations() (rotations []*wire.ChangeApproval) {
+	for _, collection := range m.Directory.Collections {
+		for _, approval := range collection.Approvals {
+			if approval.KeyEpoch != 0 {
+				rotations = append(rotations, &wire.ChangeApproval{Change: approval.Encoded})
+			}
+		}
+	}
+	return rotations
+}

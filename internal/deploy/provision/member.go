@@ -20,6 +20,15 @@ type Agreement struct {
 	Delegations []*wire.KeyDelegation `json:",omitempty"`
 	// IsAbandoned is Collection.IsAbandoned, which the specification stores.
 	IsAbandoned bool `json:"-"`
+	// WithheldKeyEpochs are those of the rotations in Approvals whose signatures no node may get yet.
+	WithheldKeyEpochs []uint32 `json:"-"`
+}
+
+func (a Agreement) listIssuedApprovals() []*wire.ChangeApproval {
+	return slices.DeleteFunc(slices.Clone(a.Approvals), func(approval *wire.ChangeApproval) bool {
+		change, err := ledger.ParseChange(approval.Change)
+		return err == nil && slices.Contains(a.WithheldKeyEpochs, change.KeyEpoch)
+	})
 }
 
 // Member is a company together with its verified collections. It is safe for
@@ -92,7 +101,7 @@ func (m *Member) encodeDirectory(collections []*ledger.Collection, isForOrderer 
 	for _, collection := range collections {
 		directory.Collections = append(directory.Collections, m.agreements[collection.ID].Descriptor)
 		if isForOrderer {
-			directory.Approvals = append(directory.Approvals, m.agreements[collection.ID].Approvals...)
+			directory.Approvals = append(directory.Approvals, m.agreements[collection.ID].listIssuedApprovals()...)
 			if collection.IsAbandoned {
 				directory.AbandonedCollections = append(directory.AbandonedCollections, collection.Name)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -32,16 +33,28 @@ const (
 )
 
 // Apply applies and deletes the update in updateDirectory. If the node at configPath is running, Apply makes it
-// load the result, and waits until it works again or ctx is done. A repetition finishes an interrupted call.
+// load the result, and waits until it works again or ctx is done. It then writes the node's state to
+// updateDirectory. A repetition finishes an interrupted call.
 func Apply(ctx context.Context, configPath, updateDirectory string) (Outcome, error) {
-	return applyUpdate(ctx, configPath, updateDirectory, false)
+	return applyAndWriteState(ctx, configPath, updateDirectory, false)
 }
 
 // ApplyAfterLoss is Apply for a node that cannot get an earlier update, or this one's imported records. The
 // caller asserts that the node has never run a collection that its configuration lacks and, for a survivor of a
 // resharing, that the last row of filters accepts the new share generation.
 func ApplyAfterLoss(ctx context.Context, configPath, updateDirectory string) (Outcome, error) {
-	return applyUpdate(ctx, configPath, updateDirectory, true)
+	return applyAndWriteState(ctx, configPath, updateDirectory, true)
+}
+
+func applyAndWriteState(ctx context.Context, configPath, updateDirectory string, isAfterLoss bool) (Outcome, error) {
+	outcome, err := applyUpdate(ctx, configPath, updateDirectory, isAfterLoss)
+	if err != nil {
+		return outcome, err
+	}
+	if err := nodestate.WriteCurrent(ctx, configPath, filepath.Join(updateDirectory, nodestate.FileName)); err != nil {
+		return outcome, fmt.Errorf("the update is applied, but its confirmation needs \"cordon node state\": %w", err)
+	}
+	return outcome, nil
 }
 
 func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfterLoss bool) (Outcome, error) {
@@ -52,11 +65,11 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	if err != nil {
 		return "", err
 	}
-	stored, err := config.ReadNodeConfig(configPath)
+	stored, hasChecksum, err := config.ReadUnverifiedNodeConfig(configPath)
 	if err != nil {
 		return "", err
 	}
-	paths, err := config.LoadNodeConfig(configPath)
+	paths, err := config.ResolvePaths(configPath, stored)
 	if err != nil {
 		return "", err
 	}
@@ -64,8 +77,14 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	pending, _ := loadPendingReload(updateDirectory) // Only a repetition finds the file.
 	if !isMerged(stored, update.Config) {
 		var newCollections []uint64
+		if !hasChecksum {
+			adoptPublicValues(stored, update.Config)
+		}
 		if merged, err = mergeConfig(stored, update, approvals); err == nil {
 			err = checkApprovedKeys(merged, approvals)
+		}
+		if err == nil && !hasChecksum {
+			err = checkStoredSecrets(merged, approvals)
 		}
 		if err == nil && !isAfterLoss {
 			err = checkShareSwitch(stored, merged, paths.DataDirectory)

@@ -2,7 +2,7 @@ package update
 
 import (
 	"bytes"
-	"errors"
+	"crypto/rand"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -16,35 +16,17 @@ import (
 )
 
 const (
-	lostUpdateRemedy = "apply that one first or, if it is lost, write another with \"cordon company update --from\" " +
-		"and the configuration of each orderer that has applied an earlier one"
-	lostRotationRemedy = lostUpdateRemedy + "; if none has, withdraw the key with \"cordon company recover\" " +
-		"and the configurations of all orderers"
+	lostUpdateRemedy   = "apply that one first or, if it is lost, replace this executor"
+	lostRotationRemedy = "apply that one first. If it is lost, drop an unconfirmed key with another " +
+		"\"cordon collection rotate-keys\", or else replace this executor"
 )
 
-// ExecutorConfirmationRemedy says how to show the company directory that the executors need no escrow secret.
-// The filter keeps each executor's shares on its machine.
-const ExecutorConfirmationRemedy = "run \"cordon company update\" with a --from for each executor's output of " +
-	"jq '{format_version, node, revision, directory, tls: {certificate: .tls.certificate}}' config.json"
-
-// mergeEscrowSecrets keeps an orderer from approving a key that neither an executor nor an escrow secret may provide.
-// merged must still have the node's current revision.
-func mergeEscrowSecrets(merged *wire.NodeConfig, update *wire.NodeUpdate) error {
-	isFirstUpdate := merged.Revision < update.FirstEscrowRevision
-	if isFirstUpdate && update.NeedsEarlierEscrowSecret {
-		return errors.New("it approves a key rotation that is in an earlier update, or has a collection of one; " + lostRotationRemedy +
-			"; if every executor has applied an update since the upgrade or recovery, instead " + ExecutorConfirmationRemedy)
+// generateUpdateSecret gives an executor of v0.1.0 its update secret. The directory learns the public key from its state.
+func generateUpdateSecret(merged *wire.NodeConfig) (err error) {
+	if ledger.NodeID(merged.Node).Role() == ledger.RoleExecutor && len(merged.UpdateSecret) == 0 {
+		merged.UpdateSecret, err = seal.GenerateCollectionSecret(rand.Reader)
 	}
-	secrets := update.Config.EscrowSecrets
-	if !isFirstUpdate && len(merged.EscrowSecrets) > 0 && len(secrets) > 0 {
-		secrets = secrets[:len(secrets)-1] // The last one is the update's own, which restores no more than a stored one.
-	}
-	for _, secret := range secrets {
-		if !slices.ContainsFunc(merged.EscrowSecrets, func(stored []byte) bool { return bytes.Equal(stored, secret) }) {
-			merged.EscrowSecrets = append(merged.EscrowSecrets, secret)
-		}
-	}
-	return nil
+	return err
 }
 
 // addIssuedKeys returns changes with the keys of earlier updates that nodeConfig decrypts and lacks, and that satisfy
@@ -53,7 +35,7 @@ func addIssuedKeys(
 	changes *wire.NodeConfig, ciphertexts [][]byte, nodeConfig *wire.NodeConfig, isAgreed func(*wire.CollectionSecret) bool,
 ) *wire.NodeConfig {
 	changes = proto.CloneOf(changes)
-	secrets, _ := decryptKeyChain(nodeConfig, ciphertexts, nodeConfig.ReleaseShare, nodeConfig.Reshare.GetNextShare())
+	secrets := decryptKeyChain(nodeConfig, ciphertexts, nodeConfig.ReleaseShare, nodeConfig.Reshare.GetNextShare())
 	for _, secret := range secrets {
 		if keyring.FindSecret(nodeConfig.CollectionSecrets, secret.Collection, secret.KeyEpoch) != nil || !isAgreed(secret) {
 			continue
@@ -63,10 +45,6 @@ func addIssuedKeys(
 		} else if named != nil && !keyring.HasKey(named) {
 			named.Secret, named.Share = secret.Secret, secret.Share
 		}
-	}
-	// The executor keeps an update secret that leads to the new one, since a restored company directory may encrypt to it.
-	if _, lastUpdateSecret := decryptKeyChain(nodeConfig, ciphertexts); bytes.Equal(lastUpdateSecret, changes.UpdateSecret) {
-		changes.UpdateSecret = nil
 	}
 	return changes
 }
@@ -92,8 +70,8 @@ func isAgreedKey(secret *wire.CollectionSecret, directory *ledger.Directory, app
 	})
 }
 
-// decryptKeyChain uses shares, the update secrets of nodeConfig, and those in the preceding ciphertexts.
-func decryptKeyChain(nodeConfig *wire.NodeConfig, ciphertexts [][]byte, shares ...[]byte) (secrets []*wire.CollectionSecret, lastUpdateSecret []byte) {
+// decryptKeyChain uses shares, the update secrets of nodeConfig, and those that v0.2.0 put into the preceding ciphertexts.
+func decryptKeyChain(nodeConfig *wire.NodeConfig, ciphertexts [][]byte, shares ...[]byte) (secrets []*wire.CollectionSecret) {
 	updateSecrets := [][]byte{nodeConfig.UpdateSecret, reshare.DeriveUpdateSecret(nodeConfig.Reshare)}
 	for _, ciphertext := range ciphertexts {
 		var issued wire.IssuedKeys
@@ -106,7 +84,7 @@ func decryptKeyChain(nodeConfig *wire.NodeConfig, ciphertexts [][]byte, shares .
 		}
 		secrets = append(secrets, issued.Secrets...)
 	}
-	return secrets, updateSecrets[0]
+	return secrets
 }
 
 // decryptIssuedKeys returns nil if none of updateSecrets and shares fits.

@@ -33,6 +33,8 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 		return nil, errors.New("it is from another company directory")
 	case changes.Revision <= current.Revision:
 		return nil, newRevisionError(changes, current)
+	case len(changes.UpdateSecret) > 0 || len(changes.EscrowSecrets) > 0:
+		return nil, errors.New("it has escrowed keys of v0.2.0; apply it with that program, and write later updates with this one")
 	}
 	merged := proto.CloneOf(current)
 	if err := recoverShare(merged, directory, update); err != nil {
@@ -42,9 +44,6 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 		return isAgreedKey(secret, directory, approvals)
 	})
 	if err := checkConsistency(current, changes, directory); err != nil {
-		return nil, err
-	}
-	if err := mergeEscrowSecrets(merged, update); err != nil {
 		return nil, err
 	}
 	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, cmp.Or(changes.Tls, merged.Tls)
@@ -60,13 +59,14 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 	if err := errors.Join(mergeAddresses(merged, changes), reshare.SwitchShare(merged), checkSigningKey(merged, directory), checkSecrets(merged, directory), transport.CheckIdentity(directory, node, merged.Tls)); err != nil {
 		return nil, err
 	}
-	if len(changes.UpdateSecret) > 0 {
-		merged.UpdateSecret = changes.UpdateSecret
+	if err := generateUpdateSecret(merged); err != nil {
+		return nil, err
 	}
 	// An abandoned key is kept, in case an orderer that the recovery did not read has got its approval into the log.
 	merged.RecoveryTimeNs = max(merged.RecoveryTimeNs, changes.RecoveryTimeNs)
 	for _, secret := range merged.CollectionSecrets {
-		secret.IsAbandoned = secret.KeyEpoch > 0 && keyring.FindSecret(changes.CollectionSecrets, secret.Collection, secret.KeyEpoch) == nil
+		named := keyring.FindSecret(changes.CollectionSecrets, secret.Collection, secret.KeyEpoch)
+		secret.IsAbandoned = secret.KeyEpoch > 0 && (named == nil || named.IsAbandoned)
 	}
 	return merged, nil
 }
@@ -119,15 +119,15 @@ func checkSigningKey(merged *wire.NodeConfig, directory *ledger.Directory) error
 	}
 	verifier, err := directory.GetOrdererVerifier(node)
 	if message := ledger.FrameMessage("key-check", nil); err == nil && !verifier.Verify(message, signer.Sign(message)) {
-		err = errors.New("this machine's signing key is retired; the update is for its replacement")
+		err = errors.New("this machine's signing key is retired; the update is for its replacement, unless signing_seed is damaged")
 	}
 	return err
 }
 
-// mergeSecrets adds the secrets of changes, and requires that the node has those that changes only names.
+// mergeSecrets adds the secrets of changes, and requires that the node has those that changes only names, unless they are abandoned.
 func mergeSecrets(merged, changes *wire.NodeConfig, directory *ledger.Directory) error {
 	for _, secret := range changes.CollectionSecrets {
-		if keyring.FindSecret(merged.CollectionSecrets, secret.GetCollection(), secret.GetKeyEpoch()) != nil {
+		if secret.GetIsAbandoned() || keyring.FindSecret(merged.CollectionSecrets, secret.GetCollection(), secret.GetKeyEpoch()) != nil {
 			continue
 		}
 		if !keyring.HasKey(secret) {

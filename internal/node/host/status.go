@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/unixsocket"
@@ -25,6 +26,9 @@ type Status struct {
 	PID               int       `json:"pid"`
 	Revision          uint64    `json:"revision"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
+	// Version and NewestFormat describe the node's program. One of v0.2.0 reports neither.
+	Version      string        `json:"version"`
+	NewestFormat ledger.Format `json:"newest_format"`
 	// Time is the node's clock.
 	Time time.Time `json:"time"`
 	// LoadedAt is the time at which the node last loaded its configuration.
@@ -40,6 +44,8 @@ func (h *host) getStatus() Status {
 		Status:            h.machine.GetStatus(),
 		Name:              h.directory.FormatNodeName(h.self),
 		PID:               os.Getpid(),
+		Version:           GetProgramVersion(),
+		NewestFormat:      ledger.CurrentFormat,
 		Revision:          h.revision,
 		LoadedAt:          h.loadedAt,
 		CertificateExpiry: h.network.GetCertificateExpiry(),

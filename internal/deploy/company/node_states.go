@@ -1,0 +1,101 @@
+package company
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"pinegate.example/cordon/internal/deploy/nodestate"
+	"pinegate.example/cordon/internal/ledger"
+)
+
+// maxListedNodes keeps a message about many nodes short.
+const maxListedNodes = 12
+
+// confirmedState is the last state of a node that ConfirmStates has verified.
+type confirmedState struct {
+	nodestate.State
+	// CertificateGeneration identifies the machine that signed it.
+	CertificateGeneration uint32 `json:"certificate_generation"`
+}
+
+// ConfirmStates verifies and stores the node states in paths, which are files or directories, and returns the number of nodes.
+func (d *Directory) ConfirmStates(paths []string) (nodeCount int, _ error) {
+	member, err := d.join()
+	if err != nil {
+		return 0, err
+	}
+	files, err := nodestate.ListFiles(paths)
+	if err != nil {
+		return 0, err
+	}
+	isStored := map[ledger.NodeID]bool{}
+	for _, path := range files {
+		state, err := nodestate.Load(path, member.Directory)
+		stored, found := d.findNodeState(state.Node)
+		switch {
+		case err != nil:
+			return 0, err
+		case state.Node.Cluster().Company != member.GetID():
+			return 0, fmt.Errorf("%s is the state of another company's node", path)
+		case state.Revision > d.state.Revision+d.state.RevisionGap:
+			return 0, fmt.Errorf("%s has a revision above this directory's, which is %d; if the directory is an old copy, "+
+				"restore the latest one or run \"cordon company recover\"", path, d.state.Revision)
+		case found && state.Revision < stored.Revision:
+			d.warnings = append(d.warnings, fmt.Sprintf("ignored %s, since its node has confirmed the later revision %d", path, stored.Revision))
+			continue
+		}
+		if err := d.adoptUpdateKey(state); err != nil {
+			return 0, fmt.Errorf("%s: %w", path, err)
+		}
+		d.storeNodeState(state, member.Directory)
+		isStored[state.Node] = true
+	}
+	return len(isStored), d.saveState()
+}
+
+// storeNodeState keeps only the company's collections and its withheld keys, so that no node can enlarge the directory's state.
+func (d *Directory) storeNodeState(state nodestate.State, directory *ledger.Directory) {
+	var collections []nodestate.Collection
+	for _, reported := range state.Collections {
+		if collection := directory.FindCollection(reported.ID); collection != nil {
+			reported.Keys = slices.DeleteFunc(reported.Keys, func(key nodestate.Key) bool {
+				_, isWithheld := d.state.Collections[collection.Name].WithheldKeys[key.KeyEpoch]
+				return !isWithheld
+			})
+			collections = append(collections, reported)
+		}
+	}
+	if d.state.NodeStates == nil {
+		d.state.NodeStates = map[uint32]confirmedState{}
+	}
+	state.Collections = collections
+	d.state.NodeStates[uint32(state.Node)] = confirmedState{state, d.getCertificateGeneration(state.Node)}
+}
+
+// findNodeState ignores the state of a machine that was replaced since.
+func (d *Directory) findNodeState(node ledger.NodeID) (_ nodestate.State, found bool) {
+	stored, found := d.state.NodeStates[uint32(node)]
+	if !found || stored.CertificateGeneration != d.getCertificateGeneration(node) {
+		return nodestate.State{}, false
+	}
+	return stored.State, true
+}
+
+func (d *Directory) getCertificateGeneration(node ledger.NodeID) uint32 {
+	return ledger.FindCertificateGeneration(d.company.Manifest.CertificateGenerations, node)
+}
+
+// GetRevision returns the number of the last update.
+func (d *Directory) GetRevision() uint64 { return d.state.Revision }
+
+func (d *Directory) formatNodeNames(nodes []ledger.NodeID) string {
+	var names []string
+	for _, node := range nodes[:min(len(nodes), maxListedNodes)] {
+		names = append(names, node.FormatName(d.getName()))
+	}
+	if len(nodes) > len(names) {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), len(nodes)-len(names))
+	}
+	return strings.Join(names, ", ")
+}

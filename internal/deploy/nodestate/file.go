@@ -1,0 +1,131 @@
+package nodestate
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"pinegate.example/cordon/internal/boundedfile"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/transport"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// FileName is that of the state which replaces an applied update in its directory.
+const FileName = "state.json"
+
+const (
+	formatVersion = 1
+	maxFileBytes  = 64 << 20
+)
+
+// signedState is the content of a file.
+type signedState struct {
+	FormatVersion int   `json:"format_version"`
+	State         State `json:"state"`
+	// Certificate is the node's TLS certificate, whose key made Signature. Filters have no other key.
+	Certificate []byte `json:"certificate"`
+	Signature   []byte `json:"signature"`
+}
+
+func frameState(state State) []byte {
+	content, _ := json.Marshal(state) // Every field is encodable.
+	return ledger.FrameMessage("node-state", content)
+}
+
+// Save signs state with identity and writes it to path, creating parent directories. It replaces no file but a state.
+func Save(path string, state State, identity *wire.TlsIdentity) error {
+	if !durable.IsAbsent(path) && !isStateFile(path) {
+		return errors.New("the path exists, and is not a node state")
+	}
+	signature, err := transport.SignAsNode(identity, frameState(state))
+	if err != nil {
+		return err
+	}
+	content, err := json.MarshalIndent(signedState{formatVersion, state, identity.Certificate, signature}, "", "  ")
+	if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+		return err
+	}
+	return durable.ReplaceFile(path, append(content, '\n'), 0o644)
+}
+
+func isStateFile(path string) bool {
+	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	var signed signedState
+	content, err := boundedfile.Read(path, maxFileBytes)
+	return err == nil && json.Unmarshal(content, &signed) == nil && signed.State.Node != 0
+}
+
+// Load returns the state at path, which must be signed with a current certificate of its node in directory.
+func Load(path string, directory *ledger.Directory) (State, error) {
+	content, err := boundedfile.Read(path, maxFileBytes)
+	if err != nil {
+		return State{}, err
+	}
+	state, err := decodeState(content, directory)
+	if err != nil {
+		return State{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return state, nil
+}
+
+func decodeState(content []byte, directory *ledger.Directory) (State, error) {
+	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	var signed signedState
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	// The decoder's error would quote the file.
+	isDecoded := decoder.Decode(&signed) == nil && json.Valid(content)
+	if signed.FormatVersion > formatVersion {
+		return State{}, fmt.Errorf("format_version is %d, but this program reads version %d", signed.FormatVersion, formatVersion)
+	}
+	if !isDecoded || signed.FormatVersion != formatVersion {
+		return State{}, errors.New("it is not a complete node state from \"cordon node apply\" or \"cordon node state\"")
+	}
+	if err := transport.VerifyNodeSignature(directory, signed.State.Node, signed.Certificate, frameState(signed.State), signed.Signature); err != nil {
+		return State{}, err
+	}
+	return signed.State, signed.State.checkFields()
+}
+
+// ListFiles replaces each directory in paths with its JSON files, and with the states in its subdirectories.
+func ListFiles(paths []string) (files []string, _ error) {
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		found := []string{path}
+		if info.IsDir() {
+			if found, err = listDirectory(path); err != nil {
+				return nil, err
+			}
+		}
+		files = append(files, found...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(files))), nil
+}
+
+func listDirectory(directory string) (files []string, _ error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if entry.IsDir() {
+			path = filepath.Join(path, FileName)
+		}
+		if filepath.Ext(path) == ".json" && !durable.IsAbsent(path) {
+			files = append(files, path)
+		}
+	}
+	if err == nil && len(files) == 0 {
+		err = fmt.Errorf("%s has no file *.json or */%s", directory, FileName)
+	}
+	return files, err
+}

@@ -1,0 +1,47 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// SignAsNode signs a file's content with the TLS key of identity. message must be a result of ledger.FrameMessage,
+// which differs in its first byte from everything that a TLS 1.3 handshake signs.
+func SignAsNode(identity *wire.TlsIdentity, message []byte) ([]byte, error) {
+	_, key, err := parseIdentity(identity)
+	if err != nil {
+		return nil, err
+	}
+	return ed25519.Sign(key, message), nil
+}
+
+// VerifyNodeSignature checks a result of SignAsNode. encodedCertificate must be of node, and of its certificate generation
+// in directory. It may have expired, since a node with such a certificate still takes updates.
+func VerifyNodeSignature(directory *ledger.Directory, node ledger.NodeID, encodedCertificate, message, signature []byte) error {
+	company := directory.FindCompany(node.Cluster().Company)
+	certificate, err := x509.ParseCertificate(encodedCertificate)
+	if err != nil || company == nil || !directory.IsNode(node) {
+		return errors.New("its certificate is malformed, or its node is unknown")
+	}
+	name := node.FormatName(company.Name)
+	authority, err := x509.ParseCertificate(company.TLSAuthority)
+	if err != nil {
+		return fmt.Errorf("parse TLS authority of %s: %w", company.Name, err)
+	}
+	switch {
+	case certificate.CheckSignatureFrom(authority) != nil:
+		return fmt.Errorf("its certificate is not issued by the TLS authority of %s", company.Name)
+	case getCertificateIdentity(certificate) != formatIdentity(node):
+		return fmt.Errorf("its certificate is not that of %s", name)
+	case getCertificateGeneration(certificate) != ledger.FindCertificateGeneration(company.CertificateGenerations, node):
+		return fmt.Errorf("its certificate of %s is retired, or of an unfinished replacement", name)
+	case certificate.CheckSignature(x509.PureEd25519, message, signature) != nil:
+		return fmt.Errorf("it was altered after %s signed it", name)
+	}
+	return nil
+}
