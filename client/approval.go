@@ -73,6 +73,9 @@ func (a reviewedApproval) submitApproval(ctx context.Context) (*Receipt, error) 
 }
 
 func (a reviewedApproval) submitAsOfReceipt(ctx context.Context, receipt *Receipt) (*Receipt, error) {
+	if reviewed := a.approved.ReviewedPosition; reviewed != nil && *reviewed > receipt.ID.Position {
+		return nil, &NotSentError{Cause: fmt.Errorf("the reviewed position: %w %s:%d", ErrPositionNotReached, a.target.Name, *reviewed)}
+	}
 	a.basePosition = receipt.ID.Position
 	a.approved.ReviewedPosition = cmp.Or(a.approved.ReviewedPosition, &receipt.ID.Position)
 	body := a.buildBody()

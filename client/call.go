@@ -185,7 +185,7 @@ func (c *call) complete(reply *submission.Receipt) {
 		}
 	}
 	if sentAt, _, isClaimed := c.claimCompletion(); isClaimed {
-		c.deliverResult(Result{Receipt: buildReceipt(c.target, reply), SentAt: sentAt})
+		c.deliverResult(Result{Receipt: c.explainUnreachedPosition(buildReceipt(c.target, reply)), SentAt: sentAt})
 	}
 }
 

@@ -158,6 +158,9 @@ func (c *Client) Submit(ctx context.Context, transaction Transaction) (*Receipt,
 	if err != nil {
 		return nil, &NotSentError{Cause: err}
 	}
+	if err := pending.confirmPositions(c.listPositionChecks(pending.target, transaction.Operations)); err != nil {
+		return nil, err
+	}
 	return pending.waitForResult()
 }
 
@@ -172,7 +175,7 @@ func (c *Client) SubmitAsync(ctx context.Context, transaction Transaction, done 
 		return
 	}
 	pending.done = done
-	pending.start()
+	pending.startAfterChecks(c.listPositionChecks(pending.target, transaction.Operations))
 }
 
 // Resolve submits an unknown transaction of c again. It returns the original receipt

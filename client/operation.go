@@ -80,6 +80,8 @@ func RequireEquals(key string, value []byte) Operation {
 
 // RequireUnchangedSince refuses the transaction if key was written or deleted
 // after position, which is usually the Position of a Value read earlier.
+// If the key's collection has not reached position, the transaction is refused with ReasonPositionNotReached,
+// or is not sent, with ErrPositionNotReached.
 func RequireUnchangedSince(key string, position uint64) Operation {
 	return Operation{kind: kindRequire, key: key, condition: wire.Condition_CONDITION_UNCHANGED_SINCE, position: position}
 }

@@ -39,6 +39,8 @@ const (
 	ReasonContractFailed  Reason = "contract_failed"
 	// ReasonContractUpgraded means that the new version of a contract does not accept the call.
 	ReasonContractUpgraded Reason = "contract_upgraded"
+	// ReasonPositionNotReached refuses a RequireUnchangedSince with a future position.
+	ReasonPositionNotReached Reason = "position_not_reached"
 	// ReasonContractInvalid refuses an approval.
 	ReasonContractInvalid Reason = "contract_invalid"
 )
@@ -151,7 +153,7 @@ type Receipt struct {
 	// Reason and OperationIndex say why and where the transaction was refused.
 	Reason         Reason
 	OperationIndex int
-	// Message is the detail of a refusal that concerns a contract. It can quote records.
+	// Message is the detail of a refusal that concerns a contract or a position. It can quote records.
 	Message string
 	ID      ID
 	// Values holds what the operations returned, in order. It is empty unless applied.

@@ -28,6 +28,8 @@ type Environment struct {
 	Rules       *ledger.Rules
 	Position    uint64
 	TimestampNs int64
+	// Vector holds the positions at which the transaction reads its dependencies.
+	Vector ledger.Vector
 	// LogTimeOffsetNs is the block's log time minus TimestampNs.
 	LogTimeOffsetNs int64
 	// Caller is the credential that signed. Only a metered transaction uses it.
@@ -171,6 +173,9 @@ func (e *execution) executeOperation(operation *wire.Operation) (returned []uint
 		keys := e.consumeKeys(1 + len(kind.Transfer.Destinations))
 		return keys, e.transferAmount(keys[0], keys[1:], kind.Transfer.Amount)
 	case *wire.Operation_Require:
+		if e.Rules.RefusesUnreachedPositions && e.namesUnreachedPosition(kind.Require) {
+			return nil, wire.Reason_REASON_POSITION_NOT_REACHED
+		}
 		if !isConditionMet(kind.Require, e.records[e.consumeKeys(1)[0]]) {
 			return nil, wire.Reason_REASON_CONDITION_FAILED
 		}
@@ -186,6 +191,15 @@ func (e *execution) executeOperation(operation *wire.Operation) (returned []uint
 		return keys[:1], noRefusal
 	}
 	return nil, noRefusal
+}
+
+// namesUnreachedPosition reports whether require would hold for every record, because no write can have followed its position.
+func (e *Environment) namesUnreachedPosition(require *wire.Require) bool {
+	lastPosition := e.Position - 1
+	if require.Collection != 0 {
+		lastPosition, _ = e.Vector.FindPosition(ledger.CollectionID(require.Collection))
+	}
+	return require.Condition == wire.Condition_CONDITION_UNCHANGED_SINCE && require.Position > lastPosition
 }
 
 func isConditionMet(require *wire.Require, record *wire.Value) bool {

@@ -67,6 +67,8 @@ type Rules struct {
 	CountsContractsPerCompany bool
 	// ReportsLogTime: the result of an inspection includes the log time.
 	ReportsLogTime bool
+	// RefusesUnreachedPositions: a condition may not name a position after the state that its transaction reads.
+	RefusesUnreachedPositions bool
 
 	// Block records and replies.
 

@@ -14,6 +14,7 @@ func buildFormat3Rules() Rules {
 	// Budgets.
 
 	// Contracts.
+	rules.RefusesUnreachedPositions = true
 
 	// Block records and replies.
 

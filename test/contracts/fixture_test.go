@@ -38,6 +38,7 @@ func TestContracts(t *testing.T) {
 	t.Run("repeat of a revoked client", c.testRepeatOfRevokedClient)
 	t.Run("upgrade that changes the required scope", c.testUpgradeChangesRequiredScope)
 	t.Run("expensive calls", c.testExpensiveCalls)
+	t.Run("unreached position", c.testUnreachedPositionLosesNoUpdate)
 	t.Run("reviewed approval", c.testReviewedApproval)
 	// The deployment's methods fail t, so the faults run in no subtest.
 	c.testUpgradesUnderFaults(t)

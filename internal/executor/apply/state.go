@@ -108,6 +108,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 	r := &Run{Block: b, state: s, loader: s.loader, replyBudget: NewReplyBudget(b), environment: contract.Environment{
 		Rules:           parent.Rules,
 		TimestampNs:     header.TimestampNs,
+		Vector:          parent.Vector,
 		LogTimeOffsetNs: header.LogTimeOffsetNs,
 		Registry:        s.registry,
 	}}

@@ -172,6 +172,10 @@ func (e *Executor) applyTransaction(collection *ledger.Collection, transaction *
 		values[index] = e.records[recordKey{key.Collection, string(key.Name)}]
 	}
 	env := &contract.Environment{Rules: collection.Format.GetRules(), Position: e.positions[collection.ID], Registry: &contract.Registry{}}
+	env.Vector.Dependencies = collection.Dependencies
+	for _, id := range collection.Dependencies {
+		env.Vector.DependencyPositions = append(env.Vector.DependencyPositions, e.positions[id])
+	}
 	result, writes := transaction.Execute(env, values)
 	for _, write := range writes {
 		e.records[recordKey{collection.ID, string(transaction.Keys[write.KeyIndex].Name)}] = write.Value
