@@ -34,9 +34,15 @@ func RunCommand(t testing.TB, arguments ...string) string {
 // environment holds additional KEY=VALUE entries.
 func StartCommand(t testing.TB, environment []string, arguments ...string) *Command {
 	t.Helper()
+	return StartProgram(t, BuildExecutable(t, CordonPackage), environment, arguments...)
+}
+
+// StartProgram is StartCommand for the cordon command at executable.
+func StartProgram(t testing.TB, executable string, environment []string, arguments ...string) *Command {
+	t.Helper()
 	c := &Command{t: t, exited: make(chan struct{})}
 	ctx, cancel := context.WithCancel(context.Background())
-	c.command = exec.CommandContext(ctx, BuildExecutable(t, CordonPackage), arguments...)
+	c.command = exec.CommandContext(ctx, executable, arguments...)
 	c.command.Cancel = func() error { return c.command.Process.Signal(os.Interrupt) }
 	c.command.WaitDelay = Timeout
 	c.command.Env = append(os.Environ(), environment...)
