@@ -12,12 +12,9 @@
   (`TestConvertedCopiesOfDamagedChunkAreCombined`, `TestPebbleStoresWithFlippedBitsInOneChunkAreCombined`). This was not run on real processes.
 - **Several damaged ranges in a chunk:** Bisection found only the last one's end, and dropped the records between them. It now compares the
   errors, which name a file and an offset (`TestConversionKeepsRecordsBetweenDamagedOnes`, `TestPebbleStoresWithAlternatingDamageAreCombined`).
-  After 1,024 damaged ranges in a genesis it again skips to each chunk's last one, to bound the time.
-- **An unreadable key range:** The whole chunk was dropped. The conversion now reads the genesis once more, finds the intact chunks by their
-  hashes, and gives the others the keys between them (`TestConversionKeepsChunkWithDamagedKeyRange`, `TestConversionWithoutKeyRangesKeepsEveryTable`).
-  That hashes 1 MiB for each record of a damaged chunk. If the chunks on both sides of a table's boundary lack records and ranges, the later
-  table's copy lacks its first records too. Neither fix was run on real processes. The conversion keeps a copy of each old store.
-- **Still open:** `TestKnownBugConversionDropsRecordsAfterManyDamagedRanges` and `TestKnownBugConversionAssignsRecordToEarlierTable` show those
-  two limits. No fix was tried: the first bounds the time of the conversion, and the second needs copies of tables that overlap.
+- **Worse damage:** To bound its time, the conversion skipped readable records after 1,024 damaged ranges. For an unreadable key range it
+  estimated the chunk's boundaries from its neighbors, which could assign a record to the wrong table, and without the chunk list it kept nothing. Each
+  dropped records that could be the last copies. The conversion now stops in those three cases, before it deletes anything, and continues once it is given the import's files
+  (`TestConversionThatWouldDropRecordsWaitsForImport`). That deleted the estimation and its two tests. The cost is that such an executor needs its operator.
 - **Tests:** `TestSalvageOfDamagedBlocksSurvivesPowerLossAtEveryStep` and `TestDamagedGenesisKeepsItsIntactChunks`.
   `TestBrokenChainBecomesSalvage` replaces a test that expected the quarantine. The original script passes.

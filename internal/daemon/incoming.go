@@ -55,6 +55,16 @@ func (d *daemon) installIncoming(store kv.Store) error {
 	return nil
 }
 
+// installImport implements migrate.Options.InstallImport.
+func (d *daemon) installImport(store *records.Store, id uint64, cause error) error {
+	collection, path := d.directory.FindCollection(ledger.CollectionID(id)), GetIncomingPath(d.config.DataDirectory, ledger.CollectionID(id))
+	if collection == nil || durable.IsAbsent(path) {
+		return fmt.Errorf("%w; copy this shard's files from \"cordon import\" to %s, or, if another executor of the cluster is ready, "+
+			"move the data directory aside; see \"Damage from before the upgrade\" in the manual", cause, path)
+	}
+	return d.installGenesis(store, collection, path)
+}
+
 func (d *daemon) installGenesis(store *records.Store, collection *ledger.Collection, path string) error {
 	// A crash may have left part of the artifact after it was installed.
 	if _, isInstalled, err := store.GetGenesisRoot(uint64(collection.ID)); err != nil || isInstalled {

@@ -59,7 +59,9 @@ func (d *daemon) convertRecords(ctx context.Context) error {
 		}
 		return path, durable.SyncTree(path)
 	}
-	err = migrate.ConvertRecords(ctx, store, migrate.Options{Limits: records.ComputeLimits(d.budget.storeBytes), Logger: d.logger, PreserveStore: preserveStore})
+	err = migrate.ConvertRecords(ctx, store, migrate.Options{
+		Limits: records.ComputeLimits(d.budget.storeBytes), Logger: d.logger, PreserveStore: preserveStore, InstallImport: d.installImport,
+	})
 	return errors.Join(err, store.Close())
 }
 

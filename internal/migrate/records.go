@@ -34,6 +34,9 @@ type Options struct {
 	// PreserveStore keeps a copy of the store, and returns its path. It is called before records are
 	// deleted that could not be converted.
 	PreserveStore func() (path string, err error)
+	// InstallImport installs the collection's genesis in store from the files of its import. It is called instead of
+	// failing with cause, an ErrUnsalvageableGenesis, which it must return if there are no such files.
+	InstallImport func(store *records.Store, collection uint64, cause error) error
 }
 
 // ConvertRecords moves an executor's format-1 records out of backend, into the files of package records.
@@ -123,8 +126,11 @@ func (c *conversion) convertHistory(ctx context.Context, root []byte) error {
 	}
 	if errors.Is(err, kv.ErrCorrupt) {
 		// No block has read the damaged records, since they fail their checksum.
-		if err = c.preserveAndReport("a collection's imported records are damaged; fetching them", err); err == nil {
-			err = c.salvageGenesis(ctx)
+		damage := err
+		if err = c.salvageGenesis(ctx); errors.Is(err, ErrUnsalvageableGenesis) {
+			err = c.InstallImport(c.store, c.collection, err)
+		} else if err == nil {
+			err = c.preserveAndReport("a collection's imported records are damaged; fetching them", damage)
 		}
 	}
 	if err != nil {

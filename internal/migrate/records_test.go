@@ -48,6 +48,7 @@ func buildFormat1Store(t *testing.T) *memorykv.Store {
 	for _, collection := range []uint64{1, 2} {
 		batch.Set(buildFormat1Key('g', collection), 0, root[:])
 		batch.Set(buildFormat1Key('l', collection), 0, require.Value(reference.GetChunkList(1)))
+		batch.Set(binary.BigEndian.AppendUint64(buildFormat1Key('c', collection), 0), 0, []byte{0, 0, 0, 2, 0, first.Key[0], 0, first.Key[0]})
 		digest := root
 		for height := range uint64(storedHeight + 1) {
 			write := buildWrite(height)
@@ -68,8 +69,19 @@ func buildFormat1Store(t *testing.T) *memorykv.Store {
 	return store
 }
 
-func convertStore(t *testing.T, store kv.Store) error {
-	return ConvertRecords(t.Context(), store, Options{testLimits, slog.New(slog.DiscardHandler), func() (string, error) { return "", nil }})
+func convertStore(t *testing.T, store kv.Store) error { return convertStoreWithImport(t, store, nil) }
+
+// convertStoreWithImport takes the records in the import's files as genesis, or nil if there are no such files.
+func convertStoreWithImport(t *testing.T, store kv.Store, genesis []records.GenesisRecord) error {
+	return ConvertRecords(t.Context(), store, Options{
+		Limits: testLimits, Logger: slog.New(slog.DiscardHandler), PreserveStore: func() (string, error) { return "", nil },
+		InstallImport: func(store *records.Store, collection uint64, err error) error {
+			if genesis != nil {
+				_, err = store.InstallGenesisRecords(collection, genesis)
+			}
+			return err
+		},
+	})
 }
 
 func checkConverted(t *testing.T, original, converted kv.Store, collection uint64) {

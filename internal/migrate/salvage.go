@@ -6,9 +6,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
-	"sync"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
@@ -24,9 +24,13 @@ const (
 	maxSalvagedHeight   = 1 << 40
 	// maxSearchedKeyBytes is the length of a namespace and the longest key.
 	maxSearchedKeyBytes = 1 + ledger.MaxKeyBytes
-	// maxExactSearches bounds the damaged ranges of a genesis whose ends are searched separately.
-	maxExactSearches = 1024
+	// maxDamagedRanges bounds the time that the salvage of a genesis spends on finding the ends of damaged ranges.
+	maxDamagedRanges = 1024
 )
+
+// ErrUnsalvageableGenesis means that a conversion could not keep every readable record of a damaged genesis.
+// The collection's entries of format 1 are unchanged.
+var ErrUnsalvageableGenesis = errors.New("its imported records are too damaged to convert")
 
 // salvageBlocks returns the collection to its genesis, and keeps every readable block record as salvage. The value log
 // has those through convertedHeight. It replaces c.store.
@@ -64,50 +68,34 @@ func (c *conversion) scanReadableBlocks(ctx context.Context, height uint64, visi
 	return nil
 }
 
-// salvageGenesis keeps the readable records of the chunks that convertGenesis has not installed.
+// salvageGenesis keeps all readable records of the chunks that convertGenesis has not installed, or returns ErrUnsalvageableGenesis.
 func (c *conversion) salvageGenesis(ctx context.Context) error {
-	prefix, searchCount := c.buildKey(format1Record), 0
-	recoverRanges := sync.OnceValues(func() ([]records.KeyRange, error) {
-		return c.store.RecoverChunkRanges(c.collection, func(add func(records.GenesisRecord) error) error {
-			return c.scanReadableGenesis(ctx, prefix, kv.GetPrefixEnd(prefix), new(0), add)
-		})
-	})
+	if _, err := c.store.GetIncompleteChunkList(c.collection); errors.Is(err, records.ErrNoGenesis) {
+		return fmt.Errorf("%w: the chunk list is unreadable", ErrUnsalvageableGenesis)
+	}
+	searchCount := 0
 	return c.store.SalvageGenesisChunks(c.collection, func(index int, add func(records.GenesisRecord) error) error {
-		keys, err := c.readChunkRange(index)
-		if errors.Is(err, kv.ErrCorrupt) {
-			var ranges []records.KeyRange
-			if ranges, err = recoverRanges(); err == nil {
-				keys = c.alignWithNeighbors(index, ranges[index])
-			}
-		}
-		if err != nil || keys.Start == nil || keys.End == nil {
+		start, end, err := c.readChunkRange(index)
+		if err != nil {
 			return err
 		}
-		return c.scanReadableGenesis(ctx, slices.Concat(prefix, keys.Start), slices.Concat(prefix, keys.End), &searchCount, add)
+		return c.scanReadableGenesis(ctx, start, end, &searchCount, add)
 	})
 }
 
-// readChunkRange returns the zero value if no range is stored for index.
-func (c *conversion) readChunkRange(index int) (records.KeyRange, error) {
+// readChunkRange returns the keys [start, end) of the entries of the chunk at index.
+func (c *conversion) readChunkRange(index int) (start, end []byte, _ error) {
 	// The value is the length of the chunk's first key, that key, and the last one.
 	bounds, _, err := c.backend.Get(binary.BigEndian.AppendUint64(c.buildKey(format1ChunkBounds), uint64(index)), 0)
-	if err != nil || len(bounds.Value) < 4 {
-		return records.KeyRange{}, err
+	if err != nil && !errors.Is(err, kv.ErrCorrupt) {
+		return nil, nil, err
 	}
-	keys := bounds.Value[4:]
+	if len(bounds.Value) < 4 {
+		return nil, nil, fmt.Errorf("%w: the key range of chunk %d is unreadable", ErrUnsalvageableGenesis, index)
+	}
+	prefix, keys := c.buildKey(format1Record), bounds.Value[4:]
 	length := min(int(binary.BigEndian.Uint32(bounds.Value)), len(keys))
-	return records.KeyRange{Start: keys[:length], End: slices.Concat(keys[length:], []byte{0})}, nil
-}
-
-// alignWithNeighbors corrects the recovered range of the chunk at index with the adjacent stored ranges that are readable.
-func (c *conversion) alignWithNeighbors(index int, keys records.KeyRange) records.KeyRange {
-	if previous, _ := c.readChunkRange(index - 1); previous.End != nil {
-		keys.Start = previous.End
-	}
-	if next, _ := c.readChunkRange(index + 1); next.Start != nil {
-		keys.End = next.Start
-	}
-	return keys
+	return slices.Concat(prefix, keys[:length]), slices.Concat(prefix, keys[length:], []byte{0}), nil
 }
 
 // scanReadableGenesis is scanGenesis that continues after each damaged range. It adds those to searchCount.
@@ -123,8 +111,10 @@ func (c *conversion) scanReadableGenesis(ctx context.Context, start, end []byte,
 			return err
 		}
 		if next == nil {
-			*searchCount++
-			if next, err = c.findEndOfDamage(ctx, start, end, err, *searchCount > maxExactSearches); err != nil {
+			if *searchCount++; *searchCount > maxDamagedRanges {
+				return fmt.Errorf("%w: more than %d ranges are damaged", ErrUnsalvageableGenesis, maxDamagedRanges)
+			}
+			if next, err = c.findEndOfDamage(ctx, start, end, err); err != nil {
 				return err
 			}
 		}
@@ -134,9 +124,9 @@ func (c *conversion) scanReadableGenesis(ctx context.Context, start, end []byte,
 }
 
 // findEndOfDamage returns the lowest key after the damaged range at start, whose scan fails with damage. The error's
-// text, which names a file and an offset, distinguishes the ranges. With skipsLaterRanges, no damage follows the result.
+// text, which names a file and an offset, distinguishes the ranges.
 // The damage hides its keys, so this finds each byte of the last unreadable one by bisection.
-func (c *conversion) findEndOfDamage(ctx context.Context, start, end []byte, damage error, skipsLaterRanges bool) ([]byte, error) {
+func (c *conversion) findEndOfDamage(ctx context.Context, start, end []byte, damage error) ([]byte, error) {
 	var scanError error
 	isReadableFrom := func(key []byte) bool {
 		if bytes.Compare(key, start) <= 0 {
@@ -145,11 +135,11 @@ func (c *conversion) findEndOfDamage(ctx context.Context, start, end []byte, dam
 		if scanError = cmp.Or(scanError, ctx.Err()); scanError != nil || bytes.Compare(key, end) >= 0 {
 			return true
 		}
-		err := c.backend.Scan(key, end, func(kv.Entry) bool { return skipsLaterRanges && ctx.Err() == nil })
+		err := c.backend.Scan(key, end, func(kv.Entry) bool { return false })
 		if !errors.Is(err, kv.ErrCorrupt) {
 			scanError = err
 		}
-		return err == nil || !skipsLaterRanges && err.Error() != damage.Error()
+		return err == nil || err.Error() != damage.Error()
 	}
 	unreadable := c.buildKey(format1Record)
 	for range maxSearchedKeyBytes {

@@ -129,64 +129,6 @@ func (d damagedLookup) Get(key []byte, maxVersion uint64) (kv.Entry, bool, error
 	return d.Store.Get(key, maxVersion)
 }
 
-func TestConversionKeepsChunkWithDamagedKeyRange(t *testing.T) {
-	disk := memorykv.New()
-	writeFormat1Chunk(t, disk, 0)
-	damagedRange := damagedLookup{disk, binary.BigEndian.AppendUint64(buildFormat1Key('c', 1), 0)}
-	require.NoError(t, convertStore(t, damagedEntry{damagedRange, buildFormat1Key('r', 1, buildImportedKey(500)...)}))
-	require.NoError(t, combineChunk(records.NewStore(disk), convertDamagedChunk(t, 0, 1000)))
-}
-
-// convertWithoutKeyRanges converts a genesis in which each chunk has 4 records, and the first table has 16 chunks.
-func convertWithoutKeyRanges(t *testing.T, damagedIndexes ...int) *records.Store {
-	const chunkCount, recordCount = 19, 19*4 - 1
-	var batch kv.Batch
-	var genesis []records.GenesisRecord
-	for index := range recordCount {
-		genesis = append(genesis, records.GenesisRecord{Key: buildImportedKey(index)[1:], Value: make([]byte, 256<<10)})
-		batch.Set(buildFormat1Key('r', 1, buildImportedKey(index)...), 0, append([]byte{1}, genesis[index].Value...))
-	}
-	reference, disk := records.NewStore(memorykv.New()), memorykv.New()
-	root := require.Value(reference.InstallGenesisRecords(1, genesis))
-	batch.Set(buildFormat1Key('g', 1), 0, root[:])
-	batch.Set(buildFormat1Key('l', 1), 0, require.Value(reference.GetChunkList(1)))
-	var damaged kv.Store = disk
-	for index := range uint64(chunkCount) {
-		damaged = damagedLookup{damaged, binary.BigEndian.AppendUint64(buildFormat1Key('c', 1), index)}
-	}
-	for _, index := range damagedIndexes {
-		damaged = damagedEntry{damaged, buildFormat1Key('r', 1, buildImportedKey(index)...)}
-	}
-	require.NoError(t, errors.Join(disk.Apply(&batch), convertStore(t, damaged)))
-	return records.NewStore(disk)
-}
-
-// combineTable returns an error unless the copies of store and peer yield expectedCount chunks of the table at firstChunk.
-func combineTable(store, peer *records.Store, firstChunk, expectedCount int) error {
-	var content []byte
-	for pageIndex := 0; len(content) == pageIndex*records.TablePageBytes; pageIndex++ {
-		content = append(content, require.Value(peer.ReadTablePage(1, firstChunk, pageIndex))...)
-	}
-	if chunks := require.Value(store.CombineTableCopies(1, firstChunk, [][]byte{content}, 1)); len(chunks) != expectedCount {
-		return fmt.Errorf("the table with chunk %d has %d chunks, expected %d", firstChunk, len(chunks), expectedCount)
-	}
-	return nil
-}
-
-func TestConversionWithoutKeyRangesKeepsEveryTable(t *testing.T) {
-	// The peer takes record 64, the first of the second table, for a part of the first.
-	store, peer := convertWithoutKeyRanges(t, 1, 69), convertWithoutKeyRanges(t, 5, 62, 67)
-	for _, chunkIndex := range []int{1, 16, 18} {
-		require.Value(store.ReadChunkOfIncompleteGenesis(1, chunkIndex))
-	}
-	require.NoError(t, errors.Join(combineTable(store, peer, 0, 16), combineTable(store, peer, 16, 3)))
-}
-
-func TestKnownBugConversionAssignsRecordToEarlierTable(t *testing.T) {
-	// Only the peer has record 64.
-	require.ExpectFailure(t, combineTable(convertWithoutKeyRanges(t, 64), convertWithoutKeyRanges(t, 62, 67), 16, 3), "the table with chunk 16 has 0 chunks, expected 3")
-}
-
 // damagedEntries is a store whose scans fail at each of keys, with an error that identifies the key.
 type damagedEntries struct {
 	kv.Store
@@ -204,17 +146,47 @@ func (d damagedEntries) Scan(start, end []byte, visit func(kv.Entry) bool) error
 	return errors.Join(err, corruption)
 }
 
-func TestKnownBugConversionDropsRecordsAfterManyDamagedRanges(t *testing.T) {
-	// Each damaged record is a range of its own. The last two enclose the record that the peer lacks.
-	combineWithDamage := func(rangeCount int) error {
-		damaged := damagedEntries{memorykv.New(), map[string]bool{}}
-		writeFormat1Chunk(t, damaged.Store, 0)
-		for index := range rangeCount + 1 {
-			damaged.keys[string(buildFormat1Key('r', 1, buildImportedKey(index)...))] = index != rangeCount-1
-		}
-		require.NoError(t, convertStore(t, damaged))
-		return combineChunk(records.NewStore(damaged.Store), convertDamagedChunk(t, 0, rangeCount-1))
+// damageRanges damages rangeCount records, each of which is a range of its own. The last two enclose the record at rangeCount-1.
+func damageRanges(disk kv.Store, rangeCount int) kv.Store {
+	damaged := damagedEntries{disk, map[string]bool{}}
+	for index := range rangeCount + 1 {
+		damaged.keys[string(buildFormat1Key('r', 1, buildImportedKey(index)...))] = index != rangeCount-1
 	}
-	require.NoError(t, combineWithDamage(maxExactSearches+1))
-	require.ExpectFailure(t, combineWithDamage(maxExactSearches+2), "the converted stores do not yield the chunk")
+	return damaged
+}
+
+func TestConversionKeepsRecordAfterManyDamagedRanges(t *testing.T) {
+	disk := memorykv.New()
+	writeFormat1Chunk(t, disk, 0)
+	require.NoError(t, convertStore(t, damageRanges(disk, maxDamagedRanges)))
+	require.NoError(t, combineChunk(records.NewStore(disk), convertDamagedChunk(t, 0, maxDamagedRanges-1)))
+}
+
+func TestConversionThatWouldDropRecordsWaitsForImport(t *testing.T) {
+	for name, damageStore := range map[string]func(kv.Store) kv.Store{
+		"too many ranges": func(disk kv.Store) kv.Store { return damageRanges(disk, maxDamagedRanges+1) },
+		"chunk list":      func(disk kv.Store) kv.Store { return damagedLookup{disk, buildFormat1Key('l', 1)} },
+		"key range": func(disk kv.Store) kv.Store {
+			return damageRanges(damagedLookup{disk, binary.BigEndian.AppendUint64(buildFormat1Key('c', 1), 0)}, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := memorykv.New()
+			genesis := writeFormat1Chunk(t, disk, 0)
+			// kv.ErrCorrupt would make the daemon quarantine the store.
+			if err := convertStore(t, damageStore(disk)); !errors.Is(err, ErrUnsalvageableGenesis) || errors.Is(err, kv.ErrCorrupt) {
+				t.Fatalf("the error is %v, expected only %v", err, ErrUnsalvageableGenesis)
+			}
+			for index := range genesis {
+				if _, found, _ := disk.Get(buildFormat1Key('r', 1, buildImportedKey(index)...), 0); !found {
+					t.Fatalf("the refused conversion has deleted record %d", index)
+				}
+			}
+			require.NoError(t, convertStoreWithImport(t, damageStore(disk), genesis))
+			stored := require.Value(records.NewStore(disk).GetRecord(1, genesis[1].Namespace, genesis[1].Key, 0))
+			if !bytes.Equal(stored.Data, genesis[1].Value) || len(require.Value(listCollections(disk))) > 0 {
+				t.Error("the conversion with the import's files lacks record 1, or is unfinished")
+			}
+		})
+	}
 }

@@ -72,7 +72,7 @@ func (s *Store) CombineTableCopies(collection uint64, chunkIndex int, copies [][
 		if err != nil {
 			chunks, err = cutListedChunks(mergeRecords(subset).visitEntries, list, firstChunk)
 		}
-		// After RecoverChunkRanges, a copy may end with records of the next table.
+		// A copy that v0.2.0 salvaged may end with records of the next table.
 		if err != nil && len(chunks) != chunksPerTable {
 			return true
 		}
