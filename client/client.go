@@ -100,6 +100,9 @@ func (c *Client) WithProfile(profilePath string) (*Client, error) {
 }
 
 func newClient(shared *engine, profile *wire.ClientProfile) (*Client, error) {
+	if err := submission.CheckProfileFormat(profile); err != nil {
+		return nil, err
+	}
 	identity, err := submission.NewIdentity(shared.directory.Suite, profile.SigningSeed, profile.Credentials)
 	if err != nil {
 		return nil, err

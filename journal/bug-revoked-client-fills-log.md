@@ -18,8 +18,10 @@ After f+1 rejections the SDK reports `unknown` with `unauthorized`, as before. A
 `submit-revocation` sends to the orderers. They store them, and send them to each other on every connection. The command therefore
 also needs 2f+1 orderers of every cluster.
 
-**Open.** A client that the directory has no record of is never listed (`TestKnownBugRevokedClientGrowsTheLog`). Nothing else links its
-signing key to its certificate, and orderers must not see the signing key.
+**Third fix.** A client that the directory had no record of, as after `company recover`, was never listed, and orderers must not see its signing key.
+Its TLS key is now an HMAC of that key under the TLS authority's secret, so the directory computes the fingerprint. The same HMAC as a field of the
+certificate would have needed a new check in the orderers. With a derived key, those of v0.2.0 enforce the revocation too. A certificate
+from v0.2.0 has a random key, so its revocation needs the record or a copy of the profile. Refusing all such certificates would stop clients during a rolling upgrade.
 
 **Tests.** `TestUpdatedOrderersOrderNothingOfRevokedClient`. Without the check, the revoked clients caused 25,005 bytes of batches.
 `TestRevokedClientDoesNotGrowTheLogBeforeUpdate`, `TestRevocationNoticeReachesEveryOrdererAndOutlastsRestart`.

@@ -16,11 +16,26 @@ through that index, so planning still depends on no state. A list signed by the 
 Its outcome queries are repeated. In an upgraded collection, a writing transaction reads one more record per written shard, and one for each
 other indexed key of its name.
 
-**Still open.** v0.1.0 recorded a name only on the shards where a transaction wrote or emitted an event. A profile that did neither on a shard in
-those 25 hours, for example because all its transactions there were refused, is not in that shard's index
-(`TestKnownBugSiblingProfileMissesOutcomeOfProfileWithoutWrite`). Matching by the transaction's digest alone would swallow another name's
-equal transaction. The index also keeps only the latest 64 keys of a name, and 65,536 in all. A reissued profile lists its earlier keys as before.
+**The index is incomplete.** v0.1.0 recorded a name only on the shards where a transaction wrote or emitted an event, so the index lacks a profile
+whose transactions there were all refused. It keeps only 64 keys of a name, and its lookup selects one outcome without the retry's digest.
+
+**Second fix.** No profile of v0.1.0 works after the upgrade. `client reissue` replaces it with one that lists every other key of its name, and so needs no index.
+The index stays, since blocks of format 2 must replay, and it still covers a sibling that a recovered company directory has no record of.
+
+| Option | Verdict |
+|---|---|
+| Executors refuse old credentials in format 3 | Rejected: the retries arrive in format 2, which precedes it. A scoped credential of v0.1.0 also equals one of v0.2.0, which must keep working |
+| Index outcomes by the idempotency key alone | Rejected for the first of those reasons. It would also tell a client which keys other companies use |
+| The SDK refuses old profiles | Built, for its clear error. It cannot recognize a scoped profile from after a key rotation of v0.1.0 |
+| The upgrade's update makes the orderers reject each recorded certificate of v0.1.0 | Built. It holds for every SDK and format. A consortium that v0.2.0 upgraded is unaffected |
+| Issue a new key under the old name | Rejected: without the directory's record, the client would miss even its own outcomes. A reissued profile keeps its key |
+
+A profile can list 8 other keys. With more under one name, the command refuses, and the operator must split the name.
+The SDK's proofs for wildcard credentials, `client revoke --before-upgrade`, and the profiles that v0.1.0 could read are gone, with their three tests.
 
 **Tests.** `TestSiblingProfileFindsOutcomeOfFormat1` is the former expected failure. `TestOutcomeOfFormat1BelongsToTheClientsName` and
 `TestClientIndexHasRecentIDsOfEachName` are new. On real processes, two profiles of v0.1.0 got each other's receipts on both shards and
 for a cross-shard transfer, and another name's equal transaction executed.
+`TestReissuedProfileFindsOutcomeOfEachSibling` replaces the two expected failures of the index. `TestProfilesOfFormat1AreRefusedUntilReissued` and
+`TestUpgradeRejectsProfilesUntilTheyListTheirSiblings` check the refusals.
+An independent model-written review found no way to widen a scope or undo a revocation by a reissue.

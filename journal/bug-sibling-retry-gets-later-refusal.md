@@ -16,3 +16,5 @@
   up to 63 results of 2 MiB per lookup, if that many profiles stored them under one idempotency key before the format change. No client can add one afterwards.
 - **Tests:** `TestEarliestAppliedOutcomeOfOtherProfilesHasPrecedence` and `TestOwnOutcomePrecedesThoseOfListedProfiles` fail without the fix.
   The original script passes.
+
+**Closed** by the [mandatory reissue of profiles](bug-sibling-profile-repeats-format1-transaction.md).

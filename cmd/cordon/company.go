@@ -183,5 +183,6 @@ func newClientCommand() *cobra.Command {
 	issue.Flags().StringVar(&client.Role, "role", "", "a `label` that contracts see as ctx.role")
 	issue.Flags().BoolVar(&client.AdministersContracts, "administer-contracts", false, "allow approving contracts for the company")
 	issue.Flags().DurationVar(&client.Lifetime, "lifetime", provision.DefaultCredentialLifetime, "how long the credential is valid")
-	return newGroupCommand("client", "Issue, list and revoke client credentials", issue, newClientListCommand(), newClientRevokeCommand(), newSubmitRevocationCommand())
+	return newGroupCommand("client", "Issue, list and revoke client credentials", issue, newClientReissueCommand(),
+		newClientListCommand(), newClientRevokeCommand(), newSubmitRevocationCommand())
 }

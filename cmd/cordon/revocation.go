@@ -12,7 +12,6 @@ import (
 
 	"pinegate.example/cordon/internal/clientcli"
 	"pinegate.example/cordon/internal/deploy/company"
-	"pinegate.example/cordon/internal/ledger"
 )
 
 func newClientListCommand() *cobra.Command {
@@ -58,15 +57,14 @@ func formatClients(clients []company.IssuedClient) (string, error) {
 }
 
 func newClientRevokeCommand() *cobra.Command {
-	var names, keys []string
+	var names, keys, profilePaths []string
 	var outputPath string
-	var isBeforeUpgrade bool
 	command := newDirectoryCommand("revoke", "Sign the revocation of clients", func(directory *company.Directory) (string, error) {
-		format := ledger.CurrentFormat
-		if isBeforeUpgrade {
-			format = ledger.Format1
+		profileKeys, err := directory.RecordProfiles(profilePaths)
+		if err != nil {
+			return "", err
 		}
-		clients, err := directory.RevokeClientsInFormat(names, keys, outputPath, format)
+		clients, err := directory.RevokeClients(names, append(keys, profileKeys...), outputPath)
 		if err != nil {
 			return "", err
 		}
@@ -82,8 +80,8 @@ func newClientRevokeCommand() *cobra.Command {
 	})
 	command.Flags().StringSliceVar(&names, "name", nil, "revoke every client with one of these `names`")
 	command.Flags().StringSliceVar(&keys, "key", nil, "revoke the clients with these public `keys`, in hexadecimal")
-	command.Flags().BoolVar(&isBeforeUpgrade, "before-upgrade", false, "write a file for nodes that still run v0.1.0; it names all of the company's collections")
-	command.MarkFlagsOneRequired("name", "key")
+	command.Flags().StringArrayVar(&profilePaths, "profile", nil, "revoke the client with this profile `file`; repeatable")
+	command.MarkFlagsOneRequired("name", "key", "profile")
 	addRequiredFlag(command, &outputPath, "output", "new `file` for the signed revocation")
 	return command
 }

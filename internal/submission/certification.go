@@ -59,7 +59,7 @@ func (i *Identity) getSigningKey(selected *credential, collection *ledger.Collec
 	if key := i.signingKeys[id]; key != nil && key.notAfter == notAfter {
 		return key, nil
 	}
-	key, err := i.deriveSigningKey(i.addDependencyProofs(selected, collection), collection.ID, notAfter)
+	key, err := i.deriveSigningKey(selected, collection.ID, notAfter)
 	if err != nil {
 		return nil, fmt.Errorf("derive the short-lived signing key: %w", err)
 	}

@@ -22,6 +22,15 @@ func IssueCredential(authority crypto.Signer, credential *wire.Credential) *wire
 	return &wire.SignedCredential{Credential: encoded, Signature: authority.Sign(frameCredential(encoded))}
 }
 
+// VerifyCredential returns the content of signed, or nil unless the authority of its company has signed it.
+func VerifyCredential(directory *ledger.Directory, signed *wire.SignedCredential) *wire.Credential {
+	c, err := parseCredential(wire.Encode(signed))
+	if err != nil || c.buildVerifier(directory) == nil {
+		return nil
+	}
+	return &c.Credential
+}
+
 func frameCredential(encoded []byte) []byte { return ledger.FrameMessage("credential", encoded) }
 
 func computeCredentialDigest(encoded []byte) ledger.Hash {

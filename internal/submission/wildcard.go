@@ -14,29 +14,9 @@ import (
 
 // An unscoped profile of v0.1.0 has one credential for each collection that existed when it was issued, and they differ
 // only in that collection. The signature of a dependency's credential therefore proves that the dependency is not a later one.
+// Only clients of v0.2.0 send such proofs, and blocks of format 2 contain them.
 
 const dependencyProofSize = 8 + crypto.SignatureSize
-
-// addDependencyProofs returns selected with the signatures of the identity's credentials for the later supersets of collection.
-func (i *Identity) addDependencyProofs(selected *credential, collection *ledger.Collection) *credential {
-	if !selected.ReadsAllDependencies {
-		return selected
-	}
-	const maxFieldHeaderBytes = 4
-	var proofs []byte
-	for _, other := range i.credentials {
-		id := ledger.CollectionID(other.Collection)
-		if collection.HasSuperset(id) && !slices.Contains(collection.Dependencies, id) &&
-			len(selected.encoded)+maxFieldHeaderBytes+len(proofs)+dependencyProofSize <= MaxCredentialBytes {
-			proofs = append(binary.BigEndian.AppendUint64(proofs, other.Collection), other.signed.Signature...)
-		}
-	}
-	encoded := slices.Concat(selected.encoded, wire.Encode(&wire.CredentialExtension{DependencyProofs: proofs}))
-	if extended, err := parseCredential(encoded); err == nil {
-		return extended
-	}
-	return selected
-}
 
 // buildDependencyChecks returns, for each dependency that c has a proof of, a function that verifies it on first use.
 func (c *credential) buildDependencyChecks(directory *ledger.Directory) map[ledger.CollectionID]func() bool {

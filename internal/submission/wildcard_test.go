@@ -1,6 +1,7 @@
 package submission_test
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"pinegate.example/cordon/internal/crypto"
@@ -55,7 +56,9 @@ func TestWildcardCredentialCoversNoLaterCollectionOfFormat1(t *testing.T) {
 		"issued after it":              {issueCredential("orders", f.pair), true},
 		"another client's signature":   {issueCredential("sales", f.pair), false},
 	} {
-		credentials := []*wire.SignedCredential{issueCredential("orders", f.private), test.other}
+		credentials := []*wire.SignedCredential{issueCredential("orders", f.private)}
+		proof := append(binary.BigEndian.AppendUint64(nil, uint64(f.pair.ID)), test.other.Signature...)
+		require.NoError(t, credentials[0].UnmarshalVT(wire.Encode(&wire.CredentialExtension{DependencyProofs: proof})))
 		identity := require.Value(submission.NewIdentity(f.Directory.Suite, seed, credentials))
 		for id, expected := range map[ledger.CollectionID]bool{f.all.ID: true, f.pair.ID: test.coversPair} {
 			sealed := require.Value(identity.Seal(f.session, f.newDraft(buildRead(id))))

@@ -3,6 +3,8 @@ package transport
 import (
 	"cmp"
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
@@ -99,11 +101,38 @@ func (a *Authority) IssueNode(
 	return a.issueIdentity(random, template, now)
 }
 
-// IssueClient generates the TLS identity of a client of company, which must be the authority's.
-func (a *Authority) IssueClient(random io.Reader, company ledger.CompanyID, name string, now time.Time) (*wire.TlsIdentity, error) {
+// IssueClient returns a TLS identity for the client with the public key signingKey. company must be the authority's.
+func (a *Authority) IssueClient(random io.Reader, company ledger.CompanyID, name string, signingKey []byte, now time.Time) (*wire.TlsIdentity, error) {
 	issuer := *a
 	issuer.Lifetime = 0 // A client's credential has its own lifetime.
-	return issuer.issueIdentity(random, newLeafTemplate(formatIdentity(ledger.NewClientID(company, 0)), name), now)
+	identity, err := certifyKey(random, newLeafTemplate(formatIdentity(ledger.NewClientID(company, 0)), name), a.deriveClientKey(signingKey), &issuer, now)
+	if err != nil {
+		return nil, fmt.Errorf("issue TLS certificate for %q: %w", name, err)
+	}
+	return identity, nil
+}
+
+// deriveClientKey returns the TLS key of the client with the public key signingKey. The authority can therefore
+// revoke the certificate without a record of it, whereas an orderer cannot link the two keys.
+func (a *Authority) deriveClientKey(signingKey []byte) ed25519.PrivateKey {
+	mac := hmac.New(sha256.New, a.key.Seed())
+	mac.Write(ledger.FrameMessage("client-tls-key", signingKey))
+	return ed25519.NewKeyFromSeed(mac.Sum(nil))
+}
+
+// ComputeClientFingerprint returns the fingerprint of every result of IssueClient for signingKey.
+func (a *Authority) ComputeClientFingerprint(signingKey []byte) Fingerprint {
+	encoded, _ := x509.MarshalPKIXPublicKey(a.deriveClientKey(signingKey).Public()) // It supports Ed25519.
+	return ComputeKeyFingerprint(&x509.Certificate{RawSubjectPublicKeyInfo: encoded})
+}
+
+// VerifyIdentity returns the certificate of identity, if the authority has issued it for identity's private key.
+func (a *Authority) VerifyIdentity(identity *wire.TlsIdentity) (*x509.Certificate, error) {
+	certificate, _, err := parseIdentity(identity)
+	if err != nil {
+		return nil, err
+	}
+	return certificate, certificate.CheckSignatureFrom(a.parsed)
 }
 
 // IssueOperator generates a TLS identity that may read the status and metrics of the company's nodes.
@@ -145,7 +174,10 @@ func createIdentity(random io.Reader, template *x509.Certificate, issuer *Author
 	if _, err := io.ReadFull(random, seed); err != nil {
 		return nil, err
 	}
-	key := ed25519.NewKeyFromSeed(seed)
+	return certifyKey(random, template, ed25519.NewKeyFromSeed(seed), issuer, now)
+}
+
+func certifyKey(random io.Reader, template *x509.Certificate, key ed25519.PrivateKey, issuer *Authority, now time.Time) (*wire.TlsIdentity, error) {
 	if issuer == nil {
 		issuer = &Authority{parsed: template, key: key}
 	}

@@ -10,7 +10,9 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/test/harness"
 )
 
@@ -111,7 +113,11 @@ func (f fixture) testContract(t *testing.T) {
 }
 
 func (f fixture) testRevocation(t *testing.T) {
-	ctx, revoked := openClient(t, f.getPath(revokedProfileName))
+	profilePath := f.getPath(revokedProfileName)
+	if submission.CheckProfileFormat(require.Value(config.LoadClientProfile(profilePath))) != nil {
+		f.reissueRevokedProfile(t, profilePath)
+	}
+	ctx, revoked := openClient(t, profilePath)
 	_, err := revoked.Submit(ctx, newTransaction("all", client.Get("price")))
 	if unknown, ok := errors.AsType[*client.UnknownError](err); !ok || unknown.Reason != client.ReasonUnauthorized {
 		t.Errorf("the revoked client's read returned the error %v, expected %s", err, client.ReasonUnauthorized)

@@ -9,6 +9,8 @@ func init() {
 		{"Format: earlier headers have no extension", "internal/ledger/header.go", "header.GetRules().HasHeaderExtension", "true"},
 		{"Format: no offer in wire version 2", "internal/orderer/approval_offer.go", "o.log.env.GetWireVersion(peer)", "wire.CurrentVersion"},
 		{"Upgrade: current manifests", "internal/deploy/local/format_change.go", "directory.PublishManifest(exchangeDirectory)", "nil"},
+		disable("Upgrade: a reissue verifies the credential", "internal/submission/credential.go", "c.buildVerifier(directory) == nil"),
+		disable("Upgrade: orderers reject profiles of format 1", "internal/deploy/company/revocation.go", "client.IsCertificateRetired"),
 		disable("Upgrade: synced entries of format 1", format1, "syncedSequence > recoveredSequence"),
 	}...)
 }

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,10 +14,13 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/company"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
 	"pinegate.example/cordon/test/harness"
 )
 
@@ -119,25 +123,42 @@ func checkIssueAndRevokeClients(t *testing.T, editFile func(t testing.TB, path s
 	expectFailure(t, "unauthorized", "get", "maker+supplier", "price", administrator)
 }
 
+func countRevocationNotices(node local.Node) int {
+	var stored wire.RevocationFile
+	content, _ := os.ReadFile(node.GetDataDirectory() + ".revocations") // It is absent before the first notice.
+	_ = stored.UnmarshalVT(content)
+	return len(stored.CertificateRevocations)
+}
+
 func TestRevokedClientDoesNotGrowTheLogBeforeUpdate(t *testing.T) {
 	const valueBytes = 60 << 10
 	c := startConsortium(t, twoCompanies)
 	revoked, timeout := c.issueClientWith("revoked", ""), "--timeout="+harness.Timeout.String()
 	c.finishAndCheck()
 	c.runAs("maker", "client revoke --name revoked --output %s", c.getPath("revocation.json"))
-	harness.RunCommand(t, "client", "submit-revocation", c.getPath("revocation.json"), c.issueClient("maker", "operator"), timeout)
+	operator, unrecorded := c.issueClient("maker", "operator"), c.issueClientWith("unrecorded", "")
+	harness.RunCommand(t, "client", "submit-revocation", c.getPath("revocation.json"), operator, timeout)
+
+	// A recovered directory has no record of its clients.
+	directory := c.GetCompanyDirectory("maker")
+	key := hex.EncodeToString(require.Value(crypto.DerivePublicKey(require.Value(config.LoadClientProfile(c.getPath("unrecorded.json"))).SigningSeed)))
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "clients")))
+	expectFailure(t, key, "client", "revoke", "--dir", directory, "--key", key, "--output", c.getPath("second.json"))
+	harness.RunCommand(t, "client", "submit-revocation", c.getPath("second.json"), operator, timeout)
 	orderers := slices.DeleteFunc(c.ListCompanyNodes("maker"), func(node local.Node) bool { return node.ID.Role() != ledger.RoleOrderer })
 	earlierBytes := map[string]uint64{}
 	for _, node := range orderers {
 		harness.WaitUntil(t, func() error {
 			traffic := require.Value(c.FetchStatus(node)).Network.Traffic
-			if earlierBytes[node.Name] = traffic["batches"].ReceivedBytes; traffic["certificate_revocation"].ReceivedMessages == 0 {
-				return fmt.Errorf("%s has no certificate revocation", node.Name)
+			if earlierBytes[node.Name] = traffic["batches"].ReceivedBytes; countRevocationNotices(node) < 2 {
+				return fmt.Errorf("%s lacks a certificate revocation", node.Name)
 			}
 			return nil
 		})
 	}
-	expectFailure(t, "outcome unknown (unauthorized)", "put", "maker", "note", strings.Repeat("x", valueBytes), revoked, timeout)
+	for _, profile := range []string{revoked, unrecorded} {
+		expectFailure(t, "outcome unknown (unauthorized)", "put", "maker", "note", strings.Repeat("x", valueBytes), profile, timeout)
+	}
 	for _, node := range orderers {
 		// The revocation's own small batches may arrive late.
 		if byteCount := require.Value(c.FetchStatus(node)).Network.Traffic["batches"].ReceivedBytes - earlierBytes[node.Name]; byteCount >= valueBytes {

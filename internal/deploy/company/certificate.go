@@ -22,17 +22,28 @@ func (d *Directory) retireCertificates(node ledger.NodeID, generation uint32) er
 	return d.signManifest()
 }
 
-// retireFormat1Certificates moves the nodes that v0.1.0 may have replaced out of generation 0, which their
-// predecessors' certificates have too. It recorded only the replacements of orderers. A repetition changes nothing.
-func (d *Directory) retireFormat1Certificates(directory *ledger.Directory) error {
+// listFormat1Nodes returns the nodes that v0.1.0 may have replaced, and that are still in generation 0, as their
+// predecessors' certificates are. It recorded only the replacements of orderers.
+func (d *Directory) listFormat1Nodes(directory *ledger.Directory) []ledger.NodeID {
+	if !slices.ContainsFunc(directory.Collections, func(c *ledger.Collection) bool { return c.Format == ledger.Format1 }) {
+		return nil
+	}
 	manifest := d.company.Manifest
-	nodes := slices.DeleteFunc(d.company.Parameters.ListCompanyNodes(d.company.GetID()), func(node ledger.NodeID) bool {
+	return slices.DeleteFunc(d.company.Parameters.ListCompanyNodes(d.company.GetID()), func(node ledger.NodeID) bool {
 		isOriginalOrderer := node.Role() == ledger.RoleOrderer && directory.FindCompany(d.company.GetID()).GetKeyGeneration(node) == 0
 		return isOriginalOrderer || ledger.FindCertificateGeneration(manifest.CertificateGenerations, node) > 0
 	})
-	hasFormat1 := slices.ContainsFunc(directory.Collections, func(c *ledger.Collection) bool { return c.Format == ledger.Format1 })
-	if !hasFormat1 || len(nodes) == 0 {
+}
+
+// retireFormat1Certificates retires the certificates of listFormat1Nodes, and those of all clients. v0.1.0 cannot
+// open the directory afterwards. A repetition changes nothing.
+func (d *Directory) retireFormat1Certificates(directory *ledger.Directory) error {
+	manifest, nodes := d.company.Manifest, d.listFormat1Nodes(directory)
+	if len(nodes) == 0 {
 		return nil
+	}
+	if err := d.retireFormat1Profiles(); err != nil {
+		return err
 	}
 	d.state.ReshareSerial++
 	for _, node := range nodes {

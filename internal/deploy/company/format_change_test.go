@@ -1,13 +1,11 @@
 package company
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/crypto"
-	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -16,8 +14,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// This program can issue a profile while the nodes still run v0.1.0, which stores outcomes under the profile's key.
-func TestReissuedProfileListsKeysThatThisProgramIssued(t *testing.T) {
+// v0.2.0 could issue a profile while the nodes still run v0.1.0, which stores outcomes under the profile's key.
+func TestReissuedProfileListsKeysThatPreviousReleaseIssued(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.runStep("a", func(d *Directory) error {
@@ -28,33 +26,11 @@ func TestReissuedProfileListsKeysThatThisProgramIssued(t *testing.T) {
 		}
 		member := require.Value(d.join())
 		member.Directory.Collections[0].Format = ledger.Format1
-		keys, err := d.listFormat1Keys(member, "app")
+		keys, err := d.listFormat1Keys(member, "app", "")
 		if len(keys) != submission.MaxFormat1ClientIDs || keys[0][0] != 0 {
 			t.Errorf("the keys are %x, expected the first %d", keys, submission.MaxFormat1ClientIDs)
 		}
 		return err
-	}))
-}
-
-// Only a client of v0.1.0 submits in format 1, so every profile that it can read must be listed by the later ones.
-func TestProfileIsListedUnlessFormat1ClientRefusesIt(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	c.requireNoError(c.runStep("a", func(d *Directory) error {
-		member := require.Value(d.join())
-		member.Directory.Collections[0].Format = ledger.Format1
-		spec := provision.ClientSpec{Name: "app", Lifetime: time.Hour}
-		for index := range submission.MaxFormat1ClientIDs + 2 {
-			d.env.Now = d.env.Now.Add(time.Second)
-			profile := require.Value(member.BuildClientProfile(d.env, spec, d.findOrdererAddress))
-			require.NoError(t, d.recordClient(spec, profile))
-			spec.Format1Keys = require.Value(d.listFormat1Keys(member, spec.Name))
-			isListed := bytes.Equal(spec.Format1Keys[len(spec.Format1Keys)-1], require.Value(crypto.DerivePublicKey(profile.SigningSeed)))
-			if isListed == profile.NeedsUpgradedClient {
-				t.Errorf("profile %d: isListed and NeedsUpgradedClient are both %t", index, isListed)
-			}
-		}
-		return nil
 	}))
 }
 
@@ -107,13 +83,6 @@ func TestUpgradeRetiresEarlierExecutorCertificates(t *testing.T) {
 	original := c.readConfig(node)
 	upgradeExecutors("upgrade")
 	c.requireError(checkIdentity(original), "is retired")
-	c.runSteps("a", func(d *Directory) error {
-		profile, err := require.Value(d.join()).BuildClientProfile(d.env, provision.ClientSpec{Name: "app"}, d.findOrdererAddress)
-		if err == nil && len(profile.Directory.Companies[0].CertificateGenerations) > 0 {
-			t.Error("the client profile has certificate generations, which v0.1.0 cannot decode")
-		}
-		return err
-	})
 
 	upgraded := c.readConfig(node)
 	upgradeExecutors("repetition")
@@ -157,20 +126,6 @@ func TestAcceptChangesFormatOfCollectionSignedInFormat1(t *testing.T) {
 		directory := require.Value(d.join()).Directory
 		if !directory.FindCollection(directory.ComputeCollectionID("a+c")).IsFormatApproved() {
 			t.Errorf("company %s has not approved the format change of a+c", d.getName())
-		}
-		return nil
-	})
-}
-
-func TestProfileIssuedDuringUpgradeHasKeyRotationsOfFormat1(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
-	c.runSteps("a", c.accept, func(d *Directory) error {
-		member := require.Value(d.join())
-		profile := require.Value(member.BuildClientProfile(d.env, provision.ClientSpec{Name: "app"}, d.findOrdererAddress))
-		if rotations := profile.KeyRotations; len(rotations) != 1 || rotations[0].KeyEpoch != 1 || rotations[0].FormatVersion != 0 {
-			t.Errorf("the key rotations are %v, expected epoch 1 without format_version, which v0.1.0 rejects", rotations)
 		}
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,8 +43,10 @@ type IssuedClient struct {
 	ExpiresAt            time.Time `json:"expires_at,omitzero"`
 	// HasNamedOutcomes is false for a profile that v0.1.0 issued.
 	HasNamedOutcomes bool `json:"has_named_outcomes,omitempty"`
-	// CertificateFingerprint identifies the TLS key. It is empty for a profile that v0.1.0 issued.
+	// CertificateFingerprint identifies the TLS key of the first profile with Key. v0.1.0 recorded none.
 	CertificateFingerprint []byte `json:"certificate_fingerprint,omitempty"`
+	// IsCertificateRetired makes the orderers reject that first profile, but not a reissued one.
+	IsCertificateRetired bool `json:"is_certificate_retired,omitempty"`
 	// RevokedAt is when the first revocation was signed. The directory cannot know whether that was submitted.
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
 }
@@ -59,14 +62,19 @@ func (d *Directory) recordClient(client provision.ClientSpec, profile *wire.Clie
 	}
 	fingerprint := transport.ComputeKeyFingerprint(certificate)
 	record := IssuedClient{
-		Key: hex.EncodeToString(publicKey), Name: client.Name, ReadOnly: client.ReadOnly, Role: client.Role,
+		Key: hex.EncodeToString(publicKey), Name: client.Name, Scopes: formatScopes(client.Scopes), ReadOnly: client.ReadOnly, Role: client.Role,
 		AdministersContracts: client.AdministersContracts, IssuedAt: d.env.Now.UTC(), ExpiresAt: d.env.Now.Add(client.Lifetime).UTC(),
 		HasNamedOutcomes: true, CertificateFingerprint: fingerprint[:],
 	}
-	for _, scope := range client.Scopes {
-		record.Scopes = append(record.Scopes, strings.TrimSuffix(scope.Collection+":"+strings.Join(scope.ReadableDependencies, ","), ":"))
-	}
 	return d.saveClient(record)
+}
+
+// formatScopes reverses ParseScope.
+func formatScopes(scopes []provision.Scope) (texts []string) {
+	for _, scope := range scopes {
+		texts = append(texts, strings.TrimSuffix(scope.Collection+":"+strings.Join(scope.ReadableDependencies, ","), ":"))
+	}
+	return texts
 }
 
 func (d *Directory) saveClient(record IssuedClient) error {
@@ -104,11 +112,6 @@ func (d *Directory) ListClients() (clients []IssuedClient, _ error) {
 // RevokeClients writes to outputPath, which must not exist, the signed revocations of every client
 // with one of names or keys, and returns those clients. A key need not have a record.
 func (d *Directory) RevokeClients(names, keys []string, outputPath string) ([]IssuedClient, error) {
-	return d.RevokeClientsInFormat(names, keys, outputPath, ledger.CurrentFormat)
-}
-
-// RevokeClientsInFormat is RevokeClients. A file of format 1, which v0.1.0 can submit, names the company's collections.
-func (d *Directory) RevokeClientsInFormat(names, keys []string, outputPath string, format ledger.Format) ([]IssuedClient, error) {
 	if err := durable.CheckAbsent(outputPath); err != nil {
 		return nil, err
 	}
@@ -131,12 +134,7 @@ func (d *Directory) RevokeClientsInFormat(names, keys []string, outputPath strin
 		return nil, err
 	}
 	file := submission.BuildRevocationFile(submission.IssueRevocations(authority, member.GetID(), publicKeys), member.Directory.Collections)
-	if format == ledger.Format1 {
-		file = &wire.RevocationFile{Revocations: file.Revocations}
-		for _, collection := range member.Directory.Collections {
-			file.Collections = append(file.Collections, collection.Name)
-		}
-	} else if file.CertificateRevocations, err = d.signCertificateRevocations(authority, revoked); err != nil {
+	if file.CertificateRevocations, err = d.signCertificateRevocations(authority, revoked); err != nil {
 		return nil, err
 	}
 	// The records follow the output's content, whose write can fail, and precede its name, which makes a repetition fail.
@@ -223,48 +221,57 @@ func (d *Directory) addRevokedCertificates(nodeConfig *wire.NodeConfig) error {
 	if ledger.NodeID(nodeConfig.Node).Role() != ledger.RoleOrderer {
 		return nil
 	}
-	recorded, err := d.encodeFingerprints(func(client IssuedClient) bool { return !client.RevokedAt.IsZero() })
+	clients, err := d.ListClients()
 	if err != nil {
 		return err
 	}
-	revoked, err := transport.ParseFingerprints(slices.Concat(nodeConfig.RevokedCertificates, recorded))
-	nodeConfig.RevokedCertificates = revoked.Encode()
-	return err
+	rejected, err := transport.ParseFingerprints(nodeConfig.RevokedCertificates)
+	if err != nil {
+		return err
+	}
+	maps.Copy(rejected, d.listRejectedCertificates(clients, slices.DeleteFunc(slices.Clone(clients), func(client IssuedClient) bool {
+		return client.RevokedAt.IsZero()
+	})))
+	for _, client := range clients {
+		if client.IsCertificateRetired && client.Name != "" {
+			rejected[client.getFirstFingerprint()] = true
+		}
+	}
+	nodeConfig.RevokedCertificates = rejected.Encode()
+	return nil
 }
 
 func (d *Directory) signCertificateRevocations(authority crypto.Signer, revoked []IssuedClient) (signed []*wire.CertificateRevocation, _ error) {
-	isRevoked := map[string]bool{}
-	for _, client := range revoked {
-		isRevoked[client.Key] = true
-	}
-	fingerprints, err := d.encodeFingerprints(func(client IssuedClient) bool { return isRevoked[client.Key] })
-	for chunk := range slices.Chunk(fingerprints, contract.MaxRevokedClients*len(transport.Fingerprint{})) {
+	clients, err := d.ListClients()
+	for chunk := range slices.Chunk(d.listRejectedCertificates(clients, revoked).Encode(), contract.MaxRevokedClients*len(transport.Fingerprint{})) {
 		signed = append(signed, transport.SignCertificateRevocation(authority, chunk))
 	}
 	return signed, err
 }
 
-// encodeFingerprints returns those of the selected clients. Without a recorded fingerprint, a certificate
-// is known only by its name and second of issue, and is omitted if another, valid client has the same.
-func (d *Directory) encodeFingerprints(isSelected func(IssuedClient) bool) ([]byte, error) {
-	clients, err := d.ListClients()
-	if err != nil {
-		return nil, err
-	}
-	revoked := transport.FingerprintSet{}
-	for _, client := range clients {
-		switch {
-		case !isSelected(client):
-		case len(client.CertificateFingerprint) == len(transport.Fingerprint{}):
-			revoked[transport.Fingerprint(client.CertificateFingerprint)] = true
-		case client.Name != "":
-			revoked[transport.ComputeNameFingerprint(client.Name, client.IssuedAt)] = true
+// listRejectedCertificates returns the certificates of revoked, which need not be among the recorded clients. One that
+// is known only by its name and second of issue is omitted if another, valid client has the same.
+func (d *Directory) listRejectedCertificates(clients, revoked []IssuedClient) transport.FingerprintSet {
+	rejected, isRevoked := transport.FingerprintSet{}, map[string]bool{}
+	for _, client := range revoked {
+		if isRevoked[client.Key] = true; client.Name != "" {
+			rejected[client.getFirstFingerprint()] = true
 		}
+		publicKey, _ := hex.DecodeString(client.Key) // RevokeClients has checked it.
+		rejected[d.company.TLSAuthority.ComputeClientFingerprint(publicKey)] = true
 	}
 	for _, client := range clients {
-		if client.RevokedAt.IsZero() && !isSelected(client) {
-			delete(revoked, transport.ComputeNameFingerprint(client.Name, client.IssuedAt))
+		if client.RevokedAt.IsZero() && !isRevoked[client.Key] {
+			delete(rejected, transport.ComputeNameFingerprint(client.Name, client.IssuedAt))
 		}
 	}
-	return revoked.Encode(), nil
+	return rejected
+}
+
+// getFirstFingerprint identifies the certificate of the first profile with c.Key.
+func (c IssuedClient) getFirstFingerprint() transport.Fingerprint {
+	if len(c.CertificateFingerprint) == len(transport.Fingerprint{}) {
+		return transport.Fingerprint(c.CertificateFingerprint)
+	}
+	return transport.ComputeNameFingerprint(c.Name, c.IssuedAt)
 }

@@ -1,8 +1,6 @@
 package company
 
 import (
-	"encoding/json"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -120,22 +118,5 @@ func TestRevocationRefusesMistypedKey(t *testing.T) {
 	}
 	if clients := require.Value(d.ListClients()); len(clients) != 1 || !clients[0].RevokedAt.IsZero() {
 		t.Errorf("the directory lists %+v, expected one valid client", clients)
-	}
-}
-
-// Version 0.1.0 refuses a file with any other field.
-func TestRevocationBeforeUpgradeHasOnlyFieldsOfFormat1(t *testing.T) {
-	t.Parallel()
-	c, d := foundCompany(t)
-	c.issueIdentity(d, "orders")
-	path := filepath.Join(t.TempDir(), "revocation.json")
-	require.Value(d.RevokeClientsInFormat([]string{"orders"}, nil, path, ledger.Format1))
-	var fields map[string]any
-	require.NoError(t, json.Unmarshal(require.Value(os.ReadFile(path)), &fields))
-	if names := slices.Sorted(maps.Keys(fields)); !slices.Equal(names, []string{"collections", "format_version", "revocations"}) {
-		t.Errorf("the file has the fields %q", names)
-	}
-	if names := require.Value(config.LoadRevocations(path)).Collections; len(names) != 3 {
-		t.Errorf("the file has the collections %q, expected 3", names)
 	}
 }

@@ -21,6 +21,16 @@ const upgradeDirectoryName = "upgrade"
 // UpgradeFormat does for every company what docs/upgrade-v0.1.0.md asks of its operator, if a collection has an earlier
 // format. The orderers then commit the format change. A call after an interruption continues with the remaining steps.
 func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err error) {
+	if isUpgraded, err = d.upgradeNodes(ctx); err != nil {
+		return false, err
+	}
+	for _, name := range d.Spec.Companies {
+		err = errors.Join(err, d.reissueFormat1Profiles(name))
+	}
+	return isUpgraded, err
+}
+
+func (d *Deployment) upgradeNodes(ctx context.Context) (isUpgraded bool, err error) {
 	workDirectory := filepath.Join(d.Directory, upgradeDirectoryName)
 	unapproved, err := d.listUnapprovedCollections()
 	if err != nil || len(unapproved) == 0 && durable.IsAbsent(workDirectory) {
@@ -30,9 +40,6 @@ func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err er
 	exchangeDirectory := filepath.Join(workDirectory, "exchange")
 	for _, name := range d.Spec.Companies {
 		if err := d.useCompany(name, func(directory *company.Directory) error {
-			if err := directory.RecordFormat1Profiles(d.listClientProfilePaths(name)); err != nil {
-				return err
-			}
 			return directory.PublishManifest(exchangeDirectory)
 		}); err != nil {
 			return false, err
@@ -55,16 +62,6 @@ func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err er
 		}
 	}
 	return true, os.RemoveAll(workDirectory)
-}
-
-func (d *Deployment) listClientProfilePaths(company string) (paths []string) {
-	for {
-		path := d.GetClientProfilePath(company, len(paths))
-		if _, err := os.Stat(path); err != nil {
-			return paths
-		}
-		paths = append(paths, path)
-	}
 }
 
 // listUnapprovedCollections returns the collections whose format change a member's nodes lack. It reads the

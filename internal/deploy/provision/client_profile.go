@@ -59,11 +59,31 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 	if client.ReadOnly && client.AdministersContracts {
 		return nil, fmt.Errorf("client %q cannot both be read-only and administer contracts", client.Name)
 	}
-	seed, publicKey, err := crypto.GenerateSigningKey(env.Random)
+	seed, _, err := crypto.GenerateSigningKey(env.Random)
 	if err != nil {
 		return nil, fmt.Errorf("generate key of client %q: %w", client.Name, err)
 	}
-	identity, err := m.TLSAuthority.IssueClient(env.Random, m.GetID(), client.Name, env.Now)
+	credentials, err := m.resolveScopes(client.Scopes)
+	if err != nil {
+		return nil, fmt.Errorf("scope of client %q: %w", client.Name, err)
+	}
+	for _, credential := range credentials {
+		credential.ReadOnly, credential.Role, credential.AdministersContracts = client.ReadOnly, client.Role, client.AdministersContracts
+		credential.NotBefore = env.Now.Add(-credentialBackdating).Unix()
+		credential.NotAfter = env.Now.Add(cmp.Or(client.Lifetime, DefaultCredentialLifetime)).Unix()
+	}
+	return m.buildProfile(env, client.Name, seed, credentials, client.Format1Keys, getAddress)
+}
+
+// buildProfile adds the client's identity to credentials, which have its permissions, and signs them.
+func (m *Member) buildProfile(
+	env Environment, name string, seed []byte, credentials []*wire.Credential, format1Keys [][]byte, getAddress AddressFunc,
+) (*wire.ClientProfile, error) {
+	publicKey, err := crypto.DerivePublicKey(seed)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := m.TLSAuthority.IssueClient(env.Random, m.GetID(), name, publicKey, env.Now)
 	if err != nil {
 		return nil, err
 	}
@@ -71,10 +91,7 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 	if err != nil {
 		return nil, fmt.Errorf("authority key of %q: %w", m.Manifest.Name, err)
 	}
-	credentials, collections, err := m.resolveScopes(client.Scopes)
-	if err != nil {
-		return nil, fmt.Errorf("scope of client %q: %w", client.Name, err)
-	}
+	collections := m.listKnownCollections(credentials)
 	profile := &wire.ClientProfile{
 		FormatVersion: config.FormatVersion,
 		Company:       uint32(m.GetID()),
@@ -82,23 +99,19 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 		Tls:           identity,
 		SigningSeed:   seed,
 		IssuedAt:      env.Now.Unix(),
-		// Later profiles have no room for this key, so it must store no outcome in format 1.
-		NeedsUpgradedClient: len(client.Format1Keys) >= submission.MaxFormat1ClientIDs,
+		// No earlier profile lists this key, so it must store no outcome in format 1.
+		NeedsUpgradedClient: slices.ContainsFunc(collections, func(c *ledger.Collection) bool { return c.Format == ledger.Format1 }),
 	}
 	for _, collection := range collections {
 		if rotation := findLastRotation(collection); rotation != nil {
-			// No client needs the rotation's FormatVersion, and one of v0.1.0 rejects that field.
 			profile.KeyRotations = append(profile.KeyRotations, &wire.Change{
 				Collection: rotation.Collection, KeyEpoch: rotation.KeyEpoch, PublicKey: rotation.PublicKey,
 			})
 		}
 	}
 	for _, credential := range credentials {
-		credential.Company, credential.ClientName, credential.PublicKey = profile.Company, client.Name, publicKey
-		credential.ReadOnly, credential.Role, credential.AdministersContracts = client.ReadOnly, client.Role, client.AdministersContracts
-		credential.Format1ClientIds = submission.EncodeFormat1ClientIDs(client.Format1Keys)
-		credential.NotBefore = env.Now.Add(-credentialBackdating).Unix()
-		credential.NotAfter = env.Now.Add(cmp.Or(client.Lifetime, DefaultCredentialLifetime)).Unix()
+		credential.Company, credential.ClientName, credential.PublicKey = profile.Company, name, publicKey
+		credential.Format1ClientIds = submission.EncodeFormat1ClientIDs(format1Keys)
 		profile.Credentials = append(profile.Credentials, submission.IssueCredential(authority, credential))
 	}
 	for _, node := range m.Parameters.ListCompanyNodes(m.GetID()) {
@@ -109,53 +122,64 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 	return profile, nil
 }
 
-// encodeClientDirectory keeps only those certificate generations of orderers that a retired key does not imply. A
-// client of v0.1.0, which rejects that field, must read a profile that is issued while an upgrade is prepared.
+// encodeClientDirectory keeps only the certificate generations of orderers, since a client reaches no other node.
 func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.Directory {
 	directory := proto.CloneOf(m.encodeDirectory(collections, false))
 	directory.Delegations = nil
 	for _, company := range directory.Companies {
 		company.CertificateGenerations = slices.DeleteFunc(company.CertificateGenerations, func(entry *wire.CertificateGeneration) bool {
-			return ledger.NodeID(entry.Node).Role() != ledger.RoleOrderer || entry.Generation == 1
+			return ledger.NodeID(entry.Node).Role() != ledger.RoleOrderer
 		})
 	}
 	return directory
 }
 
-// resolveScopes returns credentials in which only the scope is set, and the collections that their holder must know.
-func (m *Member) resolveScopes(scopes []Scope) ([]*wire.Credential, []*ledger.Collection, error) {
-	var credentials []*wire.Credential
+// listKnownCollections returns the collections that the holder of credentials must know.
+func (m *Member) listKnownCollections(credentials []*wire.Credential) []*ledger.Collection {
+	isKnown := map[ledger.CollectionID]bool{}
+	for _, credential := range credentials {
+		collection := m.Directory.FindCollection(ledger.CollectionID(credential.Collection))
+		isKnown[collection.ID] = true
+		for _, id := range collection.Supersets {
+			isKnown[id] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(m.Directory.Collections), func(c *ledger.Collection) bool { return !isKnown[c.ID] })
+}
+
+// buildUnscopedCredential returns the scope of collection with the dependencies in its descriptor, and the later ones that satisfy isReadable.
+func buildUnscopedCredential(collection *ledger.Collection, isReadable func(ledger.CollectionID) bool) *wire.Credential {
+	credential := &wire.Credential{Collection: uint64(collection.ID), ReadsDescriptorDependencies: len(collection.Supersets) > maxListedDependencies}
+	for _, id := range collection.Supersets {
+		if _, isInDescriptor := collection.FindDependency(id); isInDescriptor && !credential.ReadsDescriptorDependencies || !isInDescriptor && isReadable(id) {
+			credential.ReadableDependencies = append(credential.ReadableDependencies, uint64(id))
+		}
+	}
+	return credential
+}
+
+// resolveScopes returns credentials in which only the scope is set.
+func (m *Member) resolveScopes(scopes []Scope) (credentials []*wire.Credential, _ error) {
 	if len(scopes) == 0 {
 		for _, collection := range m.Directory.Collections {
-			credential := &wire.Credential{Collection: uint64(collection.ID)}
-			credential.ReadsDescriptorDependencies = len(collection.Supersets) > maxListedDependencies
-			for _, id := range collection.Supersets {
-				if _, isInDescriptor := collection.FindDependency(id); !isInDescriptor || !credential.ReadsDescriptorDependencies {
-					credential.ReadableDependencies = append(credential.ReadableDependencies, uint64(id))
-				}
-			}
-			credentials = append(credentials, credential)
+			credentials = append(credentials, buildUnscopedCredential(collection, func(ledger.CollectionID) bool { return true }))
 		}
-		return credentials, m.Directory.Collections, nil
 	}
-	var knownIDs []ledger.CollectionID
 	for _, scope := range scopes {
 		collection := m.Directory.FindCollection(m.Parameters.ComputeCollectionID(scope.Collection))
 		if collection == nil {
-			return nil, nil, fmt.Errorf("company %q has no collection %q", m.Manifest.Name, scope.Collection)
+			return nil, fmt.Errorf("company %q has no collection %q", m.Manifest.Name, scope.Collection)
 		}
 		credential := &wire.Credential{Collection: uint64(collection.ID)}
 		for _, name := range scope.ReadableDependencies {
 			id := m.Parameters.ComputeCollectionID(name)
 			if !collection.HasSuperset(id) {
-				return nil, nil, fmt.Errorf("collection %q does not depend on %q", scope.Collection, name)
+				return nil, fmt.Errorf("collection %q does not depend on %q", scope.Collection, name)
 			}
 			credential.ReadableDependencies = append(credential.ReadableDependencies, uint64(id))
 		}
 		slices.Sort(credential.ReadableDependencies)
 		credentials = append(credentials, credential)
-		knownIDs = append(append(knownIDs, collection.ID), collection.Supersets...)
 	}
-	isUnknown := func(c *ledger.Collection) bool { return !slices.Contains(knownIDs, c.ID) }
-	return credentials, slices.DeleteFunc(slices.Clone(m.Directory.Collections), isUnknown), nil
+	return credentials, nil
 }

@@ -1,10 +1,12 @@
 package provision_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
@@ -47,6 +49,26 @@ func TestProfileOpensWithMaximumDependencyCount(t *testing.T) {
 		read := &contract.Transaction{Keys: []contract.Key{{Collection: id}}}
 		if isPermitted := identity.FindCredential(collection, read, env.Now) >= 0; isPermitted != (id != laterID) {
 			t.Fatalf("dependency %d: isPermitted is %v", id, isPermitted)
+		}
+	}
+}
+
+func TestReissuedWildcardCoversNoLaterCollection(t *testing.T) {
+	env, spec := newEnvironment(), provision.Spec{ShardCount: 1, ExecutorFaults: 1, Companies: []string{"a", "b"}}
+	spec.Collections = []provision.Collection{{Name: "all", Members: spec.Companies}}
+	spec.AddPrivateCollections()
+	member := require.Value(provision.ProvisionConsortium(env, spec, provision.Options{GetAddress: provisiontest.GetUnusedAddress})).GetMember(1)
+	// The collection all was added after the private one, and after the profile.
+	private := member.Directory.FindCollection(member.Directory.ComputeCollectionID("a"))
+	private.Format, private.Dependencies = ledger.Format1, nil
+	profile := require.Value(member.BuildClientProfile(env, provision.ClientSpec{Name: "app"}, provisiontest.GetUnusedAddress))
+	for _, credential := range []*wire.Credential{{}, {Collection: uint64(private.ID), ReadsAllDependencies: true}} {
+		credential.Company, credential.PublicKey = 1, require.Value(crypto.DerivePublicKey(profile.SigningSeed))
+		profile.Credentials = []*wire.SignedCredential{submission.IssueCredential(require.Value(env.Suite.NewSigner(member.AuthoritySeed)), credential)}
+		reissued := require.Value(member.ReissueClientProfile(env, profile, "app", nil, provisiontest.GetUnusedAddress))
+		require.NoError(t, submission.CheckProfileFormat(reissued))
+		if scopes := member.ListScopes(require.Value(member.VerifyCredentials(reissued))); !reflect.DeepEqual(scopes, []provision.Scope{{Collection: "a"}}) {
+			t.Errorf("the scopes are %v, expected only a, without a dependency", scopes)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -127,15 +126,4 @@ func TestBlockOfClientIndexAnswersNoOutcomeQuery(t *testing.T) {
 	if result := require.Value(r.executeTransaction(section, &plan.Transaction{Body: body})).Result; result.Reason != wire.Reason_REASON_RESULT_TOO_LARGE {
 		t.Errorf("the result is %v, expected one that clients retry", result)
 	}
-}
-
-// Format 1 recorded no name for a transaction without a write or an event on the shard.
-func TestKnownBugSiblingProfileMissesOutcomeOfProfileWithoutWrite(t *testing.T) {
-	var log format1Log
-	log.appendBlock(0, format1Transaction{maker, "app", 1, false})
-	var violation error
-	if len(log.listFoundIDs(t, 1, maker, "app")) == 0 {
-		violation = errors.New("another profile of the name does not find the outcome")
-	}
-	require.ExpectFailure(t, violation, "another profile of the name does not find the outcome")
 }

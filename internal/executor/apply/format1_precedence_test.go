@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -89,28 +88,23 @@ func TestOwnOutcomePrecedesThoseOfListedProfiles(t *testing.T) {
 	}
 }
 
-// A sibling lookup returns one outcome, which it selects without the digest of the retry.
-func TestKnownBugSiblingRetryOfUnselectedOutcomeIsRefused(t *testing.T) {
-	opened, body := openPayment(t, nil)
-	// checkRetry retries body after one other profile per element of applied has used its idempotency key.
-	checkRetry := func(applied ...*contract.Transaction) error {
-		r, lookup := new(format1Log).startRun(0, 3), plan.NewSiblingLookup(opened, body.IdempotencyKey)
-		var ids []byte
-		for index, transaction := range applied {
-			id, outcome := contract.ClientID{byte(index + 1)}, buildFormat1Outcome(transaction, uint64(index+1))
-			r.addWrite(records.NamespaceSystem, plan.BuildFormat1OutcomeKey(id, body.IdempotencyKey), outcome.Position, outcome.Data)
-			ids = append(ids, id[:]...)
-		}
-		r.addWrite(records.NamespaceSystem, plan.BuildClientIndexKey(lookup.NameHash), 3, ids)
-		loader := Loader{Store: records.NewStore(memorykv.New()), Collection: 1}.includeWrites(r)
-		list := plan.LoadList{Keys: []plan.Key{{Name: lookup.EncodeKey(), Space: plan.SpaceSystem, Need: plan.NeedData}}}
-		stored := []repeatRecord{{require.Value(loader.loadValues(list, Snapshot{Rules: ledger.Format2.GetRules(), Position: 3}))[0], true}}
-		if result := require.Value(r.answerRepetition(&plan.Transaction{Body: body}, stored)).Result; result.Verdict != wire.Verdict_VERDICT_APPLIED {
-			return fmt.Errorf("the retry of an applied transaction has the result %v", result)
-		}
-		return nil
+// The client index lacks a profile that wrote nothing, and selects one outcome without the digest of the retry. Listed keys need no index.
+func TestReissuedProfileFindsOutcomeOfEachSibling(t *testing.T) {
+	opened, body := openPayment(t, [][]byte{{1}, {2}})
+	r, ids := new(format1Log).startRun(0, 3), opened.ListFormat1ClientIDs()
+	for index, transaction := range []*contract.Transaction{buildPayCall(1, "other"), body} {
+		outcome := buildFormat1Outcome(transaction, uint64(index+1))
+		r.addWrite(records.NamespaceSystem, plan.BuildFormat1OutcomeKey(ids[index+1], body.IdempotencyKey), outcome.Position, outcome.Data)
 	}
-	other := buildPayCall(1, "other")
-	require.NoError(t, checkRetry(body, other))
-	require.ExpectFailure(t, checkRetry(other, body), "REASON_IDEMPOTENCY_KEY_REUSED")
+	var list plan.LoadList
+	for _, id := range ids {
+		list.Keys = append(list.Keys, plan.Key{Name: plan.BuildFormat1OutcomeKey(id, body.IdempotencyKey), Space: plan.SpaceSystem, Need: plan.NeedData})
+	}
+	list.Keys = append(list.Keys, plan.Key{Name: plan.NewSiblingLookup(opened, body.IdempotencyKey).EncodeKey(), Space: plan.SpaceSystem, Need: plan.NeedData})
+	loader := Loader{Store: records.NewStore(memorykv.New()), Collection: 1}.includeWrites(r)
+	retry := &plan.Transaction{Opened: opened, Body: body, Format1OutcomeSlots: []int32{0, 1, 2, 3}, RepeatSlot: plan.NoSlot}
+	stored, _ := r.listRepeatRecords(&sectionRun{values: require.Value(loader.loadValues(list, Snapshot{Rules: ledger.Format2.GetRules(), Position: 3}))}, retry)
+	if answer := require.Value(r.answerRepetition(retry, stored)); answer.Result.Verdict != wire.Verdict_VERDICT_APPLIED || answer.Position != 2 {
+		t.Errorf("the retry has the result %v at position %d, expected the applied one at position 2", answer.Result, answer.Position)
+	}
 }

@@ -14,28 +14,6 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// The revocation of a client that the company directory has no record of is only this transaction.
-func TestKnownBugRevokedClientGrowsTheLog(t *testing.T) {
-	runSeed(t, 0, newTopology(1, "a"), func(s *scenario) {
-		const valueBytes = 16 << 10
-		collection := s.FindCollection("a")
-		s.startNodes()
-		revokedClient, operator := s.newRawClient(1, 0), s.newRawClientWithKey(1, 1, 0)
-		operator.awaitApplied(operator.sendDraft(collection, operator.newRevocationDraft(revokedClient)), 0)
-		s.runFor(5 * time.Second)
-
-		put := &wire.Put{Key: revokedClient.findKey(0), Value: make([]byte, valueBytes)}
-		before := s.getTip(collection)
-		revokedClient.sendDraft(collection, revokedClient.newDraft("put", &wire.Operation{Kind: &wire.Operation_Put{Put: put}}))
-		s.runFor(5 * time.Second)
-		var violation error
-		if tip := s.getTip(collection); tip.GetLastPosition() > before.GetLastPosition() {
-			violation = fmt.Errorf("a revoked client's submission was ordered, and added %d log bytes", tip.LogBytes-before.LogBytes)
-		}
-		require.ExpectFailure(t, violation, "a revoked client's submission was ordered")
-	})
-}
-
 func TestKnownBugScopedClientSeesPositionsOfAllDependencies(t *testing.T) {
 	runSeed(t, 0, newTopology(1, "a", "a+b"), func(s *scenario) {
 		private, shared, member := s.FindCollection("a"), s.FindCollection("a+b"), s.Consortium.GetMember(1)
