@@ -66,6 +66,8 @@ const (
 	ReasonBlockStepsExhausted Reason = "block_steps_exhausted"
 	// ReasonDependencyPending means a read of a new collection before all members have updated their nodes.
 	ReasonDependencyPending Reason = "dependency_pending"
+	// ReasonUndeclaredRead means that a submission did not name a dependency that it read. This SDK names every one.
+	ReasonUndeclaredRead Reason = "undeclared_read"
 	// ReasonWrongKeyEpoch means that a copy was not encrypted to the current key. The client then uses that key.
 	ReasonWrongKeyEpoch Reason = "wrong_key_epoch"
 	// ReasonReservationExceeded means that a result repeatedly grew past the size that the client had reserved for it.

@@ -134,8 +134,7 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 }
 
 // listMinimums returns the positions that the identity has seen of the dependencies, which all calls of r have in
-// common. The envelope is clear, so it names nothing but supersets. One that the descriptor lacks
-// always has a minimum, so that a block without its entry does not refuse the read.
+// common. The envelope is clear, so it names nothing but supersets. A minimum also declares the read, so it may be zero.
 func (r *request) listMinimums() (minimums []*wire.MinimumPosition) {
 	for _, dependency := range r.calls[0].dependencies {
 		position := r.owner.accounts[dependency.index].position.Load()
@@ -146,9 +145,7 @@ func (r *request) listMinimums() (minimums []*wire.MinimumPosition) {
 				}
 			}
 		}
-		if _, isInDescriptor := r.route.target.FindDependency(dependency.ID); position > 0 || !isInDescriptor {
-			minimums = append(minimums, &wire.MinimumPosition{Collection: uint64(dependency.ID), Position: position})
-		}
+		minimums = append(minimums, &wire.MinimumPosition{Collection: uint64(dependency.ID), Position: position})
 	}
 	return minimums
 }

@@ -17,6 +17,9 @@ import (
 
 var errInvalidSignature = errors.New("invalid threshold signature")
 
+// maxDependencyDelayDoublings limits the delay between two attempts of a read that awaits a dependency to 640 ms.
+const maxDependencyDelayDoublings = 6
+
 // route carries the requests of all identities for one shard of one collection.
 // Callbacks never run under its mutex.
 type route struct {
@@ -74,7 +77,7 @@ func (t *route) removeRequest(r *request) {
 func (t *route) returnToQueue(r *request, now time.Time) {
 	t.leaveWindow(r)
 	if r.isAwaitingMinimum {
-		r.isAwaitingMinimum, r.retryAt = false, now.Add(computeBackoff(min(r.delayCount, maxPauseDoublings)))
+		r.isAwaitingMinimum, r.retryAt = false, now.Add(computeBackoff(min(r.delayCount, maxDependencyDelayDoublings)))
 		r.delayCount++
 		t.queue.delayed = append(t.queue.delayed, r)
 		return

@@ -110,8 +110,11 @@ func (c *Committee) IsQuorum(set VoterSet) bool {
 			clusterCount++
 		}
 	}
-	return clusterCount >= 2*len(set)/3+1
+	return clusterCount >= CountQuorumClusters(len(set))
 }
+
+// CountQuorumClusters returns the number of clusters in a quorum of a collection with memberCount members.
+func CountQuorumClusters(memberCount int) int { return 2*memberCount/3 + 1 }
 
 // ContainsQuorum reports whether the voters among ids are a quorum.
 func (c *Committee) ContainsQuorum(ids []ledger.NodeID) bool {

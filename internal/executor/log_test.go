@@ -75,13 +75,17 @@ func (l *testLog) newTransaction(operations ...*wire.Operation) *contract.Transa
 	return buildTransaction(fmt.Sprintf("key-%08d", l.keyCount), operations...)
 }
 
-// newDraft addresses transactions to the shard and section of the first one.
+// newDraft addresses transactions to the shard and section of the first one, and declares a read of each dependency.
 func (l *testLog) newDraft(company ledger.CompanyID, transactions ...*contract.Transaction) *submission.Draft {
 	shard, isCrossShard := transactions[0].Locate(l.Parameters.ShardCount)
-	return &submission.Draft{
+	draft := &submission.Draft{
 		Cluster: ledger.ClusterID{Company: company, Shard: shard}, IsCrossShard: isCrossShard,
 		Now: simnet.StartTime, Expiry: simnet.StartTime.Add(time.Hour), Transactions: transactions,
 	}
+	for _, id := range l.header.Dependencies {
+		draft.Minimums = append(draft.Minimums, &wire.MinimumPosition{Collection: uint64(id)})
+	}
+	return draft
 }
 
 // listReservations leaves room for the current values of the records that transactions may return.

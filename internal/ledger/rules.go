@@ -20,6 +20,8 @@ type Rules struct {
 	HasRemoteSections bool
 	// HasDelegationKeys: a seat in the descriptor may name a delegation key.
 	HasDelegationKeys bool
+	// AdvancesOnlyReadDependencies: a minimum declares a read. Only such entries of the vector must be fresh and may be raised.
+	AdvancesOnlyReadDependencies bool
 
 	// Decryption and authentication.
 

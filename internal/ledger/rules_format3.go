@@ -6,6 +6,7 @@ func buildFormat3Rules() Rules {
 
 	// Ordering.
 	rules.HasHeaderExtension = true
+	rules.AdvancesOnlyReadDependencies = true
 
 	// Decryption and authentication.
 

@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/orderer/admission"
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/orderer/rejoin"
+	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -53,6 +54,15 @@ func (a logAdapter) KnowsGeneration(generation uint32) bool { return a.log.knows
 
 func (a logAdapter) HoldsMinimum(id ledger.CollectionID, position uint64) bool {
 	return a.log.collection.HasSuperset(id) && a.log.frontiers.HoldsPosition(id, position)
+}
+
+func (a logAdapter) GetReadGate() *vector.ReadGate { return a.log.readGate }
+
+func (a logAdapter) GetAnsweredHeight() uint64 { return a.log.intake.GetAnsweredHeight() }
+
+func (a logAdapter) HandleReadProgress() {
+	a.log.intake.RetryDeferred()
+	a.log.mempool.RetryReads()
 }
 
 func (a logAdapter) DemandNextBlock() { a.log.deliverer.DemandNextBlock() }

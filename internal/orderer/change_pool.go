@@ -164,7 +164,7 @@ func (p *changePool) hasReadyChange() bool {
 // is known to be closed only if this orderer holds what parent names.
 func (p *changePool) selectChange(parent *ledger.Header) *ledger.Change {
 	for _, offered := range p.changes {
-		if offered.isReady && offered.IsApplicable(parent) && (offered.AddedDependency == 0 || p.voter.log.frontiers.IsUsable(parent)) {
+		if offered.isReady && offered.IsApplicable(parent) && (offered.AddedDependency == 0 || p.voter.log.frontiers.CanAddDependency(parent, offered.Change)) {
 			return offered.Change
 		}
 	}

@@ -96,19 +96,24 @@ func TestVoterVerifiesChange(t *testing.T) {
 }
 
 func TestVectorStaysHeldAndClosedWhileDependencyIsAdded(t *testing.T) {
-	c := startClusterWith(t, omitLargest(buildDirectory()))
+	runInEachFormat(t, testVectorStaysHeldAndClosedWhileDependencyIsAdded)
+}
+
+func testVectorStaysHeldAndClosedWhileDependencyIsAdded(t *testing.T, directory *ledger.Directory) {
+	c := startClusterWith(t, omitLargest(directory))
 	c.deliverBlock(c.buildChangeBlock(sharedName, namedHeights{largestName: 1}, buildAddition(sharedName), c.buildBatch(sharedName, 1, nil)))
-	c.checkVerdict(c.buildBlock(privateName, namedHeights{sharedName: 1}), consensus.ErrDeferred.Error())
+	c.checkVerdict(c.buildBlock(privateName, namedHeights{sharedName: 1}, c.buildReads(sharedName)...), consensus.ErrDeferred.Error())
 	c.appendBlock(largestName, nil, 1)
 	// The minimum has no effect before the vector has its collection.
 	batch := c.buildBatch(privateName, 1, c.setMinimum(largestName, 2))
-	c.checkVerdict(c.buildBlock(privateName, namedHeights{sharedName: 1}, batch), "")
+	c.checkVerdict(c.buildBlock(privateName, namedHeights{sharedName: 1}, batch, c.buildReads(sharedName)[0]), "")
 	c.appendBlock(privateName, namedHeights{sharedName: 1}, 1)
 
 	addition, heights := buildAddition(privateName), namedHeights{sharedName: 1, largestName: 1}
 	c.checkVerdict(c.buildChangeBlock(privateName, namedHeights{sharedName: 1}, addition), "lower than that of the block")
 	c.checkVerdict(c.buildChangeBlock(privateName, heights, addition, batch), "minimum")
 	c.checkVerdict(c.buildChangeBlock(privateName, heights, addition), "")
+	c.checkChosenVector(nil, addition, heights)
 	unknown := c.buildChangeBlock(privateName, heights, addition)
 	delete(c.subject.frontiers, ledger.CollectionID(addition.AddedDependency))
 	c.checkVerdict(unknown, consensus.ErrDeferred.Error())

@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -22,8 +23,44 @@ func (c *testCluster) checkVerdict(block *consensus.Block, expected string) {
 	checkError(c.t, c.subject.voter.CheckBlock(block, c.subject.history.committed, receivedAt), expected)
 }
 
-func TestVectorMustBeHeldAndClosed(t *testing.T) {
-	c := startCluster(t)
+// setFormat makes directory one whose collections have started in format.
+func setFormat(directory *ledger.Directory, format ledger.Format) *ledger.Directory {
+	for _, collection := range directory.Collections {
+		collection.Format = format
+	}
+	return directory
+}
+
+func runInEachFormat(t *testing.T, test func(*testing.T, *ledger.Directory)) {
+	for _, format := range []ledger.Format{ledger.Format2, ledger.Format3} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { test(t, setFormat(buildDirectory(), format)) })
+	}
+}
+
+// buildReads returns a batch of the private collection for each dependency in names, which it reads.
+func (c *testCluster) buildReads(names ...string) (batches []*ledger.Batch) {
+	for _, name := range names {
+		batches = append(batches, c.buildBatch(privateName, 1, c.setMinimum(name, 0)))
+	}
+	return batches
+}
+
+func (c *testCluster) checkChosenVector(reads namedHeights, change *wire.Change, expected namedHeights) {
+	c.t.Helper()
+	ranges, chosen, header := vector.ReadRanges{}, &wire.Header{}, c.buildChangeBlock(privateName, expected, change).Header
+	for name, height := range reads {
+		ranges.AddRange(c.ComputeCollectionID(name), vector.HeightRange{High: height})
+	}
+	c.subject.frontiers.ChooseVector(chosen, c.subject.history.committed, header.Change, ranges)
+	if !slices.Equal(chosen.DependencyHeights, header.DependencyHeights) {
+		c.t.Errorf("vector is %v, expected %v", chosen.DependencyHeights, header.DependencyHeights)
+	}
+}
+
+func TestVectorMustBeHeldAndClosed(t *testing.T) { runInEachFormat(t, testVectorMustBeHeldAndClosed) }
+
+func testVectorMustBeHeldAndClosed(t *testing.T, directory *ledger.Directory) {
+	c := startClusterWith(t, directory)
 	c.appendBlock(largestName, nil, 1)
 	c.appendBlock(largestName, nil, 1)
 	c.appendBlock(sharedName, namedHeights{largestName: 2}, 1)
@@ -40,7 +77,7 @@ func TestVectorMustBeHeldAndClosed(t *testing.T) {
 		// A deferral does not hide an error.
 		{namedHeights{largestName: 0, sharedName: 1}, "lower than that of the block"},
 	} {
-		c.checkVerdict(c.buildBlock(privateName, test.heights), test.expected)
+		c.checkVerdict(c.buildBlock(privateName, test.heights, c.buildReads(largestName, sharedName)...), test.expected)
 	}
 }
 
@@ -63,8 +100,47 @@ func TestVectorMustMeetMinimums(t *testing.T) {
 	c.checkVerdict(c.buildBlock(privateName, namedHeights{largestName: 1}, batch), "")
 }
 
-func TestVectorMustBeFreshExceptInFirstBlockOfTerm(t *testing.T) {
+func TestOnlyReadEntriesMustBeFresh(t *testing.T) {
 	c := startCluster(t)
+	c.appendBlock(privateName, nil, 1)
+	c.appendBlock(largestName, nil, 1)
+	c.RunFor(vector.FreshnessBound - time.Millisecond)
+	c.checkVerdict(c.buildBlock(privateName, nil, c.buildReads(largestName)...), "")
+	c.RunFor(time.Millisecond)
+	c.checkVerdict(c.buildBlock(privateName, nil), "")
+	c.checkVerdict(c.buildBlock(privateName, nil, c.buildReads(sharedName)...), "")
+	c.checkVerdict(c.buildBlock(privateName, namedHeights{largestName: 1}, c.buildReads(largestName)...), "")
+	stale := c.buildBlock(privateName, nil, c.buildReads(largestName)...)
+	c.checkVerdict(stale, "stale")
+	stale.Header.Term++
+	c.checkVerdict(stale, "stale")
+}
+
+func TestOnlyReadsAndClosureRaiseEntries(t *testing.T) {
+	c := startCluster(t)
+	c.appendBlock(largestName, nil, 1)
+	c.appendBlock(largestName, nil, 1)
+	c.appendBlock(sharedName, namedHeights{largestName: 1}, 1)
+	const unneeded = "neither a read nor closure requires"
+	closed := namedHeights{largestName: 1, sharedName: 1}
+	c.checkVerdict(c.buildBlock(privateName, namedHeights{largestName: 1}), unneeded)
+	c.checkVerdict(c.buildBlock(privateName, closed, c.buildReads(largestName)...), unneeded)
+	c.checkVerdict(c.buildBlock(privateName, namedHeights{largestName: 2, sharedName: 1}, c.buildReads(sharedName)...), unneeded)
+	c.checkVerdict(c.buildBlock(privateName, closed, c.buildReads(sharedName)...), "")
+
+	c.checkChosenVector(nil, nil, nil)
+	c.checkChosenVector(namedHeights{largestName: 2}, nil, namedHeights{largestName: 2})
+	c.checkChosenVector(namedHeights{sharedName: 1}, nil, closed)
+	c.subject.findLog(largestName).store.firstHeight = 2
+	if c.subject.frontiers.CanChooseVector(c.subject.history.committed, nil, vector.ReadRanges{c.ComputeCollectionID(sharedName): {High: 1}}) {
+		t.Error("the leader chooses a vector that names a block that it has not backfilled")
+	}
+	c.appendBlock(privateName, namedHeights{largestName: 2}, 1)
+	c.checkChosenVector(namedHeights{sharedName: 1}, nil, namedHeights{largestName: 2, sharedName: 1})
+}
+
+func TestFormat2VectorMustBeFreshExceptInFirstBlockOfTerm(t *testing.T) {
+	c := startClusterWith(t, setFormat(buildDirectory(), ledger.Format2))
 	c.appendBlock(privateName, nil, 1)
 	c.appendBlock(largestName, nil, 1)
 	c.RunFor(vector.FreshnessBound - time.Millisecond)
@@ -78,27 +154,19 @@ func TestVectorMustBeFreshExceptInFirstBlockOfTerm(t *testing.T) {
 	c.checkVerdict(stale, "")
 }
 
-func TestLeaderChoosesLatestClosedVector(t *testing.T) {
-	c := startCluster(t)
-	checkChoice := func(expected namedHeights) {
-		t.Helper()
-		var chosen wire.Header
-		c.subject.frontiers.ChooseVector(&chosen, c.subject.history.committed, nil)
-		if heights := c.buildBlock(privateName, expected).Header.DependencyHeights; !slices.Equal(chosen.DependencyHeights, heights) {
-			t.Errorf("vector is %v, expected %v", chosen.DependencyHeights, heights)
-		}
-	}
+func TestFormat2LeaderChoosesLatestClosedVector(t *testing.T) {
+	c := startClusterWith(t, setFormat(buildDirectory(), ledger.Format2))
 	// The shared collection runs ahead of the blocks that this company holds of the largest one.
 	for height := range uint64(4) {
 		c.appendBlock(sharedName, namedHeights{largestName: (height + 2) / 2}, 1)
 	}
-	checkChoice(nil)
+	c.checkChosenVector(nil, nil, nil)
 	c.appendBlock(largestName, nil, 1)
-	checkChoice(namedHeights{largestName: 1, sharedName: 2})
+	c.checkChosenVector(nil, nil, namedHeights{largestName: 1, sharedName: 2})
 	c.appendBlock(largestName, nil, 1)
-	checkChoice(namedHeights{largestName: 2, sharedName: 4})
+	c.checkChosenVector(nil, nil, namedHeights{largestName: 2, sharedName: 4})
 	c.appendBlock(privateName, namedHeights{largestName: 3, sharedName: 4}, 1)
-	checkChoice(namedHeights{largestName: 3, sharedName: 4})
+	c.checkChosenVector(nil, nil, namedHeights{largestName: 3, sharedName: 4})
 }
 
 func TestTimestampMustBeNearTheClock(t *testing.T) {

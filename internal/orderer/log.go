@@ -33,6 +33,7 @@ type collectionLog struct {
 	intake      *admission.Intake
 	schedule    *admission.Schedule
 	mempool     *mempool.Mempool
+	readGate    *vector.ReadGate
 	deliverer   *delivery.Deliverer
 	firewall    *firewall
 	releases    *receipts.Receiver
@@ -94,6 +95,7 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 func (l *collectionLog) connectParts() error {
 	adapter := logAdapter{l}
 	l.frontiers[l.collection.ID] = vector.NewFrontier(l.collection, adapter)
+	l.readGate = vector.NewReadGate(l.announcer, l.collection, adapter)
 	admissionConfig := admission.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection,
 		Pacer: &l.pacer, Verifier: l.submissionVerifier, MaxClockError: ledger.MaxClockError,
@@ -130,6 +132,7 @@ func (l *collectionLog) start() {
 			epoch.archive.Start()
 		}
 	}
+	l.announcer.NoteFormat(l.history.delivered)
 	l.deliverer.Start()
 	l.startRole()
 	l.mempool.Start()
@@ -153,6 +156,9 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 		return l.checkpoints.HandleCheckpoint(from, body.Checkpoint)
 	case *wire.Message_SlowOrderers:
 		l.speedReports.HandleReport(from, body.SlowOrderers)
+		return nil
+	case *wire.Message_AnnouncementRequest:
+		l.announcer.HandleRequest(from, body.AnnouncementRequest)
 		return nil
 	case *wire.Message_CatchUpRequest:
 		return l.catchUp.handleRequest(from, body.CatchUpRequest)
@@ -267,6 +273,7 @@ func (l *collectionLog) deliver(header *ledger.Header, attestations []*wire.Sign
 		l.mempool.HandleNewLeader()
 	}
 	l.schedule.RequestInterval(l.getLeader(), l.committee.Voters)
+	l.announcer.NoteDelivered(header)
 	l.notifyDependents()
 }
 
@@ -285,6 +292,7 @@ func (l *collectionLog) advanceFrontier() {
 	if !l.frontiers.AdvanceFrontier(l.collection.ID, l.env.Now()) {
 		return
 	}
+	l.announcer.NoteUsable(l.collection.ID)
 	for _, dependent := range l.dependents {
 		dependent.advanceFrontier()
 		dependent.intake.RetryDeferred()

@@ -45,6 +45,7 @@ type Orderer struct {
 	streamQuotas []*stream.Quota
 	logByID      map[ledger.CollectionID]*collectionLog
 	frontiers    vector.Frontiers
+	announcer    *vector.Announcer
 	// historyRate is separate from catchUpThrottle, so that a peer's backfill does not delay its catch-up.
 	historyRate *peers.Throttle
 	// anchorFetcher is set, and there are no logs, until an orderer with an empty disk has stored its anchors.
@@ -59,6 +60,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		submissionVerifier: ledger.NewSubmissionVerifier(directory.Suite),
 		logByID:            map[ledger.CollectionID]*collectionLog{}, frontiers: vector.Frontiers{},
 	}
+	o.announcer = vector.NewAnnouncer(env, o.self, directory, o.frontiers)
 	o.streamQuotas = stream.NewSentBatchQuotas(directory.Parameters, directory.RowCount())
 	var err error
 	if o.disk, err = votelog.Open(env, store); err != nil {
@@ -154,6 +156,8 @@ func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 		if anchor := message.GetAnchor(); anchor != nil {
 			o.anchorFetcher.HandleAnchor(from, ledger.CollectionID(message.Collection), anchor)
 		}
+	case message.GetAnnouncements() != nil && from.Role() == ledger.RoleOrderer:
+		o.announcer.HandleAnnouncements(from, message.GetAnnouncements())
 	case log == nil || !log.collection.HasMember(from.Cluster().Company):
 		err = errors.New("message for a collection that is not shared with the sender")
 	case message.GetPing() != nil:
@@ -192,6 +196,7 @@ func (o *Orderer) HandleLinkUp(peer ledger.NodeID) {
 	if o.anchorFetcher != nil {
 		o.anchorFetcher.HandleLinkUp(peer)
 	}
+	o.announcer.HandleLinkUp(peer)
 	if peer.Role() != ledger.RoleClient {
 		for _, log := range o.logs {
 			log.handleLinkUp(peer)

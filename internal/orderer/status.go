@@ -63,6 +63,9 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 }
 
 func (l *collectionLog) describePendingWork() string {
+	if stall := l.readGate.DescribeStall(); stall != "" {
+		return stall
+	}
 	if height, found := l.intake.FindUnansweredBlock(); found {
 		return fmt.Sprintf("the replies to block %d from this cluster's filters and executors", height)
 	}

@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/mempool"
+	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -146,11 +147,24 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 			return nil
 		}
 	}
-	content := v.log.mempool.SelectContent(parent, uncommitted)
+	content := v.selectContent(parent, uncommitted, change, isRequired)
 	if content.Sections == nil && !isRequired {
 		return nil
 	}
 	return v.assembleBlock(term, parent, content, change)
+}
+
+// selectContent omits dependency reads from a required block. A refused vector then cannot keep a term from
+// starting, and a change cannot alter the rules or the vector for which the reads were checked.
+func (v *voter) selectContent(parent *ledger.Header, uncommitted []*consensus.Block, change *ledger.Change, isRequired bool) mempool.Content {
+	if vector.AdvancesOnlyReads(parent, change) && isRequired {
+		return v.log.mempool.SelectContentWithoutReads(parent, uncommitted)
+	}
+	content := v.log.mempool.SelectContent(parent, uncommitted)
+	if len(content.Reads) > 0 && !v.log.frontiers.CanChooseVector(parent, nil, content.Reads) {
+		return v.log.mempool.SelectContentWithoutReads(parent, uncommitted) // A named block is not backfilled yet.
+	}
+	return content
 }
 
 func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempool.Content, change *ledger.Change) *consensus.Block {
@@ -163,7 +177,7 @@ func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempoo
 	if change != nil {
 		fields.SignedChange = v.changes.buildSignedChange(change)
 	}
-	v.log.frontiers.ChooseVector(fields, parent, change)
+	v.log.frontiers.ChooseVector(fields, parent, change, content.Reads)
 	fields.TimestampLeadMs = ledger.ComputeTimestampLeadMs(parent, now)
 	fields.PeriodMs = v.log.schedule.NoteProposal()
 	content.Block.Header = v.log.directory.NewHeader(parent, fields)
@@ -187,7 +201,11 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	if v.log.exceedsEpochRate(header.Change, time.Unix(0, header.TimestampNs)) {
 		return fmt.Errorf("the member has replaced its seat %d times within %s", maxSeatChangeCount, seatChangeWindow)
 	}
-	err := v.log.frontiers.CheckVector(header, parent, receivedAt)
+	reads, isKnown := v.log.mempool.ListReads(block)
+	if !isKnown {
+		return consensus.ErrDeferred
+	}
+	err := v.log.frontiers.CheckVector(header, parent, reads, receivedAt)
 	v.hasDeferredBlock = errors.Is(err, consensus.ErrDeferred)
 	return cmp.Or(err, contentErr)
 }

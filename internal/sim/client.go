@@ -93,7 +93,7 @@ func (c *Client) start() {
 	c.Host = c.world.Network.AddClient(c.Company, c.script.Build)
 }
 
-// Submit sends arrivals in as few submissions as their collections and shards allow.
+// Submit sends arrivals in as few submissions as their collections, shards and dependency reads allow.
 func (c *Client) Submit(arrivals ...*workload.Arrival) []*Transaction {
 	return c.submitInPhase("load", arrivals)
 }
@@ -120,6 +120,7 @@ func (c *Client) submitInPhase(phase string, arrivals []*workload.Arrival) []*Tr
 		shard, isCrossShard := t.body.Locate(w.Parameters.ShardCount)
 		index := slices.IndexFunc(requests, func(r *request) bool {
 			return r.collection == collection && r.draft.Cluster.Shard == shard && r.draft.IsCrossShard == isCrossShard &&
+				slices.Equal(listReads(collection, r.draft.Transactions), listReads(collection, []*contract.Transaction{t.body})) &&
 				len(r.transactions) < ledger.MaxTransactionsPerSubmission
 		})
 		if index < 0 {
@@ -145,18 +146,21 @@ func (c *Client) newRequest(collection *ledger.Collection, shard int, isCrossSha
 	for slices.Contains(w.AvoidedOrderers, r.draft.Cluster.Orderer(r.ordererIndex)) {
 		r.ordererIndex = w.Random.IntN(w.Parameters.OrdererCount())
 	}
-	for _, id := range collection.Supersets {
-		_, isInDescriptor := collection.FindDependency(id)
-		if position := c.positions[id]; position > 0 || !isInDescriptor {
-			r.draft.Minimums = append(r.draft.Minimums, &wire.MinimumPosition{Collection: uint64(id), Position: position})
-		}
-	}
 	r.timer = c.script.Env.NewTimer(func() {
 		w.Counters["client/retry"]++
 		r.ordererIndex, r.timeout = (r.ordererIndex+1)%w.Parameters.OrdererCount(), min(2*r.timeout, maxRetryTimeout)
 		c.sendRequest(r)
 	})
 	return r
+}
+
+// listReads returns the supersets of collection that transactions read, ascending.
+func listReads(collection *ledger.Collection, transactions []*contract.Transaction) []ledger.CollectionID {
+	return slices.DeleteFunc(slices.Clone(collection.Supersets), func(id ledger.CollectionID) bool {
+		return !slices.ContainsFunc(transactions, func(t *contract.Transaction) bool {
+			return slices.ContainsFunc(t.Keys, func(key contract.Key) bool { return key.Collection == id })
+		})
+	})
 }
 
 // sendRequest repeats the same bytes, unless the last copy was not executed.
@@ -179,6 +183,11 @@ func (c *Client) sealRequest(r *request) (err error) {
 			return err
 		}
 		c.sessions[r.collection.ID] = session
+	}
+	if r.draft.Minimums == nil {
+		for _, id := range listReads(r.collection, r.draft.Transactions) {
+			r.draft.Minimums = append(r.draft.Minimums, &wire.MinimumPosition{Collection: uint64(id), Position: c.positions[id]})
+		}
 	}
 	if r.draft.ResultBytes == nil {
 		r.draft.ResultBytes = slices.Repeat([]int{firstReservationBytes}, len(r.transactions))

@@ -168,18 +168,27 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 	if shard, isCrossShard := transaction.Locate(o.opener.directory.ShardCount); shard != int(envelope.Shard) || isCrossShard != envelope.CrossShard {
 		return wire.Reason_REASON_MISPLACED
 	}
-	if readsPendingDependency(transaction, envelope, header) {
-		return wire.Reason_REASON_DEPENDENCY_PENDING
-	}
-	return wire.Reason_REASON_UNSPECIFIED
+	return checkDependencyReads(transaction, envelope, header)
 }
 
-// readsPendingDependency reports whether transaction reads a collection that header lacks and envelope has a
-// minimum for. The minimum is the client's claim that a later block will have it: executors cannot
-// decide that from their directories, which differ during an update.
-func readsPendingDependency(transaction *contract.Transaction, envelope *wire.Envelope, header *ledger.Header) bool {
-	return len(envelope.Minimums) > 0 && slices.ContainsFunc(transaction.Keys, func(key contract.Key) bool {
-		return key.Collection != 0 && !slices.Contains(header.Dependencies, key.Collection) &&
-			slices.ContainsFunc(envelope.Minimums, func(minimum *wire.MinimumPosition) bool { return minimum.GetCollection() == uint64(key.Collection) })
-	})
+// checkDependencyReads compares the collections that transaction reads with envelope's minimums and header's vector.
+//
+// A minimum for a collection that header lacks is the client's claim that a later block will have it: executors cannot
+// decide that from their directories, which differ during an update. Without a minimum, voters have not checked
+// that the entry is fresh.
+func checkDependencyReads(transaction *contract.Transaction, envelope *wire.Envelope, header *ledger.Header) wire.Reason {
+	for index := range transaction.Keys {
+		id := transaction.Keys[index].Collection
+		if id == 0 {
+			continue
+		}
+		isDeclared := slices.ContainsFunc(envelope.Minimums, func(minimum *wire.MinimumPosition) bool { return minimum.GetCollection() == uint64(id) })
+		switch isInVector := slices.Contains(header.Dependencies, id); {
+		case isDeclared && !isInVector:
+			return wire.Reason_REASON_DEPENDENCY_PENDING
+		case !isDeclared && isInVector && header.GetRules().AdvancesOnlyReadDependencies:
+			return wire.Reason_REASON_UNDECLARED_READ
+		}
+	}
+	return wire.Reason_REASON_UNSPECIFIED
 }

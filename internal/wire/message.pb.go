@@ -1019,6 +1019,8 @@ func (x *AnnouncementRequest) GetHeight() uint64 {
 type Announcements struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Announcements []*Announcement        `protobuf:"bytes,1,rep,name=announcements,proto3" json:"announcements,omitempty"`
+	// No request, and so no read, has caused this message.
+	IsBroadcast   bool `protobuf:"varint,2,opt,name=is_broadcast,json=isBroadcast,proto3" json:"is_broadcast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1060,13 @@ func (x *Announcements) GetAnnouncements() []*Announcement {
 		return x.Announcements
 	}
 	return nil
+}
+
+func (x *Announcements) GetIsBroadcast() bool {
+	if x != nil {
+		return x.IsBroadcast
+	}
+	return false
 }
 
 // Announcement is an orderer's progress in a collection that others read. It affects only when reads are ordered.
@@ -1852,9 +1861,10 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"dependency\x18\x01 \x01(\x06R\n" +
 	"dependency\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"N\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"q\n" +
 	"\rAnnouncements\x12=\n" +
-	"\rannouncements\x18\x01 \x03(\v2\x17.cordon.v1.AnnouncementR\rannouncements\"\xa7\x01\n" +
+	"\rannouncements\x18\x01 \x03(\v2\x17.cordon.v1.AnnouncementR\rannouncements\x12!\n" +
+	"\fis_broadcast\x18\x02 \x01(\bR\visBroadcast\"\xa7\x01\n" +
 	"\fAnnouncement\x12\x1e\n" +
 	"\n" +
 	"dependency\x18\x01 \x01(\x06R\n" +

@@ -4,7 +4,7 @@ package main
 var mutations = []mutation{
 	// Ordering.
 	{"Quorum: 2f+1 orderers per cluster", "internal/consensus/committee.go", ">= 2*c.faults+1", ">= 2*c.faults"},
-	{"Quorum: over two thirds of the clusters", "internal/consensus/committee.go", ">= 2*len(set)/3+1", ">= len(set)/2+1"},
+	{"Quorum: over two thirds of the clusters", "internal/consensus/committee.go", "2*memberCount/3 + 1", "memberCount/2 + 1"},
 	disable("Certificate: quorum", "internal/consensus/tally.go", "!r.committee.IsQuorum(signers)"),
 	{"Certificate: signatures", "internal/consensus/tally.go", "ballot, unverified)", "ballot, unverified[:0])"},
 	{"Vote: signature", "internal/consensus/tally.go", "Suite, ballot, needed)", "Suite, ballot, needed[:0])"},
@@ -34,7 +34,11 @@ var mutations = []mutation{
 	disable("Vector: position ends the named block", "internal/orderer/vector/rules.go", "named.GetLastPosition() != position"),
 	disable("Vector: closed", "internal/orderer/vector/rules.go", "!header.IsClosedOver(named)"),
 	disable("Vector: the leader chooses a closed one", "internal/orderer/vector/frontier.go", "header.DependencyHeights[index] > all.getUsable(id).Height"),
-	disable("Vector: fresh", "internal/orderer/vector/rules.go", "height < target.getFreshHeight(receivedAt)"),
+	disable("Vector: fresh", "internal/orderer/vector/rules.go", "header.DependencyHeights[index] < all[id].getRequiredHeight(receivedAt.Add(-FreshnessBound))"),
+	{"Vector: fresh after a restart", "internal/orderer/vector/frontier.go", "min(f.startHeight, f.usable.Height)", "0"},
+	disable("Vector: fresh in format 2", "internal/orderer/vector/rules_format2.go", "header.Term == parent.Term"),
+	disable("Vector: minimal", "internal/orderer/vector/rules.go", "!isNamedByAny(namedHeaders, id, height)"),
+	disable("Undeclared read", "internal/submission/opened.go", "!isDeclared && isInVector"),
 	disable("Vector: submissions' minimums", "internal/orderer/mempool/block_checker.go", "!summary.IsSatisfiedBy(header)"),
 	disable("Timestamp: not ahead of the clock", "internal/ledger/block_time.go", "offset > maxOffset"),
 	disable("Timestamp: not behind the clock", "internal/ledger/block_time.go", "offset < -MaxClockError"),
@@ -198,7 +202,7 @@ var mutations = []mutation{
 
 	// Added dependencies and key epochs.
 	{"Added dependency: in the credential's scope", "internal/submission/opened.go", "permitsTransaction(header.Dependencies,", "permitsTransaction(collection.Dependencies,"},
-	disable("Added dependency: an early read is not refused", "internal/submission/opened.go", "readsPendingDependency(transaction, envelope, header)"),
+	disable("Added dependency: an early read is not refused", "internal/submission/opened.go", "isDeclared && !isInVector"),
 	disable("Added dependency: waits for the update", "internal/executor/inbox.go", "!i.worker.canExecute(header)"),
 	{"Key epoch: a block waits for its secret", "internal/executor/keys.go", "w.keys.HasEpoch(header.KeyEpoch) &&", "true &&"},
 	{"Key epoch: a checkpoint waits for its secret", "internal/executor/pipeline.go", ", !p.worker.keys.HasEpoch(checkpoint.KeyEpoch):", ":"},

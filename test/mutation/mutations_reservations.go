@@ -6,7 +6,7 @@ func init() {
 		{"Reservations: of a section", "internal/orderer/mempool/block_checker.go", "] > ledger.MaxSectionReservedBytes", "] < 0"},
 		{"Reservations: of the leader's selection", "internal/orderer/mempool/selection.go", "] > ledger.MaxSectionReservedBytes", "] < 0"},
 		{"Reservations: count in a batch's share", "internal/orderer/mempool/selection.go", "int(summary.ReservedBytes)/", "0/"},
-		{"Reservations: close a batch", "internal/orderer/admission/batcher.go", "b.open.reservedBytes > 0", "false"},
+		{"Reservations: close a batch", "internal/orderer/admission/batcher.go", "b.reservedBytes == 0", "true"},
 		{"Reservations: exclude no client", "internal/orderer/admission/reservations.go", "heldBytes <= maxSmallResultBytes", "false"},
 		{"Reservations: evicted sessions are served", "internal/executor/sessions.go", "header != nil && ", "false && "},
 	}...)

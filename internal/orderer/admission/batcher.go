@@ -1,10 +1,12 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // fullBatch is the size at which a batch closes without waiting for its interval.
@@ -14,11 +16,16 @@ var fullBatch = usage{transactionCount: 1024, byteCount: 256 << 10}
 // earlyVerificationCount submissions are verified while their batch is still open. More would hardly lower the cost of each.
 const earlyVerificationCount = 48
 
+// maxOpenBatchCount bounds the different sets of dependencies for which a section has an open batch.
+const maxOpenBatchCount = 64
+
 // pendingBatch holds admitted submissions, and the waiter of each.
 type pendingBatch struct {
 	submissions []*ledger.Submission
 	waiters     []*waiter
-	usage       usage
+	// minimums are those of the first submission. All others name the same collections.
+	minimums []*wire.MinimumPosition
+	usage    usage
 	// reservedBytes is what the submissions reserve for their results.
 	reservedBytes int
 	// verdicts has an element for each submission whose verification has started.
@@ -27,49 +34,76 @@ type pendingBatch struct {
 	isClosed        bool
 }
 
-// batcher groups the submissions of one section into batches.
+func (b *pendingBatch) hasReads() bool { return len(b.minimums) > 0 }
+
+// batcher groups the submissions of one section into batches. The submissions of a batch read the same
+// dependencies, so that one of them waits only for the dependencies that it reads.
 type batcher struct {
 	env node.Env
 	// verifyBatch takes a batch that has closed, or that has earlyVerificationCount unverified submissions.
 	verifyBatch func(*pendingBatch)
-	open        *pendingBatch
-	closedAt    time.Time
-	timer       node.Timer
+	// open holds batches that are not empty, oldest first.
+	open     []*pendingBatch
+	closedAt time.Time
+	timer    node.Timer
 }
 
 func newBatcher(env node.Env, verifyBatch func(*pendingBatch)) *batcher {
-	b := &batcher{env: env, verifyBatch: verifyBatch, open: &pendingBatch{}}
-	b.timer = env.NewTimer(b.closeBatch)
+	b := &batcher{env: env, verifyBatch: verifyBatch}
+	b.timer = env.NewTimer(func() {
+		for len(b.open) > 0 {
+			b.closeBatch(b.open[0])
+		}
+	})
 	return b
 }
 
-// addSubmission adds to the open batch, which closes about one interval after the previous one, at the
+// addSubmission adds to an open batch, which closes about one interval after the previous one, at the
 // given phase. The batches of a cluster's origins then share syncs and availability votes.
 func (b *batcher) addSubmission(submission *ledger.Submission, admitted *waiter, phase, interval time.Duration) {
-	if len(b.open.submissions) > 0 && !b.open.usage.add(admitted.usage).isWithin(fullBatch) ||
-		b.open.reservedBytes+admitted.reservedBytes > ledger.MaxBatchReservedBytes && b.open.reservedBytes > 0 {
-		b.closeBatch()
-	}
-	b.open.reservedBytes += admitted.reservedBytes
-	b.open.submissions = append(b.open.submissions, submission)
-	b.open.waiters = append(b.open.waiters, admitted)
-	b.open.usage = b.open.usage.add(admitted.usage)
-	if !b.open.usage.isWithin(fullBatch) {
-		b.closeBatch()
+	batch := b.selectBatch(submission.Envelope.Minimums, admitted)
+	batch.reservedBytes += admitted.reservedBytes
+	batch.submissions = append(batch.submissions, submission)
+	batch.waiters = append(batch.waiters, admitted)
+	batch.usage = batch.usage.add(admitted.usage)
+	if !batch.usage.isWithin(fullBatch) {
+		b.closeBatch(batch)
 		return
 	}
-	if len(b.open.submissions)-len(b.open.verdicts) >= earlyVerificationCount {
-		b.verifyBatch(b.open)
+	if len(batch.submissions)-len(batch.verdicts) >= earlyVerificationCount {
+		b.verifyBatch(batch)
 	}
 	if !b.timer.IsRunning() {
 		b.timer.Reset(getDelayInPhase(b.closedAt, phase, interval, b.env.Now()))
 	}
 }
 
-func (b *batcher) closeBatch() {
-	closed := b.open
-	b.timer.Stop()
-	b.open, b.closedAt = &pendingBatch{}, b.env.Now()
-	closed.isClosed = true
+// selectBatch returns an open batch for the collections of minimums, with room for admitted.
+func (b *batcher) selectBatch(minimums []*wire.MinimumPosition, admitted *waiter) *pendingBatch {
+	index := slices.IndexFunc(b.open, func(batch *pendingBatch) bool {
+		return slices.EqualFunc(batch.minimums, minimums, func(a, b *wire.MinimumPosition) bool { return a.Collection == b.Collection })
+	})
+	switch {
+	case index >= 0 && b.open[index].hasRoomFor(admitted):
+		return b.open[index]
+	case index >= 0:
+		b.closeBatch(b.open[index])
+	case len(b.open) == maxOpenBatchCount:
+		b.closeBatch(b.open[0])
+	}
+	b.open = append(b.open, &pendingBatch{minimums: minimums})
+	return b.open[len(b.open)-1]
+}
+
+func (b *pendingBatch) hasRoomFor(admitted *waiter) bool {
+	return b.usage.add(admitted.usage).isWithin(fullBatch) &&
+		(b.reservedBytes == 0 || b.reservedBytes+admitted.reservedBytes <= ledger.MaxBatchReservedBytes)
+}
+
+func (b *batcher) closeBatch(closed *pendingBatch) {
+	if b.open = slices.DeleteFunc(b.open, func(batch *pendingBatch) bool { return batch == closed }); len(b.open) == 0 {
+		b.timer.Stop()
+	}
+	b.closedAt, closed.isClosed = b.env.Now(), true
 	b.verifyBatch(closed)
 }

@@ -6,12 +6,9 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/wire"
 )
-
-// MinimumTimeout is how long a submission waits for its minimum positions.
-const MinimumTimeout = 500 * time.Millisecond
 
 // submittedBytesPerTransaction of a block count as one transaction at the pacer, so that the
 // time to transfer large values is not taken for queueing.
@@ -25,9 +22,10 @@ type Log interface {
 	IsAdmitting() bool
 	// HoldsMinimum reports whether a block proposed now could record position of a larger collection.
 	HoldsMinimum(id ledger.CollectionID, position uint64) bool
+	GetReadGate() *vector.ReadGate
 	GetCongestion() Congestion
 	// SubmitBatch has verified submissions ordered as one batch, and calls onDelivered with the height of its block.
-	// The height is zero if all of them have expired first.
+	// The height is zero if all of them have expired first, or if their reads have stalled for the lifetime of a batch.
 	SubmitBatch(submissions []*ledger.Submission, onDelivered func(height uint64))
 }
 
@@ -63,13 +61,8 @@ type Intake struct {
 
 	awaitingDependency []deferredSubmission
 	dependencyTimer    node.Timer
-}
-
-// deferredSubmission waits until this orderer holds its minimum positions.
-type deferredSubmission struct {
-	submission *ledger.Submission
-	waiter     *waiter
-	receivedAt time.Time
+	// unorderedReads holds the submitted batches with minimums, until they are delivered or rejected.
+	unorderedReads []*pendingBatch
 }
 
 // NewIntake returns an intake without unanswered submissions, for a log that is delivered through deliveredHeight.
@@ -112,12 +105,7 @@ func (in *Intake) HandleSubmission(client ledger.NodeID, encoded []byte) {
 	if admitted.reservedBytes > maxSmallResultBytes {
 		in.waiters.reservations.largeAdmittedAt = in.admittedAt
 	}
-	if in.holdsMinimums(submission) {
-		in.addToBatch(submission, admitted)
-		return
-	}
-	in.awaitingDependency = append(in.awaitingDependency, deferredSubmission{submission, admitted, in.env.Now()})
-	node.StartTimer(in.dependencyTimer, MinimumTimeout)
+	in.addOrDefer(deferredSubmission{submission, admitted, in.admittedAt})
 }
 
 func getUsage(submission *ledger.Submission) usage {
@@ -147,32 +135,6 @@ func (in *Intake) rejectWaiter(rejected *waiter, reason wire.RejectionReason) {
 	if !rejected.isRemoved {
 		in.waiters.remove(rejected)
 		SendRejection(in.env, rejected.client, in.Collection.ID, rejected.id, reason)
-	}
-}
-
-func (in *Intake) holdsMinimums(submission *ledger.Submission) bool {
-	for _, minimum := range submission.Envelope.Minimums {
-		if !in.log.HoldsMinimum(ledger.CollectionID(minimum.Collection), minimum.Position) {
-			return false
-		}
-	}
-	return true
-}
-
-// RetryDeferred admits the submissions whose minimums have come, and rejects those that timed out.
-func (in *Intake) RetryDeferred() {
-	pending := in.awaitingDependency
-	in.awaitingDependency = nil
-	for _, deferred := range pending {
-		switch {
-		case in.holdsMinimums(deferred.submission):
-			in.addToBatch(deferred.submission, deferred.waiter)
-		case timing.GetRemaining(MinimumTimeout, deferred.receivedAt, in.env.Now()) == 0:
-			in.rejectWaiter(deferred.waiter, wire.RejectionReason_REJECTION_REASON_MINIMUM_NOT_REACHED)
-		default:
-			in.awaitingDependency = append(in.awaitingDependency, deferred)
-			node.StartTimer(in.dependencyTimer, MinimumTimeout/4)
-		}
 	}
 }
 
@@ -221,18 +183,31 @@ func (in *Intake) submitIfVerified(batch *pendingBatch) {
 		}
 	}
 	if len(submissions) > 0 {
-		in.log.SubmitBatch(submissions, func(height uint64) { in.finishBatch(admitted, height) })
+		batch.submissions, batch.waiters = submissions, admitted
+		if batch.hasReads() {
+			in.unorderedReads = append(in.unorderedReads, batch)
+		}
+		in.log.SubmitBatch(submissions, func(height uint64) { in.finishBatch(batch, height) })
 	}
 }
 
-func (in *Intake) finishBatch(admitted []*waiter, height uint64) {
-	if height > 0 {
-		in.waiters.noteDelivered(admitted, height)
-		return
+func (in *Intake) finishBatch(batch *pendingBatch, height uint64) {
+	in.unorderedReads = slices.DeleteFunc(in.unorderedReads, func(other *pendingBatch) bool { return other == batch })
+	switch {
+	case height > 0:
+		in.waiters.noteDelivered(batch.waiters, height)
+	case batch.hasReads():
+		in.rejectBatch(batch, wire.RejectionReason_REJECTION_REASON_MINIMUM_NOT_REACHED)
+	default:
+		in.rejectBatch(batch, wire.RejectionReason_REJECTION_REASON_EXPIRED)
 	}
-	for _, expired := range admitted {
-		in.rejectWaiter(expired, wire.RejectionReason_REJECTION_REASON_EXPIRED)
+}
+
+func (in *Intake) rejectBatch(batch *pendingBatch, reason wire.RejectionReason) {
+	for _, rejected := range batch.waiters {
+		in.rejectWaiter(rejected, reason)
 	}
+	batch.waiters = nil
 }
 
 // NoteDelivered takes each delivered block, with the batches that this orderer holds of it.

@@ -21,6 +21,8 @@ type blockChecker struct {
 	checkedBlock *consensus.Block
 	verdict      error
 	isVerifying  bool
+	// reads are the collections for which checkedBlock has a minimum.
+	reads []ledger.CollectionID
 }
 
 func newBlockChecker(m *member, findVerified func(ledger.Hash) *ledger.Batch, onVerdict func()) *blockChecker {
@@ -99,6 +101,7 @@ func (c *blockChecker) checkContent(block *consensus.Block, ancestors chain) err
 		}
 		isInBlock[summary.Digest] = true
 	}
+	c.reads = listReads(summaries)
 	return nil
 }
 

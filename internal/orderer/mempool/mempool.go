@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -25,6 +26,7 @@ type Log interface {
 	GetUplinks() *Uplinks
 	// HoldsMinimum reports whether a block proposed now could record position of a larger collection.
 	HoldsMinimum(id ledger.CollectionID, position uint64) bool
+	GetReadGate() *vector.ReadGate
 	// CanVouch reports whether this orderer has recovered from any loss of its disk or key.
 	CanVouch() bool
 	// GetBlockInterval and GetBatchInterval return the minimum times between blocks, and between an origin's batches.
@@ -130,7 +132,7 @@ func (m *Mempool) RemoveReplica() {
 }
 
 // SubmitBatch has verified submissions of one section ordered, and calls onDelivered with the height of their block.
-// The height is zero if all of them have expired first.
+// The height is zero if all of them have expired first, or if their reads have stalled for the lifetime of a batch.
 func (m *Mempool) SubmitBatch(submissions []*ledger.Submission, onDelivered func(height uint64)) {
 	if batch := cmp.Or(m.findUploadedBatch(submissions), m.outbox.findUploadingBatch(submissions)); batch != nil {
 		m.outbox.adoptBatch(batch, onDelivered)
@@ -172,11 +174,17 @@ func (m *Mempool) FindUncheckedBatch(digest ledger.Hash) *ledger.Batch {
 type Content struct {
 	Block    consensus.Block
 	Sections []*wire.SectionSummary
+	Reads    vector.ReadRanges
 }
 
 // SelectContent returns the content for a child of parent. uncommitted holds the ancestors after the committed block.
 func (m *Mempool) SelectContent(parent *ledger.Header, uncommitted []*consensus.Block) Content {
-	return m.pool.selectContent(m.buildChain(parent, uncommitted))
+	return m.pool.selectContent(m.buildChain(parent, uncommitted), true)
+}
+
+// SelectContentWithoutReads is SelectContent, but omits the batches that have a minimum.
+func (m *Mempool) SelectContentWithoutReads(parent *ledger.Header, uncommitted []*consensus.Block) Content {
+	return m.pool.selectContent(m.buildChain(parent, uncommitted), false)
 }
 
 // CheckBlock verifies the batches of a proposed child of parent. It returns

@@ -31,7 +31,7 @@ const (
 
 type sentBatch struct {
 	*ledger.Batch
-	// callbacks take the height of the block that holds the batch, or zero if its submissions have expired.
+	// callbacks take the height of the block that holds the batch, or zero if it is dropped.
 	callbacks []func(height uint64)
 	// sentAt is the time of the first offer, and timedFrom the start of the current timeout.
 	sentAt, timedFrom time.Time
@@ -193,6 +193,7 @@ func (o *outbox) handleTimeout() {
 		remaining := timing.GetRemaining(min(timeout*time.Duration(sent.overdueCount+1), maxOverdueTimeout), sent.timedFrom, now)
 		if remaining == 0 && !sent.isUploading && !resent.hasReached(forwardQuota) {
 			sent.overdueCount, sent.timedFrom, resent = sent.overdueCount+1, now, resent.add(&sent.BatchSummary)
+			o.noteOverdueReads(&sent.BatchSummary)
 			if sent.overdueCount == 1 {
 				overdue = append(overdue, sent)
 			} else {
@@ -255,7 +256,14 @@ func (o *outbox) noteDelivered(header *ledger.Header, batches []*ledger.Batch) {
 		o.timer.Stop()
 	}
 	for _, sent := range expired {
-		o.submitNew(sent.Submissions, sent.callbacks...)
+		if header.EndsEpoch() || !hasReads(&sent.BatchSummary, header) {
+			o.submitNew(sent.Submissions, sent.callbacks...)
+			continue
+		}
+		// New copies of a stalled read would use up this origin's storage credit. Its client retries instead.
+		for _, callback := range sent.callbacks {
+			callback(0)
+		}
 	}
 }
 

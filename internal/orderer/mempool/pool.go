@@ -19,7 +19,7 @@ type entryState int
 const (
 	// stateVerifying lasts until the clients' signatures have been checked.
 	stateVerifying entryState = iota
-	// stateDeferred means that the batch awaits its base height, its minimum positions or new availability votes.
+	// stateDeferred means that the batch awaits its base height, its minimum positions, executable reads or new availability votes.
 	stateDeferred
 	stateOrderable
 )
@@ -51,6 +51,7 @@ type entry struct {
 	since     time.Time
 	arrivedAt time.Time
 	watchState
+	readState
 }
 
 // pool holds a voter's uncommitted batches.
@@ -75,7 +76,10 @@ func newPool(m *member, replica Replica) *pool {
 		entryByDigest: map[ledger.Hash]*entry{}, usageByAccount: map[account]usage{}, distrustedAt: map[account]time.Time{},
 	}
 	p.verification = newVerificationQueues(m, p.isVerifying, p.applyVerdicts)
-	p.watchTimer = m.env.NewTimer(p.watchLeader)
+	p.watchTimer = m.env.NewTimer(func() {
+		p.recheckReads(true)
+		p.watchLeader()
+	})
 	return p
 }
 
@@ -115,6 +119,9 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 		e.isEarlyCopy = e.isEarlyCopy && e.mayBeUploading && received.fanout != wire.Fanout_FANOUT_UNSPECIFIED
 		if e.state == stateDeferred && received.fanout == wire.Fanout_FANOUT_UNSPECIFIED {
 			p.countOfferer(e, received.sender)
+		}
+		if e.state == stateDeferred && isUrgent && e.reads == nil {
+			p.updateState(e, ancestors)
 		}
 		if e.isPostponed() && p.canPostpone(e) {
 			return
@@ -240,7 +247,7 @@ func (p *pool) updateState(e *entry, ancestors chain) {
 		p.log.HandleBody(e.body)
 	}
 	state := stateDeferred
-	if p.canOrder(e, ancestors) && p.holdsMinimums(e) {
+	if p.canOrder(e, ancestors) && p.holdsMinimums(e) && p.areReadsOrderable(e, ancestors.tip) {
 		state = stateOrderable
 	}
 	if state == e.state {

@@ -45,7 +45,7 @@ func computeBlockShare(summary *ledger.BatchSummary) int {
 
 // selectEntries returns what fits in the next block, in position order. Accounts take
 // turns by their share of the block, so that one with a backlog does not delay the others.
-func (p *pool) selectEntries(ancestors chain) (selected []*entry) {
+func (p *pool) selectEntries(ancestors chain, allowsReads bool) (selected []*entry) {
 	type candidate struct {
 		*entry
 		bytesAhead int
@@ -55,7 +55,7 @@ func (p *pool) selectEntries(ancestors chain) (selected []*entry) {
 	for _, e := range p.queue {
 		// The origin of an early copy offers it again once every member has it.
 		isInTransit := e.isEarlyCopy && timing.GetRemaining(uploadGracePeriod, e.arrivedAt, p.env.Now()) > 0
-		if e.state == stateOrderable && !isInTransit && p.canOrder(e, ancestors) {
+		if e.state == stateOrderable && !isInTransit && p.canOrder(e, ancestors) && p.canSelectReads(e, ancestors.tip, allowsReads) {
 			candidates = append(candidates, candidate{e, bytesByAccount[e.account]})
 			bytesByAccount[e.account] += computeBlockShare(e.BatchSummary)
 		}
@@ -83,8 +83,8 @@ func (p *pool) selectEntries(ancestors chain) (selected []*entry) {
 	return selected
 }
 
-func (p *pool) selectContent(ancestors chain) Content {
-	selected := p.selectEntries(ancestors)
+func (p *pool) selectContent(ancestors chain, allowsReads bool) Content {
+	selected := p.selectEntries(ancestors, allowsReads)
 	if len(selected) == 0 {
 		return Content{}
 	}
@@ -103,7 +103,7 @@ func (p *pool) selectContent(ancestors chain) Content {
 		block.Availability = wire.Encode(p.encodeCertificates(certificates, ancestors))
 	}
 	block.InlineBatches = p.distributeBodies(selected)
-	return Content{block, sections}
+	return Content{block, sections, collectReadRanges(selected)}
 }
 
 // distributeBodies takes a block's entries. It returns the bodies that only

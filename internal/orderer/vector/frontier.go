@@ -21,6 +21,8 @@ type Log interface {
 	GetFirstHeight() uint64
 	// GetHeader returns the header at a delivered height.
 	GetHeader(height uint64) *ledger.Header
+	// GetAnsweredHeight returns a height that this cluster's executors have passed.
+	GetAnsweredHeight() uint64
 	// DemandNextBlock notes that a dependent waits for this log.
 	DemandNextBlock()
 }
@@ -30,6 +32,8 @@ type Frontier struct {
 	collection *ledger.Collection
 	log        Log
 	usable     *ledger.Header
+	// startHeight was delivered before this orderer started, at an unknown time.
+	startHeight uint64
 	// samples holds, oldest first, every advance within sampleRetention of the last one, and one before those.
 	samples []heightSample
 }
@@ -41,19 +45,24 @@ type heightSample struct {
 
 // NewFrontier returns the frontier of collection at its genesis.
 func NewFrontier(collection *ledger.Collection, log Log) *Frontier {
-	return &Frontier{collection: collection, log: log, usable: ledger.NewGenesisHeader(collection)}
+	return &Frontier{collection: collection, log: log, usable: ledger.NewGenesisHeader(collection), startHeight: log.GetDelivered().Height}
 }
 
 func (f *Frontier) countSamplesThrough(moment time.Time) int {
 	return sort.Search(len(f.samples), func(index int) bool { return f.samples[index].time.After(moment) })
 }
 
-// getFreshHeight returns the highest height that has been usable for FreshnessBound before moment.
-func (f *Frontier) getFreshHeight(moment time.Time) uint64 {
-	if count := f.countSamplesThrough(moment.Add(-FreshnessBound)); count > 0 {
+// getUsableHeightAt returns the height that was usable at moment, or zero if that precedes this orderer's start.
+func (f *Frontier) getUsableHeightAt(moment time.Time) uint64 {
+	if count := f.countSamplesThrough(moment); count > 0 {
 		return f.samples[count-1].height
 	}
 	return 0
+}
+
+// getRequiredHeight is getUsableHeightAt, but a restart does not lower it.
+func (f *Frontier) getRequiredHeight(moment time.Time) uint64 {
+	return max(f.getUsableHeightAt(moment), min(f.startHeight, f.usable.Height))
 }
 
 // Frontiers holds the frontier of each of an orderer's collections.

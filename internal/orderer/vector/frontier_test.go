@@ -37,7 +37,7 @@ func TestFreshHeightIsHighestOneUsableForTheBound(t *testing.T) {
 		}
 		now := startTime.Add(time.Duration(nowMs) * time.Millisecond)
 		frontiers.AdvanceFrontier(1, now)
-		if actual := frontiers[1].getFreshHeight(now); actual != expected {
+		if actual := frontiers[1].getRequiredHeight(now.Add(-FreshnessBound)); actual != expected {
 			t.Fatalf("the fresh height after %d ms is %d, expected %d", nowMs, actual, expected)
 		}
 	}

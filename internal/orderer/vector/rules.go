@@ -10,35 +10,129 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// ChooseVector writes into header the latest closed vector that is no lower than parent's.
-// If change, which may be nil, adds a dependency, parent must be usable.
-func (all Frontiers) ChooseVector(header *wire.Header, parent *ledger.Header, change *ledger.Change) {
-	header.DependencyHeights = slices.Clone(parent.DependencyHeights)
-	header.DependencyPositions = slices.Clone(parent.DependencyPositions)
-	for index, id := range parent.Dependencies {
-		if usable := all.getUsable(id); usable.Height > parent.DependencyHeights[index] {
-			header.DependencyHeights[index], header.DependencyPositions[index] = usable.Height, usable.GetLastPosition()
+// ReadRanges holds, for each dependency that a block reads, the heights that are executable for all of its batches.
+type ReadRanges map[ledger.CollectionID]HeightRange
+
+// AddRange takes a result of ReadGate.FindExecutableRange.
+func (r ReadRanges) AddRange(id ledger.CollectionID, added HeightRange) {
+	if current, found := r[id]; found {
+		added = HeightRange{max(current.Low, added.Low), min(current.High, added.High)}
+	}
+	r[id] = added
+}
+
+// AdvancesOnlyReads returns Rules.AdvancesOnlyReadDependencies of the child of parent with change, which may be nil.
+func AdvancesOnlyReads(parent *ledger.Header, change *ledger.Change) bool {
+	return parent.GetRules().AdvancesOnlyReadDependencies || change != nil && change.GetFormat().GetRules().AdvancesOnlyReadDependencies
+}
+
+// ChooseVector writes into header the lowest closed vector that is no lower than parent's, and has the highest
+// height of each of reads. If a range is empty, its low end applies, and a shard that lags executes that read late.
+// If change, which may be nil, adds a dependency, parent must be usable. The result is false, and header invalid, if
+// a block to name is not stored.
+func (all Frontiers) ChooseVector(header *wire.Header, parent *ledger.Header, change *ledger.Change, reads ReadRanges) bool {
+	if !AdvancesOnlyReads(parent, change) {
+		all.chooseFormat2Vector(header, parent, change)
+		return true
+	}
+	header.DependencyHeights, header.DependencyPositions = slices.Clone(parent.DependencyHeights), slices.Clone(parent.DependencyPositions)
+	builder := &vectorBuilder{frontiers: all, dependencies: parent.Dependencies, header: header}
+	if change != nil && change.AddedDependency != 0 {
+		builder.dependencies = append(slices.Clip(parent.Dependencies), ledger.CollectionID(change.AddedDependency))
+		header.DependencyHeights, header.DependencyPositions = append(header.DependencyHeights, 0), append(header.DependencyPositions, 0)
+		for index := range parent.Dependencies {
+			builder.setEntry(index, parent.DependencyHeights[index])
 		}
 	}
-	if change != nil && change.AddedDependency != 0 {
-		usable := all.getUsable(ledger.CollectionID(change.AddedDependency))
-		header.DependencyHeights = append(header.DependencyHeights, usable.Height)
-		header.DependencyPositions = append(header.DependencyPositions, usable.GetLastPosition())
+	for _, id := range parent.Dependencies {
+		builder.raiseEntry(id, max(reads[id].Low, reads[id].High))
+	}
+	return !builder.lacksBlock
+}
+
+// CanChooseVector returns the result of ChooseVector.
+func (all Frontiers) CanChooseVector(parent *ledger.Header, change *ledger.Change, reads ReadRanges) bool {
+	return all.ChooseVector(&wire.Header{}, parent, change, reads)
+}
+
+// CanAddDependency reports whether this orderer holds the blocks over which the longer vector must be closed.
+func (all Frontiers) CanAddDependency(parent *ledger.Header, change *ledger.Change) bool {
+	return all.IsUsable(parent) && all.CanChooseVector(parent, change, nil)
+}
+
+type vectorBuilder struct {
+	frontiers    Frontiers
+	dependencies []ledger.CollectionID
+	header       *wire.Header
+	lacksBlock   bool
+}
+
+func (b *vectorBuilder) raiseEntry(id ledger.CollectionID, height uint64) {
+	if height == 0 {
+		return
+	}
+	if index := slices.Index(b.dependencies, id); index >= 0 && height > b.header.DependencyHeights[index] {
+		b.setEntry(index, height)
 	}
 }
 
-// CheckVector verifies that a monotonic vector is committed, held by this company, closed
-// and fresh. A quorum has checked the entries equal to the parent's, unless the vector has grown.
-func (all Frontiers) CheckVector(header, parent *ledger.Header, receivedAt time.Time) error {
-	var deferral error
+// setEntry takes a usable height, and raises the entries that closure then requires.
+func (b *vectorBuilder) setEntry(index int, height uint64) {
+	if height == 0 {
+		return
+	}
+	log := b.frontiers[b.dependencies[index]].log
+	if height < log.GetFirstHeight() {
+		b.lacksBlock = true
+		return
+	}
+	named := log.GetHeader(height)
+	b.header.DependencyHeights[index], b.header.DependencyPositions[index] = height, named.GetLastPosition()
+	for namedIndex, id := range named.Dependencies {
+		b.raiseEntry(id, named.DependencyHeights[namedIndex])
+	}
+}
+
+// CheckVector verifies that a monotonic vector is committed, held by this company and closed. reads are the
+// collections for which the block's batches have a minimum. Their entries must be fresh, and the others no
+// higher than closure requires.
+func (all Frontiers) CheckVector(header, parent *ledger.Header, reads []ledger.CollectionID, receivedAt time.Time) error {
+	if !header.GetRules().AdvancesOnlyReadDependencies {
+		return all.checkFormat2Vector(header, parent, receivedAt)
+	}
+	for _, id := range reads {
+		index, found := header.FindDependency(id)
+		if found && all[id] != nil && header.DependencyHeights[index] < all[id].getRequiredHeight(receivedAt.Add(-FreshnessBound)) {
+			return fmt.Errorf("block %d reads a stale position of %s", header.Height, all[id].collection.Name)
+		}
+	}
+	namedHeaders, err := all.checkChangedEntries(header, parent)
+	if err != nil {
+		return err
+	}
+	for index, id := range header.Dependencies {
+		height := header.DependencyHeights[index]
+		isRaised := height > 0 && (index >= len(parent.Dependencies) || height > parent.DependencyHeights[index])
+		if isRaised && !slices.Contains(reads, id) && !isNamedByAny(namedHeaders, id, height) {
+			return fmt.Errorf("block %d raises its position of %s, which neither a read nor closure requires", header.Height, all[id].collection.Name)
+		}
+	}
+	return nil
+}
+
+func isNamedByAny(headers []*ledger.Header, id ledger.CollectionID, height uint64) bool {
+	return slices.ContainsFunc(headers, func(header *ledger.Header) bool {
+		index, found := header.FindDependency(id)
+		return found && header.DependencyHeights[index] == height
+	})
+}
+
+// checkChangedEntries verifies that a vector is committed, held and closed, and returns the blocks that its changed
+// entries name. A quorum has checked the entries equal to the parent's, unless the vector has grown.
+func (all Frontiers) checkChangedEntries(header, parent *ledger.Header) (namedHeaders []*ledger.Header, deferral error) {
 	hasGrown := len(header.Dependencies) > len(parent.Dependencies)
 	for index, id := range header.Dependencies {
 		height, position, target := header.DependencyHeights[index], header.DependencyPositions[index], all[id]
-		// The first block of a term is exempt, so that a company that lags in a
-		// dependency cannot keep every leader from committing.
-		if target != nil && header.Term == parent.Term && height < target.getFreshHeight(receivedAt) {
-			return fmt.Errorf("block %d records a stale position of %s", header.Height, target.collection.Name)
-		}
 		if height == 0 && position == 0 ||
 			!hasGrown && height == parent.DependencyHeights[index] && position == parent.DependencyPositions[index] {
 			continue
@@ -49,18 +143,19 @@ func (all Frontiers) CheckVector(header, parent *ledger.Header, receivedAt time.
 		}
 		named := target.log.GetHeader(height)
 		if named.GetLastPosition() != position {
-			return fmt.Errorf("block %d records a position of %s that does not end the named block",
+			return nil, fmt.Errorf("block %d records a position of %s that does not end the named block",
 				header.Height, target.collection.Name)
 		}
 		if !header.IsClosedOver(named) {
-			return fmt.Errorf("vector of block %d is lower than that of the block of %s that it names",
+			return nil, fmt.Errorf("vector of block %d is lower than that of the block of %s that it names",
 				header.Height, target.collection.Name)
 		}
 		if !all.holdsOmittedEntries(header, named) {
 			deferral = consensus.ErrDeferred
 		}
+		namedHeaders = append(namedHeaders, named)
 	}
-	return deferral
+	return namedHeaders, deferral
 }
 
 // holdsBlock reports whether a block of another collection is delivered and stored. It demands an undelivered one.

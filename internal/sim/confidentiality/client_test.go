@@ -61,8 +61,14 @@ func (c *scriptedClient) submit(name string, operations ...*wire.Operation) {
 		require.NoError(c.t, err)
 	}
 	shard, isCrossShard := body.Locate(w.Parameters.ShardCount)
+	var minimums []*wire.MinimumPosition
+	for _, key := range body.Keys {
+		if collection.HasSuperset(key.Collection) {
+			minimums = append(minimums, &wire.MinimumPosition{Collection: uint64(key.Collection)})
+		}
+	}
 	sealed, err := c.identity.Seal(c.sessions[name], &submission.Draft{
-		Cluster: ledger.ClusterID{Company: c.company, Shard: shard}, IsCrossShard: isCrossShard,
+		Cluster: ledger.ClusterID{Company: c.company, Shard: shard}, IsCrossShard: isCrossShard, Minimums: minimums,
 		Now: w.Network.Now(), Expiry: w.Network.Now().Add(time.Minute), Transactions: []*contract.Transaction{body},
 	})
 	require.NoError(c.t, err)

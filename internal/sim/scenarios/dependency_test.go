@@ -129,7 +129,7 @@ func TestExecution10UnreachableMinimumReplacesNoLeader(t *testing.T) {
 	})
 }
 
-// Leader Z ignores an honest minimum, in a block that is exempt from the freshness check.
+// Leader Z ignores an honest minimum, within the freshness bound.
 func TestExecution10LeaderThatIgnoresMinimumIsReplaced(t *testing.T) {
 	runScenario(t, newTopology(1, "a+b", "a"), func(s *scenario) {
 		y, x := s.FindCollection("a+b"), s.FindCollection("a")
@@ -208,6 +208,9 @@ func TestLeaderWithInvalidVectorIsReplaced(t *testing.T) {
 					s.awaitReceipt(last)
 					s.runFor(100 * time.Millisecond)
 				}
+				// This read makes the pair's vector name the write, so closure requires it too.
+				s.awaitReceipt(s.submitCopy(2, pair, all))
+				s.runFor(100 * time.Millisecond)
 				if name == "stale-dependencies" {
 					s.runFor(2 * time.Second)
 				}

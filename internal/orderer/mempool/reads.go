@@ -1,0 +1,143 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/vector"
+	"pinegate.example/cordon/internal/timing"
+)
+
+// From format 3, a batch reads each dependency for which it has a minimum. It is orderable only
+// while those reads are executable, so a read of a stalled dependency starts no leader timeout.
+
+// readState is what a voter knows about the dependency reads of one batch.
+type readState struct {
+	// reads has an element for each minimum that has an entry in the vector, once this voter holds those positions.
+	reads []checkedRead
+	// blockedSince is the start of the current period in which a read has not been executable, or zero.
+	blockedSince time.Time
+}
+
+// checkedRead has the heights that its last check found executable.
+type checkedRead struct {
+	vector.Read
+	executable vector.HeightRange
+}
+
+// hasReads reports whether a child of tip that holds the batch would be subject to the rules for reads.
+func hasReads(summary *ledger.BatchSummary, tip *ledger.Header) bool {
+	return len(summary.Minimums) > 0 && tip.GetRules().AdvancesOnlyReadDependencies
+}
+
+// areReadsOrderable takes an entry whose minimums this voter holds.
+func (p *pool) areReadsOrderable(e *entry, tip *ledger.Header) bool {
+	switch {
+	case !hasReads(e.BatchSummary, tip):
+		return true
+	case e.state == stateOrderable:
+		// Announcements expire between two checks. If that restarted the leader's timeout, it could censor the batch.
+		return p.checkReads(e, tip) || timing.GetRemaining(p.replica.GetLeaderTimeout()/2, e.blockedSince, p.env.Now()) > 0
+	default:
+		return p.needsAnnouncements(e) && p.checkReads(e, tip)
+	}
+}
+
+// needsAnnouncements is false while the leader is likely to order e soon. That saves the other voters their requests.
+func (p *pool) needsAnnouncements(e *entry) bool {
+	leader := p.log.GetLeader()
+	return leader == p.Self || e.isUrgent || p.env.IsLinkDown(leader) ||
+		timing.GetRemaining(p.log.GetBlockInterval()+p.replica.GetLeaderTimeout()/2, e.arrivedAt, p.env.Now()) == 0
+}
+
+// checkReads reports whether the reads of e are executable in a child of tip.
+func (p *pool) checkReads(e *entry, tip *ledger.Header) bool {
+	gate, isExecutable := p.log.GetReadGate(), true
+	for _, minimum := range e.Minimums {
+		isListed := slices.ContainsFunc(e.reads, func(read checkedRead) bool { return read.Dependency == minimum.Collection })
+		if !isListed && slices.Contains(tip.Dependencies, minimum.Collection) {
+			e.reads = append(e.reads, checkedRead{Read: gate.NewRead(minimum.Collection, e.BatchSummary)})
+		}
+	}
+	for index := range e.reads {
+		var found bool
+		e.reads[index].executable, found = gate.FindExecutableRange(e.reads[index].Read)
+		isExecutable = isExecutable && found
+	}
+	if isExecutable {
+		e.blockedSince = time.Time{}
+	} else if e.blockedSince.IsZero() {
+		e.blockedSince = p.env.Now()
+	}
+	return isExecutable
+}
+
+func (p *pool) canSelectReads(e *entry, tip *ledger.Header, allowsReads bool) bool {
+	return len(e.Minimums) == 0 || allowsReads && (!hasReads(e.BatchSummary, tip) || p.checkReads(e, tip))
+}
+
+// collectReadRanges takes the entries of a block, which have just passed checkReads.
+func collectReadRanges(selected []*entry) (ranges vector.ReadRanges) {
+	for _, e := range selected {
+		for _, read := range e.reads {
+			if ranges == nil {
+				ranges = vector.ReadRanges{}
+			}
+			ranges.AddRange(read.Dependency, read.executable)
+		}
+	}
+	return ranges
+}
+
+// recheckReads updates the states of the entries that wait for announcements, or of all that have reads.
+// It also repeats lost requests.
+func (p *pool) recheckReads(includesExecutable bool) {
+	ancestors, isAnyUnblocked := p.getCommittedChain(), false
+	for _, e := range p.queue {
+		isBlocked := e.state == stateDeferred || !e.blockedSince.IsZero()
+		if len(e.Minimums) == 0 || e.state == stateVerifying || !isBlocked && !includesExecutable {
+			continue
+		}
+		p.updateState(e, ancestors)
+		// An uncommitted block can have started format 3, in which case only a selection checks the reads.
+		isAnyUnblocked = isAnyUnblocked || isBlocked && e.state == stateOrderable && (e.blockedSince.IsZero() || !hasReads(e.BatchSummary, ancestors.tip))
+	}
+	if isAnyUnblocked {
+		p.advance()
+	}
+}
+
+// RetryReads runs when a read that was not executable may have become so.
+func (m *Mempool) RetryReads() {
+	if m.pool != nil {
+		m.pool.recheckReads(false)
+	}
+}
+
+// noteOverdueReads makes the origin of a batch find out whether it waits for a dependency.
+func (o *outbox) noteOverdueReads(summary *ledger.BatchSummary) {
+	tip := o.log.GetCommitted()
+	for _, minimum := range summary.Minimums {
+		if hasReads(summary, tip) && slices.Contains(tip.Dependencies, minimum.Collection) {
+			gate := o.log.GetReadGate()
+			gate.NoteOverdueRead(gate.NewRead(minimum.Collection, summary))
+		}
+	}
+}
+
+// ListReads returns the collections for which block has a minimum. They are known once CheckBlock has checked its content.
+func (m *Mempool) ListReads(block *consensus.Block) (reads []ledger.CollectionID, isKnown bool) {
+	return m.checker.reads, m.checker.checkedBlock == block
+}
+
+func listReads(summaries []*ledger.BatchSummary) (reads []ledger.CollectionID) {
+	for _, summary := range summaries {
+		for _, minimum := range summary.Minimums {
+			reads = append(reads, minimum.Collection)
+		}
+	}
+	slices.Sort(reads)
+	return slices.Compact(reads)
+}

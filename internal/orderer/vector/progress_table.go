@@ -1,0 +1,179 @@
+package vector
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
+)
+
+// maxScannedBlockCount bounds a search for cross sections. Executors that are further behind have a full window.
+const maxScannedBlockCount = ledger.WindowCheckpoints * ledger.MaxBlocksPerCheckpoint
+
+// announcement is an orderer's last wire.Announcement.
+type announcement struct {
+	usableHeight, requiredHeight, exchangedHeight uint64
+	receivedAt                                    time.Time
+}
+
+type clusterProgress struct {
+	// announcements is indexed by orderer.
+	announcements []announcement
+	// usableHeight is the highest one that f+1 orderers have announced, and so an honest one.
+	usableHeight uint64
+	// exchangedHeight is as in wire.Announcement. It never decreases.
+	exchangedHeight uint64
+}
+
+type memberProgress struct {
+	// clusters is indexed by shard.
+	clusters []clusterProgress
+	// requestedHeight and requestedAt describe the last request to the member's orderers.
+	requestedHeight uint64
+	requestedAt     time.Time
+}
+
+// progressTable is what an orderer knows about the progress of the members' clusters in one collection.
+type progressTable struct {
+	*Frontier
+	parameters ledger.Parameters
+	self       ledger.NodeID
+	members    map[ledger.CompanyID]*memberProgress
+	// broadcasts is this company's progress according to its broadcasts alone. Unlike members, it does not depend
+	// on any read, so announcements that derive from it show a partner nothing about other collections.
+	broadcasts *memberProgress
+
+	subscriptions []subscription
+	// unannouncedCrossHeight is the last delivered block with a cross section until that is usable, and then zero.
+	unannouncedCrossHeight uint64
+	// waitingGates are notified once, at the next change.
+	waitingGates []*ReadGate
+}
+
+func newProgressTable(parameters ledger.Parameters, self ledger.NodeID, frontier *Frontier) *progressTable {
+	return &progressTable{
+		Frontier: frontier, parameters: parameters, self: self,
+		members: map[ledger.CompanyID]*memberProgress{}, broadcasts: newMemberProgress(parameters),
+	}
+}
+
+func newMemberProgress(parameters ledger.Parameters) *memberProgress {
+	member := &memberProgress{clusters: make([]clusterProgress, parameters.ShardCount)}
+	for shard := range member.clusters {
+		member.clusters[shard].announcements = make([]announcement, parameters.OrdererCount())
+	}
+	return member
+}
+
+func (t *progressTable) getMember(company ledger.CompanyID) *memberProgress {
+	if t.members[company] == nil {
+		t.members[company] = newMemberProgress(t.parameters)
+	}
+	return t.members[company]
+}
+
+func (t *progressTable) getCluster(id ledger.ClusterID) *clusterProgress {
+	return &t.getMember(id.Company).clusters[id.Shard]
+}
+
+// heightBuffer has room for one height of each orderer of a cluster.
+type heightBuffer [3*ledger.MaxFaultBound + 1]uint64
+
+// selectHighest returns the highest value that count of heights reach. It sorts heights.
+func selectHighest(heights []uint64, count int) uint64 {
+	slices.Sort(heights)
+	return heights[len(heights)-count]
+}
+
+func (t *progressTable) setAnnouncement(from ledger.NodeID, received announcement, isBroadcast bool) {
+	t.getMember(from.Cluster().Company).setAnnouncement(from, received, t.parameters.OrdererFaults)
+	if isBroadcast && from.Cluster().Company == t.self.Cluster().Company {
+		t.broadcasts.setAnnouncement(from, received, t.parameters.OrdererFaults)
+	}
+}
+
+func (m *memberProgress) setAnnouncement(from ledger.NodeID, received announcement, faultBound int) {
+	cluster := &m.clusters[from.Cluster().Shard]
+	cluster.announcements[from.Index()] = received
+	usableHeights, exchangedHeights := new(heightBuffer)[:0], new(heightBuffer)[:0]
+	for _, each := range cluster.announcements {
+		usableHeights, exchangedHeights = append(usableHeights, each.usableHeight), append(exchangedHeights, each.exchangedHeight)
+	}
+	cluster.usableHeight = selectHighest(usableHeights, faultBound+1)
+	cluster.exchangedHeight = max(cluster.exchangedHeight, selectHighest(exchangedHeights, faultBound+1))
+
+	clusters, commonHeight := m.clusters, cluster.usableHeight
+	for shard := range clusters {
+		commonHeight = min(commonHeight, clusters[shard].usableHeight)
+	}
+	for shard := range clusters {
+		clusters[shard].exchangedHeight = max(clusters[shard].exchangedHeight, commonHeight)
+	}
+}
+
+// updateOwnAnnouncement records and returns this orderer's progress.
+func (t *progressTable) updateOwnAnnouncement(now time.Time, isBroadcast bool) announcement {
+	cluster, answeredHeight := t.getCluster(t.self.Cluster()), t.log.GetAnsweredHeight()
+	cluster.exchangedHeight = max(cluster.exchangedHeight, answeredHeight)
+	exchangedHeight := max(t.broadcasts.clusters[t.self.Cluster().Shard].exchangedHeight, answeredHeight)
+	own := announcement{t.usable.Height, t.getRequiredHeight(now.Add(-requiredAge)), exchangedHeight, now}
+	t.setAnnouncement(t.self, own, isBroadcast)
+	return own
+}
+
+// findAcceptedRange returns the heights that 2f+1 voters of seat hold, and accept as fresh. It may be empty.
+func (t *progressTable) findAcceptedRange(seat ledger.ClusterID, now time.Time) (accepted HeightRange, isKnown bool) {
+	usableHeights, requiredHeights := new(heightBuffer)[:0], new(heightBuffer)[:0]
+	for _, each := range t.getCluster(seat).announcements {
+		if timing.GetRemaining(announcementLifetime, each.receivedAt, now) > 0 {
+			usableHeights, requiredHeights = append(usableHeights, each.usableHeight), append(requiredHeights, each.requiredHeight)
+		}
+	}
+	voteCount := 2*t.parameters.OrdererFaults + 1
+	if len(usableHeights) < voteCount {
+		return HeightRange{}, false
+	}
+	slices.Sort(requiredHeights)
+	return HeightRange{requiredHeights[voteCount-1], selectHighest(usableHeights, voteCount)}, true
+}
+
+// findExecutableHeight returns the last usable block that a cluster's orderers have delivered, and
+// through which every cross section is delivered at every shard of its company.
+func (t *progressTable) findExecutableHeight(id ledger.ClusterID) uint64 {
+	cluster := t.getCluster(id)
+	height := min(cluster.usableHeight, t.usable.Height)
+	for cluster.exchangedHeight < height && height-cluster.exchangedHeight <= maxScannedBlockCount && !t.mayHaveCrossSection(cluster.exchangedHeight+1) {
+		cluster.exchangedHeight++
+	}
+	return min(height, cluster.exchangedHeight)
+}
+
+func (t *progressTable) mayHaveCrossSection(height uint64) bool {
+	return height < t.log.GetFirstHeight() || t.log.GetHeader(height).Sections[t.parameters.ShardCount].TransactionCount > 0
+}
+
+// findSlowestCluster returns the cluster of company with the lowest announced height.
+func (t *progressTable) findSlowestCluster(company ledger.CompanyID) ledger.ClusterID {
+	slowest, clusters := 0, t.getMember(company).clusters
+	for shard := range clusters {
+		if clusters[shard].usableHeight < clusters[slowest].usableHeight {
+			slowest = shard
+		}
+	}
+	return ledger.ClusterID{Company: company, Shard: slowest}
+}
+
+func (t *progressTable) addWaitingGate(gate *ReadGate) {
+	if !slices.Contains(t.waitingGates, gate) {
+		t.waitingGates = append(t.waitingGates, gate)
+	}
+}
+
+func (t *progressTable) notifyGates() {
+	gates := t.waitingGates
+	t.waitingGates = nil
+	for _, gate := range gates {
+		gate.handleProgress()
+	}
+}

@@ -1,0 +1,156 @@
+package vector
+
+import (
+	"cmp"
+	"slices"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+)
+
+// HeightRange holds the heights from Low through High.
+type HeightRange struct{ Low, High uint64 }
+
+func (r HeightRange) containsHeight(height uint64) bool { return r.Low <= height && height <= r.High }
+
+// Read is a batch's read of one dependency.
+type Read struct {
+	Dependency ledger.CollectionID
+	Submitter  ledger.CompanyID
+	// Section is a shard, or the shard count for the cross section.
+	Section int
+	// MinHeight was usable at this orderer when the batch arrived. A lower height could hide a confirmed write.
+	MinHeight uint64
+}
+
+// ReaderLog is the log of the collection that reads.
+type ReaderLog interface {
+	GetCommittee() *consensus.Committee
+	// HandleReadProgress reports that a read which was not executable may have become so.
+	HandleReadProgress()
+}
+
+// ReadGate decides when one collection can order a read without delaying a vote or its executors.
+// Its inputs are unsigned, so it affects no validity rule.
+type ReadGate struct {
+	*Announcer
+	collection *ledger.Collection
+	log        ReaderLog
+	probes     []*stallProbe
+}
+
+// NewReadGate returns the gate of collection.
+func NewReadGate(announcer *Announcer, collection *ledger.Collection, log ReaderLog) *ReadGate {
+	return &ReadGate{Announcer: announcer, collection: collection, log: log}
+}
+
+// NewRead returns the read of a dependency by a batch that arrives now.
+func (g *ReadGate) NewRead(dependency ledger.CollectionID, batch *ledger.BatchSummary) Read {
+	return Read{dependency, batch.Origin.Cluster().Company, batch.Section, g.frontiers.getUsable(dependency).Height}
+}
+
+// FindExecutableRange returns the heights at which read is fresh and executable for a quorum of members that includes
+// its submitter. If there is none, ReaderLog.HandleReadProgress follows the next announcement.
+func (g *ReadGate) FindExecutableRange(read Read) (executable HeightRange, found bool) {
+	executable, blocker := g.evaluateRead(read, true)
+	return executable, blocker == nil
+}
+
+func (g *ReadGate) handleProgress() {
+	g.updateProbes()
+	g.log.HandleReadProgress()
+}
+
+// memberRange holds the heights at which one member accepts and can execute a read.
+type memberRange struct {
+	HeightRange
+	// limiter is the cluster whose progress determines High.
+	limiter ledger.ClusterID
+}
+
+// evaluateRead requests the announcements that read needs. Unless it is executable, it returns a cluster that it waits for.
+func (g *ReadGate) evaluateRead(read Read, allowsLookahead bool) (executable HeightRange, blocker *ledger.ClusterID) {
+	table := g.findTable(read.Dependency)
+	if table == nil {
+		return HeightRange{}, new(g.self.Cluster())
+	}
+	own := table.updateOwnAnnouncement(g.env.Now(), false)
+	ownRange := memberRange{HeightRange{max(read.MinHeight, own.requiredHeight), own.usableHeight}, g.self.Cluster()}
+	var submitter memberRange
+	members := make([]memberRange, 0, 8)
+	for _, seat := range g.collection.Committee {
+		g.requestAnnouncements(g.collection, table, seat.Company, ownRange.Low, allowsLookahead)
+		members = append(members, g.findMemberRange(table, seat.Company, read.Section, ownRange))
+		if seat.Company == read.Submitter {
+			submitter = members[len(members)-1]
+		}
+	}
+	slices.SortStableFunc(members, func(a, b memberRange) int { return cmp.Compare(b.High, a.High) })
+	for _, candidate := range members {
+		executable, memberCount := HeightRange{High: candidate.High}, 0
+		for _, member := range members {
+			if member.containsHeight(candidate.High) {
+				executable.Low, memberCount = max(executable.Low, member.Low), memberCount+1
+			}
+		}
+		if memberCount >= consensus.CountQuorumClusters(len(members)) && submitter.containsHeight(candidate.High) {
+			return executable, nil
+		}
+	}
+	table.addWaitingGate(g)
+	if submitter.Low > submitter.High {
+		return HeightRange{}, new(submitter.limiter)
+	}
+	return HeightRange{}, new(members[len(members)-1].limiter)
+}
+
+// findMemberRange returns the part of limits in which company's voters accept a read, and its shards can execute it.
+func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyID, section int, limits memberRange) memberRange {
+	seat := g.log.GetCommittee().GetCluster(company)
+	accepted, isKnown := table.findAcceptedRange(seat, g.env.Now())
+	if !isKnown {
+		return memberRange{HeightRange{Low: 1}, seat}
+	}
+	limits.Low = max(limits.Low, accepted.Low)
+	if accepted.High < limits.High {
+		limits.High, limits.limiter = accepted.High, seat
+	}
+	for shard := range g.directory.ShardCount {
+		cluster := ledger.ClusterID{Company: company, Shard: shard}
+		// A stopped cluster executes nothing of the reading collection, so no read can delay it.
+		if section != shard && section != g.directory.ShardCount || g.isUnreachable(cluster) {
+			continue
+		}
+		if height := table.findExecutableHeight(cluster); height < limits.High {
+			limits.High, limits.limiter = height, cluster
+			if height < table.getCluster(cluster).usableHeight {
+				limits.limiter = table.findSlowestCluster(company)
+			}
+		}
+		if limits.Low <= limits.High && !g.canExecuteNamedBlocks(table, cluster, limits.High) {
+			return memberRange{HeightRange{Low: 1}, cluster}
+		}
+	}
+	return limits
+}
+
+// canExecuteNamedBlocks reports whether the entries of a dependency's own vector are executable at cluster.
+// If that dependency's quorum can omit a member, it may have ordered a read that has stalled it there.
+func (g *ReadGate) canExecuteNamedBlocks(table *progressTable, cluster ledger.ClusterID, height uint64) bool {
+	if memberCount := len(table.collection.Committee); consensus.CountQuorumClusters(memberCount) == memberCount || height < table.log.GetFirstHeight() {
+		return true
+	}
+	header := table.log.GetHeader(height)
+	for index, id := range header.Dependencies {
+		named, namedHeight := g.findTable(id), header.DependencyHeights[index]
+		if namedHeight == 0 {
+			continue
+		}
+		if named.updateOwnAnnouncement(g.env.Now(), false); named.findExecutableHeight(cluster) < namedHeight {
+			g.requestAnnouncements(g.collection, named, cluster.Company, namedHeight, false)
+			named.addWaitingGate(g)
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,42 @@
+package vector
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// Through format 2, every block names the latest position of every dependency.
+
+// chooseFormat2Vector writes into header the latest closed vector that is no lower than parent's.
+// If change, which may be nil, adds a dependency, parent must be usable.
+func (all Frontiers) chooseFormat2Vector(header *wire.Header, parent *ledger.Header, change *ledger.Change) {
+	header.DependencyHeights = slices.Clone(parent.DependencyHeights)
+	header.DependencyPositions = slices.Clone(parent.DependencyPositions)
+	for index, id := range parent.Dependencies {
+		if usable := all.getUsable(id); usable.Height > parent.DependencyHeights[index] {
+			header.DependencyHeights[index], header.DependencyPositions[index] = usable.Height, usable.GetLastPosition()
+		}
+	}
+	if change != nil && change.AddedDependency != 0 {
+		usable := all.getUsable(ledger.CollectionID(change.AddedDependency))
+		header.DependencyHeights = append(header.DependencyHeights, usable.Height)
+		header.DependencyPositions = append(header.DependencyPositions, usable.GetLastPosition())
+	}
+}
+
+func (all Frontiers) checkFormat2Vector(header, parent *ledger.Header, receivedAt time.Time) error {
+	for index, id := range header.Dependencies {
+		// The first block of a term is exempt, so that a company that lags in a
+		// dependency cannot keep every leader from committing.
+		target := all[id]
+		if target != nil && header.Term == parent.Term && header.DependencyHeights[index] < target.getUsableHeightAt(receivedAt.Add(-FreshnessBound)) {
+			return fmt.Errorf("block %d records a stale position of %s", header.Height, target.collection.Name)
+		}
+	}
+	_, err := all.checkChangedEntries(header, parent)
+	return err
+}
