@@ -63,3 +63,7 @@ The fault tests that give nodes old disks now delete the identity file, so that 
 
 **Review.** An independent model-written review confirmed the three arguments, and moved a deployment of two companies twice on real processes. It found that one old copy
 with 2f empty disks resumes too, which the guarantees now state. Nobody has run a move during a change of seat.
+
+**The false witness of `TestRandomLossesOfVotingRecords`** posed as a peer of v0.1.0, which counted as a witness without any incarnation. Once those two exemptions were deleted,
+its answers counted as silence, which halts a cluster with more than f faults by design, and three seeds did not converge. It now confirms the incarnation in each request, and hides
+the same ones as before. It therefore counts as a witness whenever it did. The test's seeds, faults and limits are unchanged.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
@@ -23,17 +25,40 @@ var (
 	recordLossSeedCount = flag.Uint64("record-loss-seeds", 16, "its number of seeds; one seed prints a trace")
 )
 
-// falseWitness claims a complete voting record without a term or a notarization, and may hide the receiver's incarnation.
+// falseWitness claims a complete voting record without a term or a notarization. It may hide the receiver's latest
+// incarnation, and confirm the one in the receiver's request instead, so that it counts as a witness of a superseded disk.
 var falseWitness = byzantine.Variant{Name: "false witness", Install: func(n *byzantine.Node) {
+	type requester struct {
+		node       ledger.NodeID
+		collection uint64
+	}
+	requested := map[requester]consensus.IncarnationList{}
+	selectOrderer := func(orderer ledger.NodeID, incarnations ...*wire.Incarnation) (selected consensus.IncarnationList) {
+		for _, incarnation := range incarnations {
+			if ledger.NodeID(incarnation.GetSignature().GetSigner()) == orderer {
+				selected = append(selected, proto.CloneOf(incarnation))
+			}
+		}
+		return selected
+	}
+	n.OnReceive = func(from ledger.NodeID, message *wire.Message) bool {
+		if status := message.GetStatus(); status.GetRequest() > 1 {
+			requested[requester{from, message.Collection}] = selectOrderer(from, status.Incarnations...)
+		} else if request := message.GetCatchUpRequest(); request != nil {
+			requested[requester{from, message.Collection}] = selectOrderer(from, request.Incarnation)
+		}
+		return true
+	}
 	n.OnSend = func(to ledger.NodeID, message *wire.Message) bool {
+		confirmed := requested[requester{to, message.Collection}]
 		if status := message.GetStatus(); status.GetAnswerTo() > 1 {
 			forged := &wire.Status{AnswerTo: status.AnswerTo, SyncedTerm: math.MaxUint64, Incarnations: status.Incarnations}
 			if n.Random.IntN(2) == 0 {
-				forged.SyncedTerm, forged.Incarnations = 0, consensus.IncarnationList(status.Incarnations).DropOrderer(to)
+				forged.SyncedTerm, forged.Incarnations = 0, append(consensus.IncarnationList(status.Incarnations).DropOrderer(to), confirmed...)
 			}
 			message.Body = &wire.Message_Status{Status: forged}
-		} else if answer := message.GetCatchUpAnswer(); answer != nil {
-			answer.Witness = nil
+		} else if answer := message.GetCatchUpAnswer(); answer.GetWitness() != nil {
+			answer.Witness = &wire.WitnessState{Incarnations: append(selectOrderer(n.ID, answer.Witness.Incarnations...), confirmed...)}
 		}
 		return true
 	}
