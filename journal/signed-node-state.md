@@ -29,6 +29,13 @@ update, an approval is issued.
 
 **Cost.** A rotation needs a second `company update`, and a trip back from the executors. The first update may skip the other tiers.
 
+**Approving a format.** `collection upgrade` needs the state of every node, and not of a quorum: an upgrade is never urgent, and a node of the
+earlier program would stop at the switch. The state describes the running process, because a stopped node's service may still start the old binary.
+Each member's offer of a new collection names its highest format, and the descriptor takes the minimum. Version 0.2.0 ignores that field, and
+signs format 2 like the others. A field in the manifest was rejected, since v0.2.0 verifies a manifest by encoding its known fields again.
+An independent model-written review noted that a node can be rolled back after its confirmation, so one now counts for 24 hours. Within that time, such a
+node refuses its update, and is one fault of its cluster until it has the new program.
+
 **The same cause elsewhere.**
 
 - A flag in the directory recorded that `accept` still owed a format change, and `company recover` lost it. The command now derives that from

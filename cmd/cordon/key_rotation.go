@@ -45,15 +45,3 @@ func formatRotations(rotations []company.KeyRotation) string {
 	}
 	return text.String()
 }
-
-func newUpgradeCommand() *cobra.Command {
-	var exchangeDirectory string
-	const summary = "Approve this version's format for the collections, and send their new keys to the other members"
-	command := newDirectoryCommand("upgrade", summary, func(directory *company.Directory) (string, error) {
-		rotations, err := directory.UpgradeCollections(exchangeDirectory)
-		return formatRotations(rotations) +
-			"Next: cordon collection accept-keys for each partner that sends keys, and then cordon company update", err
-	})
-	addExchangeFlag(command, &exchangeDirectory)
-	return command
-}

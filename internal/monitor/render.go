@@ -9,13 +9,20 @@ import (
 	"text/tabwriter"
 )
 
-// maxListedReporters keeps a problem on one line. The JSON form lists all.
-const maxListedReporters = 3
+// These limits keep a problem or a program on one line. The JSON form lists all nodes.
+const maxListedReporters, maxListedProgramNodes = 3, 12
 
 // WriteText prints the report as a table of collections and a list of problems.
 func (r Report) WriteText(output io.Writer) error {
-	text := fmt.Appendf(nil, "%d of %d nodes are ready.\n\n", r.ReadyCount, r.NodeCount)
-	text = fmt.Appendln(text, "COMPANY\tCOLLECTION\tPOSITION\tTX/S\tLEADER\tLAG")
+	text := fmt.Appendf(nil, "%d of %d nodes are ready.\n", r.ReadyCount, r.NodeCount)
+	for _, program := range r.Programs {
+		nodes := formatNodeNames(program.Nodes, maxListedProgramNodes)
+		if len(r.Programs) == 1 {
+			nodes = "every node that answered"
+		}
+		text = fmt.Appendf(text, "Version %s (up to format %d): %s\n", escapeText(program.Version), program.NewestFormat, nodes)
+	}
+	text = fmt.Appendln(text, "\nCOMPANY\tCOLLECTION\tPOSITION\tTX/S\tLEADER\tLAG\tFORMAT")
 	for _, c := range r.Collections {
 		leader, lag := "-", "-"
 		if c.Leader != "" {
@@ -24,7 +31,7 @@ func (r Report) WriteText(output io.Writer) error {
 		if c.LagBlocks > 0 {
 			lag = fmt.Sprintf("%d blocks at %s", c.LagBlocks, c.SlowestNode)
 		}
-		text = fmt.Appendf(text, "%s\t%s\t%d\t%.0f\t%s\t%s\n", c.Company, escapeText(c.Name), c.Position, c.Rate, leader, lag)
+		text = fmt.Appendf(text, "%s\t%s\t%d\t%.0f\t%s\t%s\t%s\n", c.Company, escapeText(c.Name), c.Position, c.Rate, leader, lag, c.describeFormat())
 	}
 	if len(r.Problems) > 0 {
 		text = append(text, '\n')
@@ -47,11 +54,26 @@ func (p Problem) describe() string {
 	if len(p.Reporters) == 0 {
 		return text
 	}
-	reporters := strings.Join(p.Reporters[:min(len(p.Reporters), maxListedReporters)], ", ")
-	if omittedCount := len(p.Reporters) - maxListedReporters; omittedCount > 0 {
-		reporters += fmt.Sprintf(" and %d more", omittedCount)
+	return text + " (reported by " + formatNodeNames(p.Reporters, maxListedReporters) + ")"
+}
+
+func (c Collection) describeFormat() string {
+	text := "-"
+	if c.Format != 0 {
+		text = fmt.Sprint(c.Format)
 	}
-	return text + " (reported by " + reporters + ")"
+	if len(c.MissingFormatApprovals) > 0 {
+		text += " (upgrade awaits " + escapeText(strings.Join(c.MissingFormatApprovals, ", ")) + ")"
+	}
+	return text
+}
+
+func formatNodeNames(names []string, maxCount int) string {
+	text := strings.Join(names[:min(len(names), maxCount)], ", ")
+	if omittedCount := len(names) - maxCount; omittedCount > 0 {
+		text += fmt.Sprintf(" and %d more", omittedCount)
+	}
+	return text
 }
 
 // escapeText quotes text if it has a character that a terminal would interpret.

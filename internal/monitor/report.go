@@ -20,6 +20,7 @@ const maxClockOffset = ledger.MaxClockError / 2
 type Report struct {
 	NodeCount   int          `json:"node_count"`
 	ReadyCount  int          `json:"ready_count"`
+	Programs    []Program    `json:"programs"`
 	Collections []Collection `json:"collections"`
 	Problems    []Problem    `json:"problems"`
 }
@@ -38,6 +39,9 @@ type Collection struct {
 	// LagBlocks is how far SlowestNode is below Height.
 	LagBlocks   uint64 `json:"lag_blocks"`
 	SlowestNode string `json:"slowest_node,omitempty"`
+	// Format is zero if no node reports one. MissingFormatApprovals names the members that have not approved the newest.
+	Format                 ledger.Format `json:"format,omitempty"`
+	MissingFormatApprovals []string      `json:"missing_format_approvals,omitempty"`
 }
 
 // Kind classifies a Problem.
@@ -93,7 +97,7 @@ type reportBuilder struct {
 
 func buildReport(observations []observation, now time.Time) Report {
 	b := reportBuilder{map[collectionKey][]progress{}, map[problemKey][]string{}}
-	report := Report{NodeCount: len(observations), Collections: []Collection{}, Problems: []Problem{}}
+	report := Report{NodeCount: len(observations), Programs: listPrograms(observations), Collections: []Collection{}, Problems: []Problem{}}
 	for _, o := range observations {
 		if b.addObservation(o, now); o.err == nil && o.last.Ready {
 			report.ReadyCount++
@@ -186,6 +190,7 @@ func summarizeCollection(key collectionKey, list []progress) Collection {
 		voter := findMedian(voters, func(p progress) uint64 { return p.Term })
 		summary.Leader, summary.Term = voter.Leader, voter.Term
 	}
+	summary.Format, summary.MissingFormatApprovals = summarizeFormat(list)
 	slowest := slices.MinFunc(list, func(a, b progress) int { return cmp.Compare(a.Height, b.Height) })
 	if summary.LagBlocks = subtractSaturating(median.Height, slowest.Height); summary.LagBlocks > 0 {
 		summary.SlowestNode = slowest.nodeName

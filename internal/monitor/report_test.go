@@ -39,7 +39,7 @@ func TestOneLyingNodeDoesNotChangeTheSummary(t *testing.T) {
 		faultyOrderer, buildObservation(cluster.Orderer(1), 5, 9, "a quorum"), buildObservation(cluster.Orderer(2), 5, 9, ""),
 		buildObservation(cluster.Orderer(3), 5, 9, ""), buildObservation(cluster.Executor(0), 5, 6, ""),
 	}, now)
-	expected := []Collection{{"maker", "maker", 9, 90, 40, "maker-s0-orderer1", 2, 3, "maker-s0-executor0"}}
+	expected := []Collection{{"maker", "maker", 9, 90, 40, "maker-s0-orderer1", 2, 3, "maker-s0-executor0", 0, nil}}
 	if !reflect.DeepEqual(report.Collections, expected) || len(report.Problems) > 0 {
 		t.Errorf("report is %+v, expected the collections %+v and no problem", report, expected)
 	}
@@ -54,9 +54,10 @@ func TestReportNamesEachProblemAndEscapesIt(t *testing.T) {
 	var text strings.Builder
 	require.NoError(t, buildReport(append(stalled, unreachable), now).WriteText(&text))
 	const expected = `1 of 3 nodes are ready.
+Version v0.2.0-or-earlier (up to format 2): every node that answered
 
-COMPANY  COLLECTION  POSITION  TX/S  LEADER                      LAG
-maker    maker       70        0     maker-s0-orderer1 (term 2)  -
+COMPANY  COLLECTION  POSITION  TX/S  LEADER                      LAG  FORMAT
+maker    maker       70        0     maker-s0-orderer1 (term 2)  -    -
 
 unreachable  maker-s0-orderer2: connection refused
 misbehaving  maker-s0-orderer3: "\x1b[2Jinvalid vote" (reported by maker-s0-orderer0)
@@ -83,5 +84,31 @@ func TestReportNamesClockSkewOfOrderersAndBlocks(t *testing.T) {
 	}
 	if problems := buildReport(observations, now).Problems; !reflect.DeepEqual(problems, expected) {
 		t.Errorf("problems are %+v, expected %+v", problems, expected)
+	}
+}
+
+func TestReportShowsVersionsAndMissingApprovalsDespiteOneLyingNode(t *testing.T) {
+	var observations []observation
+	addNode := func(id ledger.NodeID, format ledger.Format, missingApprovals ...string) {
+		o := buildObservation(id, 7, 7, "")
+		o.last.Version, o.last.NewestFormat = "v0.3.0", ledger.Format3
+		o.last.Collections[0].Format, o.last.Collections[0].MissingFormatApprovals = format, missingApprovals
+		observations = append(observations, o)
+	}
+	addNode(cluster.Orderer(0), ledger.Format3, "carrier", "carrier", "carrier")
+	addNode(cluster.Orderer(1), ledger.Format2, "supplier")
+	addNode(cluster.Orderer(2), ledger.Format2, "supplier")
+	addNode(cluster.Executor(0), ledger.Format2)
+	var text strings.Builder
+	require.NoError(t, buildReport(append(observations, buildObservation(cluster.Orderer(3), 7, 7, "")), now).WriteText(&text))
+	const expected = `5 of 5 nodes are ready.
+Version v0.2.0-or-earlier (up to format 2): maker-s0-orderer3
+Version v0.3.0 (up to format 3): maker-s0-orderer0, maker-s0-orderer1, maker-s0-orderer2, maker-s0-executor0
+
+COMPANY  COLLECTION  POSITION  TX/S  LEADER                      LAG  FORMAT
+maker    maker       70        0     maker-s0-orderer1 (term 2)  -    2 (upgrade awaits supplier)
+`
+	if text.String() != expected {
+		t.Errorf("printed\n%s\nexpected\n%s", &text, expected)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/test/harness"
@@ -56,6 +57,11 @@ func (f fixture) checkUpgradedLedger(t *testing.T) {
 // upgradeFormat runs the format change, and requires that a second run finds nothing to do.
 func (f fixture) upgradeFormat(t *testing.T) {
 	harness.RunCommand(t, "dev", "up", "--dir", f.Directory)
+	for name, status := range f.GetCollectionStatuses(f.listExecutors()[0]) {
+		if status.Format != ledger.CurrentFormat {
+			t.Errorf("collection %s has format %d, expected %d", name, status.Format, ledger.CurrentFormat)
+		}
+	}
 	if output := harness.RunCommand(t, "dev", "up", "--dir", f.Directory); strings.Contains(output, "Upgraded") {
 		t.Errorf("the second start changed the format again:\n%s", output)
 	}

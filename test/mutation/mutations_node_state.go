@@ -12,5 +12,8 @@ func init() {
 		disable("Node state: g+1 confirmations", withheld, "len(unconfirmed) > parameters.ExecutorFaults"),
 		disable("Node state: a share without a copy", withheld, "slices.Contains(key.ExecutorsWithoutCopy, executor)"),
 		disable("Node state: withheld approvals", "internal/deploy/provision/member.go", "slices.Contains(a.WithheldKeyEpochs, change.KeyEpoch)"),
+		disable("Format approval: every node's program", "internal/deploy/company/format_approval.go", "state.NewestFormat < ledger.CurrentFormat"),
+		disable("Format approval: current states", "internal/deploy/company/format_approval.go", "state.Revision != d.state.Revision"),
+		{"Format approval: before a new collection", "internal/deploy/company/format_approval.go", "GetApprovedFormat(), ledger.Format2)", "GetApprovedFormat(), ledger.Format3)"},
 	}...)
 }

@@ -24,6 +24,8 @@ type offer struct {
 	Dependencies []string      `json:"dependencies"`
 	GenesisRoots []ledger.Hash `json:"genesis_roots"`
 	Seat         *wire.Seat    `json:"seat"`
+	// Format is the highest one in which the member lets the collection start. v0.2.0 omits it, and uses format 2.
+	Format ledger.Format `json:"format,omitempty"`
 	// Secret is set by the first member.
 	Secret []byte `json:"secret,omitempty"`
 }
@@ -89,11 +91,15 @@ func (d *Directory) Propose(exchangeDirectory string) error {
 	if err != nil {
 		return err
 	}
+	format, err := d.getOfferedFormat()
+	if err != nil {
+		return err
+	}
 	collections := maps.Clone(d.state.Collections)
 	maps.DeleteFunc(collections, func(_ string, c *collectionState) bool { return !c.isSigned() })
 	earlierOffers := d.readOwnOffers(exchangeDirectory)
 	for _, collection := range pending {
-		if collections[collection.Name], err = d.buildOffer(collection, seats[collection.Name], earlierOffers[collection.Name]); err != nil {
+		if collections[collection.Name], err = d.buildOffer(collection, seats[collection.Name], format, earlierOffers[collection.Name]); err != nil {
 			return err
 		}
 	}
@@ -104,7 +110,7 @@ func (d *Directory) Propose(exchangeDirectory string) error {
 	return d.sendOffers(exchangeDirectory)
 }
 
-func (d *Directory) buildOffer(collection provision.Collection, seat int, earlier ownOffer) (_ *collectionState, err error) {
+func (d *Directory) buildOffer(collection provision.Collection, seat int, format ledger.Format, earlier ownOffer) (_ *collectionState, err error) {
 	spec := d.state.Spec
 	members := slices.SortedFunc(slices.Values(collection.Members), func(a, b string) int { return cmp.Compare(spec.GetCompanyID(a), spec.GetCompanyID(b)) })
 	for _, member := range members {
@@ -121,6 +127,8 @@ func (d *Directory) buildOffer(collection provision.Collection, seat int, earlie
 	}
 	if !slices.Equal(c.Offer.Members, members) {
 		c = &collectionState{Offer: offer{Members: members, Seat: ledger.BuildSeat(d.company.Manifest, seat)}}
+		// A repetition keeps the format too, since a partner may have signed the first offer.
+		c.Offer.Format = format
 		// No orderer can be replaced during the founding.
 		if d.isFounded() {
 			if c.DelegationSeed, c.Offer.Seat.DelegationKey, err = crypto.GenerateSigningKey(d.env.Random); err != nil {
@@ -176,14 +184,7 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 	if err := d.verifyRecords(name); err != nil {
 		return err
 	}
-	terms := provision.Terms{Name: name, Dependencies: c.Offer.Dependencies, GenesisRoots: c.Offer.GenesisRoots}
-	if c.isSigned() {
-		signed, err := c.decodeDescriptor()
-		if err != nil {
-			return err
-		}
-		terms.Format = max(ledger.Format(signed.FormatVersion), ledger.Format1)
-	}
+	terms := provision.Terms{Name: name, Dependencies: c.Offer.Dependencies, GenesisRoots: c.Offer.GenesisRoots, Format: ledger.CurrentFormat}
 	var secret []byte
 	for index, member := range c.Offer.Members {
 		other := c.Offer
@@ -203,7 +204,14 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 		case index == 0:
 			secret = other.Secret
 		}
-		terms.Committee = append(terms.Committee, other.Seat)
+		terms.Committee, terms.Format = append(terms.Committee, other.Seat), min(terms.Format, max(other.Format, ledger.Format2))
+	}
+	if c.isSigned() {
+		signed, err := c.decodeDescriptor()
+		if err != nil {
+			return err
+		}
+		terms.Format = max(ledger.Format(signed.FormatVersion), ledger.Format1)
 	}
 	if err := d.checkCommittee(terms.Committee); err != nil {
 		return err

@@ -36,7 +36,7 @@ type BundleOptions struct {
 // WriteBundles writes the files of each selected machine, erases the keys that it
 // handed out, and returns the number of bundles.
 func (d *Directory) WriteBundles(options BundleOptions) (bundleCount int, err error) {
-	member, err := d.approveDependencies()
+	member, err := d.approveImpliedChanges()
 	if err != nil {
 		return 0, err
 	}

@@ -23,13 +23,14 @@ func (d *Directory) ApproveChanges(changes ...*wire.Change) error {
 	return nil
 }
 
-// approveDependencies is join, after approving each later superset as a dependency of the collections that lack it.
-func (d *Directory) approveDependencies() (*provision.Member, error) {
+// approveImpliedChanges is join, after approving each later superset as a dependency of the collections that lack it,
+// and the company's format in the collections that started in an earlier one.
+func (d *Directory) approveImpliedChanges() (*provision.Member, error) {
 	member, err := d.join()
 	if err != nil {
 		return nil, err
 	}
-	if err := d.ApproveChanges(member.ListDependencyChanges()...); err != nil {
+	if err := d.ApproveChanges(append(member.ListDependencyChanges(), member.ListFormatChanges(member.GetApprovedFormat())...)...); err != nil {
 		return nil, err
 	}
 	return d.join()

@@ -39,6 +39,14 @@ func (d *Directory) UpgradeCollections(exchangeDirectory string) ([]KeyRotation,
 	return d.RotateKeys(exchangeDirectory, names)
 }
 
+// NeedsFormat1Exit reports whether UpgradeCollections must precede ApproveFormat.
+func (d *Directory) NeedsFormat1Exit() bool {
+	member, err := d.join() // ApproveFormat reports an error.
+	return err == nil && (!hasIssuedFormat2(member) || slices.ContainsFunc(member.Directory.Collections, func(c *ledger.Collection) bool {
+		return !c.IsFormatApproved() && !c.IsAbandoned && c.Committee[0].Company == member.GetID()
+	}))
+}
+
 // hasIssuedFormat2 reports whether the company has a collection, or has issued a key, that v0.1.0 cannot load.
 func hasIssuedFormat2(member *provision.Member) bool {
 	return slices.ContainsFunc(member.Directory.Collections, func(collection *ledger.Collection) bool {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/ledger"
@@ -17,6 +18,8 @@ type confirmedState struct {
 	nodestate.State
 	// CertificateGeneration identifies the machine that signed it.
 	CertificateGeneration uint32 `json:"certificate_generation"`
+	// ConfirmedAt is by the directory's clock, since inner nodes have no time source.
+	ConfirmedAt time.Time `json:"confirmed_at"`
 }
 
 // ConfirmStates verifies and stores the node states in paths, which are files or directories, and returns the number of nodes.
@@ -70,7 +73,7 @@ func (d *Directory) storeNodeState(state nodestate.State, directory *ledger.Dire
 		d.state.NodeStates = map[uint32]confirmedState{}
 	}
 	state.Collections = collections
-	d.state.NodeStates[uint32(state.Node)] = confirmedState{state, d.getCertificateGeneration(state.Node)}
+	d.state.NodeStates[uint32(state.Node)] = confirmedState{state, d.getCertificateGeneration(state.Node), d.env.Now.UTC()}
 }
 
 // findNodeState ignores the state of a machine that was replaced since.

@@ -60,7 +60,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	if err := d.approveCurrentKeys(); err != nil {
 		return 0, err
 	}
-	member, err := d.approveDependencies()
+	member, err := d.approveImpliedChanges()
 	if err != nil {
 		return 0, err
 	}
@@ -162,7 +162,7 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 	}
 	update := &wire.NodeUpdate{Config: nodeConfig}
 	if err == nil && node.Role() == ledger.RoleExecutor {
-		nodeConfig.Directory.Approvals = member.ListUnsignedRotations()
+		nodeConfig.Directory.Approvals = append(nodeConfig.Directory.Approvals, member.ListUnsignedRotations()...)
 		update.RecoverySalt, nodeConfig.RecoveryTimeNs = d.getExecutorKeys(node).RecoverySalt, d.state.RecoveryTimeNs
 		if update.ReshareTranscript, err = d.encodeLastTranscript(node.Cluster().Shard); err == nil {
 			update.IssuedKeys, err = d.loadIssuedKeys(node)

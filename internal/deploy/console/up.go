@@ -8,8 +8,10 @@ import (
 	"io"
 	"time"
 
+	"pinegate.example/cordon/internal/deploy/company"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/specfile"
+	"pinegate.example/cordon/internal/ledger"
 )
 
 // BoundaryWarning is shown whenever a whole consortium starts on one machine.
@@ -34,21 +36,16 @@ func StartDeployment(ctx context.Context, output, progressOutput io.Writer, opti
 	defer stop()
 	display := NewProgressDisplay(progressOutput)
 	deployment, err := openOrPrepare(ctx, options, display)
-	isUpgraded := false
-	if err == nil {
-		isUpgraded, err = upgradeFormat(ctx, deployment, options.Timeout)
-	}
+	upgradeNotice := ""
 	if err == nil {
 		startOptions := local.StartOptions{Attached: options.Foreground, Timeout: options.Timeout, OnProgress: display.Update}
-		err = startAllNodes(ctx, deployment, startOptions, options.Isolate)
+		upgradeNotice, err = upgradeAndStart(ctx, deployment, startOptions, options.Isolate)
 	}
 	display.Finish()
 	if err != nil {
 		return err
 	}
-	if isUpgraded {
-		_, _ = fmt.Fprintln(output, "Upgraded the deployment to this version's format. Earlier versions can no longer open it.")
-	}
+	_, _ = fmt.Fprint(output, upgradeNotice)
 	stopHint := "cordon dev down --dir " + options.Directory
 	if options.Foreground {
 		stopHint = "Ctrl-C"
@@ -68,15 +65,28 @@ func StartDeployment(ctx context.Context, output, progressOutput io.Writer, opti
 	return errors.Join(err, StopDeployment(output, deployment))
 }
 
-// upgradeFormat waits at most timeout for running nodes to load their updates, which those of v0.1.0 never do.
-func upgradeFormat(ctx context.Context, deployment *local.Deployment, timeout time.Duration) (isUpgraded bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(timeout, local.DefaultStartTimeout))
+// upgradeAndStart starts the nodes, in the current format if the deployment can be upgraded. The notice says what it did about that.
+func upgradeAndStart(ctx context.Context, deployment *local.Deployment, options local.StartOptions, shouldIsolate bool) (notice string, _ error) {
+	// Running nodes of v0.1.0 never load their updates.
+	upgradeContext, cancel := context.WithTimeout(ctx, cmp.Or(options.Timeout, local.DefaultStartTimeout))
 	defer cancel()
-	isUpgraded, err = deployment.UpgradeFormat(ctx)
-	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("%w; if nodes of an earlier version are running, run \"cordon dev down\" and repeat this command", err)
+	var approved []*ledger.Collection
+	_, err := deployment.UpgradeFormat(upgradeContext)
+	if err == nil {
+		approved, err = deployment.ApproveFormat(upgradeContext, options)
 	}
-	return isUpgraded, err
+	switch {
+	case errors.Is(err, company.ErrNotUpgradable):
+		notice = fmt.Sprintf("The deployment keeps its format; %v\n", err)
+	case err != nil && upgradeContext.Err() != nil:
+		return "", fmt.Errorf("%w; if nodes of an earlier version are running, run \"cordon dev down\" and repeat this command", err)
+	case err != nil:
+		return "", err
+	}
+	if err := startAllNodes(ctx, deployment, options, shouldIsolate); err != nil || len(approved) == 0 {
+		return notice, err
+	}
+	return "Upgraded the deployment to this version's format. Earlier versions can no longer open it.\n", deployment.WaitForFormat(upgradeContext, approved)
 }
 
 // startAllNodes removes the namespaces that it created if the nodes fail to start.

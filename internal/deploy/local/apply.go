@@ -92,15 +92,18 @@ func (d *Deployment) applyByTier(ctx context.Context, updateDirectory string) (u
 		}
 	}
 	for _, role := range []ledger.Role{ledger.RoleExecutor, ledger.RoleFilter, ledger.RoleOrderer} {
-		if err := applyByCluster(ctx, nodesByRole[role], updateDirectory); err != nil {
+		if err := runByCluster(nodesByRole[role], func(node Node) error {
+			_, err := update.Apply(ctx, node.GetConfigPath(), filepath.Join(updateDirectory, node.Name))
+			return err
+		}); err != nil {
 			return 0, err
 		}
 	}
 	return updateCount, nil
 }
 
-// applyByCluster works on all clusters at once, and on one node of each at a time.
-func applyByCluster(ctx context.Context, nodes []Node, updateDirectory string) error {
+// runByCluster works on all clusters at once, and on one node of each at a time.
+func runByCluster(nodes []Node, runStep func(Node) error) error {
 	var group errgroup.Group
 	for len(nodes) > 0 {
 		clusterSize := slices.IndexFunc(nodes, func(node Node) bool { return node.ID.Cluster() != nodes[0].ID.Cluster() })
@@ -111,7 +114,7 @@ func applyByCluster(ctx context.Context, nodes []Node, updateDirectory string) e
 		nodes = nodes[clusterSize:]
 		group.Go(func() error {
 			for _, node := range cluster {
-				if _, err := update.Apply(ctx, node.GetConfigPath(), filepath.Join(updateDirectory, node.Name)); err != nil {
+				if err := runStep(node); err != nil {
 					return fmt.Errorf("%s: %w", node.Name, err)
 				}
 			}

@@ -18,8 +18,8 @@ import (
 // upgradeDirectoryName holds the messages and updates of a format change, and exists until that is complete.
 const upgradeDirectoryName = "upgrade"
 
-// UpgradeFormat does for every company what docs/upgrade-v0.1.0.md asks of its operator, if a collection has an earlier
-// format. The orderers then commit the format change. A call after an interruption continues with the remaining steps.
+// UpgradeFormat does for every company what docs/upgrade-v0.1.0.md asks of its operator, if a collection has
+// format 1. The orderers then commit the format change. A call after an interruption continues with the remaining steps.
 func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err error) {
 	if isUpgraded, err = d.upgradeNodes(ctx); err != nil {
 		return false, err
@@ -32,7 +32,7 @@ func (d *Deployment) UpgradeFormat(ctx context.Context) (isUpgraded bool, err er
 
 func (d *Deployment) upgradeNodes(ctx context.Context) (isUpgraded bool, err error) {
 	workDirectory := filepath.Join(d.Directory, upgradeDirectoryName)
-	unapproved, err := d.listUnapprovedCollections()
+	unapproved, err := d.listUnapprovedCollections(ledger.Format2)
 	if err != nil || len(unapproved) == 0 && durable.IsAbsent(workDirectory) {
 		return false, err
 	}
@@ -50,9 +50,13 @@ func (d *Deployment) upgradeNodes(ctx context.Context) (isUpgraded bool, err err
 			return false, fmt.Errorf("approve the format change: %w", err)
 		}
 	}
+	var ids []ledger.CollectionID
+	for _, collection := range unapproved {
+		ids = append(ids, collection.ID)
+	}
 	// An earlier call may have consumed a message with a key that its recipient refused.
 	for _, name := range d.Spec.Companies {
-		if err := d.useCompany(name, func(directory *company.Directory) error { return directory.CheckFormatApproved(unapproved...) }); err != nil {
+		if err := d.useCompany(name, func(directory *company.Directory) error { return directory.CheckFormatApproved(ids...) }); err != nil {
 			return false, fmt.Errorf("approve the format change: %w", err)
 		}
 	}
@@ -64,9 +68,9 @@ func (d *Deployment) upgradeNodes(ctx context.Context) (isUpgraded bool, err err
 	return true, os.RemoveAll(workDirectory)
 }
 
-// listUnapprovedCollections returns the collections whose format change a member's nodes lack. It reads the
+// listUnapprovedCollections returns the collections whose approval of format a member's nodes lack. It reads the
 // configuration of one node of each company, and omits a collection that a member has never started.
-func (d *Deployment) listUnapprovedCollections() (ids []ledger.CollectionID, err error) {
+func (d *Deployment) listUnapprovedCollections(format ledger.Format) (unapproved []*ledger.Collection, err error) {
 	memberCounts, isUnapproved := map[ledger.CollectionID]int{}, map[ledger.CollectionID]bool{}
 	for _, node := range slices.CompactFunc(slices.Clone(d.Nodes), func(a, b Node) bool { return a.Company == b.Company }) {
 		nodeConfig, _, err := config.ReadUnverifiedNodeConfig(node.GetConfigPath())
@@ -79,13 +83,13 @@ func (d *Deployment) listUnapprovedCollections() (ids []ledger.CollectionID, err
 		}
 		for _, c := range directory.Collections {
 			memberCounts[c.ID]++
-			isUnapproved[c.ID] = isUnapproved[c.ID] || !c.IsFormatApproved()
+			isUnapproved[c.ID] = isUnapproved[c.ID] || c.GetApprovedFormat() < format
 			if isUnapproved[c.ID] && memberCounts[c.ID] == len(c.Committee) {
-				ids = append(ids, c.ID)
+				unapproved = append(unapproved, c)
 			}
 		}
 	}
-	return ids, nil
+	return unapproved, nil
 }
 
 // exchangeKeys makes sender propose its new keys, and every recipient accept them.

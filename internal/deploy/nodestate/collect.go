@@ -79,12 +79,12 @@ func listValidKeys(nodeConfig *wire.NodeConfig, id ledger.CollectionID) (keys []
 
 // addStatus describes the running process, which may be of an earlier program than the caller.
 func (s *State) addStatus(status *host.Status, directory *ledger.Directory) {
-	s.ProgramVersion, s.NewestFormat = cmp.Or(status.Version, UnknownVersion), cmp.Or(status.NewestFormat, ledger.Format2)
+	s.ProgramVersion, s.NewestFormat = status.GetProgram()
 	s.IsRunning, s.IsReady, s.Revision = true, status.Ready, status.Revision
 	for _, reported := range status.Collections {
 		id := directory.ComputeCollectionID(reported.Name)
 		if index := slices.IndexFunc(s.Collections, func(c Collection) bool { return c.ID == id }); index >= 0 {
-			s.Collections[index].IsStarted = reported.Height > 0
+			s.Collections[index].IsStarted, s.Collections[index].Format = reported.Height > 0, reported.Format
 		}
 	}
 }

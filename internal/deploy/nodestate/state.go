@@ -10,9 +10,6 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
-// UnknownVersion is the ProgramVersion of a process that reports none, as one of v0.2.0 does.
-const UnknownVersion = "unknown"
-
 const (
 	publicKeyBytes = 32
 	// maxFormat admits the formats of later programs, since a node may be upgraded before the directory's machine.

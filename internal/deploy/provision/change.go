@@ -53,3 +53,35 @@ func (m *Member) ListDependencyChanges() (changes []*wire.Change) {
 	}
 	return changes
 }
+
+// GetApprovedFormat returns the highest format that the company has approved for any collection.
+func (m *Member) GetApprovedFormat() (format ledger.Format) {
+	for _, collection := range m.Directory.Collections {
+		format = max(format, collection.GetApprovedFormat())
+	}
+	return format
+}
+
+// ListFormatChanges returns the changes that the collections lack up to format. It omits a collection that still
+// needs the key rotation with which it leaves format 1.
+func (m *Member) ListFormatChanges(format ledger.Format) (changes []*wire.Change) {
+	for _, collection := range m.Directory.Collections {
+		for next := collection.GetApprovedFormat() + 1; next <= format && collection.IsFormatApproved(); next++ {
+			changes = append(changes, ledger.NewFormatChange(collection.ID, next))
+		}
+	}
+	return changes
+}
+
+// listFormatApprovals returns the only approvals that filters and executors store. From then on they may write what
+// an earlier program cannot read, and that program refuses their configurations.
+func (m *Member) listFormatApprovals() (approvals []*wire.ChangeApproval) {
+	for _, collection := range m.Directory.Collections {
+		for _, approval := range collection.Approvals {
+			if approval.IsFormatChange() {
+				approvals = append(approvals, approval.Encode())
+			}
+		}
+	}
+	return approvals
+}

@@ -53,6 +53,8 @@ func (m *Member) BuildNodeConfig(env Environment, node ledger.NodeID, getAddress
 	if node.Role() == ledger.RoleOrderer {
 		nodeConfig.SigningSeed = secrets.OrdererSeeds[node.Index()]
 		nodeConfig.ListenAddresses = append(nodeConfig.ListenAddresses, getAddress(ledger.NewClientID(m.GetID(), 0), node))
+	} else {
+		nodeConfig.Directory.Approvals = m.listFormatApprovals()
 	}
 	if node.Role() == ledger.RoleExecutor {
 		nodeConfig.ReleaseShare = secrets.ReleaseShares[node.Index()]

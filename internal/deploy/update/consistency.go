@@ -67,6 +67,8 @@ func describeChange(change *ledger.Change) string {
 	switch {
 	case change.KeyEpoch != 0:
 		return fmt.Sprintf("key epoch %d", change.KeyEpoch)
+	case change.IsFormatChange():
+		return fmt.Sprintf("format %d", change.GetFormat())
 	case change.Seat != nil:
 		return fmt.Sprintf("seat revision %d", change.Seat.Revision)
 	default:
@@ -143,10 +145,14 @@ func checkSecretsKept(current, changes *wire.NodeConfig, directory *ledger.Direc
 	return nil
 }
 
-// extractExecutorApprovals removes and returns the approvals of an executor's update, which its configuration does not store.
+// extractExecutorApprovals returns the approvals of an executor's update, and leaves only those of format changes in it.
 func extractExecutorApprovals(update *wire.NodeUpdate) (approvals []*wire.ChangeApproval) {
 	if directory := update.Config.GetDirectory(); directory != nil && ledger.NodeID(update.Config.Node).Role() == ledger.RoleExecutor {
-		approvals, directory.Approvals = directory.Approvals, nil
+		approvals = directory.Approvals
+		directory.Approvals = slices.DeleteFunc(slices.Clone(approvals), func(approval *wire.ChangeApproval) bool {
+			change, _ := ledger.ParseChange(approval.GetChange()) // checkApprovedKeys reports an error.
+			return !change.IsFormatChange()
+		})
 	}
 	return approvals
 }

@@ -41,6 +41,8 @@ func (s snapshot) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("ready", "1 if the node has caught up in every collection.", convertCondition(s.status.Ready), nil)
 	sink.addGauge("certificate_expiry_timestamp_seconds", "The end of the TLS certificate's validity.", uint64(s.status.CertificateExpiry.Unix()), nil)
 	sink.addGauge("config_revision", "The number of the last update that the node has loaded.", s.status.Revision, nil)
+	sink.addGauge("build_info", "Always 1. The label is the program's version.", 1, prometheus.Labels{"version": s.status.Version})
+	sink.addGauge("newest_format", "The newest format that the program knows.", uint64(s.status.NewestFormat), nil)
 	sink.addGauge("connections", "Open links to nodes and clients.", uint64(network.ConnectionCount), nil)
 	for _, peer := range network.DownPeers {
 		sink.addGauge("peer_down", "1 while the link to the peer is down.", 1, prometheus.Labels{"peer": peer})
@@ -80,6 +82,13 @@ func (s metricSink) addCollection(collection node.CollectionStatus, nodeName str
 	s.addGauge("collection_waiting", "1 if the collection waits for another node or collection.", convertCondition(isWaiting), labels)
 	s.addGauge("collection_clock_skew_seconds", "The distance between block time and the clock, or 0 within the limit.",
 		uint64(max(collection.ClockSkewSeconds, -collection.ClockSkewSeconds)), labels)
+	if collection.Format != 0 {
+		s.addGauge("collection_format", "The format of the node's last block.", uint64(collection.Format), labels)
+	}
+	for _, member := range collection.MissingFormatApprovals {
+		s.addGauge("collection_missing_format_approval", "1 while the node lacks the member's approval of the newest format.", 1,
+			prometheus.Labels{"collection": collection.Name, "member": member})
+	}
 	if collection.Leader != "" {
 		s.addGauge("collection_term", "The consensus term, which rises with each leader change.", collection.Term, labels)
 		s.addGauge("collection_leader", "1 if this orderer leads the collection.", convertCondition(collection.Leader == nodeName), labels)

@@ -53,6 +53,9 @@ func (h *host) getStatus() Status {
 		Network:           h.network.GetStatistics(),
 	}
 	status.Misbehavior, status.MisbehaviorCount = h.listMisbehavior()
+	for index := range status.Collections {
+		h.addConfiguredFormat(&status.Collections[index])
+	}
 	return status
 }
 

@@ -1,8 +1,12 @@
 package host
 
 import (
+	"cmp"
 	"runtime/debug"
 	"sync"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 )
 
 // GetProgramVersion returns the tag or pseudo-version that the Go toolchain recorded in the binary.
@@ -12,3 +16,19 @@ var GetProgramVersion = sync.OnceValue(func() string {
 	}
 	return "(devel)"
 })
+
+// GetProgram returns Version and NewestFormat, or the values for a program that reports neither.
+func (s *Status) GetProgram() (version string, newestFormat ledger.Format) {
+	return cmp.Or(s.Version, "v0.2.0-or-earlier"), cmp.Or(s.NewestFormat, ledger.Format2)
+}
+
+// addConfiguredFormat completes the status of a node that sees no offers, or has seen no block, from its configuration.
+func (h *host) addConfiguredFormat(status *node.CollectionStatus) {
+	switch collection := h.directory.FindCollection(h.directory.ComputeCollectionID(status.Name)); {
+	case collection == nil:
+	case collection.Format == ledger.CurrentFormat:
+		status.Format = collection.Format
+	case collection.GetApprovedFormat() < ledger.CurrentFormat && status.Format < ledger.CurrentFormat && status.Leader == "":
+		status.MissingFormatApprovals = []string{h.directory.FindCompany(h.self.Cluster().Company).Name}
+	}
+}
