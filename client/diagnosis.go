@@ -19,6 +19,9 @@ func (t *route) explainCause(cause error, reason Reason) error {
 	if !errors.Is(cause, context.DeadlineExceeded) {
 		return cause
 	}
+	if err := t.cluster.checkHandshakeQuorum(); err != nil {
+		return fmt.Errorf("%w; %w: %w", cause, ErrUnreachable, err)
+	}
 	if !t.cluster.hasResponsiveOrderer() {
 		return fmt.Errorf("%w; %w: none of shard %d answers", cause, ErrUnreachable, shard)
 	}

@@ -76,6 +76,7 @@ type cluster struct {
 	links      []*link
 	verifier   *bundleVerifier
 	pings      pingState
+	handshakes handshakeQuorum
 }
 
 func newEngine(profile *wire.ClientProfile, settings options) (*engine, error) {

@@ -155,9 +155,7 @@ func (l *link) waitForRedial(ctx context.Context, delay time.Duration) {
 
 // serveConnection dials the orderer and dispatches its messages until an error occurs.
 func (l *link) serveConnection(ctx context.Context) error {
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-	current, err := l.engine.dial(dialCtx, l.engine.profile, l.engine.directory, l.cluster.id.Orderer(l.index))
-	cancel()
+	current, err := l.dialWithQuorum(ctx)
 	if err != nil {
 		return err
 	}

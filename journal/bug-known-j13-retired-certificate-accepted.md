@@ -20,8 +20,18 @@ partners' orderers, and those close a connection whose certificate they learn to
 
 **Third fix.** A client learns those generations too, for the life of its process, and takes no further message from a retired certificate.
 
-**Still open.** A client with an older profile, or a partner, accepts the retired certificate until it has connected to an updated orderer.
-The handshake that such a party sees is the same as before the replacement, so only a short certificate lifetime could refuse it.
+**Fourth fix.** A client with an older profile still sent its submissions to the retired machine if it reached that one first, or only that one.
+It now uses no connection before f+1 orderers of the cluster have completed a handshake, and sends nothing on one whose certificate a later handshake has retired
+(`TestClientSendsNothingBeforeHandshakeWithHonestOrderer`). A stolen key counts against f, so one of those orderers is honest. The cost is that a client which reaches only f orderers cannot start.
+
+| Option | Verdict |
+|---|---|
+| Wait for 2f+1 | Tried. A client that reaches two of four orderers of a working cluster then fails, and so did `TestDefaultClientSendsNothingToRetiredKey` |
+| Store the generations beside the profile | Rejected: that directory is often read-only, and each start learns them anyway |
+
+**The limit.** Until the honest orderers have their update, and at a partner that none of them reaches, every handshake is the same as before the replacement.
+The old key then counts as that orderer, which is one of the f faults. An independent model-written review added that more than f stolen retired keys pass the quorum
+of a profile that predates all of them, so profiles must still be reissued.
 
 **Cost.** Replacing a filter takes an update of the company's nodes, and replacing an executor one more of the executors.
 A manifest shows which nodes were replaced. A cluster that has replaced an orderer keeps idle connections to all partners' orderers.
@@ -29,4 +39,4 @@ A manifest shows which nodes were replaced. A cluster that has replaced an order
 **Tests.** `TestReplacementRetiresCertificateInPeerConfiguration`, `TestPartnerRefusesRetiredCertificateAfterRestart`,
 `TestUpgradeRetiresReplacedCertificateOfGeneration0`, `TestPartnerLearnsOfRetiredCertificateFromAnotherOrderer`,
 `TestClientLearnsOfRetiredCertificateFromAnotherOrderer`.
-`TestKnownBugRetiredCertificateIsAcceptedWithOlderDirectory` is the expected failure.
+`TestOneHandshakeRevealsNoRetirement` asserts the limit.

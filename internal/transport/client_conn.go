@@ -47,8 +47,9 @@ type ClientConn struct {
 	readBuffer []byte
 	inbox      [][]byte
 	readErr    error
-	// checkedChangeCount is the changeCount of clientGenerations when authenticator last checked the certificate.
-	checkedChangeCount uint64
+
+	// checkedChangeCount is the changeCount of clientGenerations when authenticator last accepted the certificate.
+	checkedChangeCount atomic.Uint64
 	authenticator      *authenticator
 }
 
@@ -89,6 +90,9 @@ func (c *ClientConn) Send(message *wire.Message) error { return c.SendPaced(mess
 // SendPaced is Send for a message that may wait until writeInterval has passed since
 // the start of the previous write. It leaves earlier if another message does.
 func (c *ClientConn) SendPaced(message *wire.Message, writeInterval time.Duration) error {
+	if c.isRetired() {
+		return c.recordFailure(errCertificateReplaced)
+	}
 	size, err := computeFrameSize(message, MaxClientMessageBytes)
 	if err != nil {
 		return err

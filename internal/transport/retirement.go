@@ -114,12 +114,15 @@ func (n *Network) closeRetiredConnections(partner ledger.CompanyID) {
 	}
 }
 
-// isRetired reports whether a later handshake has retired the certificate of c's orderer. It belongs to the goroutine of Receive.
+// isRetired reports whether a later handshake has retired the certificate of c's orderer.
 func (c *ClientConn) isRetired() bool {
 	changeCount := clientGenerations.changeCount.Load()
-	if changeCount == c.checkedChangeCount {
+	if changeCount == c.checkedChangeCount.Load() {
 		return false
 	}
-	c.checkedChangeCount = changeCount
-	return c.authenticator.isRetired(c.session.peer, c.session.tls.ConnectionState().PeerCertificates[0])
+	if c.authenticator.isRetired(c.session.peer, c.session.tls.ConnectionState().PeerCertificates[0]) {
+		return true
+	}
+	c.checkedChangeCount.Store(changeCount)
+	return false
 }

@@ -11,5 +11,6 @@ func init() {
 		{"Merkle path: a remembered hash has the same right child", "internal/crypto/merkle/tree.go", " || !bytes.Equal(last.right[:], right)", ""},
 		{"Receipt: a remembered statement has the same bytes", "internal/submission/receipt.go", " && bytes.Equal(last.Encoded, encoded)", ""},
 		{"Receipt: a remembered statement is of the same cluster", "internal/submission/receipt.go", " && last.cluster == cluster", ""},
+		{"Client: handshakes with f+1 orderers", "client/handshake_quorum.go", "l.cluster.faultBound + 1", "1"},
 	}...)
 }
