@@ -74,3 +74,8 @@ func (k epochKeys) ComputeStateMAC(keyEpoch uint32, digest ledger.Hash) []byte {
 	mac := k[keyEpoch].ComputeMAC(stateMACLabel, digest[:])
 	return mac[:]
 }
+
+// ComputeSaltMAC requires that the keyring has keyEpoch.
+func (k epochKeys) ComputeSaltMAC(keyEpoch uint32, digest ledger.Hash) ledger.Hash {
+	return k[keyEpoch].ComputeMAC("salt-seed", digest[:])
+}

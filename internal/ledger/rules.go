@@ -82,6 +82,8 @@ type Rules struct {
 	ReleasesEmptyBundles bool
 	// HasSnapshots: blocks count towards the snapshot schedule.
 	HasSnapshots bool
+	// HasSecretSaltSeeds: a record's salt seed depends on the collection's key, and on every submission that writes to it.
+	HasSecretSaltSeeds bool
 }
 
 var rulesByFormat = [...]*Rules{Format1: new(buildFormat1Rules()), Format2: new(buildFormat2Rules()), Format3: new(buildFormat3Rules())}

@@ -18,6 +18,7 @@ func buildFormat3Rules() Rules {
 	rules.RefusesUnreachedPositions = true
 
 	// Block records and replies.
+	rules.HasSecretSaltSeeds = true
 
 	return rules
 }

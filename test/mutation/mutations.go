@@ -206,7 +206,7 @@ var mutations = []mutation{
 	disable("Added dependency: waits for the update", "internal/executor/inbox.go", "!i.worker.canExecute(header)"),
 	{"Key epoch: a block waits for its secret", "internal/executor/keys.go", "w.keys.HasEpoch(header.KeyEpoch) &&", "true &&"},
 	{"Key epoch: a checkpoint waits for its secret", "internal/executor/pipeline.go", ", !p.worker.keys.HasEpoch(checkpoint.KeyEpoch):", ":"},
-	{"Key epoch: the checkpoint's MAC", "internal/executor/keys.go", "k[keyEpoch].ComputeMAC", "k[0*keyEpoch].ComputeMAC"},
+	{"Key epoch: the checkpoint's MAC", "internal/executor/keys.go", "k[keyEpoch].ComputeMAC(stateMACLabel", "k[0*keyEpoch].ComputeMAC(stateMACLabel"},
 	{"Key epoch: the block's key decrypts", "internal/executor/keys.go", "k[header.KeyEpoch].opener", "k[0*header.KeyEpoch].opener"},
 	disable("Key notice: for this submission", "internal/submission/key_epoch.go", "!bytes.Equal(reply.Commitment, s.ID[:])"),
 	{"Key probe: nonce", "internal/submission/key_epoch.go", "GenerateSigningKey(random)", "GenerateSigningKey(bytes.NewReader(make([]byte, 32)))"},

@@ -32,5 +32,6 @@ func init() {
 		disable("Preparation: same key epoch", prepare+"streamed.go", "g.header.KeyEpoch != header.KeyEpoch"),
 		{"Preparation: quota per origin", prepare + "streamed.go", "origin.isWithin(originQuota)", "origin.isWithin(collectionQuota)"},
 		{"Contract: no library text", "internal/contract/call.go", "failure.StableMessage", "failure.Message"},
+		{"Record: the salt seed covers every writing submission", "internal/executor/release/record.go", "(isSecret || t.Index == 0)", "t.Index == 0"},
 	}...)
 }

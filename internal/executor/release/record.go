@@ -20,6 +20,7 @@ type Keys interface {
 	HasEpoch(keyEpoch uint32) bool
 	GetOpener(header *ledger.Header) *submission.Opener
 	ComputeStateMAC(keyEpoch uint32, digest ledger.Hash) []byte
+	ComputeSaltMAC(keyEpoch uint32, digest ledger.Hash) ledger.Hash
 }
 
 // Builder builds the block records and the releases of one collection. It is immutable, and its methods run in jobs.
@@ -78,21 +79,28 @@ func (b *Builder) BuildRecord(r *apply.Run, bundle *Bundle, parentDigest ledger.
 	}}
 	b.setEncapsulations(record, r.Block.Encapsulations)
 	if header.GetRules().StoresBundlesSeparately {
-		record.Bundle, record.SaltSeed = separateBundle(&record.BlockRecord), deriveSaltSeed(r.Block)
+		record.Bundle, record.SaltSeed = separateBundle(&record.BlockRecord), b.deriveSaltSeed(r.Block)
 	}
 	return record
 }
 
-// deriveSaltSeed hashes a secret of each submission. It cannot be computed again once their ciphertext is deleted.
-func deriveSaltSeed(b *plan.Block) []byte {
-	hasher := sha256.New()
-	hasher.Write(ledger.FrameMessage("record salts", b.Header.Hash[:]))
-	for _, transactions := range [...][]plan.Transaction{b.Local.Transactions, b.Cross.Transactions} {
+// deriveSaltSeed hashes a secret of each submission that the shard executes. It cannot be computed again once their ciphertext is deleted.
+func (b *Builder) deriveSaltSeed(block *plan.Block) []byte {
+	hasher, isSecret := sha256.New(), block.Header.GetRules().HasSecretSaltSeeds
+	hasher.Write(ledger.FrameMessage("record salts", block.Header.Hash[:]))
+	isHashed := false
+	for _, transactions := range [...][]plan.Transaction{block.Local.Transactions, block.Cross.Transactions} {
 		for index := range transactions {
-			if t := &transactions[index]; t.Index == 0 && !t.IsOutsideSlice {
+			t := &transactions[index]
+			if isHashed = isHashed && t.Index > 0; !isHashed && !t.IsOutsideSlice && (isSecret || t.Index == 0) {
+				isHashed = true
 				hasher.Write(t.Opened.GetSaltSeed())
 			}
 		}
 	}
-	return hasher.Sum(nil)[:statedigest.SeedBytes]
+	seed := ledger.Hash(hasher.Sum(nil))
+	if isSecret {
+		seed = b.Keys.ComputeSaltMAC(block.Header.KeyEpoch, seed)
+	}
+	return seed[:statedigest.SeedBytes]
 }
