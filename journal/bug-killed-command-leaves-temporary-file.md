@@ -11,7 +11,8 @@ backup. A repetition did not remove them.
 
 **Cost.** Each such write lists its directory.
 
-**Still open.** The file stays until that path is written again (`TestKnownBugTemporaryFileOfKilledProcessOutlastsOtherOutputs`), and on a
-file system without locks.
+**Second fix.** With dated backup names, no path was ever written again. On Linux the incomplete file now has no name (`O_TMPFILE`), and is linked
+after its sync. That costs a second sync, for the link count. A replacement has the hidden name only between the link and the rename, when it is complete.
+Elsewhere, each write removes all unlocked temporary files of its directory, so the last one stays until the next write.
 
-**Tests.** `TestRepetitionRemovesTemporaryFileOfKilledProcess`, `TestConcurrentWriterKeepsItsTemporaryFile`.
+**Tests.** `TestIncompleteFileHasNoName`, `TestAnyOutputRemovesTemporaryFileOfKilledProcess`, `TestConcurrentWriterKeepsItsTemporaryFile`.

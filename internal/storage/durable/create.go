@@ -1,7 +1,6 @@
 package durable
 
 import (
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,7 +16,7 @@ func CheckCreatable(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(file.Name()), file.Close())
+	return file.removeAndClose()
 }
 
 // CreateFileWith durably creates path with mode 0600 and the output of write. The file has that name only once it is
@@ -26,20 +25,8 @@ func CreateFileWith(path string, write func(*os.File) error) error {
 	if err := CheckCreatable(path); err != nil {
 		return err
 	}
-	if err := installFile(path, write, renameExclusively); err != nil {
+	if err := installFile(path, write, (*temporaryFile).createTarget); err != nil {
 		return err
 	}
 	return SyncPath(filepath.Dir(path))
-}
-
-func renameExclusively(oldPath, newPath string) error {
-	switch err := os.Link(oldPath, newPath); {
-	case err == nil:
-		return os.Remove(oldPath)
-	case IsAbsent(newPath):
-		// The file system has no hard links.
-		return os.Rename(oldPath, newPath)
-	default:
-		return err
-	}
 }

@@ -37,11 +37,14 @@ func ReplaceFileAfter(path string, content []byte, mode fs.FileMode, beforeRenam
 	return installFile(path, func(file *os.File) error {
 		_, err := file.Write(content)
 		return errors.Join(err, file.Chmod(mode))
-	}, func(oldPath, newPath string) error {
+	}, func(file *temporaryFile) error {
+		if err := file.linkHiddenName(); err != nil {
+			return err
+		}
 		if err := beforeRename(); err != nil {
 			return err
 		}
-		return os.Rename(oldPath, newPath)
+		return file.replaceTarget()
 	})
 }
 
@@ -74,20 +77,17 @@ func RewriteFile(path string, content []byte) error {
 
 // ReplaceOpenFile is ReplaceFileWith for a prepare function that needs the new file itself, which has mode 0600.
 func ReplaceOpenFile(path string, prepare func(*os.File) error) error {
-	return installFile(path, prepare, os.Rename)
+	return installFile(path, prepare, (*temporaryFile).replaceTarget)
 }
 
-func installFile(path string, prepare func(*os.File) error, rename func(oldPath, newPath string) error) error {
+// installFile calls install, which gives the file its name, once the output of prepare is synced.
+func installFile(path string, prepare func(*os.File) error, install func(*temporaryFile) error) error {
 	file, err := createTemporaryFile(path)
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(prepare(file), file.Sync()); err == nil {
-		err = rename(file.Name(), path)
+	if err = errors.Join(prepare(file.File), file.Sync()); err == nil {
+		err = install(file)
 	}
-	if err != nil {
-		err = errors.Join(err, os.Remove(file.Name()))
-	}
-	// Close releases the lock, which must outlast the temporary name.
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.removeAndClose())
 }

@@ -1,7 +1,6 @@
 package durable
 
 import (
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -19,7 +18,7 @@ func TestRepetitionRemovesTemporaryFileOfKilledProcess(t *testing.T) {
 		path, unrelatedPath := filepath.Join(directory, "backup[1].zip"), filepath.Join(directory, ".backup[1].zip.2026")
 		require.NoError(t, os.WriteFile(unrelatedPath, nil, 0o600))
 		// The end of a process closes its files.
-		abandoned := require.Value(createTemporaryFile(path))
+		abandoned := require.Value(createHiddenFile(path))
 		require.NoError(t, abandoned.Close())
 		require.NoError(t, writeFile(path))
 		if !IsAbsent(abandoned.Name()) || IsAbsent(unrelatedPath) {
@@ -33,14 +32,12 @@ func TestConcurrentWriterKeepsItsTemporaryFile(t *testing.T) {
 	require.NoError(t, ReplaceFileWith(path, 0o600, func(io.Writer) error { return ReplaceFile(path, nil, 0o600) }))
 }
 
-func TestKnownBugTemporaryFileOfKilledProcessOutlastsOtherOutputs(t *testing.T) {
+func TestAnyOutputRemovesTemporaryFileOfKilledProcess(t *testing.T) {
 	directory := t.TempDir()
-	abandoned := require.Value(createTemporaryFile(filepath.Join(directory, "backup-1.zip")))
+	abandoned := require.Value(createHiddenFile(filepath.Join(directory, "backup-1.zip")))
 	require.NoError(t, abandoned.Close())
 	require.NoError(t, CreateFileWith(filepath.Join(directory, "backup-2.zip"), func(*os.File) error { return nil }))
-	var violation error
 	if !IsAbsent(abandoned.Name()) {
-		violation = fmt.Errorf("%s exists after the next backup", abandoned.Name())
+		t.Errorf("%s exists after the next backup", abandoned.Name())
 	}
-	require.ExpectFailure(t, violation, "exists after the next backup")
 }
