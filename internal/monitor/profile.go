@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"bytes"
 	"crypto/x509"
 	"embed"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"text/template"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -21,12 +23,15 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// assets holds the Prometheus configuration, the alert rules and the Grafana dashboard.
+// assets holds the alert rules and the Grafana dashboard.
 //
 //go:embed assets
 var assets embed.FS
 
-// The other files of an operator's directory. assets/prometheus.yml names the first four too.
+//go:embed prometheus.yml.tmpl
+var prometheusTemplate string
+
+// The other files of an operator's directory. prometheusTemplate names the first four too.
 const (
 	authorityName   = "ca.pem"
 	certificateName = "certificate.pem"
@@ -39,6 +44,8 @@ const (
 type Target struct {
 	Node             ledger.NodeID
 	Company, Address string
+	// ServerName is the DNS name that Prometheus requires in the node's certificate.
+	ServerName string
 }
 
 // targetGroup is an entry of a Prometheus file_sd list. Prometheus drops the labels that start with "__".
@@ -63,7 +70,8 @@ func WriteProfile(directory string, authority []byte, identity *wire.TlsIdentity
 		groups[index].Targets[0] = target.Address
 	}
 	encodedGroups, err := json.MarshalIndent(groups, "", "  ")
-	if err != nil {
+	var prometheusConfig bytes.Buffer
+	if err := errors.Join(err, template.Must(template.New("").Parse(prometheusTemplate)).Execute(&prometheusConfig, targets)); err != nil {
 		return err
 	}
 	if err := os.Mkdir(directory, 0o700); err != nil {
@@ -74,10 +82,11 @@ func WriteProfile(directory string, authority []byte, identity *wire.TlsIdentity
 		err = os.CopyFS(directory, files)
 	}
 	for name, content := range map[string][]byte{
-		authorityName:   pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority}),
-		certificateName: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: identity.Certificate}),
-		keyName:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: identity.PrivateKey}),
-		targetsName:     append(encodedGroups, '\n'),
+		authorityName:    pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority}),
+		certificateName:  pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: identity.Certificate}),
+		keyName:          pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: identity.PrivateKey}),
+		"prometheus.yml": prometheusConfig.Bytes(),
+		targetsName:      append(encodedGroups, '\n'),
 	} {
 		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 	}

@@ -25,8 +25,8 @@ const (
 
 	// operatorIdentity replaces the NodeID in an operator's certificate, which no link therefore accepts.
 	operatorIdentity = "operator"
-	// serverName is the DNS name in every node's certificate, for HTTPS clients that require one.
-	serverName = "node.cordon.invalid"
+	// SharedServerName is a DNS name in every node's certificate, and the only one if v0.2.0 issued that.
+	SharedServerName = "node.cordon.invalid"
 	// listedGenerationFormat is that of an organizational unit with an orderer's ID and its certificate generation.
 	listedGenerationFormat = "%d:%d"
 
@@ -97,7 +97,7 @@ func (a *Authority) IssueNode(
 			template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, fmt.Sprintf(listedGenerationFormat, entry.Node, entry.Generation))
 		}
 	}
-	template.DNSNames, template.ExtKeyUsage = []string{serverName}, append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	template.DNSNames, template.ExtKeyUsage = []string{SharedServerName, FormatServerName(node)}, append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	return a.issueIdentity(random, template, now)
 }
 
@@ -147,6 +147,11 @@ func setCertificateGeneration(template *x509.Certificate, generation uint32) {
 	if generation > 0 {
 		template.Subject.SerialNumber = strconv.FormatUint(uint64(generation), 10)
 	}
+}
+
+// FormatServerName returns the DNS name in the certificates of node alone, for an HTTPS client that cannot verify its URI.
+func FormatServerName(node ledger.NodeID) string {
+	return "n" + formatIdentity(node) + "." + SharedServerName
 }
 
 func formatIdentity(id ledger.NodeID) string { return strconv.FormatUint(uint64(id), 10) }

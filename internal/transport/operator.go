@@ -78,7 +78,7 @@ func NewOperatorConfig(identity tls.Certificate, authority *x509.CertPool, node 
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{identity},
 		RootCAs:      authority,
-		ServerName:   serverName,
+		ServerName:   SharedServerName,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if id, err := parseCertificateID(state.PeerCertificates[0]); err != nil || id != node {
 				return fmt.Errorf("the server's certificate is not that of %s", node)

@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/monitor"
+	"pinegate.example/cordon/internal/transport"
 )
 
 // OperatorOptions are the inputs of IssueOperator.
@@ -37,7 +38,12 @@ func (d *Directory) IssueOperator(options OperatorOptions) (nodeCount int, err e
 			return 0, errors.New("the inventory has no operator_port, so the nodes serve only their local sockets")
 		}
 		if getTierName(machine.Node) == options.Tier && (len(options.Shards) == 0 || slices.Contains(options.Shards, machine.Node.Cluster().Shard)) {
-			targets = append(targets, monitor.Target{Node: machine.Node, Company: d.getName(), Address: machine.GetOperatorAddress()})
+			target := monitor.Target{Node: machine.Node, Company: d.getName(), Address: machine.GetOperatorAddress(), ServerName: transport.SharedServerName}
+			// Until the update with this approval, a node may have a certificate of v0.2.0.
+			if member.GetApprovedFormat() >= ledger.Format3 {
+				target.ServerName = transport.FormatServerName(machine.Node)
+			}
+			targets = append(targets, target)
 		}
 	}
 	if parameters := d.company.Parameters; len(targets) == 0 {

@@ -16,6 +16,7 @@ import (
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -117,8 +118,8 @@ func (w incomingWriter) copyGenesis(collection *ledger.Collection, source, desti
 // checkFreeSpace requires room for the files in source, because a running node stops when its disk is full.
 func checkFreeSpace(source, dataDirectory string) error {
 	entries, err := os.ReadDir(source)
-	var fileSystem syscall.Statfs_t
-	if err := errors.Join(err, syscall.Statfs(dataDirectory, &fileSystem)); err != nil {
+	freeBytes, measureErr := files.NewDiskDirectory(dataDirectory).MeasureFreeBytes()
+	if err := errors.Join(err, measureErr); err != nil {
 		return err
 	}
 	requiredBytes := uint64(storeReserveBytes)
@@ -129,7 +130,7 @@ func checkFreeSpace(source, dataDirectory string) error {
 		}
 		requiredBytes += uint64(info.Size())
 	}
-	if freeBytes := fileSystem.Bavail * uint64(fileSystem.Bsize); freeBytes < requiredBytes {
+	if freeBytes < requiredBytes {
 		return fmt.Errorf("its imported records need %d MiB of free space in %s, which has %d MiB", requiredBytes>>20, dataDirectory, freeBytes>>20)
 	}
 	return nil

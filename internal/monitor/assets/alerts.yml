@@ -74,6 +74,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The block time of {{ $labels.collection }} differs from the clock of {{ $labels.node }}."
+      - alert: CordonDiskFilling
+        expr: predict_linear(cordon_disk_free_bytes[1d], 14 * 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "At the last day's rate, the disk of {{ $labels.node }} is full within 14 days. Enlarge it."
+      - alert: CordonDiskAlmostFull
+        expr: last_over_time(cordon_disk_free_bytes[5m]) < 2 * 2^30
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has under 2 GiB of free space. It stops when its disk is full, and a repair needs space too."
       - alert: CordonCertificateExpiring
         expr: (last_over_time(cordon_certificate_expiry_timestamp_seconds[1h]) - time() >= 0) < 90 * 86400
         labels: {severity: warning}

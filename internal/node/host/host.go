@@ -19,13 +19,14 @@ const maxFlushDelay = 500 * time.Microsecond
 
 // host is the node.Env of one machine. Its fields belong to the event loop.
 type host struct {
-	self      ledger.NodeID
-	revision  uint64
-	loadedAt  time.Time
-	directory *ledger.Directory
-	logger    *slog.Logger
-	network   *transport.Network
-	machine   node.Machine
+	self          ledger.NodeID
+	revision      uint64
+	loadedAt      time.Time
+	dataDirectory string
+	directory     *ledger.Directory
+	logger        *slog.Logger
+	network       *transport.Network
+	machine       node.Machine
 
 	timers, preciseTimers timerQueue
 
@@ -61,15 +62,16 @@ func WithOperatorHandlers(handlers map[string]http.Handler) Option {
 // It waits for the jobs of Env.RunAsync, so the caller can then close their store.
 func Run(ctx context.Context, config *wire.NodeConfig, directory *ledger.Directory, logger *slog.Logger, newMachine func(node.Env) (node.Machine, error), options ...Option) error {
 	h := &host{
-		self:        ledger.NodeID(config.GetNode()),
-		revision:    config.GetRevision(),
-		loadedAt:    time.Now(),
-		directory:   directory,
-		logger:      logger,
-		timers:      timerQueue{epoch: time.Now()},
-		stopped:     make(chan struct{}),
-		misbehavior: map[ledger.NodeID]*misbehaviorLog{},
-		latencies:   map[node.Stage]*stageRecord{},
+		self:          ledger.NodeID(config.GetNode()),
+		revision:      config.GetRevision(),
+		dataDirectory: config.GetDataDirectory(),
+		loadedAt:      time.Now(),
+		directory:     directory,
+		logger:        logger,
+		timers:        timerQueue{epoch: time.Now()},
+		stopped:       make(chan struct{}),
+		misbehavior:   map[ledger.NodeID]*misbehaviorLog{},
+		latencies:     map[node.Stage]*stageRecord{},
 	}
 	h.preciseTimers.epoch = h.timers.epoch
 	for _, applyOption := range options {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/storage/files"
 )
 
 // snapshot is a prometheus.Collector of a node's state at one moment. Metrics are
@@ -16,10 +17,12 @@ import (
 type snapshot struct {
 	status Status
 	stages map[node.Stage]stageTotals
+	// dataDirectory is measured in Collect, outside the event loop.
+	dataDirectory string
 }
 
 func (h *host) takeSnapshot() snapshot {
-	s := snapshot{status: h.getStatus(), stages: make(map[node.Stage]stageTotals, len(h.latencies))}
+	s := snapshot{status: h.getStatus(), stages: make(map[node.Stage]stageTotals, len(h.latencies)), dataDirectory: h.dataDirectory}
 	for stage, record := range h.latencies {
 		s.stages[stage] = record.totals
 	}
@@ -44,6 +47,9 @@ func (s snapshot) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("build_info", "Always 1. The label is the program's version.", 1, prometheus.Labels{"version": s.status.Version})
 	sink.addGauge("newest_format", "The newest format that the program knows.", uint64(s.status.NewestFormat), nil)
 	sink.addGauge("connections", "Open links to nodes and clients.", uint64(network.ConnectionCount), nil)
+	if freeBytes, err := files.NewDiskDirectory(s.dataDirectory).MeasureFreeBytes(); err == nil {
+		sink.addGauge("disk_free_bytes", "The space that the node may still use in the file system of its data directory.", freeBytes, nil)
+	}
 	for _, peer := range network.DownPeers {
 		sink.addGauge("peer_down", "1 while the link to the peer is down.", 1, prometheus.Labels{"peer": peer})
 	}
