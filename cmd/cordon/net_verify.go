@@ -38,6 +38,7 @@ func newNetVerifyCommand() *cobra.Command {
 	command.Flags().StringVar(&options.ConfigPath, "config", "", "the node's configuration `FILE`")
 	command.Flags().StringSliceVar(&options.Checks, "checks", nil, "run only these `CHECKS`, of: "+strings.Join(separation.ListChecks(), ","))
 	command.Flags().DurationVar(&options.Timeout, "timeout", separation.DefaultTimeout, "how long to wait for a probe's answer")
+	command.Flags().BoolVar(&options.IsAtStart, "at-start", false, "for a service unit: record a passed link-layer check, and from then on only warn of its findings")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as one JSON object")
 	return command
 }

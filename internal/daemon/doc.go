@@ -5,6 +5,7 @@
 // Beside the data directory DATA it creates:
 //
 //	DATA.lock          locked while the node runs; the kernel names the holder
+//	DATA.link-layer    the interfaces with which the machine has passed the link-layer guard
 //	DATA.corrupt-TIME  a store that was found corrupt, which the operator may delete
 //
 // If DATA is a mount point, the second is DATA/store.corrupt-TIME.

@@ -39,7 +39,7 @@ func Enforce(ctx context.Context, config *wire.NodeConfig, directory *ledger.Dir
 	if claim, err = claimMachine(); err != nil {
 		return nil, err
 	}
-	if err := m.runGuards(ctx, logger); err != nil {
+	if err := m.runGuards(ctx, config.DataDirectory, logger); err != nil {
 		return nil, errors.Join(err, claim.Close())
 	}
 	return claim, nil
@@ -56,7 +56,7 @@ func claimMachine() (io.Closer, error) {
 	return conn, nil
 }
 
-func (m *machine) runGuards(ctx context.Context, logger *slog.Logger) error {
+func (m *machine) runGuards(ctx context.Context, dataDirectory string, logger *slog.Logger) error {
 	sampled := *m
 	sampled.nonAdjacent, sampled.otherForbidden = selectSample(m.nonAdjacent), selectSample(m.otherForbidden)
 	checks := []Check{CheckForwarding, CheckReversePath, CheckNonAdjacent}
@@ -69,6 +69,10 @@ func (m *machine) runGuards(ctx context.Context, logger *slog.Logger) error {
 			logger.Info("skipped a startup check; \"cordon net verify\" runs it as root", "check", result.Check, "cause", result.err)
 		} else if result.err != nil {
 			return fmt.Errorf("check %s: %w", result.Check, result.err)
+		}
+		m.applyLinkLayerRecord(&result, dataDirectory)
+		for _, warning := range result.Warnings {
+			logger.Warn("starting despite a startup check", "check", result.Check, "cause", warning)
 		}
 		findings = append(findings, result.Findings...)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 )
 
@@ -22,6 +23,8 @@ type Result struct {
 	ItemCount int `json:"item_count"`
 	// Findings each name a difference from the plan and its remedy.
 	Findings []string `json:"findings"`
+	// Warnings are findings that do not prevent a start.
+	Warnings []string `json:"warnings,omitempty"`
 
 	// err is why the check could not run.
 	err error
@@ -54,9 +57,11 @@ func (r *Report) WriteText(output io.Writer) error {
 		verdict := "ok"
 		if len(result.Findings) > 0 {
 			verdict = "FAIL"
+		} else if len(result.Warnings) > 0 {
+			verdict = "WARN"
 		}
 		fmt.Fprintf(&text, "%-4s  %-15s  %d examined\n", verdict, result.Check, result.ItemCount)
-		for _, finding := range result.Findings {
+		for _, finding := range slices.Concat(result.Findings, result.Warnings) {
 			fmt.Fprintf(&text, "      %s\n", finding)
 		}
 	}

@@ -55,6 +55,8 @@ type VerifyOptions struct {
 	Checks []string
 	// Timeout is the wait for one probe's answer.
 	Timeout time.Duration
+	// IsAtStart treats the link-layer check as a node's start does: once it has passed, its findings are warnings.
+	IsAtStart bool
 }
 
 // Verify checks this machine against the wiring in a node's configuration. The node may be running.
@@ -82,6 +84,9 @@ func Verify(ctx context.Context, options VerifyOptions) (*Report, error) {
 	report.Results = m.runChecks(ctx, checks, options.Timeout)
 	for index := range report.Results {
 		result := &report.Results[index]
+		if options.IsAtStart {
+			m.applyLinkLayerRecord(result, nodeConfig.DataDirectory)
+		}
 		if result.err != nil {
 			result.Findings = append(result.Findings, "the check could not run: "+result.err.Error())
 		}

@@ -202,5 +202,5 @@ func (d *Directory) writeBundle(parentDirectory string, member *provision.Member
 			return fmt.Errorf("initialize the store of %s: %w", machine.NodeName, err)
 		}
 	}
-	return writeSystemFiles(filepath.Join(path, "etc"), machine, plan.IsVirtual)
+	return writeSystemFiles(filepath.Join(path, "etc"), machine, plan.IsVirtual, member.GetApprovedFormat())
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/ledger"
 )
 
 // serviceUnit has no address filter: the separation is the network's job, and a
@@ -25,7 +26,7 @@ ExecStartPre=+/bin/chown --no-dereference root:cordon /var/lib/cordon /var/lib/c
 ExecStartPre=+/bin/chmod 1770 /var/lib/cordon
 ExecStartPre=+/bin/chmod 0640 /var/lib/cordon/config.json
 # The prefix + gives this check the raw socket that the node is denied.
-ExecStartPre=+/usr/local/bin/cordon net verify --config /var/lib/cordon/config.json --checks link-layer
+ExecStartPre=+/usr/local/bin/cordon net verify --config /var/lib/cordon/config.json --checks link-layer%s
 ExecStart=/usr/local/bin/cordon node --config /var/lib/cordon/config.json
 ExecReload=/bin/kill -HUP $MAINPID
 Restart=always
@@ -86,9 +87,13 @@ LLMNR=no
 
 // writeSystemFiles writes under path what belongs in the machine's /etc. A virtual
 // network's provider configures the interface.
-func writeSystemFiles(path string, machine *wiring.Machine, isVirtual bool) error {
+func writeSystemFiles(path string, machine *wiring.Machine, isVirtual bool, approvedFormat ledger.Format) error {
+	startFlag := ""
+	if approvedFormat >= ledger.Format3 {
+		startFlag = " --at-start" // Until then, the node may return to v0.2.0, which lacks this flag.
+	}
 	contentByName := map[string]string{
-		"systemd/system/cordon.service": fmt.Sprintf(serviceUnit, machine.NodeName),
+		"systemd/system/cordon.service": fmt.Sprintf(serviceUnit, machine.NodeName, startFlag),
 		"sysusers.d/cordon.conf":        "u cordon - \"Cordon node\" /var/lib/cordon\n",
 		"sysctl.d/99-zz-cordon.conf":    kernelSettings,
 	}
