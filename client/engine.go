@@ -63,6 +63,7 @@ type collectionState struct {
 	contracts       contractCache
 	key             collectionKey
 	clockEra        clockEra
+	format          collectionFormat
 	// keyChecks is indexed by shard.
 	keyChecks []keyCheck
 	// answeringShard is where askAnyShard starts.

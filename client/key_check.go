@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -33,9 +34,10 @@ type keyReport struct {
 	requestedAt, awaitedSince time.Time
 	// openRequests holds the times of the unanswered requests. An answer repeats only the wall time.
 	openRequests []time.Time
-	// askedAt and keyEpoch are from the last answer.
+	// askedAt, keyEpoch and format are from the last answer.
 	askedAt  time.Time
 	keyEpoch uint32
+	format   ledger.Format
 }
 
 func (t *route) getKeyCheck() *keyCheck { return &t.target.keyChecks[t.cluster.id.Shard] }
@@ -70,6 +72,8 @@ func (t *route) handleKeyReport(from *link, answer *wire.KeyCheck) {
 	}
 	report.askedAt, report.openRequests = report.openRequests[requestIndex], report.openRequests[requestIndex+1:]
 	report.awaitedSince, report.keyEpoch = time.Time{}, answer.GetKeyEpoch()
+	report.format = ledger.DecodeFormat(answer.GetFormatVersion())
+	t.target.format.observeReports(check.reports, t.cluster.faultBound)
 	var requestTimes []time.Time
 	for _, report := range check.reports {
 		if report.keyEpoch <= t.target.key.current.Load().Epoch {

@@ -74,6 +74,8 @@ const (
 	ReasonReservationExceeded Reason = "reservation_exceeded"
 	// ReasonReplayed means that orderers repeatedly returned only the reply to a second copy of a read, which has no data.
 	ReasonReplayed Reason = "replayed"
+	// ReasonClientTooOld means that the collection has changed to a format that this SDK does not support.
+	ReasonClientTooOld Reason = "client_too_old"
 )
 
 func convertReason(reason wire.Reason) Reason {

@@ -35,6 +35,8 @@ type request struct {
 	// sealed is nil until the request first enters the window.
 	sealed   *submission.Sealed
 	sealedAt time.Time
+	// format is the one that sealed was built for.
+	format ledger.Format
 	retryCounts
 	// isExpensive is set once a block had too few steps for one of the calls.
 	isExpensive bool
@@ -105,6 +107,7 @@ func (r *request) seal() {
 	if r.isKeyProbe {
 		r.sealed, err = r.sealKeyProbe(now)
 	} else {
+		r.format = r.route.target.getFormat()
 		draft := r.buildDraft(now)
 		r.sealed, err = r.owner.identity.Seal(session, &draft)
 	}
@@ -121,6 +124,7 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 		IsExpensive:  r.isExpensive,
 		Now:          now,
 		Expiry:       now.Add(submissionLifetime),
+		Format:       r.format,
 		ClockEra:     r.route.target.clockEra.getLatest(),
 		Minimums:     r.listMinimums(),
 		Transactions: make([]*contract.Transaction, len(r.calls)),
@@ -190,6 +194,10 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 			pending.enlargeReservation(int(result.RequiredBytes))
 		}
 		needsOnlyNewSubmission := result.Reason == wire.Reason_REASON_RESERVATION_EXCEEDED || result.Reason == wire.Reason_REASON_REPLAYED
+		if result.Reason == wire.Reason_REASON_CLIENT_TOO_OLD {
+			r.route.target.format.isCurrent.Store(true)
+			needsOnlyNewSubmission = r.format < ledger.CurrentFormat
+		}
 		if needsOnlyNewSubmission && r.immediateRetryCount < maxImmediateRetryCount {
 			immediateRetries = append(immediateRetries, pending)
 			continue

@@ -28,8 +28,19 @@ block of format 3.
 - A header of format 3 states the log time of the change, so that an executor knows from the header alone whether an outcome
   of format 2 can still exist.
 
+**Clients.** An envelope for format 3 names that format, and a block of format 3 answers any other with the signed,
+non-final reason `client_too_old`. That is exact at the position of the change, also for a submission that was admitted
+before it. The SDK names format 3 once the descriptor, f+1 key checks or such a reply show it, so no node of v0.2.0 gets the field.
+A transaction that is in flight at the change is repeated at once. The SDK of v0.2.0 prints an unknown reason as its number, and no
+message, so the number is 426, as in HTTP.
+
+**Disks.** Before it runs a configuration with format 3 in a descriptor or an approval, a node syncs a second marker file, which
+v0.2.0 refuses. Backups carry it. A layout that v0.2.0 cannot read may be written only after that.
+
 ## Rejected
 
+- *An orderer's rejection of an old client.* That SDK repeats an unknown rejection until its deadline, and a known one names a wrong cause.
+- *A refusal with a message*, which that SDK would print. A refusal is final, and would be wrong for the retry of a write that has applied.
 - *A new field in `Header`.* Version 0.2.0 skips unknown fields, so a faulty leader can commit a header of format 2 with any
   wire type under any unused number. A decoder that knows the number fails on the wrong wire type, and could not read that log.
   `HeaderExtension` decodes from the same bytes, and only in format 3. The same holds for every message inside a block.
@@ -39,3 +50,6 @@ block of format 3.
 ## Review
 
 An independent model-written review of the format change found no fault, and ran a key rotation across both programs.
+Another one traced reason 426 through the SDK of v0.2.0, and found no path to a definite answer. It noted that the marker follows
+the configuration: a node that misses the update stores blocks of format 3 without it. Version 0.2.0 would take such a store for
+corrupt and move it aside, instead of refusing it. The manual forbids a rollback after the approval.

@@ -41,6 +41,9 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 			if err := d.checkStoreOwner(store); err != nil {
 				return fmt.Errorf("%s: %w", d.config.DataDirectory, err)
 			}
+			if err := d.markApprovedFormat(store); err != nil {
+				return err
+			}
 		}
 		if err := d.installIncoming(store); err != nil {
 			return err

@@ -27,6 +27,8 @@ type Rules struct {
 
 	// HasSessions: submissions share HPKE sessions, and are signed outside the ciphertext.
 	HasSessions bool
+	// RequiresClientFormat: a submission executes only if its envelope names the format of its block, or a later one.
+	RequiresClientFormat bool
 
 	// Outcomes and retries.
 

@@ -9,6 +9,7 @@ func buildFormat3Rules() Rules {
 	rules.AdvancesOnlyReadDependencies = true
 
 	// Decryption and authentication.
+	rules.RequiresClientFormat = true
 
 	// Outcomes and retries.
 

@@ -47,6 +47,28 @@ func (s *Submission) GetReplyingCluster() ClusterID {
 	return ClusterID{CompanyID(s.Envelope.Company), int(s.Envelope.Shard)}
 }
 
+// DecodeClientFormat returns the format for which the client built the submission. A malformed extension counts as absent.
+func (s *Submission) DecodeClientFormat() Format {
+	var extension wire.EnvelopeExtension
+	if extension.UnmarshalVTUnsafe(s.Body.Envelope) != nil {
+		return Format2
+	}
+	return max(Format(extension.FormatVersion), Format2)
+}
+
+// EncodeEnvelope returns the encoding of envelope in a submission for format.
+func EncodeEnvelope(envelope *wire.Envelope, format Format) ([]byte, error) {
+	var extension wire.EnvelopeExtension
+	if format.GetRules().RequiresClientFormat {
+		extension.FormatVersion = format.Encode()
+	}
+	size := envelope.SizeVT()
+	encoded := make([]byte, size+extension.SizeVT())
+	_, envelopeErr := envelope.MarshalToSizedBufferVT(encoded[:size])
+	_, extensionErr := extension.MarshalToSizedBufferVT(encoded[size:])
+	return encoded, errors.Join(envelopeErr, extensionErr)
+}
+
 // CountEncapsulations returns the number of complete encapsulations in the submission.
 func (s *Submission) CountEncapsulations() int { return len(s.Body.Encapsulation) / EncapsulationSize }
 

@@ -15,6 +15,9 @@ func (o *Orderer) answerKeyCheck(client ledger.NodeID, request *wire.Message) {
 	}
 	if log := o.logByID[id]; log != nil {
 		answer.KeyEpoch = max(answer.KeyEpoch, log.history.committed.KeyEpoch)
+		if o.env.GetWireVersion(client) >= wire.Version3 {
+			answer.FormatVersion = log.history.committed.FormatVersion
+		}
 	}
 	o.env.Send(&wire.Message{Collection: request.Collection, Body: &wire.Message_KeyCheck{KeyCheck: answer}}, client)
 }

@@ -75,6 +75,8 @@ type Client struct {
 	// positions holds the highest position in each collection's receipts, which later minimums name.
 	positions map[ledger.CollectionID]uint64
 	clockEras map[ledger.CollectionID]uint32
+	// formats has an entry once a reply has shown that the collection has left its descriptor's format.
+	formats map[ledger.CollectionID]ledger.Format
 	// reusedKey, if set, is the idempotency key of the next transaction.
 	reusedKey []byte
 }
@@ -83,7 +85,7 @@ func newClient(w *World, id workload.Client, identity *submission.Identity) *Cli
 	return &Client{
 		Client: id, Company: ledger.CompanyID(id.CompanyIndex + 1), Identity: identity, world: w,
 		sessions: map[ledger.CollectionID]*submission.Session{}, attempts: map[ledger.SubmissionID]attempt{},
-		clockEras: map[ledger.CollectionID]uint32{},
+		clockEras: map[ledger.CollectionID]uint32{}, formats: map[ledger.CollectionID]ledger.Format{},
 		positions: map[ledger.CollectionID]uint64{},
 	}
 }
@@ -193,7 +195,7 @@ func (c *Client) sealRequest(r *request) (err error) {
 		r.draft.ResultBytes = slices.Repeat([]int{firstReservationBytes}, len(r.transactions))
 	}
 	r.draft.Now, r.draft.Expiry = w.Network.Now(), w.Network.Now().Add(submissionLifetime)
-	r.draft.ClockEra = c.clockEras[r.collection.ID]
+	r.draft.ClockEra, r.draft.Format = c.clockEras[r.collection.ID], c.formats[r.collection.ID]
 	if r.sealed, err = c.Identity.Seal(session, &r.draft); err == nil {
 		c.attempts[r.sealed.ID] = attempt{r, r.sealed}
 	}
@@ -254,6 +256,9 @@ func (c *Client) handleReceipt(r *request, t *Transaction, receipt *submission.R
 		w.Counters["client/not executed: "+receipt.Result.Reason.String()]++
 		r.sealed = nil
 		c.clockEras[r.collection.ID] = max(c.clockEras[r.collection.ID], receipt.Result.ClockEra)
+		if receipt.Result.Reason == wire.Reason_REASON_CLIENT_TOO_OLD {
+			c.formats[r.collection.ID] = ledger.CurrentFormat
+		}
 	case t.Receipt == nil && t.onReceipt != nil:
 		t.Receipt = receipt
 		t.onReceipt(receipt)

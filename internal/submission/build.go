@@ -28,6 +28,8 @@ type Draft struct {
 	FirstCredentialIndex int
 	// ClockEra is the highest that a result of the collection has named.
 	ClockEra uint32
+	// Format is the latest that the collection is known to have. Zero means the descriptor's.
+	Format   ledger.Format
 	Minimums []*wire.MinimumPosition
 	// IsExpensive asks for more steps and writes, for transactions that an earlier block had too few for.
 	IsExpensive bool
@@ -86,7 +88,7 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 	if _, err := request.MarshalToSizedBufferVT(buffers.plaintext); err != nil {
 		return nil, err
 	}
-	sealed, err := session.sealRequest(key.signer, buffers, &wire.Envelope{
+	sealed, err := session.sealRequest(key.signer, buffers, draft.Format, &wire.Envelope{
 		Collection:       uint64(session.collection.ID),
 		Company:          uint32(draft.Cluster.Company),
 		Shard:            uint32(draft.Cluster.Shard),
@@ -116,7 +118,7 @@ type sealingBuffers struct {
 var sealingBufferPool = sync.Pool{New: func() any { return new(sealingBuffers) }}
 
 // sealRequest encrypts buffers.plaintext under envelope, and signs the submission.
-func (s *Session) sealRequest(signer crypto.Signer, buffers *sealingBuffers, envelope *wire.Envelope) (*Sealed, error) {
+func (s *Session) sealRequest(signer crypto.Signer, buffers *sealingBuffers, format ledger.Format, envelope *wire.Envelope) (*Sealed, error) {
 	reservations := reservationTable{ciphertextBytes: seal.ComputeRequestSize(len(buffers.plaintext)), totalBytes: int(envelope.ResultBytes)}
 	if reservations.ciphertextBytes > ledger.MaxSubmissionBytes {
 		return nil, fmt.Errorf("request of %d bytes exceeds %d", reservations.ciphertextBytes, ledger.MaxSubmissionBytes)
@@ -125,7 +127,7 @@ func (s *Session) sealRequest(signer crypto.Signer, buffers *sealingBuffers, env
 	if err != nil {
 		return nil, err
 	}
-	encodedEnvelope, err := envelope.MarshalVT()
+	encodedEnvelope, err := ledger.EncodeEnvelope(envelope, max(format, s.collection.Format))
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,7 @@ type Opened struct {
 	IsExpensive bool
 
 	isAuthentic, hasWrongKeyEpoch bool
+	clientFormat                  ledger.Format
 
 	opener *Opener
 	id     ledger.SubmissionID
@@ -154,6 +155,8 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 		return wire.Reason_REASON_WRONG_KEY_EPOCH
 	case o.hasInvalidCertification():
 		return wire.Reason_REASON_UNAUTHORIZED
+	case header.GetRules().RequiresClientFormat && o.clientFormat < header.GetFormat():
+		return wire.Reason_REASON_CLIENT_TOO_OLD
 	case transaction == nil:
 		return wire.Reason_REASON_MALFORMED
 	case header.IsExpired(envelope):

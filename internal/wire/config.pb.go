@@ -2165,7 +2165,7 @@ type ClientProfile struct {
 	// The last key rotation of each collection that the company had approved at issued_at, in Unix seconds.
 	KeyRotations []*Change `protobuf:"bytes,12,rep,name=key_rotations,json=keyRotations,proto3" json:"key_rotations,omitempty"`
 	IssuedAt     int64     `protobuf:"varint,13,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
-	// Makes a client of v0.1.0, which rejects unknown fields, refuse a profile whose key no later profile has room to list.
+	// Makes a client of v0.1.0, which rejects unknown fields, refuse the profile, so that its key stores no outcome of format 1.
 	NeedsUpgradedClient bool `protobuf:"varint,14,opt,name=needs_upgraded_client,json=needsUpgradedClient,proto3" json:"needs_upgraded_client,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

@@ -153,6 +153,52 @@ func (x *Envelope) GetClockEra() uint32 {
 	return 0
 }
 
+// EnvelopeExtension holds the fields of an envelope since format 3. See HeaderExtension.
+type EnvelopeExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The format whose rules the client expects. A block of a later format does not execute the submission.
+	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnvelopeExtension) Reset() {
+	*x = EnvelopeExtension{}
+	mi := &file_cordon_v1_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnvelopeExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnvelopeExtension) ProtoMessage() {}
+
+func (x *EnvelopeExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnvelopeExtension.ProtoReflect.Descriptor instead.
+func (*EnvelopeExtension) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EnvelopeExtension) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
 // MinimumPosition is a lower bound on one entry of a block's dependency vector.
 type MinimumPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -164,7 +210,7 @@ type MinimumPosition struct {
 
 func (x *MinimumPosition) Reset() {
 	*x = MinimumPosition{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[1]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +222,7 @@ func (x *MinimumPosition) String() string {
 func (*MinimumPosition) ProtoMessage() {}
 
 func (x *MinimumPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[1]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +235,7 @@ func (x *MinimumPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MinimumPosition.ProtoReflect.Descriptor instead.
 func (*MinimumPosition) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MinimumPosition) GetCollection() uint64 {
@@ -224,7 +270,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[2]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +282,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[2]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +295,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Submission) GetEnvelope() []byte {
@@ -306,7 +352,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[3]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +364,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[3]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +377,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Batch) GetOrigin() uint32 {
@@ -416,7 +462,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[4]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +474,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[4]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +487,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Header) GetCollection() uint64 {
@@ -589,7 +635,7 @@ type HeaderExtension struct {
 
 func (x *HeaderExtension) Reset() {
 	*x = HeaderExtension{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[5]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +647,7 @@ func (x *HeaderExtension) String() string {
 func (*HeaderExtension) ProtoMessage() {}
 
 func (x *HeaderExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[5]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +660,7 @@ func (x *HeaderExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeaderExtension.ProtoReflect.Descriptor instead.
 func (*HeaderExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeaderExtension) GetFormatStartLogSeconds() uint64 {
@@ -635,7 +681,7 @@ type SeatVersion struct {
 
 func (x *SeatVersion) Reset() {
 	*x = SeatVersion{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +693,7 @@ func (x *SeatVersion) String() string {
 func (*SeatVersion) ProtoMessage() {}
 
 func (x *SeatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +706,7 @@ func (x *SeatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatVersion.ProtoReflect.Descriptor instead.
 func (*SeatVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SeatVersion) GetRevision() uint32 {
@@ -689,7 +735,7 @@ type SignedChange struct {
 
 func (x *SignedChange) Reset() {
 	*x = SignedChange{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +747,7 @@ func (x *SignedChange) String() string {
 func (*SignedChange) ProtoMessage() {}
 
 func (x *SignedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +760,7 @@ func (x *SignedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedChange.ProtoReflect.Descriptor instead.
 func (*SignedChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SignedChange) GetChange() []byte {
@@ -745,7 +791,7 @@ type SectionSummary struct {
 
 func (x *SectionSummary) Reset() {
 	*x = SectionSummary{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +803,7 @@ func (x *SectionSummary) String() string {
 func (*SectionSummary) ProtoMessage() {}
 
 func (x *SectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +816,7 @@ func (x *SectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SectionSummary.ProtoReflect.Descriptor instead.
 func (*SectionSummary) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SectionSummary) GetTransactionCount() uint32 {
@@ -812,7 +858,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +870,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +883,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Signature) GetSigner() uint32 {
@@ -874,7 +920,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +932,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +945,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Delivery) GetHeader() []byte {
@@ -958,7 +1004,7 @@ type StreamedBatch struct {
 
 func (x *StreamedBatch) Reset() {
 	*x = StreamedBatch{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1016,7 @@ func (x *StreamedBatch) String() string {
 func (*StreamedBatch) ProtoMessage() {}
 
 func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1029,7 @@ func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedBatch.ProtoReflect.Descriptor instead.
 func (*StreamedBatch) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamedBatch) GetBatch() []byte {
@@ -1034,7 +1080,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1092,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1105,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Statement) GetCollection() uint64 {
@@ -1164,7 +1210,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1222,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1235,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Release) GetStatement() []byte {
@@ -1237,7 +1283,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1295,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1308,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Bundle) GetSubmissions() []*SubmissionReplies {
@@ -1284,7 +1330,7 @@ type SubmissionReplies struct {
 
 func (x *SubmissionReplies) Reset() {
 	*x = SubmissionReplies{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1342,7 @@ func (x *SubmissionReplies) String() string {
 func (*SubmissionReplies) ProtoMessage() {}
 
 func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1355,7 @@ func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReplies.ProtoReflect.Descriptor instead.
 func (*SubmissionReplies) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmissionReplies) GetSubmissionId() []byte {
@@ -1340,7 +1386,7 @@ type StableCheckpoint struct {
 
 func (x *StableCheckpoint) Reset() {
 	*x = StableCheckpoint{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1398,7 @@ func (x *StableCheckpoint) String() string {
 func (*StableCheckpoint) ProtoMessage() {}
 
 func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1411,7 @@ func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StableCheckpoint.ProtoReflect.Descriptor instead.
 func (*StableCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StableCheckpoint) GetStatement() []byte {
@@ -1393,7 +1439,7 @@ var File_cordon_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16cordon/v1/ledger.proto\x12\tcordon.v1\"\xf6\x02\n" +
+	"\x16cordon/v1/ledger.proto\x12\tcordon.v1\"\xfc\x02\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1410,7 +1456,9 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"signingKey\x12!\n" +
 	"\fresult_bytes\x18\n" +
 	" \x01(\rR\vresultBytes\x12\x1b\n" +
-	"\tclock_era\x18\x0e \x01(\rR\bclockEra\"M\n" +
+	"\tclock_era\x18\x0e \x01(\rR\bclockEraJ\x04\b\x0f\x10\x18\":\n" +
+	"\x11EnvelopeExtension\x12%\n" +
+	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\"M\n" +
 	"\x0fMinimumPosition\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1539,34 +1587,35 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
-	(*MinimumPosition)(nil),   // 1: cordon.v1.MinimumPosition
-	(*Submission)(nil),        // 2: cordon.v1.Submission
-	(*Batch)(nil),             // 3: cordon.v1.Batch
-	(*Header)(nil),            // 4: cordon.v1.Header
-	(*HeaderExtension)(nil),   // 5: cordon.v1.HeaderExtension
-	(*SeatVersion)(nil),       // 6: cordon.v1.SeatVersion
-	(*SignedChange)(nil),      // 7: cordon.v1.SignedChange
-	(*SectionSummary)(nil),    // 8: cordon.v1.SectionSummary
-	(*Signature)(nil),         // 9: cordon.v1.Signature
-	(*Delivery)(nil),          // 10: cordon.v1.Delivery
-	(*StreamedBatch)(nil),     // 11: cordon.v1.StreamedBatch
-	(*Statement)(nil),         // 12: cordon.v1.Statement
-	(*Release)(nil),           // 13: cordon.v1.Release
-	(*Bundle)(nil),            // 14: cordon.v1.Bundle
-	(*SubmissionReplies)(nil), // 15: cordon.v1.SubmissionReplies
-	(*StableCheckpoint)(nil),  // 16: cordon.v1.StableCheckpoint
+	(*EnvelopeExtension)(nil), // 1: cordon.v1.EnvelopeExtension
+	(*MinimumPosition)(nil),   // 2: cordon.v1.MinimumPosition
+	(*Submission)(nil),        // 3: cordon.v1.Submission
+	(*Batch)(nil),             // 4: cordon.v1.Batch
+	(*Header)(nil),            // 5: cordon.v1.Header
+	(*HeaderExtension)(nil),   // 6: cordon.v1.HeaderExtension
+	(*SeatVersion)(nil),       // 7: cordon.v1.SeatVersion
+	(*SignedChange)(nil),      // 8: cordon.v1.SignedChange
+	(*SectionSummary)(nil),    // 9: cordon.v1.SectionSummary
+	(*Signature)(nil),         // 10: cordon.v1.Signature
+	(*Delivery)(nil),          // 11: cordon.v1.Delivery
+	(*StreamedBatch)(nil),     // 12: cordon.v1.StreamedBatch
+	(*Statement)(nil),         // 13: cordon.v1.Statement
+	(*Release)(nil),           // 14: cordon.v1.Release
+	(*Bundle)(nil),            // 15: cordon.v1.Bundle
+	(*SubmissionReplies)(nil), // 16: cordon.v1.SubmissionReplies
+	(*StableCheckpoint)(nil),  // 17: cordon.v1.StableCheckpoint
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
-	1,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
-	8,  // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
-	7,  // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
-	6,  // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
-	9,  // 4: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	15, // 5: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
-	9,  // 6: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
+	2,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
+	9,  // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
+	8,  // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
+	7,  // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
+	10, // 4: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
+	16, // 5: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	10, // 6: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1585,7 +1634,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -752,7 +752,9 @@ type KeyCheck struct {
 	// The client's clock when it asked.
 	AskedAtNs int64 `protobuf:"fixed64,1,opt,name=asked_at_ns,json=askedAtNs,proto3" json:"asked_at_ns,omitempty"`
 	// In the answer, the highest key epoch that the orderer has seen committed, or that its company has approved.
-	KeyEpoch      uint32 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	KeyEpoch uint32 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	// In an answer of wire version 3, the format of the last block that the orderer has seen committed.
+	FormatVersion uint32 `protobuf:"varint,3,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +799,13 @@ func (x *KeyCheck) GetAskedAtNs() int64 {
 func (x *KeyCheck) GetKeyEpoch() uint32 {
 	if x != nil {
 		return x.KeyEpoch
+	}
+	return 0
+}
+
+func (x *KeyCheck) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
 	}
 	return 0
 }
@@ -1842,10 +1851,11 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x03ack\x18\r \x01(\v2\x0e.cordon.v1.AckH\x00R\x03ack\x12A\n" +
 	"\x0estreamed_batch\x18< \x01(\v2\x18.cordon.v1.StreamedBatchH\x00R\rstreamedBatch\x128\n" +
 	"\bexecutor\x18\x0e \x01(\v2\x1a.cordon.v1.ExecutorMessageH\x00R\bexecutorB\x06\n" +
-	"\x04body\"G\n" +
+	"\x04body\"n\n" +
 	"\bKeyCheck\x12\x1e\n" +
 	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x1b\n" +
-	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\"j\n" +
+	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12%\n" +
+	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\"j\n" +
 	"\n" +
 	"ClockCheck\x12\x1e\n" +
 	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x16\n" +

@@ -115,37 +115,41 @@ const (
 	Reason_REASON_REPLAYED Reason = 31
 	// Since format 3: the copy reads a dependency for which its envelope has no minimum.
 	Reason_REASON_UNDECLARED_READ Reason = 32
+	// Since format 3: the copy was built for an earlier format than its block's. A client of v0.2.0 prints only the
+	// number, which is that of the HTTP status Upgrade Required.
+	Reason_REASON_CLIENT_TOO_OLD Reason = 426
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0:  "REASON_UNSPECIFIED",
-		1:  "REASON_CONDITION_FAILED",
-		2:  "REASON_OUT_OF_BOUNDS",
-		3:  "REASON_INSUFFICIENT_BALANCE",
-		4:  "REASON_NOT_AN_INTEGER",
-		5:  "REASON_SOURCE_ABSENT",
-		6:  "REASON_NOT_A_DEPENDENCY",
-		7:  "REASON_IDEMPOTENCY_KEY_REUSED",
-		8:  "REASON_RESULT_TOO_LARGE",
-		9:  "REASON_MALFORMED",
-		10: "REASON_EXPIRED",
-		11: "REASON_UNAUTHORIZED",
-		12: "REASON_MISPLACED",
-		13: "REASON_CONTRACT_REFUSED",
-		14: "REASON_CONTRACT_FAILED",
-		15: "REASON_CONTRACT_NOT_FOUND",
-		16: "REASON_CONTRACT_UPGRADED",
-		17: "REASON_CONTRACT_INVALID",
-		18: "REASON_KEY_PROTECTED",
-		36: "REASON_POSITION_NOT_REACHED",
-		19: "REASON_BLOCK_STEPS_EXHAUSTED",
-		24: "REASON_DEPENDENCY_PENDING",
-		25: "REASON_WRONG_KEY_EPOCH",
-		30: "REASON_RESERVATION_EXCEEDED",
-		31: "REASON_REPLAYED",
-		32: "REASON_UNDECLARED_READ",
+		0:   "REASON_UNSPECIFIED",
+		1:   "REASON_CONDITION_FAILED",
+		2:   "REASON_OUT_OF_BOUNDS",
+		3:   "REASON_INSUFFICIENT_BALANCE",
+		4:   "REASON_NOT_AN_INTEGER",
+		5:   "REASON_SOURCE_ABSENT",
+		6:   "REASON_NOT_A_DEPENDENCY",
+		7:   "REASON_IDEMPOTENCY_KEY_REUSED",
+		8:   "REASON_RESULT_TOO_LARGE",
+		9:   "REASON_MALFORMED",
+		10:  "REASON_EXPIRED",
+		11:  "REASON_UNAUTHORIZED",
+		12:  "REASON_MISPLACED",
+		13:  "REASON_CONTRACT_REFUSED",
+		14:  "REASON_CONTRACT_FAILED",
+		15:  "REASON_CONTRACT_NOT_FOUND",
+		16:  "REASON_CONTRACT_UPGRADED",
+		17:  "REASON_CONTRACT_INVALID",
+		18:  "REASON_KEY_PROTECTED",
+		36:  "REASON_POSITION_NOT_REACHED",
+		19:  "REASON_BLOCK_STEPS_EXHAUSTED",
+		24:  "REASON_DEPENDENCY_PENDING",
+		25:  "REASON_WRONG_KEY_EPOCH",
+		30:  "REASON_RESERVATION_EXCEEDED",
+		31:  "REASON_REPLAYED",
+		32:  "REASON_UNDECLARED_READ",
+		426: "REASON_CLIENT_TOO_OLD",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":            0,
@@ -174,6 +178,7 @@ var (
 		"REASON_RESERVATION_EXCEEDED":   30,
 		"REASON_REPLAYED":               31,
 		"REASON_UNDECLARED_READ":        32,
+		"REASON_CLIENT_TOO_OLD":         426,
 	}
 )
 
@@ -932,7 +937,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x18\n" +
-	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xe0\x05\n" +
+	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xfc\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x18\n" +
@@ -960,7 +965,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x16REASON_WRONG_KEY_EPOCH\x10\x19\x12\x1f\n" +
 	"\x1bREASON_RESERVATION_EXCEEDED\x10\x1e\x12\x13\n" +
 	"\x0fREASON_REPLAYED\x10\x1f\x12\x1a\n" +
-	"\x16REASON_UNDECLARED_READ\x10 B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x16REASON_UNDECLARED_READ\x10 \x12\x1a\n" +
+	"\x15REASON_CLIENT_TOO_OLD\x10\xaa\x03B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_reply_proto_rawDescOnce sync.Once

@@ -27,6 +27,8 @@ type Executor struct {
 	Intercept func(*submission.Opened) wire.Reason
 	// ClockEra is that of every block.
 	ClockEra uint32
+	// ReportedFormat is that of every answer to a key check.
+	ReportedFormat ledger.Format
 
 	t       testing.TB
 	signers map[ledger.ClusterID][]crypto.Signer
@@ -96,6 +98,7 @@ func (e *Executor) AnswerKeyCheck(request *wire.Message) *wire.Message {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	answer := &wire.KeyCheck{AskedAtNs: request.GetKeyCheck().AskedAtNs, KeyEpoch: e.keyEpochs[ledger.CollectionID(request.Collection)]}
+	answer.FormatVersion = uint32(e.ReportedFormat)
 	return &wire.Message{Collection: request.Collection, Body: &wire.Message_KeyCheck{KeyCheck: answer}}
 }
 

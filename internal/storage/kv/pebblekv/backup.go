@@ -26,6 +26,11 @@ func (s *Store) WriteBackup(directory string) error {
 	if err := s.files.LinkAll(directory, copyEntries); err != nil {
 		return err
 	}
+	if s.hasFormat3Marker.Load() {
+		if err := os.WriteFile(filepath.Join(directory, format3Marker), nil, 0o600); err != nil {
+			return err
+		}
+	}
 	return os.WriteFile(filepath.Join(directory, formatMarker+backupSuffix), nil, 0o600)
 }
 

@@ -55,6 +55,8 @@ func (s *Store) openDirectory(directory string, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	s.directory = directory
+	s.hasFormat3Marker.Store(slices.Contains(names, format3Marker))
 	if options.IsReadOnly && marker != formatMarker {
 		return fmt.Errorf("%w: the file %s is missing", ErrUnknownFormat, formatMarker)
 	}
@@ -86,7 +88,7 @@ func (s *Store) openDirectory(directory string, options Options) (err error) {
 	if marker == format1Marker {
 		err = s.upgradeFormat1(directory)
 	} else {
-		err = s.createFormatMarker(directory)
+		err = s.createMarker(formatMarker)
 	}
 	return errors.Join(err, syncPath(s.fileSystem, directory))
 }
@@ -132,7 +134,7 @@ func findFormatMarker(names []string) (marker string, err error) {
 			if marker != format1Marker {
 				marker = name
 			}
-		} else if isMarker {
+		} else if isMarker && name != format3Marker {
 			return "", fmt.Errorf("%w: found version %q, this program reads versions up to %q", ErrUnknownFormat, version, formatVersion)
 		}
 	}
@@ -160,8 +162,8 @@ func checkPebbleMarkers(names []string) error {
 	return nil
 }
 
-func (s *Store) createFormatMarker(directory string) error {
-	marker, err := s.fileSystem.Create(s.fileSystem.PathJoin(directory, formatMarker), vfs.WriteCategoryUnspecified)
+func (s *Store) createMarker(name string) error {
+	marker, err := s.fileSystem.Create(s.fileSystem.PathJoin(s.directory, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

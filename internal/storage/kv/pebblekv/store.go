@@ -24,6 +24,7 @@ type Store struct {
 	lock            *pebble.Lock
 	prefixes        *syncedPrefixes
 	fileSystem      vfs.FS
+	directory       string
 	files           *files.DiskDirectory
 	fileMemoryBytes int64
 
@@ -31,6 +32,8 @@ type Store struct {
 	// for writing and keeps it, so later calls fail instead of panicking in Pebble.
 	closeLock sync.RWMutex
 	closed    atomic.Bool
+
+	hasFormat3Marker atomic.Bool
 }
 
 var _ kv.Store = (*Store)(nil)

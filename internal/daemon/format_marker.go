@@ -1,0 +1,23 @@
+package daemon
+
+import (
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+)
+
+// markApprovedFormat excludes v0.2.0 from store once the company has approved format 3 in any collection.
+// Until then, the node can return to that program.
+func (d *daemon) markApprovedFormat(store kv.Store) error {
+	diskStore, isOnDisk := store.(*pebblekv.Store)
+	if !isOnDisk || !slices.ContainsFunc(d.directory.Collections, func(c *ledger.Collection) bool { return c.GetApprovedFormat() >= ledger.Format3 }) {
+		return nil
+	}
+	if err := diskStore.MarkFormat3(); err != nil {
+		return fmt.Errorf("mark %s with format 3: %w", d.config.DataDirectory, err)
+	}
+	return nil
+}
