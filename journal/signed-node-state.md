@@ -45,3 +45,7 @@ node refuses its update, and is one fault of its cluster until it has the new pr
 - The upgrade from v0.1.0 assumed that every member would approve. With a departed member, every command succeeded and the collection stopped
   for good. `company update` now refuses until each member's manifest shows that it has begun. A new acknowledgement message would prove more,
   but a partner on v0.2.0 would never send it (`TestUpgradeFromFormat1IsRefusedUntilEveryMemberHasBegun`).
+
+**Changed tests.** The tests of the escrow keys, the withdrawal and the chain of update secrets are deleted with that code. `withheld_keys_test.go` has their
+losses: of the first update, of an orderer, and of the directory. Tests that need an approval at an orderer now confirm the executors first.
+The fixtures' tests that start nodes before the format change add the configurations' checksums themselves.
