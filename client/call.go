@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/submission"
 )
 
@@ -20,11 +21,14 @@ type call struct {
 	transaction *contract.Transaction
 	done        func(Result)
 	route       *route
-	// followsUpgrades hands a result that an upgrade may explain to a follower, and isUnbound the whole call.
-	followsUpgrades, isUnbound bool
-	isFirstAttempt             bool
-	// mayReuseKey is set if the caller may have used the idempotency key for another transaction.
-	mayReuseKey bool
+	// isCallerTransaction lets a resolver take over the call. It is false for the steps of a resolver, and for queries.
+	isCallerTransaction bool
+	// isUnbound is set if a resolver must choose the encoding.
+	isUnbound bool
+	// hasFreshKey is set from the generation of the idempotency key until the first result.
+	hasFreshKey bool
+	// keyClaimedAt precedes the claim that was granted for the idempotency key, or is zero.
+	keyClaimedAt time.Time
 	// firstCredentialIndex is submission.Draft.FirstCredentialIndex.
 	firstCredentialIndex int
 	// isExempt is set if the queue limit does not apply.
@@ -46,27 +50,21 @@ type call struct {
 	reason Reason
 }
 
-// acceptedKey marks the context of a transaction that started before Close, and so of the calls that it needs.
-type acceptedKey struct{}
-
 // start queues the call, or ends it if the client is closed or the queue is full.
 func (c *call) start() {
-	if c.isUnbound || c.findUncheckedShards(c.transaction) != 0 {
-		if !c.owner.isClosed.Load() {
-			c.ctx = context.WithValue(c.ctx, acceptedKey{}, true)
-		}
+	if c.isUnbound || c.isCallerTransaction && c.needsKeyLookup(c.transaction) {
 		c.isDone = true
-		c.startFollower(nil, c.sentAt)
+		c.startResolver(nil, c.sentAt)
 		return
 	}
 	shard, isCrossShard := c.transaction.Locate(len(c.target.routes))
 	c.route, c.shape = c.target.routes[shard], getResultShape(c.transaction)
-	if c.isExempt = c.ctx.Value(reuseSearchKey{}) != nil; c.isExempt {
+	if c.isExempt = c.ctx.Value(resolverKey{}) != nil; c.isExempt {
 		c.route.size.exemptCount.Add(1)
 	}
 	isWithinLimits := c.isExempt || c.route.size.addCall(len(c.transaction.Encoded), c.owner.engine.queueLimit)
 	switch {
-	case c.owner.isClosed.Load() && c.ctx.Value(acceptedKey{}) == nil, c.owner.engine.ctx.Err() != nil:
+	case c.owner.isClosed.Load() && !c.isExempt, c.owner.engine.ctx.Err() != nil:
 		c.abandon(ErrClosed)
 	case !isWithinLimits:
 		c.abandon(ErrQueueFull)
@@ -133,11 +131,19 @@ func (c *call) findStopCause(now time.Time) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// Executors forget by wall time, and the monotonic clock stops while a machine sleeps.
-	if !c.sentAt.IsZero() && max(now.Sub(c.sentAt), time.Duration(now.UnixNano()-c.sentAt.UnixNano())) > RetryWindow {
+	switch {
+	case isOlderThan(c.sentAt, RetryWindow, now):
 		return ErrRetryWindow
+	case isOlderThan(c.keyClaimedAt, ledger.ClaimValidity, now):
+		return errClaimExpired
 	}
 	return nil
+}
+
+// isOlderThan is false for the zero instant. It uses both clocks, since executors forget by wall time, and the monotonic
+// clock stops while a machine sleeps.
+func isOlderThan(instant time.Time, age time.Duration, now time.Time) bool {
+	return !instant.IsZero() && max(now.Sub(instant), time.Duration(now.UnixNano()-instant.UnixNano())) > age
 }
 
 // markSent must precede every send. It returns false if the call has ended.
@@ -190,8 +196,8 @@ func (c *call) complete(reply *submission.Receipt) {
 }
 
 func (c *call) deliverResult(result Result) {
-	if c.followsUpgrades && mayConcernUpgrade(result) {
-		c.startFollower(new(result), result.SentAt)
+	if c.isCallerTransaction && (lacksClaim(result) || c.transaction.HasCall() && mayConcernUpgrade(result)) {
+		c.startResolver(new(result), result.SentAt)
 	} else {
 		c.done(result)
 	}
@@ -223,7 +229,7 @@ func (c *call) buildUnknownError(reason Reason, cause error, sentAt time.Time) *
 		owner:          c.owner,
 		target:         c.target,
 		transaction:    c.transaction,
-		mayReuseKey:    c.mayReuseKey,
+		hasFreshKey:    c.hasFreshKey && !c.transaction.HasCall(),
 	}
 }
 

@@ -194,7 +194,7 @@ func (c *Client) Resolve(ctx context.Context, unknown *UnknownError) (*Receipt, 
 	}
 	receipt, err := (&call{
 		ctx: ctx, owner: c, target: unknown.target, transaction: unknown.transaction, sentAt: unknown.SentAt, reason: unknown.Reason,
-		isUnbound: unknown.transaction.HasCall(), mayReuseKey: unknown.mayReuseKey,
+		isUnbound: unknown.transaction.HasCall(), isCallerTransaction: true, hasFreshKey: unknown.hasFreshKey,
 	}).waitForResult()
 	return unknown.next.continueAfter(ctx, receipt, err)
 }
@@ -215,9 +215,8 @@ func (c *Client) newCall(ctx context.Context, transaction Transaction) (*call, e
 	}
 	pending := &call{
 		ctx: ctx, owner: c, target: target, reason: ReasonNoReply,
-		isFirstAttempt: transaction.IsFirstAttempt || transaction.IdempotencyKey == "",
+		isCallerTransaction: true, hasFreshKey: transaction.IdempotencyKey == "",
 	}
-	pending.mayReuseKey = !pending.isFirstAttempt
 	body, err := buildBody(target, transaction)
 	switch {
 	case err != nil:
@@ -228,6 +227,9 @@ func (c *Client) newCall(ctx context.Context, transaction Transaction) (*call, e
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if pending.hasFreshKey && !pending.isUnbound {
+		target.moveKeyToHomeShard(pending.transaction)
 	}
 	return pending, nil
 }

@@ -50,9 +50,9 @@ func (c *call) startAfterChecks(checks []Query) {
 		c.start()
 		return
 	}
-	c.owner.engine.followers.addFollowers(1)
+	c.owner.engine.resolvers.addResolvers(1)
 	go func() {
-		defer c.owner.engine.followers.addFollowers(-1)
+		defer c.owner.engine.resolvers.addResolvers(-1)
 		if err := c.confirmPositions(checks); err != nil {
 			c.done(Result{Err: err})
 		} else {

@@ -45,7 +45,7 @@ type engine struct {
 	cancel     context.CancelFunc
 	workers    *workerPool
 	goroutines sync.WaitGroup
-	followers  followerSet
+	resolvers  resolverSet
 	closeOnce  sync.Once
 }
 
@@ -66,6 +66,8 @@ type collectionState struct {
 	format          collectionFormat
 	// keyChecks is indexed by shard.
 	keyChecks []keyCheck
+	// keyOwnership is the highest wire.KeyOwnership that the collection is known to have reached.
+	keyOwnership atomic.Int32
 	// answeringShard is where askAnyShard starts.
 	answeringShard atomic.Int32
 }
@@ -143,6 +145,9 @@ func (e *engine) addCollections(keyLease time.Duration) {
 		target := &collectionState{Collection: collection, directory: e.directory, index: index}
 		target.key.initialize(e.profile, collection, keyLease)
 		target.answeringShard.Store(int32(rand.N(len(e.clusters))))
+		if collection.Format.GetRules().OwnsIdempotencyKeys {
+			target.observeKeyOwnership(ownershipComplete)
+		}
 		target.contracts.fetchLock = semaphore.NewWeighted(1)
 		for _, c := range e.clusters {
 			target.keyChecks = append(target.keyChecks, keyCheck{reports: make([]keyReport, len(c.links))})
@@ -226,6 +231,6 @@ func (e *engine) close() {
 		e.cancel()
 		e.goroutines.Wait()
 		e.workers.stop()
-		e.followers.waitUntilEmpty()
+		e.resolvers.waitUntilEmpty()
 	})
 }

@@ -46,7 +46,8 @@ type UnknownError struct {
 	owner       *Client
 	target      *collectionState
 	transaction *contract.Transaction
-	mayReuseKey bool
+	// hasFreshKey is set for a generated key, unless a call may need another encoding.
+	hasFreshKey bool
 	next        continuation
 	// resume replaces transaction if the operation stopped between two of its transactions.
 	resume func(context.Context) (*Receipt, error)

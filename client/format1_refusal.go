@@ -16,17 +16,17 @@ import (
 
 // resolveFormat1Outcome follows a provisional refusal of body for a reused key. It sends only replaced versions, which
 // cannot execute. It returns the call's final receipt, or nil if the versions of the key's outcome are no longer known.
-func (f *follower) resolveFormat1Outcome(body *wire.Transaction, snapshot *contractSnapshot) (*Receipt, error) {
-	c := f.call
-	outcome, err := c.owner.GetOutcome(c.ctx, c.target.Name, string(body.IdempotencyKey))
+func (r *resolver) resolveFormat1Outcome(body *wire.Transaction, snapshot *contractSnapshot) (*Receipt, error) {
+	c := r.call
+	outcome, err := c.owner.GetOutcome(r.ctx, c.target.Name, string(body.IdempotencyKey))
 	if err != nil && getQueryReason(err) != ReasonUnauthorized {
-		return nil, f.convertError(err)
+		return nil, r.convertError(err)
 	}
 	if outcome == nil || len(outcome.Executions) == 0 {
 		return nil, nil
 	}
 	position := outcome.Executions[0].ID.Position - 1
-	if err := f.loadPrograms(body, snapshot, position); err != nil {
+	if err := r.loadPrograms(body, snapshot, position); err != nil {
 		return nil, err
 	}
 	earlier, invalid := c.target.bindCalls(body, snapshot, position)
@@ -35,7 +35,7 @@ func (f *follower) resolveFormat1Outcome(body *wire.Transaction, snapshot *contr
 	}
 	if earlier != nil && !earlier.IsReadOnly() {
 		// This encoding gets the receipt if the outcome is the call's own.
-		if result := f.submitEncoding(earlier); result.Err != nil || !mayConcernUpgrade(result) {
+		if result := r.submitEncoding(earlier, keyUse{}); result.Err != nil || !mayConcernUpgrade(result) {
 			return result.Receipt, result.Err
 		}
 	}
@@ -43,7 +43,7 @@ func (f *follower) resolveFormat1Outcome(body *wire.Transaction, snapshot *contr
 	if check == nil {
 		return nil, nil
 	}
-	result := f.submitEncoding(check)
+	result := r.submitEncoding(check, keyUse{})
 	if result.Err != nil || result.Receipt.reply.Result.Provisional {
 		return nil, result.Err
 	}

@@ -31,10 +31,10 @@ func expireKeyLease(profile *wire.ClientProfile) {
 	profile.IssuedAt -= 2 * int64(DefaultKeyLease/time.Second)
 }
 
-// keyUse counts the submissions that the orderers received.
-type keyUse struct{ probeCount, firstEpochCount atomic.Int64 }
+// epochUse counts the submissions that the orderers received.
+type epochUse struct{ probeCount, firstEpochCount atomic.Int64 }
 
-func (u *keyUse) observe(cluster *submissiontest.Cluster, behavior submissiontest.Behavior) {
+func (u *epochUse) observe(cluster *submissiontest.Cluster, behavior submissiontest.Behavior) {
 	cluster.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
 		if len(received.Body.Ciphertext) == 0 {
 			u.probeCount.Add(1)
@@ -46,7 +46,7 @@ func (u *keyUse) observe(cluster *submissiontest.Cluster, behavior submissiontes
 }
 
 func TestRotationLosesAndRepeatsNothing(t *testing.T) {
-	cluster, use := submissiontest.StartCluster(t), &keyUse{}
+	cluster, use := submissiontest.StartCluster(t), &epochUse{}
 	client := openClient(t, cluster)
 	var isRotated atomic.Bool
 	use.observe(cluster, func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
@@ -67,7 +67,7 @@ func TestRotationLosesAndRepeatsNothing(t *testing.T) {
 }
 
 func TestOldProfileSendsNothingToRetiredKey(t *testing.T) {
-	cluster, use := submissiontest.StartCluster(t), &keyUse{}
+	cluster, use := submissiontest.StartCluster(t), &epochUse{}
 	cluster.RotateKey("maker", 1)
 	client := openEditedProfile(t, cluster, expireKeyLease)
 	// The first orderer withholds the notice, which must not make the client use the profile's key.
@@ -93,7 +93,7 @@ func TestOldProfileSendsNothingToRetiredKey(t *testing.T) {
 }
 
 func TestIdleClientProbesAfterItsLease(t *testing.T) {
-	cluster, use := submissiontest.StartCluster(t), &keyUse{}
+	cluster, use := submissiontest.StartCluster(t), &epochUse{}
 	client := openClient(t, cluster, WithKeyLease(0))
 	requireStatus(t, submitAsync(t.Context(), client, increment), StatusApplied)
 	cluster.RotateKey("maker", 1)
@@ -119,7 +119,7 @@ func TestDefaultClientSendsNothingToRetiredKey(t *testing.T) {
 				c.RotateKey("maker", 1)
 				c.runLocked(func() { c.staleOrdererCount = 2 })
 				impairInformedOrderers(c)
-				use := &keyUse{}
+				use := &epochUse{}
 				use.observe(c.Cluster, submissiontest.AnswerCorrectly)
 				started := openClient(t, c.Cluster, func(o *options) { o.dial = c.dial })
 				requireStatus(t, submitAsync(t.Context(), started, increment), StatusApplied)

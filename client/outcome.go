@@ -15,8 +15,8 @@ import (
 // Outcome is what a collection has recorded for one idempotency key of one client.
 type Outcome struct {
 	// Executions is in position order. It is empty if no transaction with the key was applied
-	// or refused between Since and Position, and has several entries only if the key was reused
-	// for a transaction that writes none of the same shards.
+	// or refused between Since and Position, and has several entries only if, before format 3,
+	// the key was used for transactions that write none of the same shards.
 	Executions []Execution
 	Position   uint64
 	// Since is 24 hours before the query. Outcomes expire, so Executions may lack a transaction that was first sent earlier.
@@ -67,6 +67,7 @@ func (c *Client) queryOutcome(ctx context.Context, collection string, idempotenc
 	outcome, timestampNs := &Outcome{Position: math.MaxUint64}, int64(math.MaxInt64)
 	for _, answer := range answers {
 		outcome.Position = min(outcome.Position, answer.Page.Horizon)
+		run.target.observeKeyOwnership(answer.Page.KeyOwnership)
 	}
 	latestNs := time.Now().UnixNano()
 	var fencedRefusal []Execution

@@ -45,7 +45,7 @@ func (c *Client) listClaims(target *collectionState, dependencies []*collectionS
 			claims = append(claims, claim)
 			if !a.isCheckRunning && claim != a.probedClaim {
 				a.isCheckRunning = true
-				c.engine.followers.addFollowers(1)
+				c.engine.resolvers.addResolvers(1)
 				go c.checkClaims(source)
 			}
 		}
@@ -75,7 +75,7 @@ func (a *account) takeUnconfirmedClaim() *positionClaim {
 // checkClaims runs until every claim on source is confirmed or refuted. The receipt of its
 // query covers any true position that a refuted claim includes.
 func (c *Client) checkClaims(source *collectionState) {
-	defer c.engine.followers.addFollowers(-1)
+	defer c.engine.resolvers.addResolvers(-1)
 	for delay := dependencyLagTimeout; !c.isClosed.Load(); {
 		select {
 		case <-c.engine.ctx.Done():

@@ -15,7 +15,8 @@ type Evidence struct {
 	Company string
 	// Collection is a name, or the ID in hexadecimal if the profile does not know it.
 	Collection string
-	// ClientKey is the Ed25519 public key of the submitter. See also Client.IsProofOf.
+	// ClientKey is the Ed25519 public key of the client whose copy executed. It is nil in the proof of a retry
+	// if that copy executed before format 3. See also Client.IsProofOf.
 	ClientKey []byte
 	// Status is StatusUnknown for a reply that says that one copy was not executed.
 	Status              Status

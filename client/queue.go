@@ -42,6 +42,8 @@ type batchKey struct {
 	owner        *Client
 	isCrossShard bool
 	isKeyProbe   bool
+	// isKeyClaimed is submission.Draft.IsKeyClaimed. A claim sets it too, to share submissions with claimed transactions.
+	isKeyClaimed bool
 	// A submission has one credential, and orderers reject all of it for one minimum position.
 	credentialIndex, firstCredentialIndex int
 	dependencyIDs                         string
@@ -55,6 +57,7 @@ func (c *call) buildBatchKey(isCrossShard bool) batchKey {
 	return batchKey{
 		owner: c.owner, isCrossShard: isCrossShard, dependencyIDs: string(dependencyIDs), firstCredentialIndex: c.firstCredentialIndex,
 		credentialIndex: c.owner.identity.FindCredential(c.target.Collection, c.transaction, time.Now()),
+		isKeyClaimed:    !c.keyClaimedAt.IsZero() || c.transaction.Claim != nil,
 	}
 }
 

@@ -9,9 +9,8 @@ const maxPendingBytes = 128 << 20
 // Each is bounded separately, so that a stalled one does not block others.
 type queueSize struct {
 	pendingCount, pendingBytes atomic.Int64
-	// exemptCount counts the pending calls of searches for reused idempotency keys, which the fields above omit.
-	// reuseAnswerCount counts their answered queries.
-	exemptCount, reuseAnswerCount atomic.Int64
+	// exemptCount counts the pending steps of resolvers, which the fields above omit.
+	exemptCount atomic.Int64
 }
 
 // addCall counts a transaction, and reports whether the queue is still within its limits.

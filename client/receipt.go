@@ -72,6 +72,8 @@ const (
 	ReasonWrongKeyEpoch Reason = "wrong_key_epoch"
 	// ReasonReservationExceeded means that a result repeatedly grew past the size that the client had reserved for it.
 	ReasonReservationExceeded Reason = "reservation_exceeded"
+	// ReasonKeyNotClaimed means that a copy needed a claim of its idempotency key. The client then obtains one.
+	ReasonKeyNotClaimed Reason = "key_not_claimed"
 	// ReasonReplayed means that orderers repeatedly returned only the reply to a second copy of a read, which has no data.
 	ReasonReplayed Reason = "replayed"
 	// ReasonClientTooOld means that the collection has changed to a format that this SDK does not support.
@@ -167,6 +169,9 @@ type Receipt struct {
 
 	reply *submission.Receipt
 }
+
+// GetIdempotencyKey returns the transaction's key, chosen or generated. r must be a receipt that a Client returned.
+func (r *Receipt) GetIdempotencyKey() string { return string(r.reply.GetIdempotencyKey()) }
 
 func buildReceipt(target *collectionState, reply *submission.Receipt) *Receipt {
 	return &Receipt{

@@ -122,6 +122,7 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 		Cluster:      r.route.cluster.id,
 		IsCrossShard: r.isCrossShard,
 		IsExpensive:  r.isExpensive,
+		IsKeyClaimed: r.isKeyClaimed,
 		Now:          now,
 		Expiry:       now.Add(submissionLifetime),
 		Format:       r.format,

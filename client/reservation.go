@@ -16,6 +16,8 @@ const (
 	// emptyResultBytes fits a result without values or a message, and integerValueBytes one integer in it.
 	emptyResultBytes  = 12
 	integerValueBytes = 32
+	// claimResultBytes fits the refusal of a claim, which has a digest.
+	claimResultBytes = emptyResultBytes + 36
 	// retryCostBytes is the unused reservation that is taken to cost as much as one retry.
 	retryCostBytes = 128 << 10
 	// Little is known about the first results, so the nth gets at least initialReserveBytes/n, up to maxInitialBytes.
@@ -64,6 +66,8 @@ func getResultShape(transaction *contract.Transaction) resultShape {
 	switch query := transaction.Query; {
 	case transaction.HasCall():
 		shape.kind = resultOfCall
+	case transaction.Claim != nil:
+		shape.fixedBytes, shape.unitCount = claimResultBytes, 0
 	case query.GetScan() != nil:
 		shape.kind = resultOfScan
 	case query.GetHistory() != nil:

@@ -18,17 +18,23 @@ type Transaction struct {
 	// Collection names the only collection that the transaction can write.
 	Collection string
 	Operations []Operation
-	// IdempotencyKey has at most 64 bytes; empty selects NewIdempotencyKey. When one
-	// identity submits the same key and operations again within RetryWindow, it gets
-	// the first receipt and nothing executes. A read-only transaction just reads again.
+	// IdempotencyKey has at most 64 bytes; if it is empty, the SDK generates one. When one
+	// client name submits the same key and operations again within RetryWindow, it gets
+	// the first receipt and nothing executes. Other operations are refused. A read-only
+	// transaction just reads again.
+	//
+	// A chosen key takes one more round trip, unless it has the {tag} of the first record that the transaction writes.
 	IdempotencyKey string
-	// IsFirstAttempt promises that IdempotencyKey was never submitted and is not being submitted. It saves the
-	// query of the other shards for an earlier use of the key, and a Call the search under recently replaced versions.
+	// IsFirstAttempt has no effect.
+	//
+	// Deprecated: Leave IdempotencyKey empty, or give it a {tag}.
 	IsFirstAttempt bool
 }
 
-// sortableEncoding is base 32 whose text sorts like its bytes.
-var sortableEncoding = base32.HexEncoding.WithPadding(base32.NoPadding)
+// sortableAlphabet gives base 32 whose text sorts like its bytes.
+const sortableAlphabet = "0123456789ABCDEFGHIJKLMNOPQRSTUV"
+
+var sortableEncoding = base32.NewEncoding(sortableAlphabet).WithPadding(base32.NoPadding)
 
 // NewIdempotencyKey returns a unique printable key: a timestamp, so that the
 // executors store recent keys together, followed by 112 random bits.

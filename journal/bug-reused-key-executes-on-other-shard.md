@@ -1,4 +1,4 @@
-# An idempotency key that was reused on other shards executed again (partly open)
+# An idempotency key that was reused on other shards executed again
 
 - **Found by:** the model-written promise check of v0.1.0.
 - **Symptom:** A retry with changed operations paid twice, if it checked none of the first transaction's shards.
@@ -19,7 +19,9 @@
 - **Tests:** `TestSDK/key_reused_on_another_shard` and the outage after it fail without the fix. The promise check now also accepts
   this refusal when the key's owner is on another shard.
 
-## What stays open
+## What stays open in format 2
+
+Format 3 closes both cases: [one shard owns each key](key-ownership.md). The search now also waits for a silent shard.
 
 Two concurrent uses both execute, and so does a reuse while the first shard does not answer. `TestReusedKeyIsRefusedWithoutCommonShard`
 shows that the executors alone do not detect it.

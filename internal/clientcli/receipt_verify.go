@@ -91,7 +91,7 @@ func verifyReceiptFile(directory *ledger.Directory, file *submission.ReceiptFile
 		verified.Status, _ = verified.Result["verdict"].(string)
 		delete(verified.Result, "verdict")
 	}
-	if disclosed.ClientKey != nil {
+	if disclosed.Transaction != nil {
 		var transaction wire.Transaction
 		if transaction.UnmarshalVT(disclosed.Transaction) != nil {
 			return nil, errors.New("the request is not a valid Transaction message")
@@ -134,7 +134,7 @@ func (v *verifiedReceipt) printText(stdout io.Writer) error {
 	if v.Request == nil {
 		printLine("request", undisclosed)
 	} else {
-		printLine("client_key", v.ClientKey)
+		printLine("client_key", cmp.Or(v.ClientKey, "(not recorded)"))
 		printFields(v.Request)
 	}
 	if err == nil {

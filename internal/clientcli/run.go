@@ -109,10 +109,7 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 	if err != nil {
 		return err
 	}
-	transaction := client.Transaction{
-		Collection: collection, Operations: converted,
-		IdempotencyKey: cmp.Or(options.IdempotencyKey, client.NewIdempotencyKey()), IsFirstAttempt: options.IdempotencyKey == "",
-	}
+	transaction := client.Transaction{Collection: collection, Operations: converted, IdempotencyKey: options.IdempotencyKey}
 	ledger, err := options.openClient()
 	if err != nil {
 		return err
@@ -126,6 +123,11 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 	defer cancel()
 	var result client.Result
 	result.Receipt, result.Err = ledger.Submit(ctx, transaction)
+	if result.Receipt != nil {
+		transaction.IdempotencyKey = result.Receipt.GetIdempotencyKey()
+	} else if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown {
+		transaction.IdempotencyKey = unknown.IdempotencyKey
+	}
 	saveErr := saveReceipt(result.Receipt)
 	outcomeErr := explainOutcome(result, transaction.IdempotencyKey, operations)
 	switch {

@@ -18,6 +18,7 @@ var explanations = map[client.Reason]string{
 	client.ReasonWrongKeyEpoch:        "the collection's key was rotated meanwhile; try again",
 	client.ReasonReservationExceeded:  "its result kept growing between attempts; try again",
 	client.ReasonClientTooOld:         "this program is too old for the collection's format; install a newer version",
+	client.ReasonKeyNotClaimed:        "the reservation of the idempotency key was lost repeatedly; try again",
 	client.ReasonReplayed:             "the orderers returned only replies to repeated copies, which have no data; try again",
 	client.ReasonDependencyPending:    "it reads a new collection, for which a member has not updated its nodes yet; try again later",
 	client.ReasonBlockStepsExhausted:  "the blocks, or this client's rate limit, left too few steps for its calls; try again later, or split it",

@@ -16,12 +16,17 @@ import (
 // maxNestedFieldCount bounds the memory of decoding. The largest operation, a call, has 9 fields with its first key.
 const maxNestedFieldCount = 9*MaxKeyReferences + 1
 
+var errNoOperations = errors.New("transaction has no operations")
+
 // Parse decodes a transaction and checks it against the limits. The result aliases encoded.
 func Parse(encoded []byte) (*Transaction, error) {
 	if wire.ExceedsFieldLimit((*wire.Transaction)(nil), encoded, maxNestedFieldCount) {
 		return nil, fmt.Errorf("transaction is malformed, or has more than %d operations or keys", MaxKeyReferences)
 	}
 	t, err := parseTransaction(encoded, encoded)
+	if errors.Is(err, errNoOperations) {
+		return parseClaim(encoded)
+	}
 	if err == nil && t.hasCall {
 		digest := computeUnboundDigest(t.IdempotencyKey, t.operations)
 		isUnboundCall := func(o *wire.Operation) bool { return o.GetCall() != nil && o.GetCall().Version == 0 }
@@ -100,7 +105,7 @@ func (t *Transaction) checkKind() error {
 	}
 	switch {
 	case kindCount == 0:
-		return errors.New("transaction has no operations")
+		return errNoOperations
 	case kindCount > 1:
 		return errors.New("transaction has more than one of operations, an approval, an inspection, a revocation, a query and a fence")
 	case t.Query != nil:

@@ -52,6 +52,7 @@ type Transaction struct {
 	Revocation *Revocation
 	Query      *wire.Query
 	FenceShard *uint32
+	Claim      *wire.KeyClaim
 
 	operations []*wire.Operation
 	// references holds the index in Keys of each key that the operations name, in order.
@@ -77,9 +78,9 @@ func (t *Transaction) findFirstWrite() int {
 	return slices.IndexFunc(t.Keys, func(key Key) bool { return key.IsWritten })
 }
 
-// IsReadOnly reports whether the transaction has no write, approval, fence or unbound call, and so has no outcome record.
+// IsReadOnly reports whether the transaction has no write, approval, fence, claim or unbound call, and so has no outcome record.
 func (t *Transaction) IsReadOnly() bool {
-	return t.Approval == nil && t.FenceShard == nil && !t.hasUnboundCall && t.findFirstWrite() < 0
+	return t.Approval == nil && t.FenceShard == nil && t.Claim == nil && !t.hasUnboundCall && t.findFirstWrite() < 0
 }
 
 // ConcernsAllShards reports whether every shard executes the transaction.
@@ -104,6 +105,9 @@ func (t *Transaction) Locate(shardCount int) (homeShard int, isCrossShard bool) 
 	}
 	if t.FenceShard != nil {
 		return int(*t.FenceShard % uint32(shardCount)), false
+	}
+	if t.Claim.GetIsCopy() {
+		return t.GetClaimedShard(shardCount), false
 	}
 	spansAllShards := (t.ConcernsAllShards() || t.hasUnboundCall) && shardCount > 1
 	if len(t.Keys) == 0 {

@@ -79,7 +79,7 @@ func (l *testLog) newTransaction(operations ...*wire.Operation) *contract.Transa
 func (l *testLog) newDraft(company ledger.CompanyID, transactions ...*contract.Transaction) *submission.Draft {
 	shard, isCrossShard := transactions[0].Locate(l.Parameters.ShardCount)
 	draft := &submission.Draft{
-		Cluster: ledger.ClusterID{Company: company, Shard: shard}, IsCrossShard: isCrossShard,
+		Cluster: ledger.ClusterID{Company: company, Shard: shard}, IsCrossShard: isCrossShard, IsKeyClaimed: true,
 		Now: simnet.StartTime, Expiry: simnet.StartTime.Add(time.Hour), Transactions: transactions,
 	}
 	for _, id := range l.header.Dependencies {

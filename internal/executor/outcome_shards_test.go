@@ -7,7 +7,6 @@ import (
 
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/executor/plan"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -44,17 +43,6 @@ func TestUndetectedReuseKeepsTheFirstOutcome(t *testing.T) {
 	w.requireApplied("the retry in the same section", w.executeBlock(w.all, w.all.newKeyedRequest("one block", crossPayment...),
 		w.all.newKeyedRequest("one block", reuse...), w.all.newKeyedRequest("one block", crossPayment...))[2])
 	w.checkAgainstModel()
-}
-
-func TestReusedKeyIsRefusedWithoutCommonShard(t *testing.T) {
-	w := newWorld(t, getFixture(), 1, maker)
-	w.requireApplied("the first use", w.executeBlock(w.all, w.all.newKeyedRequest("key", newAdd(formatKeyOnShard(w, 0, 0), 1)))[0])
-	var violation error
-	reuse := w.executeBlock(w.all, w.all.newKeyedRequest("key", newAdd(formatKeyOnShard(w, 1, 1), 1)))[0]
-	if reuse.Reason != wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED {
-		violation = fmt.Errorf("a second transaction with the idempotency key has %v", reuse.Verdict)
-	}
-	require.ExpectFailure(t, violation, "a second transaction with the idempotency key has VERDICT_APPLIED")
 }
 
 func TestCallHasOneFinalOutcomeAcrossUpgrades(t *testing.T) {

@@ -24,6 +24,9 @@ const (
 	// OutcomeRetention is the log time for which an outcome record outlives the submission that wrote it.
 	// The additional hour allows for clock errors, each of which costs at most MaxLogTimeStep.
 	OutcomeRetention = RetryPeriod + time.Hour
+	// ClaimValidity is how long after the claim of an idempotency key a client may sign copies of the transaction.
+	// The claim's record is kept that much longer than OutcomeRetention, so it outlives the transaction's outcome.
+	ClaimValidity = 10 * time.Minute
 )
 
 // GetLogTimeNs returns the block's log time, which is later than its parent's. In format 1 it is the timestamp.

@@ -39,6 +39,12 @@ type Rules struct {
 	// MarksProvisionalRefusals: a call of a replaced contract version, or of version 0, is refused as upgraded, and
 	// Result.Provisional decides whether the refusal is stored.
 	MarksProvisionalRefusals bool
+	// OwnsIdempotencyKeys: a write executes only if it checks the shard of its idempotency key, or has a claim from it.
+	OwnsIdempotencyKeys bool
+	// RecordsClientKey: an outcome has the key of the client whose copy executed, and the reply to a retry names that key.
+	RecordsClientKey bool
+	// ComparesCanonicalCalls: a call is a retry of one whose arguments are the same JSON value in another spelling.
+	ComparesCanonicalCalls bool
 
 	// Budgets.
 

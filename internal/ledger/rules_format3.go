@@ -12,6 +12,9 @@ func buildFormat3Rules() Rules {
 	rules.RequiresClientFormat = true
 
 	// Outcomes and retries.
+	rules.OwnsIdempotencyKeys = true
+	rules.RecordsClientKey = true
+	rules.ComparesCanonicalCalls = true
 
 	// Budgets.
 

@@ -48,8 +48,9 @@ type Source struct {
 	Storage Storage
 	// Horizon is the last position of a block.
 	Horizon uint64
-	// TimestampNs is that of the query's own block.
-	TimestampNs int64
+	// TimestampNs and KeyOwnership are those of the query's own block.
+	TimestampNs  int64
+	KeyOwnership wire.KeyOwnership
 }
 
 // pageBuilder is the state of one answer.
@@ -109,7 +110,7 @@ func (p *pageBuilder) answerQuery(query *wire.Query) (err error) {
 	case *wire.Query_Feed:
 		err = p.answerFeed(kind.Feed.GetPrefix(), kind.Feed.GetAfter())
 	case *wire.Query_Outcome:
-		p.page.TimestampNs = p.TimestampNs
+		p.page.TimestampNs, p.page.KeyOwnership = p.TimestampNs, p.KeyOwnership
 		p.page.Outcome, err = p.Storage.LoadOutcome(kind.Outcome.GetIdempotencyKey(), p.position)
 		p.work += seekWork + len(p.page.Outcome)
 	}

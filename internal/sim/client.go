@@ -141,7 +141,7 @@ func (c *Client) newRequest(collection *ledger.Collection, shard int, isCrossSha
 	w := c.world
 	r := &request{
 		collection:   collection,
-		draft:        submission.Draft{Cluster: ledger.ClusterID{Company: c.Company, Shard: shard}, IsCrossShard: isCrossShard},
+		draft:        submission.Draft{Cluster: ledger.ClusterID{Company: c.Company, Shard: shard}, IsCrossShard: isCrossShard, IsKeyClaimed: true},
 		ordererIndex: w.Random.IntN(w.Parameters.OrdererCount()),
 		timeout:      w.drawDuration(minRetryTimeout, maxRetryTimeout),
 	}

@@ -17,6 +17,9 @@ import (
 // one submission, beside the envelope, the encapsulations, the certification and the framing.
 const MaxPayloadBytes = ledger.MaxSubmissionBytes - 32<<10
 
+// keyClaimedPrefix begins the CertifiedRequest of a Draft with IsKeyClaimed. It is field 5 with the varint 1.
+const keyClaimedPrefix = "\x28\x01"
+
 // Draft is the content of a submission.
 type Draft struct {
 	// Cluster replies. Its shard and IsCrossShard must be every transaction's Locate.
@@ -33,6 +36,8 @@ type Draft struct {
 	Minimums []*wire.MinimumPosition
 	// IsExpensive asks for more steps and writes, for transactions that an earlier block had too few for.
 	IsExpensive bool
+	// IsKeyClaimed states that the shard of each transaction's idempotency key has granted a claim for it.
+	IsKeyClaimed bool
 	// Only Encoded and Digest reach the submission.
 	Transactions []*contract.Transaction
 	// ResultBytes reserves the size of each transaction's result, as ComputeRequiredBytes counts it.
@@ -83,9 +88,13 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 	}
 	buffers, size := sealingBufferPool.Get().(*sealingBuffers), request.SizeVT()
 	defer sealingBufferPool.Put(buffers)
-	buffers.plaintext = slices.Grow(buffers.plaintext[:0], size)[:size]
+	prefix := buffers.plaintext[:0]
+	if draft.IsKeyClaimed {
+		prefix = append(prefix, keyClaimedPrefix...)
+	}
+	buffers.plaintext = slices.Grow(prefix, size)[:len(prefix)+size]
 	// Unlike wire.AppendEncoded, a direct call leaves the message on the stack.
-	if _, err := request.MarshalToSizedBufferVT(buffers.plaintext); err != nil {
+	if _, err := request.MarshalToSizedBufferVT(buffers.plaintext[len(prefix):]); err != nil {
 		return nil, err
 	}
 	sealed, err := session.sealRequest(key.signer, buffers, draft.Format, &wire.Envelope{

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/crypto/merkle"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
@@ -12,7 +13,7 @@ import (
 
 // The parts of a commitment. Reply.commitment is the SHA-256 of their hashes and the replyKind.
 const (
-	// partRequest is the client's public key and the transaction digest.
+	// partRequest is the public key of the client whose copy executed, and the transaction digest.
 	partRequest = iota
 	// partResult is the encoded Result.
 	partResult
@@ -23,6 +24,10 @@ const (
 	partDependencies
 	partCount
 )
+
+// UnrecordedClientKey replaces the client's key in the reply to a retry if the outcome record does not say whose copy
+// executed. It is read-only.
+var UnrecordedClientKey [crypto.PublicKeySize]byte
 
 const saltSize = seal.SaltSize
 

@@ -112,7 +112,7 @@ func (c *credential) permitsTransaction(dependencies, descriptorIDs []ledger.Col
 	if transaction.Approval != nil {
 		return c.AdministersContracts && !c.ReadOnly
 	}
-	if transaction.FenceShard != nil {
+	if transaction.FenceShard != nil || transaction.Claim != nil {
 		return !c.ReadOnly
 	}
 	for _, key := range transaction.Keys {

@@ -22,8 +22,8 @@ type Opened struct {
 	ClientKey []byte
 	// ClientHash is the hash of ClientKey, or zero if that is nil.
 	ClientHash ledger.Hash
-	// IsExpensive is Draft.IsExpensive.
-	IsExpensive bool
+	// IsExpensive and IsKeyClaimed are those of the Draft.
+	IsExpensive, IsKeyClaimed bool
 
 	isAuthentic, hasWrongKeyEpoch bool
 	clientFormat                  ledger.Format
@@ -157,7 +157,7 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 		return wire.Reason_REASON_UNAUTHORIZED
 	case header.GetRules().RequiresClientFormat && o.clientFormat < header.GetFormat():
 		return wire.Reason_REASON_CLIENT_TOO_OLD
-	case transaction == nil:
+	case transaction == nil, transaction.Claim != nil && !header.GetRules().OwnsIdempotencyKeys:
 		return wire.Reason_REASON_MALFORMED
 	case header.IsExpired(envelope):
 		return wire.Reason_REASON_EXPIRED

@@ -140,7 +140,7 @@ func (d *Disclosed) checkFormat1Finality() error {
 	switch {
 	case d.Result.GetVerdict() == wire.Verdict_VERDICT_NOT_EXECUTED:
 		return errors.New("the transaction was not executed")
-	case d.ClientKey == nil:
+	case d.ClientKey == nil && d.Transaction == nil:
 	case d.Result == nil && len(d.Dependencies) == 0:
 		return errors.New("its signature is valid, but without the result a proof of format 1 does not show that this client " +
 			"sent this request; repeat the transaction with its idempotency key for a new receipt")
@@ -163,7 +163,9 @@ func (d *Disclosed) readParts(proof *wire.ReceiptProof) error {
 		if len(proof.ClientKey) != crypto.PublicKeySize || !bytes.Equal(part.Data, slices.Concat(proof.ClientKey, digest[:])) {
 			return errors.New("client key and transaction do not match the committed request")
 		}
-		d.ClientKey, d.Transaction = proof.ClientKey, proof.Transaction
+		if d.Transaction = proof.Transaction; !bytes.Equal(proof.ClientKey, UnrecordedClientKey[:]) {
+			d.ClientKey = proof.ClientKey
+		}
 	}
 	if part := proof.Parts[partResult]; isPartOpened(part) {
 		if d.Result = new(wire.Result); d.Result.UnmarshalVT(part.Data) != nil {

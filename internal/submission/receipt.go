@@ -31,6 +31,9 @@ type Receipt struct {
 	dependencySeed []byte
 }
 
+// GetIdempotencyKey returns the key of the answered transaction. It is read-only.
+func (r *Receipt) GetIdempotencyKey() []byte { return r.transaction.IdempotencyKey }
+
 // VerifyReceipts returns one receipt per transaction if message proves the
 // replies to this submission. The receipts alias message.
 func (s *Sealed) VerifyReceipts(directory *ledger.Directory, message *wire.Receipts) ([]Receipt, error) {
@@ -132,6 +135,9 @@ func (s *Sealed) openReply(receipt *Receipt, message *wire.Receipts, index int) 
 		encodedResult:  body.Result,
 		position:       body.Position,
 		dependencyRoot: s.session.computeDependencyRoot(body.DependencySeed, receipt.Vector),
+	}
+	if len(body.ClientKey) > 0 {
+		receipt.input.clientKey = body.ClientKey
 	}
 	s.keys[0].DeriveSalts(receipt.input.salts[:], &s.seed, reply.Position)
 	if commitment := receipt.input.computeCommitment(); !bytes.Equal(commitment[:], reply.Commitment) {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/crypto/merkle"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
@@ -77,9 +79,18 @@ func (s *ReplySealer) AppendReply(buffer []byte, opened *Opened, index int, posi
 	if !slices.Equal(positions, dependencies.DependencyPositions) {
 		dependencies = new(s.opener.commitDependencies(s.header, positions))
 	}
+	executingKey := result.GetClientKey()
+	if executingKey != nil {
+		// The key belongs to the request's part of the commitment, which a proof of the result alone does not open.
+		result = proto.CloneOf(result)
+		result.ClientKey = nil
+	}
 	s.encodedResult = wire.AppendEncoded(s.encodedResult[:0], result)
 	input := &s.input
 	input.clientKey, input.digest, input.encodedResult = opened.ClientKey, opened.getDigest(index), s.encodedResult
+	if executingKey != nil {
+		input.clientKey = executingKey
+	}
 	input.position, input.dependencyRoot = executedPosition, dependencies.root
 	if opened.format1 != nil {
 		input.kind, input.salts = replyOfFormat1, opened.format1.deriveSalts(position)
@@ -90,7 +101,7 @@ func (s *ReplySealer) AppendReply(buffer []byte, opened *Opened, index int, posi
 	copy(input.digest[:], outcome.TransactionDigest)
 	s.commitment = input.computeCommitment()
 	s.body = wire.ReplyBody{
-		Result: s.encodedResult, Position: executedPosition,
+		Result: s.encodedResult, Position: executedPosition, ClientKey: executingKey,
 		DependencyPositions: positions, DependencySeed: dependencies.seed, AddedDependencies: s.header.ListAddedDependencies(len(positions)),
 	}
 	s.encodedBody = wire.AppendEncoded(s.encodedBody[:0], &s.body)

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// KeyOwnership says where a collection records the use of an idempotency key. It only increases along the log.
+type KeyOwnership int32
+
+const (
+	// Before format 3: on any shard.
+	KeyOwnership_KEY_OWNERSHIP_UNSPECIFIED KeyOwnership = 0
+	// On the key's shard, but any shard may still have an outcome of an earlier format.
+	KeyOwnership_KEY_OWNERSHIP_PARTIAL KeyOwnership = 1
+	// On the key's shard.
+	KeyOwnership_KEY_OWNERSHIP_COMPLETE KeyOwnership = 2
+)
+
+// Enum value maps for KeyOwnership.
+var (
+	KeyOwnership_name = map[int32]string{
+		0: "KEY_OWNERSHIP_UNSPECIFIED",
+		1: "KEY_OWNERSHIP_PARTIAL",
+		2: "KEY_OWNERSHIP_COMPLETE",
+	}
+	KeyOwnership_value = map[string]int32{
+		"KEY_OWNERSHIP_UNSPECIFIED": 0,
+		"KEY_OWNERSHIP_PARTIAL":     1,
+		"KEY_OWNERSHIP_COMPLETE":    2,
+	}
+)
+
+func (x KeyOwnership) Enum() *KeyOwnership {
+	p := new(KeyOwnership)
+	*p = x
+	return p
+}
+
+func (x KeyOwnership) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (KeyOwnership) Descriptor() protoreflect.EnumDescriptor {
+	return file_cordon_v1_query_proto_enumTypes[0].Descriptor()
+}
+
+func (KeyOwnership) Type() protoreflect.EnumType {
+	return &file_cordon_v1_query_proto_enumTypes[0]
+}
+
+func (x KeyOwnership) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use KeyOwnership.Descriptor instead.
+func (KeyOwnership) EnumDescriptor() ([]byte, []int) {
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{0}
+}
+
 // Query asks one shard for one page. It reads the state before its own block. The
 // result's only value is an encoded QueryPage.
 type Query struct {
@@ -456,7 +509,9 @@ type QueryPage struct {
 	Outcome     []byte `protobuf:"bytes,9,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	TimestampNs int64  `protobuf:"varint,10,opt,name=timestamp_ns,json=timestampNs,proto3" json:"timestamp_ns,omitempty"`
 	// The number of rows, from which a reader sizes its buffer.
-	RowCount      uint32 `protobuf:"varint,11,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	RowCount uint32 `protobuf:"varint,11,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// For an outcome: the state of the query's block.
+	KeyOwnership  KeyOwnership `protobuf:"varint,12,opt,name=key_ownership,json=keyOwnership,proto3,enum=cordon.v1.KeyOwnership" json:"key_ownership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +621,13 @@ func (x *QueryPage) GetRowCount() uint32 {
 		return x.RowCount
 	}
 	return 0
+}
+
+func (x *QueryPage) GetKeyOwnership() KeyOwnership {
+	if x != nil {
+		return x.KeyOwnership
+	}
+	return KeyOwnership_KEY_OWNERSHIP_UNSPECIFIED
 }
 
 // BlockStamp is what the transactions of a block share.
@@ -785,7 +847,7 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"7\n" +
 	"\fOutcomeQuery\x12'\n" +
-	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\"\xfd\x02\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\"\xbb\x03\n" +
 	"\tQueryPage\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12!\n" +
@@ -799,7 +861,8 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	"\aoutcome\x18\t \x01(\fR\aoutcome\x12!\n" +
 	"\ftimestamp_ns\x18\n" +
 	" \x01(\x03R\vtimestampNs\x12\x1b\n" +
-	"\trow_count\x18\v \x01(\rR\browCount\"\x91\x01\n" +
+	"\trow_count\x18\v \x01(\rR\browCount\x12<\n" +
+	"\rkey_ownership\x18\f \x01(\x0e2\x17.cordon.v1.KeyOwnershipR\fkeyOwnership\"\x91\x01\n" +
 	"\n" +
 	"BlockStamp\x12!\n" +
 	"\ftimestamp_ns\x18\x01 \x01(\x03R\vtimestampNs\x121\n" +
@@ -813,7 +876,11 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\fR\x05stamp\x12\x18\n" +
-	"\aauthors\x18\x04 \x01(\fR\aauthorsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\aauthors\x18\x04 \x01(\fR\aauthors*d\n" +
+	"\fKeyOwnership\x12\x1d\n" +
+	"\x19KEY_OWNERSHIP_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15KEY_OWNERSHIP_PARTIAL\x10\x01\x12\x1a\n" +
+	"\x16KEY_OWNERSHIP_COMPLETE\x10\x02B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_query_proto_rawDescOnce sync.Once
@@ -827,32 +894,35 @@ func file_cordon_v1_query_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_query_proto_rawDescData
 }
 
+var file_cordon_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_cordon_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cordon_v1_query_proto_goTypes = []any{
-	(*Query)(nil),        // 0: cordon.v1.Query
-	(*GetQuery)(nil),     // 1: cordon.v1.GetQuery
-	(*ScanQuery)(nil),    // 2: cordon.v1.ScanQuery
-	(*HistoryQuery)(nil), // 3: cordon.v1.HistoryQuery
-	(*FeedQuery)(nil),    // 4: cordon.v1.FeedQuery
-	(*OutcomeQuery)(nil), // 5: cordon.v1.OutcomeQuery
-	(*QueryPage)(nil),    // 6: cordon.v1.QueryPage
-	(*BlockStamp)(nil),   // 7: cordon.v1.BlockStamp
-	(*Author)(nil),       // 8: cordon.v1.Author
-	(*BlockSummary)(nil), // 9: cordon.v1.BlockSummary
+	(KeyOwnership)(0),    // 0: cordon.v1.KeyOwnership
+	(*Query)(nil),        // 1: cordon.v1.Query
+	(*GetQuery)(nil),     // 2: cordon.v1.GetQuery
+	(*ScanQuery)(nil),    // 3: cordon.v1.ScanQuery
+	(*HistoryQuery)(nil), // 4: cordon.v1.HistoryQuery
+	(*FeedQuery)(nil),    // 5: cordon.v1.FeedQuery
+	(*OutcomeQuery)(nil), // 6: cordon.v1.OutcomeQuery
+	(*QueryPage)(nil),    // 7: cordon.v1.QueryPage
+	(*BlockStamp)(nil),   // 8: cordon.v1.BlockStamp
+	(*Author)(nil),       // 9: cordon.v1.Author
+	(*BlockSummary)(nil), // 10: cordon.v1.BlockSummary
 }
 var file_cordon_v1_query_proto_depIdxs = []int32{
-	1, // 0: cordon.v1.Query.get:type_name -> cordon.v1.GetQuery
-	2, // 1: cordon.v1.Query.scan:type_name -> cordon.v1.ScanQuery
-	3, // 2: cordon.v1.Query.history:type_name -> cordon.v1.HistoryQuery
-	4, // 3: cordon.v1.Query.feed:type_name -> cordon.v1.FeedQuery
-	5, // 4: cordon.v1.Query.outcome:type_name -> cordon.v1.OutcomeQuery
-	7, // 5: cordon.v1.QueryPage.blocks:type_name -> cordon.v1.BlockStamp
-	8, // 6: cordon.v1.QueryPage.authors:type_name -> cordon.v1.Author
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 0: cordon.v1.Query.get:type_name -> cordon.v1.GetQuery
+	3, // 1: cordon.v1.Query.scan:type_name -> cordon.v1.ScanQuery
+	4, // 2: cordon.v1.Query.history:type_name -> cordon.v1.HistoryQuery
+	5, // 3: cordon.v1.Query.feed:type_name -> cordon.v1.FeedQuery
+	6, // 4: cordon.v1.Query.outcome:type_name -> cordon.v1.OutcomeQuery
+	8, // 5: cordon.v1.QueryPage.blocks:type_name -> cordon.v1.BlockStamp
+	9, // 6: cordon.v1.QueryPage.authors:type_name -> cordon.v1.Author
+	0, // 7: cordon.v1.QueryPage.key_ownership:type_name -> cordon.v1.KeyOwnership
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_query_proto_init() }
@@ -872,13 +942,14 @@ func file_cordon_v1_query_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_query_proto_rawDesc), len(file_cordon_v1_query_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_cordon_v1_query_proto_goTypes,
 		DependencyIndexes: file_cordon_v1_query_proto_depIdxs,
+		EnumInfos:         file_cordon_v1_query_proto_enumTypes,
 		MessageInfos:      file_cordon_v1_query_proto_msgTypes,
 	}.Build()
 	File_cordon_v1_query_proto = out.File

@@ -421,6 +421,11 @@ func (m *QueryPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyOwnership != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyOwnership))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.RowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowCount))
 		i--
@@ -884,6 +889,9 @@ func (m *QueryPage) SizeVT() (n int) {
 	}
 	if m.RowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowCount))
+	}
+	if m.KeyOwnership != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyOwnership))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2063,6 +2071,25 @@ func (m *QueryPage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RowCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyOwnership", wireType)
+			}
+			m.KeyOwnership = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyOwnership |= KeyOwnership(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3633,6 +3660,25 @@ func (m *QueryPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RowCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyOwnership", wireType)
+			}
+			m.KeyOwnership = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyOwnership |= KeyOwnership(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -118,6 +118,8 @@ const (
 	// Since format 3: the copy was built for an earlier format than its block's. A client of v0.2.0 prints only the
 	// number, which is that of the HTTP status Upgrade Required.
 	Reason_REASON_CLIENT_TOO_OLD Reason = 426
+	// Since format 3: the transaction may execute only after a KeyClaim, and its request states none.
+	Reason_REASON_KEY_NOT_CLAIMED Reason = 40
 )
 
 // Enum value maps for Reason.
@@ -150,6 +152,7 @@ var (
 		31:  "REASON_REPLAYED",
 		32:  "REASON_UNDECLARED_READ",
 		426: "REASON_CLIENT_TOO_OLD",
+		40:  "REASON_KEY_NOT_CLAIMED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":            0,
@@ -179,6 +182,7 @@ var (
 		"REASON_REPLAYED":               31,
 		"REASON_UNDECLARED_READ":        32,
 		"REASON_CLIENT_TOO_OLD":         426,
+		"REASON_KEY_NOT_CLAIMED":        40,
 	}
 )
 
@@ -306,6 +310,10 @@ type Result struct {
 	Message string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
 	// With REASON_RESERVATION_EXCEEDED, the reservation that the result needs.
 	RequiredBytes uint32 `protobuf:"varint,7,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
+	// Only in the result of a KeyClaim.
+	KeyHolder *KeyHolder `protobuf:"bytes,8,opt,name=key_holder,json=keyHolder,proto3" json:"key_holder,omitempty"`
+	// Only within an executor, which moves it to ReplyBody.client_key.
+	ClientKey []byte `protobuf:"bytes,9,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
 	// With REASON_EXPIRED, the block's clock era.
 	ClockEra uint32 `protobuf:"varint,14,opt,name=clock_era,json=clockEra,proto3" json:"clock_era,omitempty"`
 	// Since format 2: the refusal holds only for the contract versions that this copy names. It is not recorded and has
@@ -394,6 +402,20 @@ func (x *Result) GetRequiredBytes() uint32 {
 	return 0
 }
 
+func (x *Result) GetKeyHolder() *KeyHolder {
+	if x != nil {
+		return x.KeyHolder
+	}
+	return nil
+}
+
+func (x *Result) GetClientKey() []byte {
+	if x != nil {
+		return x.ClientKey
+	}
+	return nil
+}
+
 func (x *Result) GetClockEra() uint32 {
 	if x != nil {
 		return x.ClockEra
@@ -406,6 +428,61 @@ func (x *Result) GetProvisional() bool {
 		return x.Provisional
 	}
 	return false
+}
+
+// KeyHolder describes the transaction that had an idempotency key before a KeyClaim.
+type KeyHolder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the claim is refused: the KeyClaim.digest of that transaction.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If the claim is granted again: the shards on which an earlier attempt may have its outcome, one bit for each.
+	Shards        uint64 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyHolder) Reset() {
+	*x = KeyHolder{}
+	mi := &file_cordon_v1_reply_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyHolder) ProtoMessage() {}
+
+func (x *KeyHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_reply_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
+func (*KeyHolder) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeyHolder) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *KeyHolder) GetShards() uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
 }
 
 // Outcome is what a reply reports. A retry gets the first execution's outcome.
@@ -427,14 +504,19 @@ type Outcome struct {
 	UnboundDigest []byte `protobuf:"bytes,8,opt,name=unbound_digest,json=unboundDigest,proto3" json:"unbound_digest,omitempty"`
 	// The record is a fence: nothing executed, and nothing executes under its idempotency key on this shard. It has a
 	// result only on the replying shard of an unbound call. That result holds if all shards have that call's fence.
-	IsFence       bool `protobuf:"varint,9,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
+	IsFence bool `protobuf:"varint,9,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
+	// Since format 3, nonzero if the record is a claim: only the transaction whose KeyClaim.digest is
+	// transaction_digest may execute. It has a bit for the KeyClaim.home_shard of each attempt.
+	ClaimedShards uint64 `protobuf:"varint,10,opt,name=claimed_shards,json=claimedShards,proto3" json:"claimed_shards,omitempty"`
+	// Only in an outcome record, since format 3: the public key of the client whose copy executed.
+	ClientKey     []byte `protobuf:"bytes,11,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_cordon_v1_reply_proto_msgTypes[2]
+	mi := &file_cordon_v1_reply_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +528,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_reply_proto_msgTypes[2]
+	mi := &file_cordon_v1_reply_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +541,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Outcome) GetTransactionDigest() []byte {
@@ -525,6 +607,20 @@ func (x *Outcome) GetIsFence() bool {
 	return false
 }
 
+func (x *Outcome) GetClaimedShards() uint64 {
+	if x != nil {
+		return x.ClaimedShards
+	}
+	return 0
+}
+
+func (x *Outcome) GetClientKey() []byte {
+	if x != nil {
+		return x.ClientKey
+	}
+	return nil
+}
+
 // ReplyBody is the plaintext of a reply: an Outcome without the transaction
 // digest, which the client knows and the commitment covers.
 type ReplyBody struct {
@@ -537,13 +633,16 @@ type ReplyBody struct {
 	DependencySeed      []byte   `protobuf:"bytes,4,opt,name=dependency_seed,json=dependencySeed,proto3" json:"dependency_seed,omitempty"`
 	// Names the positions that follow those of the descriptor's dependencies.
 	AddedDependencies []uint64 `protobuf:"fixed64,5,rep,packed,name=added_dependencies,json=addedDependencies,proto3" json:"added_dependencies,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since format 3: the key that the commitment names instead of the submitter's, because another client's copy executed.
+	// It is 32 zero bytes if the outcome record does not say whose copy executed.
+	ClientKey     []byte `protobuf:"bytes,6,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplyBody) Reset() {
 	*x = ReplyBody{}
-	mi := &file_cordon_v1_reply_proto_msgTypes[3]
+	mi := &file_cordon_v1_reply_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +654,7 @@ func (x *ReplyBody) String() string {
 func (*ReplyBody) ProtoMessage() {}
 
 func (x *ReplyBody) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_reply_proto_msgTypes[3]
+	mi := &file_cordon_v1_reply_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +667,7 @@ func (x *ReplyBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBody.ProtoReflect.Descriptor instead.
 func (*ReplyBody) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplyBody) GetResult() []byte {
@@ -606,6 +705,13 @@ func (x *ReplyBody) GetAddedDependencies() []uint64 {
 	return nil
 }
 
+func (x *ReplyBody) GetClientKey() []byte {
+	if x != nil {
+		return x.ClientKey
+	}
+	return nil
+}
+
 // ReceiptProof shows a third party chosen parts of a receipt.
 type ReceiptProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -628,7 +734,7 @@ type ReceiptProof struct {
 
 func (x *ReceiptProof) Reset() {
 	*x = ReceiptProof{}
-	mi := &file_cordon_v1_reply_proto_msgTypes[4]
+	mi := &file_cordon_v1_reply_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +746,7 @@ func (x *ReceiptProof) String() string {
 func (*ReceiptProof) ProtoMessage() {}
 
 func (x *ReceiptProof) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_reply_proto_msgTypes[4]
+	mi := &file_cordon_v1_reply_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +759,7 @@ func (x *ReceiptProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptProof.ProtoReflect.Descriptor instead.
 func (*ReceiptProof) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReceiptProof) GetStatement() []byte {
@@ -731,7 +837,7 @@ type CommittedPart struct {
 
 func (x *CommittedPart) Reset() {
 	*x = CommittedPart{}
-	mi := &file_cordon_v1_reply_proto_msgTypes[5]
+	mi := &file_cordon_v1_reply_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +849,7 @@ func (x *CommittedPart) String() string {
 func (*CommittedPart) ProtoMessage() {}
 
 func (x *CommittedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_reply_proto_msgTypes[5]
+	mi := &file_cordon_v1_reply_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +862,7 @@ func (x *CommittedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedPart.ProtoReflect.Descriptor instead.
 func (*CommittedPart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommittedPart) GetHash() []byte {
@@ -796,7 +902,7 @@ type DependencyOpening struct {
 
 func (x *DependencyOpening) Reset() {
 	*x = DependencyOpening{}
-	mi := &file_cordon_v1_reply_proto_msgTypes[6]
+	mi := &file_cordon_v1_reply_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +914,7 @@ func (x *DependencyOpening) String() string {
 func (*DependencyOpening) ProtoMessage() {}
 
 func (x *DependencyOpening) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_reply_proto_msgTypes[6]
+	mi := &file_cordon_v1_reply_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +927,7 @@ func (x *DependencyOpening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DependencyOpening.ProtoReflect.Descriptor instead.
 func (*DependencyOpening) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DependencyOpening) GetCollection() uint64 {
@@ -881,7 +987,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"ciphertext\x12\x1b\n" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x05 \x01(\fR\tpublicKey\"\xde\x02\n" +
+	"public_key\x18\x05 \x01(\fR\tpublicKey\"\xb2\x03\n" +
 	"\x06Result\x12,\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x12.cordon.v1.VerdictR\averdict\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.cordon.v1.ReasonR\x06reason\x12'\n" +
@@ -889,9 +995,16 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x06values\x18\x04 \x03(\v2\x10.cordon.v1.ValueR\x06values\x12(\n" +
 	"\x06events\x18\x05 \x03(\v2\x10.cordon.v1.EventR\x06events\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12%\n" +
-	"\x0erequired_bytes\x18\a \x01(\rR\rrequiredBytes\x12\x1b\n" +
+	"\x0erequired_bytes\x18\a \x01(\rR\rrequiredBytes\x123\n" +
+	"\n" +
+	"key_holder\x18\b \x01(\v2\x14.cordon.v1.KeyHolderR\tkeyHolder\x12\x1d\n" +
+	"\n" +
+	"client_key\x18\t \x01(\fR\tclientKey\x12\x1b\n" +
 	"\tclock_era\x18\x0e \x01(\rR\bclockEra\x12 \n" +
-	"\vprovisional\x18\x0f \x01(\bR\vprovisional\"\xf5\x02\n" +
+	"\vprovisional\x18\x0f \x01(\bR\vprovisional\";\n" +
+	"\tKeyHolder\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06shards\x18\x02 \x01(\x04R\x06shards\"\xbb\x03\n" +
 	"\aOutcome\x12-\n" +
 	"\x12transaction_digest\x18\x01 \x01(\fR\x11transactionDigest\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.cordon.v1.ResultR\x06result\x12\x1a\n" +
@@ -901,13 +1014,19 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x10read_collections\x18\x06 \x03(\x06R\x0freadCollections\x12%\n" +
 	"\x0ewritten_values\x18\a \x03(\fR\rwrittenValues\x12%\n" +
 	"\x0eunbound_digest\x18\b \x01(\fR\runboundDigest\x12\x19\n" +
-	"\bis_fence\x18\t \x01(\bR\aisFence\"\xca\x01\n" +
+	"\bis_fence\x18\t \x01(\bR\aisFence\x12%\n" +
+	"\x0eclaimed_shards\x18\n" +
+	" \x01(\x04R\rclaimedShards\x12\x1d\n" +
+	"\n" +
+	"client_key\x18\v \x01(\fR\tclientKey\"\xe9\x01\n" +
 	"\tReplyBody\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x121\n" +
 	"\x14dependency_positions\x18\x03 \x03(\x04R\x13dependencyPositions\x12'\n" +
 	"\x0fdependency_seed\x18\x04 \x01(\fR\x0edependencySeed\x12-\n" +
-	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\"\xc8\x02\n" +
+	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\x12\x1d\n" +
+	"\n" +
+	"client_key\x18\x06 \x01(\fR\tclientKey\"\xc8\x02\n" +
 	"\fReceiptProof\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
@@ -937,7 +1056,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x18\n" +
-	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xfc\x05\n" +
+	"\x14VERDICT_NOT_EXECUTED\x10\x03*\x98\x06\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x18\n" +
@@ -966,7 +1085,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x1bREASON_RESERVATION_EXCEEDED\x10\x1e\x12\x13\n" +
 	"\x0fREASON_REPLAYED\x10\x1f\x12\x1a\n" +
 	"\x16REASON_UNDECLARED_READ\x10 \x12\x1a\n" +
-	"\x15REASON_CLIENT_TOO_OLD\x10\xaa\x03B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x15REASON_CLIENT_TOO_OLD\x10\xaa\x03\x12\x1a\n" +
+	"\x16REASON_KEY_NOT_CLAIMED\x10(B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_reply_proto_rawDescOnce sync.Once
@@ -981,33 +1101,35 @@ func file_cordon_v1_reply_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_reply_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cordon_v1_reply_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_cordon_v1_reply_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_cordon_v1_reply_proto_goTypes = []any{
 	(Verdict)(0),              // 0: cordon.v1.Verdict
 	(Reason)(0),               // 1: cordon.v1.Reason
 	(*Reply)(nil),             // 2: cordon.v1.Reply
 	(*Result)(nil),            // 3: cordon.v1.Result
-	(*Outcome)(nil),           // 4: cordon.v1.Outcome
-	(*ReplyBody)(nil),         // 5: cordon.v1.ReplyBody
-	(*ReceiptProof)(nil),      // 6: cordon.v1.ReceiptProof
-	(*CommittedPart)(nil),     // 7: cordon.v1.CommittedPart
-	(*DependencyOpening)(nil), // 8: cordon.v1.DependencyOpening
-	(*Value)(nil),             // 9: cordon.v1.Value
-	(*Event)(nil),             // 10: cordon.v1.Event
+	(*KeyHolder)(nil),         // 4: cordon.v1.KeyHolder
+	(*Outcome)(nil),           // 5: cordon.v1.Outcome
+	(*ReplyBody)(nil),         // 6: cordon.v1.ReplyBody
+	(*ReceiptProof)(nil),      // 7: cordon.v1.ReceiptProof
+	(*CommittedPart)(nil),     // 8: cordon.v1.CommittedPart
+	(*DependencyOpening)(nil), // 9: cordon.v1.DependencyOpening
+	(*Value)(nil),             // 10: cordon.v1.Value
+	(*Event)(nil),             // 11: cordon.v1.Event
 }
 var file_cordon_v1_reply_proto_depIdxs = []int32{
 	0,  // 0: cordon.v1.Result.verdict:type_name -> cordon.v1.Verdict
 	1,  // 1: cordon.v1.Result.reason:type_name -> cordon.v1.Reason
-	9,  // 2: cordon.v1.Result.values:type_name -> cordon.v1.Value
-	10, // 3: cordon.v1.Result.events:type_name -> cordon.v1.Event
-	3,  // 4: cordon.v1.Outcome.result:type_name -> cordon.v1.Result
-	7,  // 5: cordon.v1.ReceiptProof.parts:type_name -> cordon.v1.CommittedPart
-	8,  // 6: cordon.v1.ReceiptProof.dependencies:type_name -> cordon.v1.DependencyOpening
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 2: cordon.v1.Result.values:type_name -> cordon.v1.Value
+	11, // 3: cordon.v1.Result.events:type_name -> cordon.v1.Event
+	4,  // 4: cordon.v1.Result.key_holder:type_name -> cordon.v1.KeyHolder
+	3,  // 5: cordon.v1.Outcome.result:type_name -> cordon.v1.Result
+	8,  // 6: cordon.v1.ReceiptProof.parts:type_name -> cordon.v1.CommittedPart
+	9,  // 7: cordon.v1.ReceiptProof.dependencies:type_name -> cordon.v1.DependencyOpening
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_reply_proto_init() }
@@ -1023,7 +1145,7 @@ func file_cordon_v1_reply_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_reply_proto_rawDesc), len(file_cordon_v1_reply_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -383,6 +383,78 @@ func (x *Transaction) GetQuery() *Query {
 	return nil
 }
 
+// KeyClaim reserves an idempotency key for one transaction, since format 3. It is submitted instead of a Transaction.
+type KeyClaim struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IdempotencyKey []byte                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The transaction's digest without the versions and keys of its calls.
+	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The shard that replies to the transaction.
+	HomeShard uint32 `protobuf:"varint,7,opt,name=home_shard,json=homeShard,proto3" json:"home_shard,omitempty"`
+	// The claim goes to home_shard instead of the key's shard, so that home_shard refuses all other transactions.
+	IsCopy        bool `protobuf:"varint,8,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyClaim) Reset() {
+	*x = KeyClaim{}
+	mi := &file_cordon_v1_transaction_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyClaim) ProtoMessage() {}
+
+func (x *KeyClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_transaction_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
+func (*KeyClaim) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeyClaim) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
+func (x *KeyClaim) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *KeyClaim) GetHomeShard() uint32 {
+	if x != nil {
+		return x.HomeShard
+	}
+	return 0
+}
+
+func (x *KeyClaim) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
 // Operation is a built-in operation or a call. A collection field of zero means the
 // transaction's own collection, which is the only one that it can write.
 type Operation struct {
@@ -404,7 +476,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[4]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +488,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[4]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +501,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -574,7 +646,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[5]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +658,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[5]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +671,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Get) GetCollection() uint64 {
@@ -627,7 +699,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +711,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +724,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Put) GetKey() []byte {
@@ -679,7 +751,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +763,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +776,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -727,7 +799,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +811,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +824,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Add) GetKey() []byte {
@@ -796,7 +868,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +880,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +893,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Transfer) GetSource() []byte {
@@ -859,7 +931,7 @@ type Require struct {
 
 func (x *Require) Reset() {
 	*x = Require{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +943,7 @@ func (x *Require) String() string {
 func (*Require) ProtoMessage() {}
 
 func (x *Require) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +956,7 @@ func (x *Require) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Require.ProtoReflect.Descriptor instead.
 func (*Require) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Require) GetCollection() uint64 {
@@ -934,7 +1006,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1018,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1031,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Copy) GetCollection() uint64 {
@@ -998,7 +1070,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1082,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1095,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Value) GetExists() bool {
@@ -1058,12 +1130,12 @@ var File_cordon_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcordon/v1/transaction.proto\x12\tcordon.v1\x1a\x18cordon/v1/contract.proto\x1a\x15cordon/v1/query.proto\x1a\x1acordon/v1/revocation.proto\"\x9d\x01\n" +
+	"\x1bcordon/v1/transaction.proto\x12\tcordon.v1\x1a\x18cordon/v1/contract.proto\x1a\x15cordon/v1/query.proto\x1a\x1acordon/v1/revocation.proto\"\xa3\x01\n" +
 	"\x10CertifiedRequest\x12$\n" +
 	"\rcertification\x18\x01 \x01(\fR\rcertification\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12!\n" +
 	"\fresult_bytes\x18\x03 \x03(\rR\vresultBytes\x12\x1c\n" +
-	"\texpensive\x18\x04 \x01(\bR\texpensive\"j\n" +
+	"\texpensive\x18\x04 \x01(\bR\texpensiveJ\x04\b\x05\x10\x06\"j\n" +
 	"\rCertification\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +
@@ -1076,7 +1148,7 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"credential\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1c\n" +
-	"\texpensive\x18\x04 \x01(\bR\texpensive\"\xef\x02\n" +
+	"\texpensive\x18\x04 \x01(\bR\texpensive\"\x81\x03\n" +
 	"\vTransaction\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\x124\n" +
 	"\n" +
@@ -1092,7 +1164,13 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"revocation\x18\x0e \x01(\v2\x1b.cordon.v1.SignedRevocationR\n" +
 	"revocation\x12&\n" +
 	"\x05query\x18\x0f \x01(\v2\x10.cordon.v1.QueryR\x05queryB\x0e\n" +
-	"\f_fence_shard\"\xdd\x02\n" +
+	"\f_fence_shardJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x83\x01\n" +
+	"\bKeyClaim\x12'\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"home_shard\x18\a \x01(\rR\thomeShard\x12\x17\n" +
+	"\ais_copy\x18\b \x01(\bR\x06isCopy\"\xdd\x02\n" +
 	"\tOperation\x12\"\n" +
 	"\x03get\x18\x01 \x01(\v2\x0e.cordon.v1.GetH\x00R\x03get\x12\"\n" +
 	"\x03put\x18\x02 \x01(\v2\x0e.cordon.v1.PutH\x00R\x03put\x12+\n" +
@@ -1165,42 +1243,43 @@ func file_cordon_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cordon_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cordon_v1_transaction_proto_goTypes = []any{
 	(Condition)(0),           // 0: cordon.v1.Condition
 	(*CertifiedRequest)(nil), // 1: cordon.v1.CertifiedRequest
 	(*Certification)(nil),    // 2: cordon.v1.Certification
 	(*Request)(nil),          // 3: cordon.v1.Request
 	(*Transaction)(nil),      // 4: cordon.v1.Transaction
-	(*Operation)(nil),        // 5: cordon.v1.Operation
-	(*Get)(nil),              // 6: cordon.v1.Get
-	(*Put)(nil),              // 7: cordon.v1.Put
-	(*Delete)(nil),           // 8: cordon.v1.Delete
-	(*Add)(nil),              // 9: cordon.v1.Add
-	(*Transfer)(nil),         // 10: cordon.v1.Transfer
-	(*Require)(nil),          // 11: cordon.v1.Require
-	(*Copy)(nil),             // 12: cordon.v1.Copy
-	(*Value)(nil),            // 13: cordon.v1.Value
-	(*Approval)(nil),         // 14: cordon.v1.Approval
-	(*Inspection)(nil),       // 15: cordon.v1.Inspection
-	(*SignedRevocation)(nil), // 16: cordon.v1.SignedRevocation
-	(*Query)(nil),            // 17: cordon.v1.Query
-	(*Call)(nil),             // 18: cordon.v1.Call
+	(*KeyClaim)(nil),         // 5: cordon.v1.KeyClaim
+	(*Operation)(nil),        // 6: cordon.v1.Operation
+	(*Get)(nil),              // 7: cordon.v1.Get
+	(*Put)(nil),              // 8: cordon.v1.Put
+	(*Delete)(nil),           // 9: cordon.v1.Delete
+	(*Add)(nil),              // 10: cordon.v1.Add
+	(*Transfer)(nil),         // 11: cordon.v1.Transfer
+	(*Require)(nil),          // 12: cordon.v1.Require
+	(*Copy)(nil),             // 13: cordon.v1.Copy
+	(*Value)(nil),            // 14: cordon.v1.Value
+	(*Approval)(nil),         // 15: cordon.v1.Approval
+	(*Inspection)(nil),       // 16: cordon.v1.Inspection
+	(*SignedRevocation)(nil), // 17: cordon.v1.SignedRevocation
+	(*Query)(nil),            // 18: cordon.v1.Query
+	(*Call)(nil),             // 19: cordon.v1.Call
 }
 var file_cordon_v1_transaction_proto_depIdxs = []int32{
-	5,  // 0: cordon.v1.Transaction.operations:type_name -> cordon.v1.Operation
-	14, // 1: cordon.v1.Transaction.approval:type_name -> cordon.v1.Approval
-	15, // 2: cordon.v1.Transaction.inspection:type_name -> cordon.v1.Inspection
-	16, // 3: cordon.v1.Transaction.revocation:type_name -> cordon.v1.SignedRevocation
-	17, // 4: cordon.v1.Transaction.query:type_name -> cordon.v1.Query
-	6,  // 5: cordon.v1.Operation.get:type_name -> cordon.v1.Get
-	7,  // 6: cordon.v1.Operation.put:type_name -> cordon.v1.Put
-	8,  // 7: cordon.v1.Operation.delete:type_name -> cordon.v1.Delete
-	9,  // 8: cordon.v1.Operation.add:type_name -> cordon.v1.Add
-	10, // 9: cordon.v1.Operation.transfer:type_name -> cordon.v1.Transfer
-	11, // 10: cordon.v1.Operation.require:type_name -> cordon.v1.Require
-	12, // 11: cordon.v1.Operation.copy:type_name -> cordon.v1.Copy
-	18, // 12: cordon.v1.Operation.call:type_name -> cordon.v1.Call
+	6,  // 0: cordon.v1.Transaction.operations:type_name -> cordon.v1.Operation
+	15, // 1: cordon.v1.Transaction.approval:type_name -> cordon.v1.Approval
+	16, // 2: cordon.v1.Transaction.inspection:type_name -> cordon.v1.Inspection
+	17, // 3: cordon.v1.Transaction.revocation:type_name -> cordon.v1.SignedRevocation
+	18, // 4: cordon.v1.Transaction.query:type_name -> cordon.v1.Query
+	7,  // 5: cordon.v1.Operation.get:type_name -> cordon.v1.Get
+	8,  // 6: cordon.v1.Operation.put:type_name -> cordon.v1.Put
+	9,  // 7: cordon.v1.Operation.delete:type_name -> cordon.v1.Delete
+	10, // 8: cordon.v1.Operation.add:type_name -> cordon.v1.Add
+	11, // 9: cordon.v1.Operation.transfer:type_name -> cordon.v1.Transfer
+	12, // 10: cordon.v1.Operation.require:type_name -> cordon.v1.Require
+	13, // 11: cordon.v1.Operation.copy:type_name -> cordon.v1.Copy
+	19, // 12: cordon.v1.Operation.call:type_name -> cordon.v1.Call
 	0,  // 13: cordon.v1.Require.condition:type_name -> cordon.v1.Condition
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
@@ -1218,7 +1297,7 @@ func file_cordon_v1_transaction_proto_init() {
 	file_cordon_v1_query_proto_init()
 	file_cordon_v1_revocation_proto_init()
 	file_cordon_v1_transaction_proto_msgTypes[3].OneofWrappers = []any{}
-	file_cordon_v1_transaction_proto_msgTypes[4].OneofWrappers = []any{
+	file_cordon_v1_transaction_proto_msgTypes[5].OneofWrappers = []any{
 		(*Operation_Get)(nil),
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
@@ -1228,14 +1307,14 @@ func file_cordon_v1_transaction_proto_init() {
 		(*Operation_Copy)(nil),
 		(*Operation_Call)(nil),
 	}
-	file_cordon_v1_transaction_proto_msgTypes[8].OneofWrappers = []any{}
+	file_cordon_v1_transaction_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_transaction_proto_rawDesc), len(file_cordon_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,7 +53,7 @@ func TestOutcomeOfFormat1BelongsToTheClientsName(t *testing.T) {
 	}
 }
 
-// A deletion with IsFirstAttempt needs no earlier query, so it is in the shard section of the block that writes the client index.
+// A transaction that checks every shard needs no earlier query, so it is in the block that writes the client index.
 func TestFirstBlockOfFormat2FindsOutcomeOfSiblingProfile(t *testing.T) {
 	f := openFixture(t, "testdata/v0.1.0.zip")
 	f.StartNodes(f.Nodes...)
@@ -63,7 +63,10 @@ func TestFirstBlockOfFormat2FindsOutcomeOfSiblingProfile(t *testing.T) {
 	harness.RunCommand(t, "client", "issue", "--dir", companyDirectory, "--name", "maker/0", "--output", profilePath)
 	ctx, maker := openClient(t, profilePath)
 	transaction := newTransaction("all", client.Delete("counter/orders"))
-	transaction.IdempotencyKey, transaction.IsFirstAttempt = incrementKey, true
+	for _, name := range "abcdefghijklmnop" {
+		transaction.Operations = append(transaction.Operations, client.Add(string(name), 1))
+	}
+	transaction.IdempotencyKey = incrementKey
 	if receipt := require.Value(maker.Submit(ctx, transaction)); receipt.Reason != client.ReasonIdempotencyKeyReused {
 		t.Errorf("the reason is %q, expected %q", receipt.Reason, client.ReasonIdempotencyKeyReused)
 	}

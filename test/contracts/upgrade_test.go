@@ -39,7 +39,6 @@ func (c consortium) testUpgradeDuringSearch(t *testing.T) {
 	searcher.SubmitAsync(newContext(t), transaction, func(result client.Result) { results <- result })
 	time.Sleep(100 * time.Millisecond) // Every interleaving must pass; this one has the race.
 	approveContract(t, admin, "b", "restored", buildCounter("restored", 1))
-	transaction.IsFirstAttempt = true // No earlier version can have applied it.
 	direct := require.Value(admin.Submit(newContext(t), transaction))
 	result := <-results
 	require.NoError(t, result.Err)
@@ -84,7 +83,7 @@ func (c consortium) testRefusalSurvivesRollback(t *testing.T) {
 
 	applied := submitOperations(t, cached, "b", "rollback3", run)
 	approveContract(t, admin, "b", "rollback", buildKeyDeclaration(formatShardWrite(0)+", "+formatShardWrite(1)))
-	repeat := client.Transaction{Collection: "b", IdempotencyKey: "rollback3", Operations: []client.Operation{run}, IsFirstAttempt: true}
+	repeat := client.Transaction{Collection: "b", IdempotencyKey: "rollback3", Operations: []client.Operation{run}}
 	requireSameReceipt(t, require.Value(c.openClient(t, "b", 0).Submit(newContext(t), repeat)), applied)
 
 	approveContract(t, admin, "b", "rollback", buildKeyDeclaration(`read("rollback")`))

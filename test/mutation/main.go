@@ -27,7 +27,7 @@ var dependentPackages = map[string][]string{
 	"internal/deploy/provision":   {"internal/filter", "internal/deploy/company"},
 	"internal/deploy/update":      {"internal/deploy/company"},
 	"internal/executor":           {"internal/sim/scenarios"},
-	"internal/executor/apply":     {"internal/executor", "test/compatibility", "internal/sim/scenarios"},
+	"internal/executor/apply":     {"internal/executor", "client", "test/compatibility", "internal/sim/scenarios"},
 	"internal/executor/exchange":  {"internal/executor", "internal/sim/scenarios"},
 	"internal/executor/plan":      {"internal/executor", "internal/sim/scenarios"},
 	"internal/executor/prepare":   {"internal/executor", "internal/sim/scenarios"},

@@ -101,7 +101,7 @@ var mutations = []mutation{
 
 	// Execution.
 	disable("Duplicate detection", "internal/executor/apply/transaction.go", "len(stored) > 0"),
-	disable("Idempotency key of another transaction", "internal/executor/apply/outcome.go", "!bytes.Equal(outcome.TransactionDigest, t.Body.Digest[:])"),
+	{"Idempotency key of another transaction", "internal/executor/apply/outcome.go", "if r.hasSameEncoding(outcome, t) {", "if true {"},
 	{"Rejected transactions do not execute", "internal/executor/apply/transaction.go", "!t.IsAdmitted()", "t.Rejection == wire.Reason_REASON_MALFORMED"},
 	{
 		"Reads only of dependencies", "internal/executor/apply/transaction.go",
@@ -139,7 +139,7 @@ var mutations = []mutation{
 	disable("Contract: prefix against built-in operations", "internal/contract/execute.go", `e.protector != ""`),
 	{"Contract: frozen globals", "internal/contract/script/program.go", "\tvalue.Freeze()", ""},
 	{"Credential: administers contracts", "internal/submission/credential.go", "c.AdministersContracts && ", ""},
-	{"SDK: searches replaced versions", "client/upgrade.go", "if c.isFirstAttempt && !f.mayHaveExecuted {", "if true {"},
+	{"SDK: searches replaced versions", "client/contract_retry.go", "if !use.mayHaveOutcome(use.recordShards, position) {", "if true {"},
 
 	// Authorization.
 	disable("Submission expiry", "internal/submission/opened.go", "header.IsExpired(envelope)"),

@@ -3,8 +3,8 @@ package main
 func init() {
 	const fence, unbound = "internal/executor/apply/fence.go", "internal/contract/unbound.go"
 	mutations = append(mutations, []mutation{
-		{"Fence: replaces no outcome", fence, "stored != nil && !stored.Exists", "stored != nil"},
-		disable("Fence: belongs to one transaction", fence, "!bytes.Equal(fence.UnboundDigest, t.Body.UnboundDigest)"),
+		{"Fence: replaces no outcome", fence, "(!stored.Exists ||", "(true ||"},
+		disable("Fence: belongs to one transaction", fence, "!r.hasSameCalls(fence, t)"),
 		{"Fence: a bound call's refusal is provisional", fence, "refusal.Provisional = true", "refusal.Provisional = false"},
 		{"Fence: a recent version is not settled", unbound, "(version.Number == 1 ||", "(true ||"},
 		{"Fence: another version may have applied", unbound, "return version.Number == number", "return true"},

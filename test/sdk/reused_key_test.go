@@ -1,8 +1,10 @@
 package sdk
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/deploy/local"
@@ -62,18 +64,26 @@ func (c consortium) testSearchForReusedKeyOutlivesClose(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrClosed)
 }
 
-// A stopped shard neither blocks a new key nor undoes a refusal.
+// A stopped shard neither blocks a key of another shard nor undoes its refusal.
 func (c consortium) testKeyReuseDuringOutage(t *testing.T) {
 	submitter, payment := c.openClient(t), client.Add(findPaymentKey(1), 1)
-	requireReason(t, submitter, "refused earlier", "", client.Add(findPaymentKey(0), 1))
-	requireReason(t, submitter, "refused earlier", client.ReasonIdempotencyKeyReused, payment)
+	tag := "{" + findPaymentKey(1) + "}"
+	requireReason(t, submitter, tag+"refused earlier", "", client.Add(findPaymentKey(0), 1))
+	requireReason(t, submitter, tag+"refused earlier", client.ReasonIdempotencyKeyReused, payment)
 	var executors []local.Node
 	for index := range 3 {
 		executors = append(executors, c.FindNode(fmt.Sprint("a-s0-executor", index)))
 	}
 	c.PauseNodes(executors...)
-	requireReason(t, submitter, "new", "", payment)
-	requireReason(t, submitter, "refused earlier", client.ReasonIdempotencyKeyReused, payment)
+	requireReason(t, submitter, tag+"new", "", payment)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	blocked := buildTransaction(payment)
+	blocked.IdempotencyKey = findPaymentKey(0)
+	if receipt, err := submitter.Submit(ctx, blocked); (client.Result{Receipt: receipt, Err: err}).GetStatus() != client.StatusNotSent {
+		t.Errorf("a key of the stopped shard has the receipt %v and the error %v, expected not sent", receipt, err)
+	}
+	requireReason(t, submitter, tag+"refused earlier", client.ReasonIdempotencyKeyReused, payment)
 	c.ResumeNodes(executors...)
 }
 

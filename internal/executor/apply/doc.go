@@ -7,6 +7,7 @@
 //	values.go       encodes the values that shards exchange
 //	transaction.go  executes one transaction
 //	outcome.go      detects retries and replays
+//	claim.go        gives an idempotency key to one transaction
 //	budget.go       shares the write and reply budgets among clients
 //	contracts.go    runs approvals and keeps their write markers
 //	step_debt.go    limits each client's steps over log time

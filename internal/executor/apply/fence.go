@@ -11,11 +11,13 @@ import (
 // A fence takes the place of an outcome record, so that nothing executes under its idempotency key on its shard. Each
 // shard writes its own without waiting for another. One fence therefore proves no refusal: another shard may have an outcome.
 
-// writeFences puts a fence into each outcome slot of t that is known to be empty. That of the home shard holds result.
+// writeFences puts a fence into each outcome slot of t that is known to be empty, or to have only its claim.
+// That of the home shard holds result.
 func (r *Run) writeFences(s *sectionRun, t *plan.Transaction, result *wire.Result) {
-	fence := &wire.Outcome{TransactionDigest: t.Body.Digest[:], UnboundDigest: t.Body.UnboundDigest, IsFence: true, Result: result}
+	fence := &wire.Outcome{IsFence: true, Result: result}
+	r.setDigests(fence, t)
 	for _, slot := range append([]int32{t.RepeatSlot}, t.OutcomeCopySlots...) {
-		if stored := s.values[slot]; stored != nil && !stored.Exists {
+		if stored := s.values[slot]; stored != nil && (!stored.Exists || isOwnClaim(t, stored)) {
 			data := bytes.Clone(r.encodeExpiringOutcome(t, fence))
 			r.setValue(s, slot, &wire.Value{Exists: true, Data: data, Position: t.Position})
 		}
@@ -39,7 +41,7 @@ func (r *Run) answerFencedCall(t *plan.Transaction, fences []*wire.Outcome) Answ
 	}
 	answer := reuse
 	for _, fence := range fences {
-		if !bytes.Equal(fence.UnboundDigest, t.Body.UnboundDigest) {
+		if !r.hasSameCalls(fence, t) {
 			return reuse
 		}
 		if fence.Result != nil {

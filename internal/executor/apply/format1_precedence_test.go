@@ -78,6 +78,7 @@ func TestOwnOutcomePrecedesThoseOfListedProfiles(t *testing.T) {
 			}
 		}
 		retry := &plan.Transaction{Opened: opened, Body: body, Format1OutcomeSlots: []int32{0, 1, 2, 3}, RepeatSlot: plan.NoSlot}
+		r.environment.Rules = ledger.Format2.GetRules()
 		stored, _ := r.listRepeatRecords(section, retry)
 		answer := require.Value(r.answerRepetition(retry, stored))
 		loader := Loader{Store: records.NewStore(memorykv.New()), Collection: 1}.includeWrites(r)
@@ -103,6 +104,7 @@ func TestReissuedProfileFindsOutcomeOfEachSibling(t *testing.T) {
 	list.Keys = append(list.Keys, plan.Key{Name: plan.NewSiblingLookup(opened, body.IdempotencyKey).EncodeKey(), Space: plan.SpaceSystem, Need: plan.NeedData})
 	loader := Loader{Store: records.NewStore(memorykv.New()), Collection: 1}.includeWrites(r)
 	retry := &plan.Transaction{Opened: opened, Body: body, Format1OutcomeSlots: []int32{0, 1, 2, 3}, RepeatSlot: plan.NoSlot}
+	r.environment.Rules = ledger.Format2.GetRules()
 	stored, _ := r.listRepeatRecords(&sectionRun{values: require.Value(loader.loadValues(list, Snapshot{Rules: ledger.Format2.GetRules(), Position: 3}))}, retry)
 	if answer := require.Value(r.answerRepetition(retry, stored)); answer.Result.Verdict != wire.Verdict_VERDICT_APPLIED || answer.Position != 2 {
 		t.Errorf("the retry has the result %v at position %d, expected the applied one at position 2", answer.Result, answer.Position)

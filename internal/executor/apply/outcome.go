@@ -28,7 +28,10 @@ var ErrOutsideScope = errors.New("the outcome depends on a collection outside th
 // The result is valid until the next transaction.
 func (r *Run) encodeOutcome(t *plan.Transaction, result *wire.Result) []byte {
 	outcome := &r.outcome
-	outcome.TransactionDigest, outcome.UnboundDigest, outcome.Result = t.Body.Digest[:], t.Body.UnboundDigest, result
+	r.setDigests(outcome, t)
+	if outcome.Result = result; r.environment.Rules.RecordsClientKey {
+		outcome.ClientKey = t.Opened.ClientKey
+	}
 	if !r.environment.Rules.HasExpiringOutcomes {
 		return wire.Encode(outcome)
 	}
@@ -45,6 +48,26 @@ func (r *Run) encodeOutcome(t *plan.Transaction, result *wire.Result) []byte {
 		}
 	}
 	return r.encodeExpiringOutcome(t, outcome)
+}
+
+// setDigests identifies t in its outcome or fence.
+func (r *Run) setDigests(record *wire.Outcome, t *plan.Transaction) {
+	record.TransactionDigest, record.UnboundDigest = t.Body.Digest[:], t.Body.UnboundDigest
+	if r.environment.Rules.ComparesCanonicalCalls {
+		record.TransactionDigest, record.UnboundDigest = t.Body.Canonical.Digest[:], t.Body.Canonical.UnboundDigest
+	}
+}
+
+// hasSameEncoding reports whether record is that of t. One of an earlier format has the digests of the exact bytes.
+func (r *Run) hasSameEncoding(record *wire.Outcome, t *plan.Transaction) bool {
+	return bytes.Equal(record.TransactionDigest, t.Body.Digest[:]) ||
+		r.environment.Rules.ComparesCanonicalCalls && bytes.Equal(record.TransactionDigest, t.Body.Canonical.Digest[:])
+}
+
+// hasSameCalls reports whether t has calls, and record is that of t under any contract versions.
+func (r *Run) hasSameCalls(record *wire.Outcome, t *plan.Transaction) bool {
+	return t.Body.UnboundDigest != nil && (bytes.Equal(record.UnboundDigest, t.Body.UnboundDigest) ||
+		r.environment.Rules.ComparesCanonicalCalls && bytes.Equal(record.UnboundDigest, t.Body.Canonical.UnboundDigest))
 }
 
 // encodeExpiringOutcome returns the data of a record of format 2. It is valid until the next one is encoded.
@@ -117,6 +140,8 @@ func (r *Run) writeOutcomeCopies(s *sectionRun, t *plan.Transaction, data []byte
 type repeatRecord struct {
 	*wire.Value
 	isFormat1 bool
+	// isUnderOwnKey is set for a record of format 1 under the signer's own client ID.
+	isUnderOwnKey bool
 }
 
 // listRepeatRecords returns the records under the idempotency key or the copy ID of t.
@@ -127,7 +152,7 @@ func (r *Run) listRepeatRecords(s *sectionRun, t *plan.Transaction) (stored []re
 		if value := s.values[slot]; value == nil {
 			isComplete = false
 		} else if value.Exists {
-			stored = append(stored, repeatRecord{value, isFormat1})
+			stored = append(stored, repeatRecord{Value: value, isFormat1: isFormat1})
 		}
 	}
 	ownCount := 0 // The records of the signer's own key stay first, so that its retry repeats its receipt.
@@ -135,6 +160,9 @@ func (r *Run) listRepeatRecords(s *sectionRun, t *plan.Transaction) (stored []re
 		if addRecord(slot, true); index < t.CountOwnFormat1Outcomes() {
 			ownCount = len(stored)
 		}
+	}
+	for index := range ownCount {
+		stored[index].isUnderOwnKey = true
 	}
 	slices.SortStableFunc(stored[ownCount:], compareFormat1Outcomes)
 	if t.RepeatSlot != plan.NoSlot {
@@ -146,8 +174,8 @@ func (r *Run) listRepeatRecords(s *sectionRun, t *plan.Transaction) (stored []re
 	return stored, isComplete
 }
 
-// decodeOutcome takes the data and the position of an outcome record, and the format of the block that wrote it.
-func decodeOutcome(data []byte, position uint64, isFormat1 bool) (*wire.Outcome, error) {
+// decodeRecord takes the data and the position of an outcome record, a fence or a claim, and the format of the block that wrote it.
+func decodeRecord(data []byte, position uint64, isFormat1 bool) (*wire.Outcome, error) {
 	if !isFormat1 {
 		_, data = records.CutExpiry(data)
 	}
@@ -155,7 +183,16 @@ func decodeOutcome(data []byte, position uint64, isFormat1 bool) (*wire.Outcome,
 	if outcome.UnmarshalVTUnsafe(data) != nil || len(outcome.TransactionDigest) == 0 {
 		return nil, fmt.Errorf("%w: outcome record of position %d", kv.ErrCorrupt, position)
 	}
-	if outcome.Result == nil && !outcome.IsFence {
+	return outcome, nil
+}
+
+// decodeOutcome is decodeRecord, and expands WrittenValues to a result.
+func decodeOutcome(data []byte, position uint64, isFormat1 bool) (*wire.Outcome, error) {
+	outcome, err := decodeRecord(data, position, isFormat1)
+	if err != nil {
+		return nil, err
+	}
+	if outcome.Result == nil && !outcome.IsFence && !isClaim(outcome) {
 		outcome.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}
 		for _, data := range outcome.WrittenValues {
 			outcome.Result.Values = append(outcome.Result.Values, &wire.Value{Exists: true, Data: data, Position: outcome.Position})
@@ -181,12 +218,17 @@ func (r *Run) answerRepetition(t *plan.Transaction, stored []repeatRecord) (Answ
 			fences = append(fences, outcome)
 			continue
 		}
-		hasOtherDigest := !bytes.Equal(outcome.TransactionDigest, t.Body.Digest[:])
-		if !hasOtherDigest {
+		if isClaim(outcome) {
+			continue
+		}
+		if r.hasSameEncoding(outcome, t) {
+			if r.environment.Rules.RecordsClientKey && !record.isUnderOwnKey {
+				outcome.Result.ClientKey = findExecutingKey(outcome, t)
+			}
 			return Answer{t, outcome.Result, outcome.Position}, nil
 		}
 		// Another encoding does not get the result, since a proof must name the versions that ran.
-		hasSameCalls := t.Body.UnboundDigest != nil && bytes.Equal(outcome.UnboundDigest, t.Body.UnboundDigest)
+		hasSameCalls := r.hasSameCalls(outcome, t)
 		// A record of format 1 has no unbound digest.
 		mayHaveSameCalls := record.isFormat1 && t.Body.UnboundDigest != nil &&
 			!t.Body.HasVersionsOf(r.environment.Registry, record.Position)
@@ -196,6 +238,18 @@ func (r *Run) answerRepetition(t *plan.Transaction, stored []repeatRecord) (Answ
 		return r.answerFencedCall(t, fences), nil
 	}
 	return Answer{t, refusal, t.Position}, nil
+}
+
+// findExecutingKey returns wire.Result.ClientKey for the retry t. That is nil if its own client's copy executed.
+func findExecutingKey(outcome *wire.Outcome, t *plan.Transaction) []byte {
+	switch {
+	case bytes.Equal(outcome.ClientKey, t.Opened.ClientKey):
+		return nil
+	case len(outcome.ClientKey) == 0:
+		return submission.UnrecordedClientKey[:]
+	default:
+		return outcome.ClientKey
+	}
 }
 
 // LoadOutcome returns the outcome that the signer of opened has under idempotencyKey at position, or nil.
@@ -245,7 +299,7 @@ func decodeFormat1OutcomeInScope(stored records.Value, header *ledger.Header, op
 
 func decodeOutcomeInScope(stored records.Value, opened *submission.Opened) (*wire.Outcome, error) {
 	outcome, err := decodeOutcome(stored.Data, stored.Position, false)
-	if err != nil {
+	if err != nil || isClaim(outcome) {
 		return nil, err
 	}
 	for _, id := range outcome.ReadCollections {

@@ -33,7 +33,7 @@ func buildPayCall(version uint64, key string) *contract.Transaction {
 
 func buildFormat1Outcome(applied *contract.Transaction, position uint64) repeatRecord {
 	outcome := wire.Encode(&wire.Outcome{TransactionDigest: applied.Digest[:], Result: &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}})
-	return repeatRecord{&wire.Value{Exists: true, Data: outcome, Position: position}, true}
+	return repeatRecord{Value: &wire.Value{Exists: true, Data: outcome, Position: position}, isFormat1: true}
 }
 
 // Executors check an outcome before they verify a call's keys, and an outcome of format 1 has no digest without them.

@@ -41,6 +41,9 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		// A query reads the state before its block, which lacks the client index. Clients repeat it after this reason.
 		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
 	}
+	if t.Body.Claim != nil {
+		return r.executeClaim(s, t)
+	}
 	if t.Body.HasUnboundCall() {
 		// The installed versions alone refuse it, so all shards have the same result.
 		effect, err := r.executeBody(s, t, 0)
@@ -50,9 +53,12 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		r.writeFences(s, t, effect.Result)
 		r.extendOutcomes(s, t) // Only the replying shard gets past the next check.
 	}
-	if stored, isComplete := r.listRepeatRecords(s, t); !isComplete {
+	stored, isComplete := r.listRepeatRecords(s, t)
+	if !isComplete {
 		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
-	} else if len(stored) > 0 {
+	}
+	stored, hasOwnClaim := removeOwnClaims(t, stored)
+	if len(stored) > 0 {
 		answer, err := r.answerRepetition(t, stored)
 		if answer.Result.GetReason() == wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED && r.environment.Rules.HasExpiringOutcomes && !r.extendOutcomes(s, t) {
 			answer = buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE)
@@ -62,6 +68,9 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	if t.Body.FenceShard != nil {
 		r.writeFences(s, t, nil)
 		return Answer{t, &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}, t.Position}, nil
+	}
+	if r.lacksClaim(t, hasOwnClaim) {
+		return buildNotExecuted(t, wire.Reason_REASON_KEY_NOT_CLAIMED), nil
 	}
 	var effect contract.Effect
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {

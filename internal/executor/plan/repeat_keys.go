@@ -51,6 +51,8 @@ func (t *Transaction) BuildChargeMarkerKey(shard int) Key {
 type repeatKey struct {
 	bytes  [timeGroupBytes + max(outcomeHashBytes, len(submission.CopyID{}))]byte
 	length uint8
+	// shardHash is that of the idempotency key. It is not set for a read-only transaction.
+	shardHash ledger.ShardHash
 }
 
 // SetOpened sets s.Opened, which may be nil, and derives the keys that depend on nothing else.
@@ -67,6 +69,7 @@ func (s *Submission) SetOpened(opened *submission.Opened) {
 			key.length = uint8(len(appendReadMarkerKey(key.bytes[:0], opened, index)))
 		default:
 			key.length = uint8(len(appendOutcomeKey(key.bytes[:0], opened, body.IdempotencyKey)))
+			key.shardHash = ledger.ComputeShardHash(body.IdempotencyKey)
 		}
 	}
 }

@@ -64,6 +64,11 @@ type Transaction struct {
 // IsAdmitted reports whether t has no Rejection.
 func (t *Transaction) IsAdmitted() bool { return t.Rejection == wire.Reason_REASON_UNSPECIFIED }
 
+// ChecksKeyShard reports whether an admitted transaction that is not read-only checks the shard of its idempotency key.
+func (t *Transaction) ChecksKeyShard(shardCount int) bool {
+	return t.checkedShards.HasShard(t.repeatKey.shardHash.GetShard(shardCount))
+}
+
 // getHomeShard returns the shard that replies. Admission requires that it has all keys of a single-shard transaction.
 func (t *Transaction) getHomeShard() int { return int(t.Opened.Submission.Envelope.Shard) }
 

@@ -60,7 +60,9 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 	for _, a := range queries {
 		request := a.Transaction.Body.Query
 		storage := &queryStorage{builder: b, header: header, collection: b.Collection, submission: a.Transaction.Opened}
-		source := query.Source{Storage: storage, Horizon: header.FirstPosition - 1, TimestampNs: header.TimestampNs}
+		source := query.Source{
+			Storage: storage, Horizon: header.FirstPosition - 1, TimestampNs: header.TimestampNs, KeyOwnership: header.GetKeyOwnership(),
+		}
 		if index, isDependency := header.FindDependency(ledger.CollectionID(request.Collection)); isDependency {
 			storage.collection, source.Horizon = b.Directory.FindCollection(
 				header.Dependencies[index],

@@ -110,6 +110,7 @@ func (c *Client) buildDraft(key []byte) *submission.Draft {
 	return &submission.Draft{
 		Cluster: ledger.ClusterID{Company: c.options.Company, Shard: ledger.ComputeShard(key, c.options.Directory.ShardCount)},
 		Now:     c.now, Expiry: c.now.Add(time.Minute), Transactions: []*contract.Transaction{wrapTransaction(encoded)},
+		IsKeyClaimed: true,
 	}
 }
 

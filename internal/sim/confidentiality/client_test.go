@@ -68,7 +68,7 @@ func (c *scriptedClient) submit(name string, operations ...*wire.Operation) {
 		}
 	}
 	sealed, err := c.identity.Seal(c.sessions[name], &submission.Draft{
-		Cluster: ledger.ClusterID{Company: c.company, Shard: shard}, IsCrossShard: isCrossShard, Minimums: minimums,
+		Cluster: ledger.ClusterID{Company: c.company, Shard: shard}, IsCrossShard: isCrossShard, IsKeyClaimed: true, Minimums: minimums,
 		Now: w.Network.Now(), Expiry: w.Network.Now().Add(time.Minute), Transactions: []*contract.Transaction{body},
 	})
 	require.NoError(c.t, err)

@@ -104,7 +104,7 @@ func (c *rawClient) newBodyDraft(body *wire.Transaction) *submission.Draft {
 	c.requireNoError(err)
 	shard, isCrossShard := transaction.Locate(c.Parameters.ShardCount)
 	return &submission.Draft{
-		Cluster: ledger.ClusterID{Company: c.company, Shard: shard}, IsCrossShard: isCrossShard,
+		Cluster: ledger.ClusterID{Company: c.company, Shard: shard}, IsCrossShard: isCrossShard, IsKeyClaimed: true,
 		Now: c.Network.Now(), Expiry: c.Network.Now().Add(time.Hour), Transactions: []*contract.Transaction{transaction},
 	}
 }

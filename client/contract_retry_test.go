@@ -43,10 +43,10 @@ func TestKnownBugReusedKeyStaysUnknownWithoutOutcomeQuery(t *testing.T) {
 		snapshot := &contractSnapshot{versions: map[string][]*contractVersion{"pay": {
 			{ContractVersion: &wire.ContractVersion{Number: 1, Position: 1}}, {ContractVersion: &wire.ContractVersion{Number: 2, Position: 3}},
 		}}}
-		f := follower{call: &call{
+		r := resolver{ctx: t.Context(), call: &call{
 			ctx: t.Context(), owner: cluster.client, target: cluster.client.engine.collections["all"], transaction: require.Value(encodeBody(body)),
 		}}
-		_, err := f.resolveProvisionalRefusal(body, snapshot, ReasonIdempotencyKeyReused)
+		_, err := r.resolveProvisionalRefusal(body, snapshot, ReasonIdempotencyKeyReused)
 		if unknown, _ := errors.AsType[*UnknownError](err); err != nil && (unknown == nil || unknown.Reason != ReasonIdempotencyKeyReused) {
 			t.Fatalf("the error is %v, expected the reason %q", err, ReasonIdempotencyKeyReused)
 		}

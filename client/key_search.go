@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// undisclosedPosition stands for the position of an outcome record that the profile may not query.
+const undisclosedPosition = math.MaxUint64
+
+// keySearch is the concurrent outcome queries of one idempotency key.
+type keySearch struct {
+	resolver *resolver
+	ctx      context.Context
+	answers  chan shardAnswer
+	// pendingShards has a bit for each shard whose answer the search needs.
+	pendingShards uint64
+	use           keyUse
+}
+
+type shardAnswer struct {
+	shard   int
+	outcome *Outcome
+	err     error
+}
+
+func (r *resolver) startSearch(shards uint64) (*keySearch, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	search := &keySearch{resolver: r, ctx: ctx, answers: make(chan shardAnswer, len(r.call.target.routes)), pendingShards: shards}
+	search.queryShards(shards)
+	return search, cancel
+}
+
+func (s *keySearch) queryShards(shards uint64) {
+	c, key := s.resolver.call, s.resolver.call.transaction.IdempotencyKey
+	for shard := range c.target.routes {
+		if shards>>shard&1 != 0 {
+			go func() {
+				outcome, err := c.owner.queryOutcome(s.ctx, c.target.Name, key, []int{shard})
+				s.answers <- shardAnswer{shard, outcome, err}
+			}()
+		}
+	}
+}
+
+func (s *keySearch) addAnswer(answer shardAnswer) error {
+	s.pendingShards &^= 1 << answer.shard
+	switch failure, _ := errors.AsType[*QueryError](answer.err); {
+	case failure != nil && failure.isRefusal && failure.Reason == ReasonUnauthorized:
+		s.use.addOutcome(answer.shard, undisclosedPosition)
+	case answer.err != nil:
+		return s.resolver.convertLookupError(answer.shard, answer.err)
+	case answer.outcome.hasFence:
+		s.use.recordShards, s.use.hasFence = s.use.recordShards|1<<answer.shard, true
+	case len(answer.outcome.Executions) > 0:
+		s.use.addOutcome(answer.shard, answer.outcome.Executions[0].ID.Position)
+	}
+	return nil
+}
+
+func (u *keyUse) addOutcome(shard int, position uint64) {
+	if u.outcomePositions == nil {
+		u.outcomePositions = make(map[int]uint64)
+	}
+	u.recordShards, u.outcomePositions[shard] = u.recordShards|1<<shard, position
+}
+
+// mayHaveOutcome reports whether one of shards has an outcome that is undisclosed, or at most at maxPosition.
+func (u *keyUse) mayHaveOutcome(shards, maxPosition uint64) bool {
+	for shard, position := range u.outcomePositions {
+		if shards>>shard&1 != 0 && (position == undisclosedPosition || position <= maxPosition) {
+			return true
+		}
+	}
+	return false
+}
+
+// searchShards returns the records that shards have under the idempotency key.
+func (r *resolver) searchShards(shards uint64) (_ keyUse, err error) {
+	if shards == 0 {
+		return keyUse{}, nil
+	}
+	search, cancel := r.startSearch(shards)
+	defer cancel()
+	for search.pendingShards != 0 && err == nil {
+		err = search.addAnswer(<-search.answers)
+	}
+	return search.use, err
+}
+
+// searchEarlierFormats looks on all shards for a record from before format 3, which the key's shard does not know.
+// It stops early if a record decides the result of encoding, or if the collection has advanced from ownership.
+func (r *resolver) searchEarlierFormats(encoding *contract.Transaction, ownership wire.KeyOwnership) (_ keyUse, err error) {
+	target := r.call.target
+	var skippedShards uint64 // The claim of a call must follow the answers of all shards.
+	if ownership == ownershipNone {
+		skippedShards = r.getSkippedShards(encoding)
+	}
+	decisiveShards := target.getAllShards()
+	if encoding.HasCall() {
+		decisiveShards = r.getSkippedShards(encoding)
+	}
+	search, cancel := r.startSearch(target.getAllShards() &^ skippedShards)
+	defer cancel()
+	timeout := time.After(initialTimeout)
+	for search.pendingShards != 0 && search.use.recordShards&decisiveShards == 0 && target.getKeyOwnership() == ownership && err == nil {
+		select {
+		case answer := <-search.answers:
+			err = search.addAnswer(answer)
+		case <-timeout:
+			search.queryShards(skippedShards) // Their answers may make that of a silent shard unnecessary.
+		}
+	}
+	return search.use, err
+}

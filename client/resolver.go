@@ -1,0 +1,207 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/ledger"
+)
+
+// resolver finds the one final receipt of a transaction that takes several steps: it looks up the idempotency key
+// (key_owner.go and key_search.go), and follows upgrades of the called contracts (contract_retry.go).
+type resolver struct {
+	call *call
+	// ctx is that of call, with resolverKey.
+	ctx    context.Context
+	sentAt time.Time
+	reason Reason
+	// queue counts the transaction with queuedBytes, instead of its steps.
+	queue       *queueSize
+	queuedBytes int
+	// results holds, by the digest of an encoding with calls, its result for which mayConcernUpgrade holds.
+	results map[ledger.Hash]Result
+	// answeredAt is when the latest result arrived.
+	answeredAt time.Time
+	// unclaimedCount counts the results with ReasonKeyNotClaimed.
+	unclaimedCount int
+	// mayHaveExecuted is set once a result has left open that the key has an outcome record.
+	mayHaveExecuted bool
+	// wasValid is set once replaced versions are known to accept the calls, with keys that the profile permits.
+	wasValid bool
+	// mayHaveOwnOutcome is set once a refusal has stated that another encoding may have executed.
+	mayHaveOwnOutcome bool
+}
+
+// resolverKey marks the context of a resolver. Its transaction was admitted, so neither the queue limit nor the Close
+// of a client that does not own the connections stops its steps.
+type resolverKey struct{}
+
+// startResolver ends c, which no route holds, on a goroutine. first is the result of c.transaction, or nil.
+func (c *call) startResolver(first *Result, sentAt time.Time) {
+	r := &resolver{call: c, ctx: context.WithValue(c.ctx, resolverKey{}, true), sentAt: sentAt, reason: ReasonNoReply}
+	queue := &c.target.contracts.queueSize
+	if !c.isUnbound {
+		queue = c.target.getHomeQueue(c.transaction)
+	}
+	err := r.moveToQueue(queue)
+	if first == nil && c.owner.isClosed.Load() {
+		err = r.convertError(ErrClosed)
+	}
+	// A transaction with a result was admitted to a queue before.
+	if first == nil && err != nil {
+		r.finishCall(nil, err)
+		return
+	}
+	resolvers := &c.owner.engine.resolvers
+	resolvers.addResolvers(1)
+	go func() {
+		defer resolvers.addResolvers(-1)
+		if first != nil {
+			r.noteResult(c.transaction, *first)
+		}
+		r.finishCall(r.findReceipt())
+	}()
+}
+
+func (r *resolver) finishCall(receipt *Receipt, err error) {
+	r.queue.removeCall(r.queuedBytes)
+	r.call.done(Result{Receipt: receipt, Err: err, SentAt: r.sentAt})
+}
+
+func (c *collectionState) getHomeQueue(encoding *contract.Transaction) *queueSize {
+	homeShard, _ := encoding.Locate(len(c.routes))
+	return &c.routes[homeShard].size
+}
+
+// moveToQueue counts the transaction in queue instead of r.queue, and fails if queue is then over its limits.
+func (r *resolver) moveToQueue(queue *queueSize) error {
+	if queue == r.queue {
+		return nil
+	}
+	if r.queue != nil {
+		r.queue.removeCall(r.queuedBytes)
+	}
+	r.queue, r.queuedBytes = queue, len(r.call.transaction.Encoded)
+	if !queue.addCall(r.queuedBytes, r.call.owner.engine.queueLimit) {
+		return r.convertError(ErrQueueFull)
+	}
+	return nil
+}
+
+func (r *resolver) findReceipt() (*Receipt, error) {
+	transaction := r.call.transaction
+	if isOlderThan(r.sentAt, RetryWindow, time.Now()) {
+		return nil, r.convertError(ErrRetryWindow)
+	}
+	if transaction.HasCall() {
+		return r.followUpgrades()
+	}
+	for {
+		use, err := r.acquireKey(transaction)
+		if err == nil {
+			err = r.blockUsedKey(transaction, use)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if result := r.submitEncoding(transaction, use); !r.shouldRepeatLookup(result) {
+			return result.Receipt, result.Err
+		}
+	}
+}
+
+// submitEncoding sends encoding, under the claim in use if there is one, unless r.results has its result.
+func (r *resolver) submitEncoding(encoding *contract.Transaction, use keyUse) Result {
+	result, isAnswered := r.results[encoding.Digest]
+	if isAnswered {
+		return result
+	}
+	if result.Err = r.moveToQueue(r.call.target.getHomeQueue(encoding)); result.Err != nil {
+		return result
+	}
+	step := r.newStep(encoding)
+	step.sentAt, step.keyClaimedAt = r.sentAt, use.claimedAt
+	result.Receipt, result.Err = step.waitForResult()
+	r.sentAt = step.sentAt
+	r.noteResult(encoding, result)
+	return result
+}
+
+func (r *resolver) newStep(transaction *contract.Transaction) *call {
+	return &call{ctx: r.ctx, owner: r.call.owner, target: r.call.target, transaction: transaction, reason: ReasonNoReply}
+}
+
+func (r *resolver) noteResult(encoding *contract.Transaction, result Result) {
+	r.call.hasFreshKey, r.answeredAt = false, time.Now()
+	if unknown, isUnknown := errors.AsType[*UnknownError](result.Err); isUnknown {
+		r.reason = unknown.Reason
+	}
+	if lacksClaim(result) {
+		r.unclaimedCount++
+		r.call.target.observeKeyOwnership(ownershipPartial)
+	}
+	if !encoding.HasCall() || !mayConcernUpgrade(result) {
+		return
+	}
+	if r.results == nil {
+		r.results = make(map[ledger.Hash]Result)
+	}
+	r.results[encoding.Digest] = result
+	r.wasValid = r.wasValid || result.Receipt != nil
+	r.mayHaveExecuted = r.mayHaveExecuted || result.Receipt == nil || result.Receipt.Reason != ReasonContractUpgraded
+	if receipt := result.Receipt; receipt != nil && receipt.reply.Result.Provisional && receipt.Reason == ReasonIdempotencyKeyReused {
+		r.mayHaveOwnOutcome = true
+	}
+}
+
+// getQueryReason returns the reason of the *QueryError in err, or "".
+func getQueryReason(err error) Reason {
+	if failure, isQueryError := errors.AsType[*QueryError](err); isQueryError {
+		return failure.Reason
+	}
+	return ""
+}
+
+// convertError returns the error of the transaction after a step has failed with cause.
+func (r *resolver) convertError(cause error) error {
+	reason := cmp.Or(getQueryReason(cause), r.reason)
+	switch {
+	case !r.sentAt.IsZero():
+		return r.call.buildUnknownError(reason, cause, r.sentAt)
+	case reason == ReasonUnauthorized && !r.call.hasFreshKey:
+		// The executors would answer the transaction likewise, and an earlier attempt may have applied.
+		r.sentAt = time.Now()
+		return r.call.buildUnknownError(reason, cause, r.sentAt)
+	default:
+		return &NotSentError{Cause: cause}
+	}
+}
+
+// resolverSet counts the goroutines of resolvers and of checkClaims. Unlike a WaitGroup, it may grow during a wait.
+type resolverSet struct {
+	mutex   sync.Mutex
+	count   int64
+	onEmpty chan struct{}
+}
+
+func (s *resolverSet) addResolvers(delta int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.count += delta; s.count == 0 && s.onEmpty != nil {
+		close(s.onEmpty)
+		s.onEmpty = nil
+	}
+}
+
+func (s *resolverSet) waitUntilEmpty() {
+	onEmpty := make(chan struct{})
+	s.mutex.Lock()
+	s.onEmpty = onEmpty
+	s.mutex.Unlock()
+	s.addResolvers(0)
+	<-onEmpty
+}
