@@ -370,3 +370,15 @@ reading, except where it names a run.
 | Extracted helpers, the pointer in `smallDisk`, and the mutation "Outcome: belongs to the company" | The same assertions |
 | `TestOnlyIntactAdoptedBodiesAreReused` expects the reuse of a body after the damage | The test required the bug. A damaged or changed body must still be written again |
 | `TestDialWithoutRouteIsUnreachable` | Two more errors, and the same control |
+
+## Key ownership
+
+Independent model-written reviews checked the first four rows.
+
+| Change | Reason |
+|---|---|
+| The promise checker reports any second execution under a key. It accepts a refusal only if another request can hold the key, and no other executes | It accepted both a refusal and a second execution on another shard |
+| An approval may be refused or delayed only after a write during its review, or a declared write earlier in its cross section | Any declared write of the last two minutes excused it. The sections now come from the log's headers |
+| The promise check's load has generated and tagged keys, and twice as many concurrent submissions, half of them with different operations. The revocation round also runs with the unedited file | `IsFirstAttempt` and the edited file skipped the default paths. The added submissions replace 5 of 100 steps that sent one new request |
+| The SDK's outage test uses tagged keys, and requires that a key of the stopped shard is not sent | It required that such a key executes, which was the bug |
+| `TestFirstBlockOfFormat2FindsOutcomeOfSiblingProfile` sends a transaction that checks every shard | Without `IsFirstAttempt`, only that reaches the first block with no earlier query. It now covers the cross section instead of a shard section |

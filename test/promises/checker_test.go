@@ -50,6 +50,7 @@ type checker struct {
 	// logs holds each collection's executions, ordered by position.
 	logs         map[string][]execution
 	records      store
+	keyUses      map[string]map[outcomeKey][]*call
 	observations observations
 	violations   []violation
 }
@@ -58,7 +59,8 @@ type checker struct {
 func checkHistory(l layout, h history) []violation {
 	calls := slices.SortedFunc(slices.Values(h.Calls), func(a, b *call) int { return cmp.Compare(a.End, b.End) })
 	c := &checker{layout: l, logs: map[string][]execution{}, records: newStore(l), observations: collectObservations(calls)}
-	c.records.recordPeriods(calls)
+	c.keyUses = collectKeyUses(l, calls)
+	c.records.recordTraffic(calls, h.CrossSections, c.observations)
 	byRequest := map[*request][]*call{}
 	for _, each := range calls {
 		c.checkOutcome(each)
@@ -120,7 +122,14 @@ func (c *checker) collectExecutions(attempts []*call) {
 	}
 	earliestStart := slices.MinFunc(attempts, func(a, b *call) int { return cmp.Compare(a.Start, b.Start) }).Start
 	var first *call
+	var clientKey []byte
 	for _, each := range attempts {
+		if each.ClientKey != nil && each.isRecorded() {
+			if clientKey != nil && !slices.Equal(each.ClientKey, clientKey) {
+				c.addViolation(promiseProof, "%s names the client %x, and an earlier proof %x", each, each.ClientKey, clientKey)
+			}
+			clientKey = each.ClientKey
+		}
 		switch {
 		case !each.hasReceipt():
 		case !each.isRecorded():
@@ -181,41 +190,56 @@ func (c *checker) checkOrder(log []execution) {
 }
 
 func (c *checker) replayLog(state *collectionState, log []execution) {
-	// owners holds the request that has an idempotency key on each shard.
-	owners := map[outcomeKey]map[uint64]*request{}
 	for _, each := range log {
-		r := each.Request
-		key := outcomeKey{r.Credential.getAuthor(), r.IdempotencyKey}
-		storedShards, checkedShards := r.listOutcomeShards(c.layout, state.generation)
-		if owners[key] == nil {
-			owners[key] = map[uint64]*request{}
-		}
+		r, key := each.Request, each.Request.getOutcomeKey()
+		earlier := state.outcomes[key]
 		expected := result{Status: client.StatusRefused, Reason: client.ReasonIdempotencyKeyReused}
 		switch {
 		case r.isReadOnly():
 			expected = c.records.executeCall(each.call)
-		case slices.Contains(slices.Collect(maps.Values(owners[key])), r):
-			c.addViolation(promiseAtMostOnce, "%s follows an execution of its request %+v among %v", each, r.Operations, state.outcomes[key])
+		case each.Reason == client.ReasonIdempotencyKeyReused:
+			c.checkReuseRefusal(each.call)
+		case len(earlier) > 0:
+			c.addViolation(promiseAtMostOnce, "%s executed %+v under the key of %s", each, r.Operations, earlier[0])
+		case each.Reason == client.ReasonContractUpgraded && state.findRemovedFunction(r) == each.OperationIndex:
+			state.outcomes[key] = append(earlier, each.call)
 			continue
-		case each.Reason == client.ReasonContractUpgraded && state.findRemovedFunction(r) == each.OperationIndex && len(owners[key]) == 0:
-			for shard := range uint64(c.layout.ShardCount) {
-				owners[key][shard] = r
-			}
-			state.outcomes[key] = append(state.outcomes[key], each.call)
-			continue
-		case each.Reason == client.ReasonIdempotencyKeyReused && len(owners[key]) > 0:
-			// The SDK also finds an owner on other shards, and a call may name a replaced version that writes them.
-		case !slices.ContainsFunc(checkedShards, func(shard uint64) bool { return owners[key][shard] != nil }):
-			for _, shard := range storedShards {
-				owners[key][shard] = cmp.Or(owners[key][shard], r)
-			}
-			state.outcomes[key] = append(state.outcomes[key], each.call)
+		default:
+			state.outcomes[key] = append(earlier, each.call)
 			expected = c.records.executeCall(each.call)
 		}
 		if !each.isEqual(expected) {
 			c.addViolation(promiseReplay, "%s returned %+v, expected %+v from %+v", each, each.result, expected, r.Operations)
 		}
 	}
+}
+
+// checkReuseRefusal requires that another request may have had the key by the end of refused. Even a call that is not
+// sent may reserve the key. If any request executes under the key, before the refusal or after it, it must be that one.
+func (c *checker) checkReuseRefusal(refused *call) {
+	uses := c.keyUses[refused.Request.Collection][refused.Request.getOutcomeKey()]
+	mayHoldKey := func(holder *call) bool {
+		return holder.Start < refused.End && !slices.ContainsFunc(uses, func(each *call) bool {
+			return each.hasReceipt() && each.isRecorded() != (each.Request == holder.Request)
+		})
+	}
+	if !slices.ContainsFunc(uses, mayHoldKey) {
+		c.addViolation(promiseReplay, "%s is refused, but no other request can hold its key among %v", refused, uses)
+	}
+}
+
+// collectKeyUses returns the calls that may write, by collection and idempotency key.
+func collectKeyUses(l layout, calls []*call) map[string]map[outcomeKey][]*call {
+	uses := map[string]map[outcomeKey][]*call{}
+	for name := range l.Members {
+		uses[name] = map[outcomeKey][]*call{}
+	}
+	for _, each := range calls {
+		if r := each.Request; !r.isReadOnly() && r.isSendable(l) {
+			uses[r.Collection][r.getOutcomeKey()] = append(uses[r.Collection][r.getOutcomeKey()], each)
+		}
+	}
+	return uses
 }
 
 func (c *checker) checkDependency(log []execution, dependency string) {

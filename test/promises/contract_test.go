@@ -74,7 +74,7 @@ type approval struct {
 
 // contractState is the model of a collection's one contract.
 type contractState struct {
-	periods   map[*request]period
+	traffic
 	members   []string
 	approvals map[string]approval
 	// generation is that of the installed source, or 0.
@@ -83,23 +83,24 @@ type contractState struct {
 	wasOptionalFunctionInstalled bool
 }
 
-// approveGeneration is the model of the approval c. If the generation protects a new key of a shared collection, writes that were
-// only attempted can delay it, so the model accepts a refusal or no installation if a request declared such a write.
-// It never accepts an early installation.
+// approveGeneration is the model of the approval c. If the generation protects a new key of a shared collection, a write
+// of that key during the review refuses the approval. A write that is only declared has the same effect, and outdates
+// earlier approvals, if it precedes an approval in its section. The model never accepts an early installation.
 func (s *collectionState) approveGeneration(c *call, generation int64) client.Reason {
 	isAdded := func(key string) bool { return isProtectedBy(generation, key) && !s.isProtected(key) }
 	mayBeDelayed := len(s.members) > 1 && (isAdded("stock/0") || isAdded("item/9"))
 	company := c.Request.Credential.Company
-	if mayBeDelayed && c.Reason == client.ReasonConditionFailed && s.hasDeclaredWrite(isAdded, s.periods[c.Request].start, c.End) {
-		return c.Reason
-	}
-	s.approvals[company] = approval{generation, c.Position}
 	writePosition := uint64(0)
 	for key, versions := range s.versions {
 		if isAdded(key) {
 			writePosition = max(writePosition, versions[len(versions)-1].Position)
 		}
 	}
+	if mayBeDelayed && c.Reason == client.ReasonConditionFailed &&
+		(writePosition > s.periods[c.Request].startPosition || s.mayFollowDeclaredWrite(isAdded, c.Position, c)) {
+		return c.Reason
+	}
+	s.approvals[company] = approval{generation, c.Position}
 	isMissing := func(member string) bool {
 		return s.approvals[member].generation != generation || s.approvals[member].position < writePosition
 	}
@@ -107,7 +108,7 @@ func (s *collectionState) approveGeneration(c *call, generation int64) client.Re
 		return ""
 	}
 	if c.IsAwaitingMembers {
-		if !mayBeDelayed || !s.hasDeclaredWrite(isAdded, s.findProposalStart(c, generation), c.End) {
+		if !mayBeDelayed || !s.mayFollowDeclaredWrite(isAdded, s.findFirstApproval()+1, c) {
 			return "installation without pending approvals"
 		}
 		return ""

@@ -19,7 +19,8 @@ import (
 
 // operationRounds names the procedures of docs/operations.md.
 var operationRounds = []string{
-	"update-nodes", "create-collection", "revoke-client", "restore-backup", "rotate-keys", "move-seat", "replace-orderer", "replace-filter", "replace-executor",
+	"update-nodes", "create-collection", "revoke-client", "revoke-client-at-executors", "restore-backup", "rotate-keys",
+	"move-seat", "replace-orderer", "replace-filter", "replace-executor",
 }
 
 // runOperation performs a procedure of one company while, in the clusters that it does not restart, nodes are down.
@@ -28,12 +29,18 @@ func (in *injector) runOperation(name string) {
 	directory, err := os.MkdirTemp(getScratchPath(in.Deployment, ""), name)
 	require.NoError(in.t, err)
 	defer func() { require.NoError(in.t, os.RemoveAll(directory)) }()
-	if name == "create-collection" && in.hasNewCollection || name == "revoke-client" && in.load.revocable[company].Revocation != nil {
+	isRevocation := strings.HasPrefix(name, "revoke-client")
+	for _, other := range in.Spec.Companies {
+		if isRevocation && in.load.revocable[company].Revocation != nil {
+			company = other
+		}
+	}
+	if name == "create-collection" && in.hasNewCollection || isRevocation && in.load.revocable[company].Revocation != nil {
 		name = "update-nodes"
 	}
 	// A stopped node loads its update when it starts.
 	for _, leader := range in.FindClusterLeaders() {
-		if cluster := leader.ID.Cluster(); leader.Company != company || name == "revoke-client" {
+		if cluster := leader.ID.Cluster(); leader.Company != company || isRevocation {
 			in.KillNodes(leader, in.GetNode(cluster.Executor(in.random.IntN(3))), in.GetNode(cluster.Filter(in.random.IntN(2), in.random.IntN(2))))
 		}
 	}
@@ -43,8 +50,8 @@ func (in *injector) runOperation(name string) {
 		in.updateNodes(company, directory)
 	case "create-collection":
 		in.createCollection(directory)
-	case "revoke-client":
-		in.revokeClient(company, directory)
+	case "revoke-client", "revoke-client-at-executors":
+		in.revokeClient(company, directory, name == "revoke-client")
 	case "replace-executor":
 		in.replaceExecutor(cluster, directory)
 	case "rotate-keys":
@@ -105,11 +112,14 @@ func (in *injector) createCollection(directory string) {
 	}
 }
 
-func (in *injector) revokeClient(company, directory string) {
+// revokeClient submits the file that the command wrote if informsOrderers. Otherwise only the executors stop the client.
+func (in *injector) revokeClient(company, directory string, informsOrderers bool) {
 	path := filepath.Join(directory, "revocation.json")
 	in.runAs(company, "client revoke --name revocable --output %s", path)
+	if !informsOrderers {
+		harness.RemoveCertificateRevocations(in.t, path)
+	}
 	// The submitting profile must have all of the company's collections, also one that a round has created.
-	harness.RemoveCertificateRevocations(in.t, path)
 	profilePath := filepath.Join(directory, "operator.json")
 	in.runAs(company, "client issue --name operator --read-only --output %s", profilePath)
 	operator, err := client.Open(profilePath)

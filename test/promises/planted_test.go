@@ -10,7 +10,7 @@ import (
 	"pinegate.example/cordon/client"
 )
 
-var exampleLayout = layout{ShardCount: 1, Members: map[string][]string{"a": {"a"}, "a+b": {"a", "b"}, "all": {"a", "b", "c"}}}
+var exampleLayout = layout{ShardCount: 64, Members: map[string][]string{"a": {"a"}, "a+b": {"a", "b"}, "all": {"a", "b", "c"}}}
 
 // buildExampleCalls returns a valid record of calls that do not overlap, by name.
 func buildExampleCalls() map[string]*call {
@@ -50,7 +50,7 @@ func buildExampleCalls() map[string]*call {
 }
 
 func listViolatedPromises(calls map[string]*call, queries ...*query) (promises []string) {
-	for _, each := range checkHistory(exampleLayout, history{slices.Collect(maps.Values(calls)), queries}) {
+	for _, each := range checkHistory(exampleLayout, history{Calls: slices.Collect(maps.Values(calls)), Queries: queries}) {
 		promises = append(promises, each.promise)
 	}
 	return promises
@@ -75,6 +75,18 @@ func TestCheckerDetectsPlantedViolations(t *testing.T) {
 		{"ignored bound", promiseReplay, func(r namedCalls) { r["timeout"].Request.Operations[0].Maximum = new(int64(1)) }},
 		{"false reuse", promiseReplay, func(r namedCalls) { r["reuse"].Request.IdempotencyKey = "new" }},
 		{"undetected reuse", promiseReplay, func(r namedCalls) { r["delete"].Request.IdempotencyKey = "first" }},
+		{"second execution of a key on other records", promiseAtMostOnce, func(r namedCalls) {
+			r["reuse"].Request.Operations = []operation{{Kind: "put", Key: "z"}}
+			r["reuse"].result = result{Status: client.StatusApplied}
+		}},
+		{"refusal before the key's use", promiseReplay, func(r namedCalls) { r["reuse"].Request.IdempotencyKey = "delete" }},
+		{"refusal of both uses", promiseReplay, func(r namedCalls) {
+			r["reuse"].Request.IdempotencyKey, r["refusal"].result, r["refusal"].End = "refusal", r["reuse"].result, r["reuse"].End
+		}},
+		{"refusal of the key's own request", promiseReplay, func(r namedCalls) { r["reuse"].Request = r["first"].Request }},
+		{"proof of a retry names another client", promiseProof, func(r namedCalls) {
+			r["resolve"].ClientKey, r["retry"].ClientKey = []byte{1}, []byte{2}
+		}},
 		{"dependency read after its position", promiseReplay, func(r namedCalls) { r["stale"].Values[0] = value{Position: 8} }},
 		{"dependency read before its position", promiseReplay, func(r namedCalls) { r["stale"].Dependencies["all"] = 8 }},
 		{"fork", promiseOneOrder, func(r namedCalls) { r["reuse"].Position = 4 }},

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/require"
@@ -82,6 +83,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	in.load.finishLoad(t)
 	d.WaitForConvergence()
 
+	in.load.CrossSections = in.load.fetchCrossSections(t, d)
 	violations := slices.Concat(checkHistory(l, in.load.history), in.load.verifyReceiptFiles(t, d), in.load.auditLogs(t, d))
 	for _, each := range violations[:min(len(violations), maxPrintedViolations)] {
 		t.Errorf("%s: %.2000s", each.promise, each.detail)
@@ -128,6 +130,9 @@ func checkCoverage(t *testing.T, h history) {
 	counts, hasReceipt := map[string]int{}, map[*request]bool{}
 	for _, each := range h.Calls {
 		counts[strings.TrimSpace(string(each.Status)+" "+string(each.Reason))]++
+		if each.Status == client.StatusApplied && !each.Request.isReadOnly() {
+			counts[each.Request.describeKey()]++
+		}
 		if hadReceipt, isRetry := hasReceipt[each.Request]; each.hasReceipt() && isRetry {
 			counts[map[bool]string{true: "receipt again", false: "receipt after none"}[hadReceipt]]++
 		}
@@ -141,11 +146,23 @@ func checkCoverage(t *testing.T, h history) {
 		"applied", "not_sent", "unknown no_reply", "unknown unauthorized", "receipt again", "receipt after none",
 		"refused condition_failed", "refused out_of_bounds", "refused insufficient_balance", "refused not_an_integer",
 		"refused source_absent", "refused idempotency_key_reused", "refused key_protected", "refused contract_refused",
+		"generated key", "tagged key", "untagged key",
 		"answered get", "answered scan", "answered history", "answered feed", "answered outcome",
 	} {
 		if counts[outcome] == 0 {
 			t.Errorf("no call had the outcome %q", outcome)
 		}
+	}
+}
+
+func (r *request) describeKey() string {
+	switch {
+	case r.HasGeneratedKey:
+		return "generated key"
+	case strings.Contains(r.IdempotencyKey, "{"):
+		return "tagged key"
+	default:
+		return "untagged key"
 	}
 }
 

@@ -2,7 +2,6 @@ package promises
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,12 +33,6 @@ func (l layout) listDependencies(collection string) (dependencies []string) {
 	}
 	slices.Sort(dependencies)
 	return dependencies
-}
-
-// computeShard ignores {tag}, which no generated key has.
-func (l layout) computeShard(key string) uint64 {
-	digest := sha256.Sum256([]byte(key))
-	return binary.BigEndian.Uint64(digest[:]) % uint64(l.ShardCount)
 }
 
 // credential is one signing identity and what it may do.
@@ -122,8 +115,12 @@ type request struct {
 	Operations                 []operation
 	// Minimums holds what was passed to ObservePosition before the first call.
 	Minimums map[string]uint64
-	// ReusesKey is set if an earlier request has the same IdempotencyKey.
-	ReusesKey bool
+	// HasGeneratedKey is set if the first call leaves the key to the SDK. That key then replaces IdempotencyKey.
+	HasGeneratedKey bool
+}
+
+func (r *request) getOutcomeKey() outcomeKey {
+	return outcomeKey{r.Credential.getAuthor(), r.IdempotencyKey}
 }
 
 func (r *request) listWrittenKeys() (keys []string) {
@@ -137,53 +134,6 @@ func (r *request) isReadOnly() bool { return len(r.listWrittenKeys()) == 0 }
 
 func (r *request) hasOperation(kind string) bool {
 	return slices.ContainsFunc(r.Operations, func(o operation) bool { return o.Kind == kind })
-}
-
-// findReplyingKey returns the first key that r names among those that it may write, under a generation of the contract.
-func (r *request) findReplyingKey(generation int64) string {
-	writtenKeys := r.listWrittenKeys()
-	for _, o := range r.Operations {
-		if o.Kind == "call" {
-			return computeStockKey(o, generation)
-		}
-		if o.From == "" && slices.Contains(writtenKeys, o.Key) {
-			return o.Key
-		}
-		if len(o.To) > 0 {
-			return o.To[0]
-		}
-	}
-	return ""
-}
-
-// listOutcomeShards returns the shards that store the outcome of r under a generation of the contract, and those that
-// check for an earlier one: the replying shard, and that of each written key whose earlier value r uses.
-func (r *request) listOutcomeShards(l layout, generation int64) (stored, checked []uint64) {
-	writtenKeys, isLoaded := r.listWrittenKeys(), map[string]bool{}
-	declareKey := func(key string, usesValue bool) {
-		if _, isDeclared := isLoaded[key]; !isDeclared {
-			isLoaded[key] = usesValue
-		}
-	}
-	for _, o := range r.Operations {
-		if o.Kind == "call" {
-			writtenKeys = append(writtenKeys, computeStockKey(o, generation))
-			declareKey(computeStockKey(o, generation), true)
-		}
-		if o.From == "" {
-			declareKey(o.Key, o.Kind != "put" && o.Kind != "delete")
-		}
-		for _, key := range o.To {
-			declareKey(key, o.Kind != "copy")
-		}
-	}
-	checked = []uint64{l.computeShard(r.findReplyingKey(generation))}
-	for _, key := range writtenKeys {
-		if stored = append(stored, l.computeShard(key)); isLoaded[key] {
-			checked = append(checked, l.computeShard(key))
-		}
-	}
-	return stored, checked
 }
 
 // isSendable reports whether the SDK may send r.
@@ -235,6 +185,8 @@ type call struct {
 	Dependencies map[string]uint64
 	// ProofError is set if the receipt's proof did not verify or showed something else.
 	ProofError string
+	// ClientKey is the key that the receipt's proof names, if that was verified.
+	ClientKey []byte `json:",omitempty"`
 	// ProblemCode is the code in a gateway's error response.
 	ProblemCode string `json:",omitempty"`
 }
@@ -322,4 +274,9 @@ func (q *query) String() string {
 type history struct {
 	Calls   []*call
 	Queries []*query
+	// CrossSections holds, by collection, the cross-shard sections of its blocks in order.
+	CrossSections map[string][]positionRange
 }
+
+// positionRange includes first, and excludes end.
+type positionRange struct{ First, End uint64 }

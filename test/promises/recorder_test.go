@@ -61,11 +61,25 @@ func (r *recorder) submitRequest(s *session, submitted *request, timeout time.Du
 			a.setOutcome(approveGeneration(ctx, s, submitted))
 		default:
 			transaction := buildTransaction(submitted)
-			// A first attempt skips the search for an earlier use of its key, so that the faults affect the write.
-			transaction.IsFirstAttempt = !isRepeat && !submitted.ReusesKey && !submitted.hasOperation("call")
-			a.setOutcome(s.Submit(ctx, transaction))
+			if submitted.HasGeneratedKey && !isRepeat {
+				transaction.IdempotencyKey = ""
+			}
+			receipt, err := s.Submit(ctx, transaction)
+			if transaction.IdempotencyKey == "" {
+				submitted.adoptGeneratedKey(receipt, err)
+			}
+			a.setOutcome(receipt, err)
 		}
 	})
+}
+
+// adoptGeneratedKey keeps the request's own key if the SDK has sent nothing.
+func (r *request) adoptGeneratedKey(receipt *client.Receipt, err error) {
+	if unknown, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown {
+		r.IdempotencyKey = unknown.IdempotencyKey
+	} else if receipt != nil {
+		r.IdempotencyKey = receipt.GetIdempotencyKey()
+	}
 }
 
 func (r *recorder) resolveAttempt(pending attempt, timeout time.Duration) attempt {
@@ -148,6 +162,7 @@ func (a *attempt) findProofError(receipt *client.Receipt) string {
 	if err != nil {
 		return err.Error()
 	}
+	a.ClientKey = evidence.ClientKey
 	if !a.isEqual(newResult(evidence.Status, evidence.Reason, a.OperationIndex, evidence.Message, convertValues(evidence.Values), evidence.Events)) ||
 		evidence.Company != a.Request.Credential.Company || evidence.Position != a.Position ||
 		!maps.Equal(evidence.DependencyPositions, a.Dependencies) || !a.session.IsProofOf(evidence, buildTransaction(a.Request)) {

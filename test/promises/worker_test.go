@@ -20,6 +20,8 @@ const (
 	// restrictedPeriod is the number of new requests per one with a restricted credential.
 	restrictedPeriod = 8
 	burstCount       = 8
+	// maxTagBytes keeps a tagged idempotency key within 64 bytes.
+	maxTagBytes = 32
 )
 
 // worker is a closed-loop client of one flow.
@@ -66,7 +68,7 @@ func (w *worker) runSteps(ctx context.Context) {
 			w.submitRequest(drawElement(w.Rand, w.primary, w.secondary, w.gateway), w.drawSentRequest())
 		case draw < 23 && len(w.sent) > 0:
 			w.reuseIdempotencyKey()
-		case draw < 28:
+		case draw < 28 || draw >= 95:
 			w.submitConcurrently()
 		case draw < 32:
 			w.readAtObservedPosition()
@@ -103,7 +105,15 @@ func (w *worker) newRequest(s *session, operations []operation) *request {
 	w.requestCount++
 	// The keys of one credential are not ascending, unlike those of the SDK.
 	key := fmt.Sprintf("%04x-%s-%d", w.IntN(1<<16), w.name, w.requestCount)
-	return &request{Credential: s.credential, Collection: w.flow.collection, IdempotencyKey: key, Operations: operations}
+	r := &request{Credential: s.credential, Collection: w.flow.collection, IdempotencyKey: key, Operations: operations}
+	// A tagged key and a generated one need no claim, and any other key usually does.
+	switch writtenKeys := r.listWrittenKeys(); {
+	case w.requestCount%4 == 0:
+		r.HasGeneratedKey = s.gateway == nil
+	case w.requestCount%4 == 1 && len(writtenKeys) > 0 && len(writtenKeys[0]) <= maxTagBytes:
+		r.IdempotencyKey += "{" + writtenKeys[0] + "}"
+	}
+	return r
 }
 
 func (w *worker) submitRequest(s *session, r *request) attempt {
@@ -137,15 +147,21 @@ func (w *worker) submitNewRequest() {
 func (w *worker) reuseIdempotencyKey() {
 	r := w.newRequest(w.primary, []operation{w.drawIncrement(), w.drawIncrement()})
 	r.IdempotencyKey = drawElement(w.Rand, w.sent[max(0, len(w.sent)-3):]...).IdempotencyKey
-	r.ReusesKey = true
+	r.HasGeneratedKey = false
 	w.submitRequest(w.primary, r)
 }
 
-// submitConcurrently sends one request over two sets of connections at once.
+// submitConcurrently sends one idempotency key over two sets of connections at once, half of the time with different operations.
 func (w *worker) submitConcurrently() {
 	r := w.newRequest(w.primary, w.drawOperations())
+	r.HasGeneratedKey = false
+	concurrent := r
+	if w.drawOneIn(2) {
+		concurrent = new(*r)
+		concurrent.Operations = []operation{drawElement(w.Rand, w.drawIncrement(), w.drawCall())}
+	}
 	other := make(chan attempt)
-	go func() { other <- w.recorder.submitRequest(w.gateway, r, callTimeout) }()
+	go func() { other <- w.recorder.submitRequest(w.gateway, concurrent, callTimeout) }()
 	w.submitRequest(w.primary, r)
 	w.trackAttempt(<-other)
 }
