@@ -29,6 +29,7 @@ func TestContracts(t *testing.T) {
 	t.Run("approval", c.testApproval)
 	t.Run("calls", c.testCalls)
 	t.Run("commands", c.testCommands)
+	t.Run("retry with equal JSON", c.testRetryWithEqualJSONGetsFirstReceipt)
 	t.Run("retry after an upgrade", c.testRetryAfterUpgrade)
 	t.Run("search of replaced versions", c.testSearchAsksEachShardOnce)
 	t.Run("upgrade during that search", c.testUpgradeDuringSearch)
