@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pinegate.example/cordon/internal/deploy/local"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
@@ -94,6 +95,44 @@ func (u *upgrade) installProgram(program string, stopNodes func(...local.Node) e
 		u.StartNodes(restarted...)
 	}
 	u.load.WaitForReceipts()
+}
+
+func (u *upgrade) confirmStates(company string) {
+	u.t.Helper()
+	stateDirectory := u.getPath("states-" + company)
+	for _, node := range u.ListCompanyNodes(company) {
+		u.runProgram(u.newProgram, "node state --config %s --output %s/%s.json", node.GetConfigPath(), stateDirectory, node.Name)
+	}
+	u.runProgram(u.newProgram, "company confirm --dir %s %s", u.GetCompanyDirectory(company), stateDirectory)
+}
+
+// approveFormat follows docs/upgrade.md until the updates are written.
+func (u *upgrade) approveFormat(company string) (updateDirectory string) {
+	u.t.Helper()
+	u.confirmStates(company)
+	updateDirectory = u.getPath("updates-" + company)
+	u.runProgram(u.newProgram, "collection upgrade --dir %s", u.GetCompanyDirectory(company))
+	u.runProgram(u.newProgram, "company update --dir %s --output %s", u.GetCompanyDirectory(company), updateDirectory)
+	return updateDirectory
+}
+
+// waitForFormats waits until the nodes of companies report format 2 for the keys of missingApprovals, and otherwise format 3.
+func (u *upgrade) waitForFormats(missingApprovals map[string][]string, companies ...string) {
+	u.t.Helper()
+	for _, node := range u.SelectNodes(func(node local.Node) bool { return slices.Contains(companies, node.Company) }) {
+		harness.WaitUntil(u.t, func() error {
+			for name, status := range u.GetCollectionStatuses(node) {
+				expected, isVoter := ledger.Format3, status.Leader != ""
+				if missingApprovals[name] != nil {
+					expected = ledger.Format2
+				}
+				if status.Format != expected || isVoter && !slices.Equal(status.MissingFormatApprovals, missingApprovals[name]) {
+					return fmt.Errorf("%s has the status %+v, expected format %d without the approvals of %v", node.Name, status, expected, missingApprovals[name])
+				}
+			}
+			return nil
+		})
+	}
 }
 
 // startOldClient increments a counter with the previous release's command line, and requires the right value in each receipt.

@@ -1,15 +1,19 @@
 package operations
 
 import (
+	"os"
+	"slices"
 	"testing"
 
 	"pinegate.example/cordon/internal/deploy/local"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
 
 func TestOperationsRollingUpgrade(t *testing.T) {
 	u := startPreviousRelease(t, harness.GetDefaultRate()/2)
 	checkOldData := u.writeOldData()
+	restoreOldBackups := u.backUpNodes(u.FindNode("maker-s0-orderer2"), u.FindNode("maker-s0-executor1"))
 	stopPrivateClient, stopSharedClient := u.startOldClient("maker", "maker"), u.startOldClient("maker", fullCollection)
 
 	t.Log("maker installs the new program beside partners of the old one")
@@ -28,10 +32,77 @@ func TestOperationsRollingUpgrade(t *testing.T) {
 
 	t.Log("maker and supplier install the new program")
 	u.installProgram(u.newProgram, local.KillNodes, "maker", "supplier")
+	u.confirmStates("carrier")
+	u.expectError("not restarted with the new program", u.newProgram, "collection upgrade --dir %s", u.GetCompanyDirectory("carrier"))
+
+	t.Log("maker and supplier approve format 3, and the collection with carrier stays in format 2")
 	stopPrivateClient()
-	stopSharedClient()
+	u.approveFormatWithKills("maker")
+	u.approveFormatWithKills("supplier")
+	u.waitForFormats(map[string][]string{fullCollection: {"carrier"}}, "maker", "supplier")
+	u.checkOldClientIsRefused("maker")
 	checkOldData()
+
+	t.Log("carrier upgrades late")
+	u.installProgram(u.newProgram, local.StopNodes, "carrier")
+	stopSharedClient()
+	u.approveFormatWithKills("carrier")
+	u.waitForFormats(nil, u.Spec.Companies...)
+	u.checkOldClientIsRefused(fullCollection)
+
+	t.Log("nodes return with empty disks, and with backups of the old program")
+	u.replaceDisks(map[string]string{"supplier-s0-orderer2": u.newProgram, "supplier-s1-executor2": u.newProgram})
+	restoreOldBackups()
+	u.KillNodes(u.FindNode("maker-s0-executor0")) // Every receipt of this shard now needs the restored executor.
+	checkOldData()
+	u.load.WaitForReceipts()
 	u.load.FinishAndCheck()
+}
+
+// approveFormatWithKills applies the approval while a node of each tier is down, and then kills the company's leaders.
+func (u *upgrade) approveFormatWithKills(company string) {
+	u.t.Helper()
+	updateDirectory := u.approveFormat(company)
+	killed := []local.Node{u.FindNode(company + "-s0-orderer3"), u.FindNode(company + "-s1-row0-filter0"), u.FindNode(company + "-s0-executor2")}
+	u.KillNodes(killed...)
+	u.runProgram(u.newProgram, "dev apply --dir %s %s", u.Directory, updateDirectory)
+	u.StartNodes(killed...)
+	leaders := slices.DeleteFunc(u.FindClusterLeaders(), func(node local.Node) bool { return node.Company != company })
+	u.KillNodes(leaders...)
+	u.StartNodes(leaders...)
+	u.load.WaitForReceipts()
+}
+
+// checkOldClientIsRefused requires an unknown outcome with the number of client_too_old, and that nothing was written.
+func (u *upgrade) checkOldClientIsRefused(collection string) {
+	u.t.Helper()
+	flags := u.getClientFlags("maker")
+	for _, command := range []string{"put %s too-old 1 %s", "put %s old/price 12 --idempotency-key price-1 %s", "get %s old/price %s", "scan %s old/ %s"} {
+		u.expectError("(426)", u.oldProgram, command, collection, flags)
+	}
+	if output := u.runProgram(u.newProgram, "scan %s too-old %s", collection, flags); output != "" {
+		u.t.Errorf("the old client has written %q", output)
+	}
+}
+
+// backUpNodes uses the old program. The returned function requires that it refuses the current stores, and restores the backups.
+func (u *upgrade) backUpNodes(nodes ...local.Node) (restore func()) {
+	oldConfigs := map[string][]byte{}
+	for _, node := range nodes {
+		u.runProgram(u.oldProgram, "node backup --config %s --output %s", node.GetConfigPath(), u.getPath(node.Name+".zip"))
+		oldConfigs[node.Name] = require.Value(os.ReadFile(node.GetConfigPath()))
+	}
+	return func() {
+		u.KillNodes(nodes...)
+		for _, node := range nodes {
+			oldConfigPath := node.GetConfigPath() + ".old"
+			require.NoError(u.t, os.WriteFile(oldConfigPath, oldConfigs[node.Name], 0o600))
+			u.expectError(`unknown storage format: found version "3"`, u.oldProgram, "node --config %s", oldConfigPath)
+			harness.EraseDisk(u.t, node.GetDataDirectory())
+			u.runProgram(u.newProgram, "node restore --config %s %s", node.GetConfigPath(), u.getPath(node.Name+".zip"))
+		}
+		u.StartNodes(nodes...)
+	}
 }
 
 // replaceDisks restarts nodes on empty disks. programs holds their programs, by their names.
