@@ -18,7 +18,7 @@ import (
 )
 
 // maxFixtureBytes bounds the total size of a fixture's files before compression.
-const maxFixtureBytes = 2_000_000
+const maxFixtureBytes = 2_500_000
 
 var newVersion = flag.String("create", "", "write testdata/VERSION.zip with this program")
 

@@ -21,5 +21,5 @@
 //   - An idle store runs no timer.
 //
 // Besides Pebble's files, the directory holds those of GetFiles, SYNCED-PREFIXES, and
-// an empty file CORDON-FORMAT-<n> that names the format version.
+// an empty file CORDON-FORMAT-<n> that names the format version. Store.MarkFormat3 adds a second one.
 package pebblekv
