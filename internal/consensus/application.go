@@ -65,9 +65,6 @@ type Application interface {
 	FindBatch(digest ledger.Hash) *ledger.Batch
 	// FindUncheckedBatch also returns a batch that is still being checked.
 	FindUncheckedBatch(digest ledger.Hash) *ledger.Batch
-	// FetchProposedBatches takes the digests that a large proposal lacks, and returns those
-	// that the replica must request from the leader. The others become results of FindBatch.
-	FetchProposedBatches(digests []byte) (remainingDigests []byte)
 	// HandleCommit receives each block once, in order, after Storage.SaveCommit.
 	// The replica does nothing more after a block that ends the epoch.
 	HandleCommit(block *Block)
@@ -95,7 +92,7 @@ type Storage interface {
 	Sync(then func())
 	// ReadCommitted calls done, now or later, with the committed blocks from firstHeight and their certificates. They end
 	// at lastHeight, once isFull holds, or before a block that is not stored. isFull may run off the event loop.
-	ReadCommitted(firstHeight, lastHeight uint64, isFull func(blockCount, byteCount int) bool, done func([]*wire.Block))
+	ReadCommitted(firstHeight, lastHeight uint64, isFull func(blockCount, byteCount int) bool, done func([]*Block))
 }
 
 // Snapshot is what Storage held when the node started.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/timing"
@@ -65,8 +66,8 @@ func (a *Archive) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	case *wire.Message_Status:
 		a.handleStatus(from, body.Status)
 	case *wire.Message_BlockRequest:
-		a.selectThrottle(body.BlockRequest.GetFirstHeight(), a.endHeight).ServeAsync(from, func(finish func(int)) {
-			a.sendBlocks(from, body.BlockRequest, a.endHeight, a.proof.Blocks[1:], finish)
+		a.Fetcher.ServeQuery(from, message, fetch.SelectPriority(body.BlockRequest.GetFirstHeight(), a.endHeight), func(respond fetch.Responder) {
+			a.serveBlocks(from, body.BlockRequest, a.endHeight, a.proof.Blocks[1:], respond)
 		})
 	}
 	return nil

@@ -154,6 +154,7 @@ func (r *Replica) commit(tip *entry) {
 	r.committed = chain[len(chain)-1].Header
 	for _, block := range chain {
 		r.storage.SaveCommit(block)
+		r.Bodies.EvictBatches(block.Batches)
 	}
 	r.entries = slices.DeleteFunc(r.entries, func(e *entry) bool {
 		if !r.hasEnded && e.getRound().IsAfter(tip.getRound()) && e.Header.Height > tip.Header.Height {
@@ -182,4 +183,5 @@ func (r *Replica) endEpoch(blocks []*Block) {
 	}
 	r.storage.SaveEpochEnd(r.committee.Epoch, proof)
 	r.hasEnded, r.joining.isVoting = true, false
+	r.scheduleFetch() // It cancels every request.
 }

@@ -47,8 +47,10 @@ func TestVoterCatchesUpDespitePeerThatReconnectsInsteadOfAnswering(t *testing.T)
 	}
 }
 
+// A response of version 0.2.0 cannot be canceled, so each repeated request may cost a whole copy.
 func TestOnlyHonestReconnectionResetsFetchTimeout(t *testing.T) {
 	w := newWorld(t, newFixture(1))
+	w.FindHost(w.committee.GetLeader(3)).SetWireVersion(wire.Version2)
 	lagging, faulty := w.startFetch(5), w.committee.GetLeader(2)
 	honestRequestCount := 0
 	var source ledger.NodeID
@@ -107,8 +109,9 @@ func TestVoterCatchesUpDespitePeerThatSendsAbandonedBlock(t *testing.T) {
 			}
 			faultyRequestCount++
 		}
+		header := &wire.FetchHeader{Part: wire.FetchPart_FETCH_PART_RESPONSE, RequestId: message.Fetch.GetRequestId()}
 		w.Schedule(time.Duration(delayMs)*time.Millisecond, func() {
-			lagging.HandleMessage(to, &wire.Message{Body: &wire.Message_Blocks{Blocks: &wire.Blocks{Blocks: []*wire.Block{block.Encode()}}}})
+			lagging.HandleMessage(to, &wire.Message{Fetch: header, Body: &wire.Message_Blocks{Blocks: &wire.Blocks{Blocks: []*wire.Block{block.Encode()}}}})
 		})
 	}
 	lagging.HandleMessage(faulty, wrapVotes(second.Certificate))

@@ -13,6 +13,8 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
+	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/peers"
@@ -34,6 +36,8 @@ type fixture struct {
 	collection *ledger.Collection
 	committee  *consensus.Committee
 	signers    map[ledger.NodeID]crypto.Signer
+	// omitsInlineBatches keeps the batches of a shared collection out of its proposals.
+	omitsInlineBatches bool
 }
 
 func newFixture(clusterCount int) *fixture {
@@ -90,7 +94,7 @@ func (f *fixture) buildBlock(term uint64, parent *ledger.Header, batches ...*led
 		fields.Sections = append(fields.Sections, ledger.SummarizeSection(ledger.SelectSection(batches, section)))
 	}
 	block := &consensus.Block{Header: f.directory.NewHeader(parent, fields), Batches: batches}
-	if len(f.collection.Committee) > 1 {
+	if len(f.collection.Committee) > 1 && !f.omitsInlineBatches {
 		block.InlineBatches = batches
 	}
 	return block
@@ -131,7 +135,44 @@ type testVoter struct {
 
 func (v *testVoter) GetStatus() node.Status { return node.Status{Ready: v.IsVoting()} }
 
+func (v *testVoter) HandleLinkUp(peer ledger.NodeID) {
+	v.Fetcher.HandleLinkChange(peer)
+	v.Replica.HandleLinkUp(peer)
+}
+
+func (v *testVoter) HandleLinkDown(peer ledger.NodeID) {
+	v.Fetcher.HandleLinkChange(peer)
+	v.Replica.HandleLinkDown(peer)
+}
+
+// serveBatches answers a BatchFetch, as the mempool of an orderer does.
+func (v *testVoter) serveBatches(from ledger.NodeID, query *wire.Message) {
+	v.Fetcher.ServeQuery(from, query, fetch.PriorityLive, func(respond fetch.Responder) {
+		batchByDigest, response := v.IndexUncommittedBatches(), &wire.Batches{}
+		for _, block := range v.committed {
+			for _, batch := range block.Batches {
+				batchByDigest[batch.Digest] = batch
+			}
+		}
+		for _, block := range query.GetBatchFetch().Blocks {
+			for digest := range ledger.SplitDigests(block.Digests) {
+				if batch := cmp.Or(batchByDigest[digest], v.Bodies.FindBatch(digest)); batch != nil {
+					response.Batches = append(response.Batches, batch.Encoded)
+				}
+			}
+		}
+		respond(&wire.Message{Body: &wire.Message_Batches{Batches: response}}, 0)
+	})
+}
+
 func (v *testVoter) HandleMessage(from ledger.NodeID, message *wire.Message) {
+	if v.Fetcher.HandleMessage(from, message) {
+		return
+	}
+	if message.GetBatchFetch() != nil {
+		v.serveBatches(from, message)
+		return
+	}
 	if err := v.Replica.HandleMessage(from, message); err != nil {
 		v.env.ReportMisbehavior(from, err)
 	}
@@ -159,7 +200,6 @@ func (v *testVoter) FindBatch(ledger.Hash) *ledger.Batch                        
 func (v *testVoter) FindUncheckedBatch(ledger.Hash) *ledger.Batch {
 	return cmp.Or(v.unchecked, v.received)
 }
-func (v *testVoter) FetchProposedBatches(all []byte) []byte    { return all }
 func (v *testVoter) HandleRecoveryStart()                      {}
 func (v *testVoter) HandleNewTerm()                            {}
 func (v *testVoter) SaveCertificate(*consensus.Block)          {}
@@ -218,7 +258,11 @@ func (w *world) newVoter(env node.Env, id ledger.NodeID, snapshot consensus.Snap
 	snapshot.Committed = w.getGenesis()
 	config := consensus.Config{Self: id, Directory: w.directory, Collection: w.collection, Committee: w.committee, Signer: w.signers[id]}
 	config.Speeds = peers.NewSpeedTable(nil, w.directory.OrdererFaults)
-	config.CatchUpThrottle = peers.NewThrottle(env)
+	clusterPeers := slices.DeleteFunc(w.directory.ListOrderers(id.Cluster()), func(peer ledger.NodeID) bool { return peer == id })
+	config.Fetcher = fetch.New(env, fetch.Config{Self: id, ClusterPeers: clusterPeers, FaultBound: w.directory.OrdererFaults})
+	config.Bodies = bodies.NewTable(bodies.Config{
+		Self: id, Parameters: w.directory.Parameters, Collection: w.collection, Fetcher: config.Fetcher, CacheUsage: &bodies.CacheUsage{},
+	})
 	v.Replica = consensus.NewReplica(env, config, v, v, snapshot)
 	return v
 }
@@ -254,10 +298,10 @@ func (w *world) commitBatch(leader *testVoter, batch *ledger.Batch) time.Duratio
 	return w.GetElapsed() - start
 }
 
-func (v *testVoter) ReadCommitted(firstHeight, lastHeight uint64, isFull func(int, int) bool, done func([]*wire.Block)) {
-	read := &wire.Blocks{}
-	for height := firstHeight; height <= lastHeight && !isFull(len(read.Blocks), read.SizeVT()); height++ {
-		read.Blocks = append(read.Blocks, v.committed[height-1].Encode())
+func (v *testVoter) ReadCommitted(firstHeight, lastHeight uint64, isFull func(int, int) bool, done func([]*consensus.Block)) {
+	var blocks []*consensus.Block
+	for height, byteCount := firstHeight, 0; height <= lastHeight && !isFull(len(blocks), byteCount); height++ {
+		blocks, byteCount = append(blocks, v.committed[height-1]), byteCount+v.committed[height-1].Encode().SizeVT()
 	}
-	done(read.Blocks)
+	done(blocks)
 }

@@ -32,6 +32,9 @@ type neighbor struct {
 	known, sent progress
 	// silentPeriods counts the periods since its last Status.
 	silentPeriods int
+	// sentFinalizedHeight is that of the last finalization that it was sent, skippedPeriods ago.
+	sentFinalizedHeight uint64
+	skippedPeriods      int
 }
 
 // gossipState spreads certificates to the neighbors that missed them.
@@ -99,12 +102,20 @@ func (r *Replica) handleGossipTimeout() {
 			continue
 		}
 		r.scheduleGossip()
+		// A neighbor that has answered without committing that finalization is fetching, and needs its downlink for that.
+		isFetching := n.id.Cluster() != r.Self.Cluster() && n.silentPeriods == 0 &&
+			n.known.term == current.term && n.known.committedHeight < n.sentFinalizedHeight
+		if n.skippedPeriods++; isFetching && n.skippedPeriods < maxGossipBackoff {
+			continue
+		}
+		n.skippedPeriods = 0
 		if n.silentPeriods++; n.silentPeriods > maxGossipBackoff && n.silentPeriods%maxGossipBackoff != 0 {
 			continue
 		}
 		status := r.buildStatus()
 		if isLagging {
 			status.Request, status.Certificates = 1, r.selectCertificates(n.known)
+			n.sentFinalizedHeight = r.finalization.GetHeight()
 		}
 		n.sent = current
 		r.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, n.id)

@@ -117,7 +117,7 @@ func (r *Replica) repeatProposal(t *tally) {
 	r.send(&wire.Message{Body: &wire.Message_Proposal{Proposal: r.leading.message}}, silent...)
 }
 
-// handleBatchRequest repeats the last proposal with the batches that a voter
+// handleBatchRequest repeats the last proposal with the batches that a voter of version 0.2.0
 // lacks. Earlier blocks are certified, so the voter fetches them whole. It
 // returns the size of its response.
 func (r *Replica) handleBatchRequest(from ledger.NodeID, request *wire.BatchRequest) (byteCount int) {

@@ -1,10 +1,11 @@
 package consensus
 
 import (
-	"cmp"
 	"slices"
 
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/peers"
@@ -20,8 +21,9 @@ type Config struct {
 	Signer     crypto.Signer
 	// Speeds compares the other orderers of Self's cluster. Call Replica.Advance after it has changed.
 	Speeds *peers.SpeedTable
-	// CatchUpThrottle is shared by the orderer's collections, which a returning peer fetches all at once.
-	CatchUpThrottle *peers.Throttle
+	// Fetcher is shared by the orderer's collections, and Bodies by the epochs of this one.
+	Fetcher *fetch.Fetcher
+	Bodies  *bodies.Table
 }
 
 // participant is what a Replica and an Archive have in common.
@@ -35,15 +37,10 @@ type participant struct {
 	seat      int
 	// peers are the other voters, this cluster's first.
 	peers []ledger.NodeID
-	// throttle takes the requests for recent blocks, which must not wait for the catch-up of other collections.
-	throttle, catchUpThrottle *peers.Throttle
 }
 
 func newParticipant(env node.Env, config Config, storage Storage) participant {
-	p := participant{
-		Config: config, env: env, storage: storage, committee: config.Committee,
-		throttle: peers.NewThrottle(env), catchUpThrottle: config.CatchUpThrottle.ShareRate(),
-	}
+	p := participant{Config: config, env: env, storage: storage, committee: config.Committee}
 	if p.Signer = config.Signer; p.committee.Epoch == 0 {
 		p.Signer = config.Collection.BuildDelegatedSigner(p.Self, config.Signer)
 	}
@@ -69,40 +66,4 @@ func (p *participant) listNeighbors() []ledger.NodeID {
 func (p *participant) send(message *wire.Message, to ...ledger.NodeID) {
 	message.Collection, message.Epoch = uint64(p.Collection.ID), p.committee.Epoch
 	p.env.Send(message, to...)
-}
-
-// selectThrottle returns the throttle for a request of the blocks from firstHeight.
-func (p *participant) selectThrottle(firstHeight, committedHeight uint64) *peers.Throttle {
-	if committedHeight-min(firstHeight, committedHeight) < peers.MaxLiveBlocks {
-		return p.throttle
-	}
-	return p.catchUpThrottle
-}
-
-// sendBlocks answers request with the epoch's blocks through committedHeight, and
-// then with tail, which holds their successors. It calls finish with the cost of its response in bytes.
-func (p *participant) sendBlocks(to ledger.NodeID, request *wire.BlockRequest, committedHeight uint64, tail []*wire.Block, finish func(int)) {
-	firstHeight := max(request.GetFirstHeight(), p.committee.Genesis.Height+1)
-	byteLimit := int(min(cmp.Or(request.GetByteLimit(), maxFetchedBytes), maxFetchedBytes))
-	isResponseFull := func(blockCount, byteCount int) bool { return blockCount >= maxFetchedBlocks || byteCount >= byteLimit }
-	sendWithTail := func(blocks []*wire.Block) {
-		response := &wire.Blocks{Blocks: blocks}
-		for index, block := range tail {
-			isNext := committedHeight+1+uint64(index) == firstHeight+uint64(len(response.Blocks))
-			if isNext && !isResponseFull(len(response.Blocks), response.SizeVT()) {
-				response.Blocks = append(response.Blocks, block)
-			}
-		}
-		p.send(&wire.Message{Body: &wire.Message_Blocks{Blocks: response}}, to)
-		finish(response.SizeVT() + len(response.Blocks)*peers.BlockReadCostBytes)
-	}
-	if firstHeight > committedHeight {
-		sendWithTail(nil)
-		return
-	}
-	// A voter of another member may be far away, and gets more blocks per round trip.
-	isNearby := to.Cluster() == p.Self.Cluster()
-	p.storage.ReadCommitted(firstHeight, committedHeight, func(blockCount, byteCount int) bool {
-		return isResponseFull(blockCount, byteCount) || isNearby && peers.IsCatchUpStepFull(blockCount, byteCount)
-	}, sendWithTail)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -25,6 +26,9 @@ type proposal struct {
 	receivedAt    time.Time
 	// isRejected stops this voter's vote, but a certificate still links the block.
 	isRejected bool
+	// demand is set once the missing batches have been requested.
+	demand         *bodies.Demand
+	hasFetchFailed bool
 }
 
 func (r *Replica) handleProposal(from ledger.NodeID, message *wire.Proposal) error {
@@ -44,6 +48,7 @@ func (r *Replica) handleProposal(from ledger.NodeID, message *wire.Proposal) err
 			return err
 		}
 	}
+	e.proposal.retryFetch()
 	if e.missingCount == 0 || len(message.Batches) == 0 {
 		return nil
 	}
@@ -54,12 +59,26 @@ func (r *Replica) handleProposal(from ledger.NodeID, message *wire.Proposal) err
 	if err != nil {
 		return err
 	}
-	batchByDigest := make(map[ledger.Hash]*ledger.Batch, len(batches))
-	for _, batch := range batches {
-		batchByDigest[batch.Digest] = batch
+	if r.IsBehind() {
+		r.Bodies.CacheBatches(batches)
 	}
-	r.fillBatches(e, func(digest ledger.Hash) *ledger.Batch { return batchByDigest[digest] })
+	r.fillBatchesFrom(e, batches)
 	return nil
+}
+
+// fillBatchesFrom takes batches in any order, of which some may be nil.
+func (r *Replica) fillBatchesFrom(e *entry, batches []*ledger.Batch) {
+	batchByDigest := make(map[ledger.Hash]*ledger.Batch, len(batches))
+	indexBatches(batchByDigest, batches)
+	r.fillBatches(e, func(digest ledger.Hash) *ledger.Batch { return batchByDigest[digest] })
+}
+
+func indexBatches(batchByDigest map[ledger.Hash]*ledger.Batch, batches []*ledger.Batch) {
+	for _, batch := range batches {
+		if batch != nil {
+			batchByDigest[batch.Digest] = batch
+		}
+	}
 }
 
 func countBytes(items [][]byte) (byteCount int) {

@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -14,6 +15,8 @@ import (
 type Replica struct {
 	participant
 	application Application
+	// throttle bounds the repetitions of proposals.
+	throttle *peers.Throttle
 
 	rules     Rules
 	votedHash ledger.Hash
@@ -58,7 +61,7 @@ type Replica struct {
 // NewReplica returns a replica that resumes from snapshot.
 func NewReplica(env node.Env, config Config, storage Storage, application Application, snapshot Snapshot) *Replica {
 	r := &Replica{
-		participant: newParticipant(env, config, storage), application: application,
+		participant: newParticipant(env, config, storage), application: application, throttle: peers.NewThrottle(env),
 		committed: snapshot.Committed, finalization: snapshot.Finalization,
 		timeouts: newTimeouts(), receivedComplaints: map[ledger.NodeID]receivedComplaint{},
 		quorumLoss: quorumLossState{claimedAt: map[ledger.NodeID]time.Time{}, answers: map[ledger.NodeID]witnessAnswer{}},
@@ -161,12 +164,15 @@ func (r *Replica) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	case *wire.Message_Status:
 		return r.handleStatus(from, body.Status)
 	case *wire.Message_BlockRequest:
-		throttle := r.selectThrottle(body.BlockRequest.GetFirstHeight(), r.committed.Height)
-		throttle.ServeAsync(from, func(finish func(int)) { r.handleBlockRequest(from, body.BlockRequest, finish) })
+		r.handleBlockRequest(from, message)
 	case *wire.Message_Blocks:
-		return r.handleBlocks(from, body.Blocks)
+		// A voter of version 0.2.0 forwards the blocks that it has fetched.
+		_, err := r.addFetchedBlocks(body.Blocks.GetBlocks())
+		return err
 	case *wire.Message_BatchRequest:
-		r.throttle.ServeRequest(from, func() int { return r.handleBatchRequest(from, body.BatchRequest) })
+		if len(body.BatchRequest.GetBlockHash()) > 0 {
+			r.throttle.ServeRequest(from, func() int { return r.handleBatchRequest(from, body.BatchRequest) })
+		}
 	default:
 		return fmt.Errorf("unexpected %T", message.Body)
 	}
@@ -179,7 +185,6 @@ func (r *Replica) HandleLinkUp(peer ledger.NodeID) {
 		return
 	}
 	r.resumeGossip(peer)
-	r.resumeFetch(peer)
 	if peer == r.GetLeader() {
 		r.sendReport()
 	}
@@ -206,9 +211,8 @@ func (r *Replica) repeatUndecided(peer ledger.NodeID) {
 	}
 }
 
-// HandleLinkDown stops waiting for peer as a leader, a relay or a source of blocks.
+// HandleLinkDown stops waiting for peer as a leader or a relay.
 func (r *Replica) HandleLinkDown(peer ledger.NodeID) {
-	r.resumeFetch(peer)
 	if peer == r.GetLeader() && r.isAwaitingCommit() {
 		r.Complain()
 	}
@@ -228,6 +232,7 @@ func (r *Replica) Advance() {
 	r.isAdvancing = true
 	for r.isAdvanceDue {
 		r.isAdvanceDue = false
+		r.takeBacklogBlock()
 		if r.linkEntries(); r.hasEnded {
 			return
 		}

@@ -1,7 +1,6 @@
 package orderer
 
 import (
-	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/consensus"
@@ -38,10 +37,16 @@ func (a logAdapter) PrependBlocks(blocks []*rejoin.Block, then func()) {
 	a.log.prependBlocks(blocks, then)
 }
 
-func (a logAdapter) ReadShardBatches(heights []uint64, maxBytes int, done func([]*ledger.Batch)) {
-	heights = slices.DeleteFunc(heights, func(height uint64) bool { return height < a.GetFirstHeight() || a.log.store.isDamaged(height) })
-	isFull := func(_, byteCount int) bool { return byteCount >= maxBytes }
-	a.log.store.readBlocks(blockSelection{heights, a.log.self.Cluster().Shard, isFull}, func(blocks []*committedBlock) {
+func (a logAdapter) ReadBatches(requested []*wire.BlockDigests, maxBytes int, done func([]*ledger.Batch)) {
+	selected := blockSelection{
+		shard: allSections, isFull: func(_, byteCount int) bool { return byteCount >= maxBytes }, batchIndexes: map[uint64][]uint32{},
+	}
+	for _, block := range requested {
+		if block.Height >= a.GetFirstHeight() && !a.log.store.isDamaged(block.Height) {
+			selected.heights, selected.batchIndexes[block.Height] = append(selected.heights, block.Height), block.BatchIndexes
+		}
+	}
+	a.log.store.readBlocks(selected, func(blocks []*committedBlock) {
 		var batches []*ledger.Batch
 		for _, block := range blocks {
 			batches = append(batches, block.Batches...)
@@ -115,6 +120,10 @@ func (a logAdapter) EncodeDelivery(height uint64, shard int) *wire.Message {
 
 func (a logAdapter) NewCatchUpReader(shard int, resume func()) func(height uint64) *wire.Message {
 	return a.log.newFollowerReader(shard, resume)
+}
+
+func (a logAdapter) ReadDeliveries(heights []uint64, shard, maxBytes int, done func([]*wire.Delivery)) {
+	a.log.history.readDeliveries(heights, shard, maxBytes, done)
 }
 
 func (a logAdapter) ResolveSection(header *ledger.Header, digests []byte, onComplete func([]*ledger.Batch)) {

@@ -11,7 +11,7 @@ import (
 )
 
 func (o *Orderer) buildRejoinConfig() rejoin.Config {
-	return rejoin.Config{Self: o.self, Directory: o.directory, ClusterPeers: o.clusterPeers}
+	return rejoin.Config{Self: o.self, Directory: o.directory, ClusterPeers: o.clusterPeers, Fetcher: o.fetcher}
 }
 
 // needsAnchors reports whether the disk has neither a voting record nor a block, and peers can supply anchors.

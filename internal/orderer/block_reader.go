@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -15,6 +17,8 @@ type blockSelection struct {
 	shard int
 	// isFull ends the selection early. It runs off the event loop, after each block.
 	isFull func(blockCount, byteCount int) bool
+	// batchIndexes holds, by height, the only bodies that are needed. A block without any is read whole.
+	batchIndexes map[uint64][]uint32
 }
 
 // maxListedHeights is at least the number of blocks in any response.
@@ -116,6 +120,9 @@ func (s *logStore) locateBlocks(selected blockSelection) (located []*locatedBloc
 		if err != nil {
 			return nil, err
 		}
+		if indexes := selected.batchIndexes[height]; len(indexes) > 0 {
+			block.content.Locations = selectLocations(block.content.Locations, indexes)
+		}
 		located, byteCount = append(located, block), byteCount+block.content.SizeVT()+block.certificate.SizeVT()
 		for _, location := range block.content.Locations {
 			byteCount += int(location.ByteCount)
@@ -125,6 +132,16 @@ func (s *logStore) locateBlocks(selected blockSelection) (located []*locatedBloc
 		}
 	}
 	return located, nil
+}
+
+// selectLocations takes untrusted indexes, and returns each location at most once.
+func selectLocations(locations []*wire.BatchLocation, indexes []uint32) (selected []*wire.BatchLocation) {
+	for _, index := range indexes[:min(len(indexes), ledger.MaxBatchesPerBlock)] {
+		if int(index) < len(locations) && locations[index] != nil {
+			selected, locations[index] = append(selected, locations[index]), nil
+		}
+	}
+	return selected
 }
 
 // locateBlock leaves out the certificate at a follower, and the attestations of a block that is not delivered.
@@ -150,17 +167,17 @@ func (r recordReader) locateBlock(height uint64, shard int) (*locatedBlock, erro
 }
 
 func (s *logStore) ReadCommitted(
-	firstHeight, lastHeight uint64, isFull func(blockCount, byteCount int) bool, done func([]*wire.Block),
+	firstHeight, lastHeight uint64, isFull func(blockCount, byteCount int) bool, done func([]*consensus.Block),
 ) {
 	if firstHeight < s.firstHeight {
 		done(nil)
 		return
 	}
-	s.readBlocks(blockSelection{listHeights(firstHeight, lastHeight), allSections, isFull}, func(blocks []*committedBlock) {
-		encoded := make([]*wire.Block, len(blocks))
-		for index, block := range blocks {
-			encoded[index] = block.Encode()
+	s.readBlocks(blockSelection{heights: listHeights(firstHeight, lastHeight), shard: allSections, isFull: isFull}, func(stored []*committedBlock) {
+		blocks := make([]*consensus.Block, len(stored))
+		for index, block := range stored {
+			blocks[index] = &block.Block
 		}
-		done(encoded)
+		done(blocks)
 	})
 }

@@ -163,3 +163,25 @@ func (h *history) buildDelivery(block *committedBlock, shard int) *wire.Message 
 	message.GetDelivery().ShardDigests = block.RemoteDigests.GetSection(shard)
 	return message
 }
+
+// readDeliveries implements delivery.Log.ReadDeliveries for ascending heights. Cached blocks need no read and no sync.
+func (h *history) readDeliveries(heights []uint64, shard, maxBytes int, done func([]*wire.Delivery)) {
+	encodeBlocks := func(blocks []*committedBlock) {
+		var deliveries []*wire.Delivery
+		for index, byteCount := 0, 0; index < len(blocks) && byteCount < maxBytes; index++ {
+			deliveries = append(deliveries, h.buildDelivery(blocks[index], shard).GetDelivery())
+			byteCount += deliveries[index].SizeVT()
+		}
+		done(deliveries)
+	}
+	if len(heights) > 0 && h.findCached(heights[0]) == nil {
+		isFull := func(_, byteCount int) bool { return byteCount >= maxBytes }
+		h.store.readBlocks(blockSelection{heights: heights, shard: shard, isFull: isFull}, encodeBlocks)
+		return
+	}
+	cached := make([]*committedBlock, len(heights))
+	for index, height := range heights {
+		cached[index] = h.findCached(height)
+	}
+	encodeBlocks(cached)
+}

@@ -3,6 +3,7 @@ package orderer
 import (
 	"errors"
 
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/rejoin"
 	"pinegate.example/cordon/internal/wire"
@@ -16,23 +17,19 @@ func (b *committedBlock) encodeAttested() *wire.AttestedBlock {
 }
 
 // handleAnchorRequest answers also without a log of the collection, since the peer starts no log until it has its answers.
-func (o *Orderer) handleAnchorRequest(from ledger.NodeID, collection ledger.CollectionID) error {
+func (o *Orderer) handleAnchorRequest(from ledger.NodeID, message *wire.Message) error {
 	if from.Role() != ledger.RoleOrderer || from.Cluster() != o.self.Cluster() {
 		return errors.New("anchor request is not from an orderer of this cluster")
 	}
-	sendAnchor := func(anchor *wire.Anchor) {
-		o.env.Send(&wire.Message{Collection: uint64(collection), Body: &wire.Message_Anchor{Anchor: anchor}}, from)
-	}
-	log := o.logByID[collection]
-	if log == nil || log.selectAnchorHeight() == 0 {
-		sendAnchor(&wire.Anchor{})
-		return nil
-	}
-	log.historyThrottle.ServeAsync(from, func(finish func(int)) {
-		log.readAnchor(func(anchor *wire.Anchor) {
-			sendAnchor(rejoin.LimitAnchor(anchor))
-			finish(anchor.SizeVT() + (2+len(anchor.EpochEnds))*historyBlockCostBytes)
-		})
+	o.fetcher.ServeQuery(from, message, fetch.PriorityHistory, func(respond fetch.Responder) {
+		sendAnchor := func(anchor *wire.Anchor, blockCount int) {
+			respond(&wire.Message{Body: &wire.Message_Anchor{Anchor: rejoin.LimitAnchor(anchor)}}, blockCount*historyBlockCostBytes)
+		}
+		if log := o.logByID[ledger.CollectionID(message.Collection)]; log != nil && log.selectAnchorHeight() > 0 {
+			log.readAnchor(func(anchor *wire.Anchor) { sendAnchor(anchor, 2+len(anchor.EpochEnds)) })
+		} else {
+			sendAnchor(&wire.Anchor{}, 0)
+		}
 	})
 	return nil
 }
@@ -52,13 +49,9 @@ func (l *collectionLog) selectAnchorHeight() uint64 {
 	return height
 }
 
-// readAnchor calls done, unless the node fails.
+// readAnchor calls done, unless the node fails. The log must have a block that can be an anchor.
 func (l *collectionLog) readAnchor(done func(*wire.Anchor)) {
 	height, tip, anchor := l.selectAnchorHeight(), l.history.delivered, &wire.Anchor{}
-	if height == 0 {
-		done(anchor)
-		return
-	}
 	attestations, err := l.store.readAttestations(tip.Height)
 	if err == nil {
 		anchor.EpochEnds, err = l.readEpochEnds(l.findCommittee(height).Epoch)
@@ -68,7 +61,7 @@ func (l *collectionLog) readAnchor(done func(*wire.Anchor)) {
 		return
 	}
 	anchor.Tip = &wire.AttestedBlock{Block: &wire.Block{Header: tip.Encoded}, Attestations: attestations}
-	l.store.readBlocks(blockSelection{listHeights(height, height), allSections, rejoin.IsPageFull}, func(blocks []*committedBlock) {
+	l.store.readBlocks(blockSelection{heights: []uint64{height}, shard: allSections, isFull: rejoin.IsPageFull}, func(blocks []*committedBlock) {
 		anchor.Block = blocks[0].encodeAttested()
 		done(anchor)
 	})
@@ -89,24 +82,23 @@ func (l *collectionLog) readEpochEnds(epochCount uint32) ([]*wire.EpochEnd, erro
 	return ends, nil
 }
 
-func (l *collectionLog) handleHistoryRequest(from ledger.NodeID, request *wire.HistoryRequest) error {
+func (l *collectionLog) handleHistoryRequest(from ledger.NodeID, message *wire.Message) error {
 	if from.Cluster() != l.self.Cluster() {
 		return errors.New("history request from another cluster")
 	}
-	page := &wire.HistoryPage{LastHeight: request.GetLastHeight()}
-	message := &wire.Message{Body: &wire.Message_HistoryPage{HistoryPage: page}}
-	if page.LastHeight < l.store.firstHeight || page.LastHeight > l.history.delivered.Height {
-		l.send(message, from)
-		return nil
-	}
-	l.historyThrottle.ServeAsync(from, func(finish func(int)) {
-		selected := blockSelection{listHeights(page.LastHeight, l.store.firstHeight), allSections, rejoin.IsPageFull}
+	l.fetcher.ServeQuery(from, message, fetch.PriorityHistory, func(respond fetch.Responder) {
+		page := &wire.HistoryPage{LastHeight: message.GetHistoryRequest().GetLastHeight()}
+		response := &wire.Message{Body: &wire.Message_HistoryPage{HistoryPage: page}}
+		if page.LastHeight < l.store.firstHeight || page.LastHeight > l.history.delivered.Height {
+			respond(response, 0)
+			return
+		}
+		selected := blockSelection{heights: listHeights(page.LastHeight, l.store.firstHeight), shard: allSections, isFull: rejoin.IsPageFull}
 		l.store.readBlocks(selected, func(blocks []*committedBlock) {
 			for _, block := range blocks {
 				page.Blocks = append(page.Blocks, block.encodeAttested())
 			}
-			l.send(message, from)
-			finish(page.SizeVT() + len(blocks)*historyBlockCostBytes)
+			respond(response, len(blocks)*historyBlockCostBytes)
 		})
 	})
 	return nil

@@ -1,10 +1,10 @@
 package orderer
 
 import (
-	"errors"
 	"fmt"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/admission"
 	"pinegate.example/cordon/internal/orderer/checkpoint"
@@ -13,7 +13,6 @@ import (
 	"pinegate.example/cordon/internal/orderer/receipts"
 	"pinegate.example/cordon/internal/orderer/rejoin"
 	"pinegate.example/cordon/internal/orderer/vector"
-	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -45,8 +44,8 @@ type collectionLog struct {
 	startWait *startWait
 	// repair fetches the damaged blocks again.
 	repair *rejoin.Backfill
-	// historyThrottle takes the requests of peers that have lost their disks.
-	historyThrottle *peers.Throttle
+	// bodies holds the batches that the voter and the mempool are fetching.
+	bodies *bodies.Table
 
 	// voter is set while this cluster is the voting one. Otherwise followerRecovery may be active.
 	voter            *voter
@@ -64,7 +63,10 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 	}
 	log := &collectionLog{
 		Orderer: o, collection: collection, committee: consensus.NewCommittee(o.directory.Parameters, collection),
-		store: newLogStore(o, collection), historyThrottle: o.historyRate.ShareRate(),
+		store: newLogStore(o, collection),
+		bodies: bodies.NewTable(bodies.Config{
+			Self: o.self, Parameters: o.directory.Parameters, Collection: collection, Fetcher: o.fetcher, CacheUsage: &o.cacheUsage,
+		}),
 	}
 	var err error
 	if log.history, err = loadHistory(log.store); err != nil {
@@ -108,17 +110,18 @@ func (l *collectionLog) connectParts() error {
 	l.releases = receipts.NewReceiver(l.env, l.collection.ID, l.releaseVerifier, l.intake, l.checkpoints)
 	deliveryConfig := delivery.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Signer: l.signer,
-		CatchUpThrottle: l.catchUpThrottle,
+		Fetcher: l.fetcher, CatchUpThrottle: l.catchUpThrottle,
 	}
 	l.deliverer = delivery.New(l.env, deliveryConfig, adapter)
-	l.backfill = rejoin.NewBackfill(l.env, l.buildRejoinConfig(), l.collection, adapter, l.historyRate)
-	l.repair = rejoin.NewBackfill(l.env, l.buildRejoinConfig(), l.collection, damagedLog{adapter}, l.historyRate)
+	l.backfill = rejoin.NewBackfill(l.env, l.buildRejoinConfig(), l.collection, adapter, l.backfillThrottle)
+	l.repair = rejoin.NewBackfill(l.env, l.buildRejoinConfig(), l.collection, damagedLog{adapter}, l.backfillThrottle)
 	snapshot, err := l.store.readMempoolSnapshot(l.history.committed.Height)
 	if err != nil {
 		return err
 	}
 	mempoolConfig := mempool.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Signer: l.signer, Verifier: l.submissionVerifier,
+		Fetcher: l.fetcher, Bodies: l.bodies,
 	}
 	l.mempool = mempool.New(l.env, mempoolConfig, adapter, snapshot)
 	return nil
@@ -136,8 +139,8 @@ func (l *collectionLog) start() {
 	l.deliverer.Start()
 	l.startRole()
 	l.mempool.Start()
-	l.backfill.RequestPage()
-	l.repair.RequestPage()
+	l.backfill.Start()
+	l.repair.Start()
 	l.startWait.scheduleCheck()
 }
 
@@ -165,12 +168,10 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 	case *wire.Message_CatchUpAnswer:
 		return l.catchUp.handleAnswer(from, body.CatchUpAnswer)
 	case *wire.Message_HistoryRequest:
-		return l.handleHistoryRequest(from, body.HistoryRequest)
-	case *wire.Message_HistoryPage:
-		return errors.Join(l.backfill.HandlePage(from, body.HistoryPage), l.repair.HandlePage(from, body.HistoryPage))
-	case *wire.Message_Anchor:
-		return nil // The logs have started without this answer.
-	case *wire.Message_Attestations, *wire.Message_Ack, *wire.Message_Probe, *wire.Message_Delivery:
+		return l.handleHistoryRequest(from, message)
+	case *wire.Message_Anchor, *wire.Message_HistoryPage:
+		return nil // A peer of version 0.2.0 has answered after another one.
+	case *wire.Message_Attestations, *wire.Message_Ack, *wire.Message_Probe, *wire.Message_Delivery, *wire.Message_DeliveryRequest:
 		return l.deliverer.HandleMessage(from, message)
 	case *wire.Message_Batches, *wire.Message_BatchFetch, *wire.Message_Availability:
 		return l.mempool.HandleMessage(from, message)

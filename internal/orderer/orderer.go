@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/admission"
@@ -46,8 +48,10 @@ type Orderer struct {
 	logByID      map[ledger.CollectionID]*collectionLog
 	frontiers    vector.Frontiers
 	announcer    *vector.Announcer
-	// historyRate is separate from catchUpThrottle, so that a peer's backfill does not delay its catch-up.
-	historyRate *peers.Throttle
+	fetcher      *fetch.Fetcher
+	cacheUsage   bodies.CacheUsage
+	// backfillThrottle lets the backfills of all collections take turns.
+	backfillThrottle *peers.Throttle
 	// anchorFetcher is set, and there are no logs, until an orderer with an empty disk has stored its anchors.
 	anchorFetcher *rejoin.AnchorFetcher
 }
@@ -56,7 +60,7 @@ type Orderer struct {
 func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, store kv.Store) (*Orderer, error) {
 	o := &Orderer{
 		env: env, self: ledger.NodeID(config.Node), directory: directory,
-		records: store, catchUpThrottle: peers.NewThrottle(env), historyRate: peers.NewThrottle(env),
+		records: store, catchUpThrottle: peers.NewThrottle(env), backfillThrottle: peers.NewThrottle(env),
 		submissionVerifier: ledger.NewSubmissionVerifier(directory.Suite),
 		logByID:            map[ledger.CollectionID]*collectionLog{}, frontiers: vector.Frontiers{},
 	}
@@ -78,6 +82,9 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 			o.clusterPeers = append(o.clusterPeers, peer)
 		}
 	}
+	o.fetcher = fetch.New(env, fetch.Config{
+		Self: o.self, ClusterPeers: o.clusterPeers, FaultBound: directory.OrdererFaults, IsCongested: o.disk.IsCongested,
+	})
 	o.prober = speed.NewProber(env, speed.Config{
 		Peers: o.clusterPeers, Table: peers.NewSpeedTable(o.clusterPeers, directory.OrdererFaults),
 		IsReady: o.isNodeReady, HandleSlowPeer: o.advanceReplicas,
@@ -132,7 +139,7 @@ func (o *Orderer) loadLogs() error {
 // Start implements node.Machine.
 func (o *Orderer) Start() {
 	if o.anchorFetcher != nil {
-		o.anchorFetcher.SendRequests()
+		o.anchorFetcher.Start()
 	}
 	for _, log := range o.logs {
 		log.advanceFrontier()
@@ -149,15 +156,15 @@ func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	switch {
 	case from.Role() == ledger.RoleClient:
 		err = o.handleClientMessage(from, log, message)
+	case from.Role() == ledger.RoleOrderer && o.isSharedWith(from, message) && o.fetcher.HandleMessage(from, message):
 	case message.GetAnchorRequest() != nil:
-		err = o.handleAnchorRequest(from, ledger.CollectionID(message.Collection))
+		err = o.handleAnchorRequest(from, message)
 	case o.anchorFetcher != nil:
 		// The senders of other messages repeat them.
-		if anchor := message.GetAnchor(); anchor != nil {
-			o.anchorFetcher.HandleAnchor(from, ledger.CollectionID(message.Collection), anchor)
-		}
 	case message.GetAnnouncements() != nil && from.Role() == ledger.RoleOrderer:
 		o.announcer.HandleAnnouncements(from, message.GetAnnouncements())
+	case log == nil && message.GetFetchControl() != nil:
+		// A peer with a later configuration closes its request for an anchor.
 	case log == nil || !log.collection.HasMember(from.Cluster().Company):
 		err = errors.New("message for a collection that is not shared with the sender")
 	case message.GetPing() != nil:
@@ -170,6 +177,11 @@ func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	if err != nil {
 		o.env.ReportMisbehavior(from, err)
 	}
+}
+
+func (o *Orderer) isSharedWith(peer ledger.NodeID, message *wire.Message) bool {
+	collection := o.directory.FindCollection(ledger.CollectionID(message.Collection))
+	return collection != nil && collection.HasMember(peer.Cluster().Company)
 }
 
 func (o *Orderer) handleClientMessage(client ledger.NodeID, log *collectionLog, message *wire.Message) error {
@@ -193,8 +205,8 @@ func (o *Orderer) handleClientMessage(client ledger.NodeID, log *collectionLog, 
 
 // HandleLinkUp implements node.Machine.
 func (o *Orderer) HandleLinkUp(peer ledger.NodeID) {
-	if o.anchorFetcher != nil {
-		o.anchorFetcher.HandleLinkUp(peer)
+	if peer.Role() == ledger.RoleOrderer {
+		o.fetcher.HandleLinkChange(peer)
 	}
 	o.announcer.HandleLinkUp(peer)
 	if peer.Role() != ledger.RoleClient {
@@ -207,6 +219,7 @@ func (o *Orderer) HandleLinkUp(peer ledger.NodeID) {
 // HandleLinkDown implements node.Machine.
 func (o *Orderer) HandleLinkDown(peer ledger.NodeID) {
 	if peer.Role() == ledger.RoleOrderer {
+		o.fetcher.HandleLinkChange(peer)
 		for _, log := range o.logs {
 			log.handleLinkDown(peer)
 		}

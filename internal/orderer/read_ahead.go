@@ -65,7 +65,7 @@ func (r *readAhead) startStep(height uint64) {
 		return computeStreamCost(blockCount, byteCount) >= streamStepBytes
 	}
 	r.scheduleStep(func(finish func(int)) {
-		selected := blockSelection{listHeights(height, r.history.delivered.Height), r.shard, isFull}
+		selected := blockSelection{heights: listHeights(height, r.history.delivered.Height), shard: r.shard, isFull: isFull}
 		r.history.store.readBlocks(selected, func(blocks []*committedBlock) {
 			byteCount := 0
 			for _, block := range blocks {

@@ -232,10 +232,6 @@ func (v *voter) FindUncheckedBatch(digest ledger.Hash) *ledger.Batch {
 	return v.log.mempool.FindUncheckedBatch(digest)
 }
 
-func (v *voter) FetchProposedBatches(digests []byte) (remainingDigests []byte) {
-	return v.log.mempool.FetchProposedBatches(digests)
-}
-
 func (v *voter) HandleCommit(block *consensus.Block) {
 	v.log.prober.NoteCommit(v.log.collection.ID)
 	v.log.noteCommitted(block)

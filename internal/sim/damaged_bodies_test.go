@@ -70,7 +70,7 @@ func replayFromOneOrderer(t *testing.T, w *World, source *Node) {
 		}
 	}
 	w.Network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
-		return message.GetDelivery() == nil || from == source.Host || from.GetID().Role() != ledger.RoleOrderer
+		return message.GetDelivery() == nil && message.GetDeliveries() == nil || from == source.Host || from.GetID().Role() != ledger.RoleOrderer
 	}
 	w.restartNodes()
 	require.NoError(t, w.AwaitConvergence())

@@ -50,7 +50,8 @@ type World struct {
 	// Nodes is in order of company, shard and depth, and Clients in order of company.
 	Nodes   []*Node
 	Clients []*Client
-	// SendObservers see each message once per destination, and must not modify or retain it.
+	// SendObservers see each message once per destination, and must not modify or retain it. They see a
+	// chunked response whole, when its last chunk is sent.
 	SendObservers []func(from, to ledger.NodeID, message *wire.Message)
 	// AvoidedOrderers get no first copy of a submission, as if the clients had found them slow.
 	AvoidedOrderers []ledger.NodeID
@@ -103,8 +104,12 @@ func NewWorld(seed uint64, topology Topology, options Options) (*World, error) {
 	w.monitor, w.operators = newMonitor(w), newOperators(w)
 	w.installTracing()
 	w.Network.OnEventEnd = w.monitor.readiness.checkHost
+	responses := chunkedResponses{}
 	w.Network.OnSend = func(from *simnet.Host, to ledger.NodeID, message *wire.Message) {
 		w.checkWireVersion(from, to, message)
+		if message = responses.assembleMessage(from.GetID(), to, message); message == nil {
+			return
+		}
 		w.monitor.observeMessage(from.GetID(), to, message)
 		for _, observe := range w.SendObservers {
 			observe(from.GetID(), to, message)

@@ -19,14 +19,6 @@ const (
 	// frameGrowthFactor only when received bytes have filled it.
 	initialFrameBytes = 64 << 10
 	frameGrowthFactor = 8
-	// maxFieldCount bounds the memory of a decoded message.
-	maxFieldCount = 1 << 20
-	// maxClientFieldCount exceeds the fields of a client's only message: a collection and a submission.
-	maxClientFieldCount = 8
-	// Only executors send each other lists of short keys. Other lists hold digests, signatures and encoded
-	// messages, so beyond baseFieldCount a message has at least minBytesPerField for each field.
-	baseFieldCount   = 1 << 14
-	minBytesPerField = 8
 )
 
 // errInvalidFrame marks input that no honest peer sends.
@@ -115,29 +107,11 @@ func (s *frameSplitter) appendMessages(messages [][]byte, data []byte) ([][]byte
 
 var messageDescriptor = (&wire.Message{}).ProtoReflect().Descriptor()
 
-// computeFieldLimit returns the most fields that a message of byteCount bytes can have between two roles.
-func computeFieldLimit(sender, receiver ledger.Role, byteCount int) int {
-	switch {
-	case sender == ledger.RoleClient:
-		return maxClientFieldCount
-	case sender == ledger.RoleExecutor && receiver == ledger.RoleExecutor:
-		return maxFieldCount
-	default:
-		return min(baseFieldCount+byteCount/minBytesPerField, maxFieldCount)
-	}
-}
-
 // decodeMessage returns a message that references encoded.
 func decodeMessage(sender, receiver ledger.Role, encoded []byte) (*wire.Message, error) {
-	message := &wire.Message{}
-	if limit := computeFieldLimit(sender, receiver, len(encoded)); wire.ExceedsFieldLimit(message, encoded, limit) {
-		return nil, fmt.Errorf("%w: more than %d fields, or a malformed one", errInvalidFrame, limit)
-	}
-	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+	message, err := ledger.DecodeMessage(sender, receiver, encoded)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidFrame, err)
-	}
-	if message.Body == nil {
-		return nil, fmt.Errorf("%w: no known body", errInvalidFrame)
 	}
 	return message, nil
 }

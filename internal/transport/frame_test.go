@@ -23,7 +23,7 @@ func TestDeclaredLengthIsNotAllocated(t *testing.T) {
 }
 
 func TestMessageWithTooManyFieldsIsRefused(t *testing.T) {
-	for count, expected := range map[int]error{maxFieldCount / 2: nil, maxFieldCount: errInvalidFrame} {
+	for count, expected := range map[int]error{ledger.MaxMessageFields / 2: nil, ledger.MaxMessageFields: errInvalidFrame} {
 		votes := &wire.Votes{BlockHash: make([]byte, 4<<20), Signatures: slices.Repeat([]*wire.Signature{{}}, count)}
 		if _, err := decodeMessage(ledger.RoleOrderer, ledger.RoleOrderer, wire.Encode(&wire.Message{Body: &wire.Message_Votes{Votes: votes}})); !errors.Is(err, expected) {
 			t.Fatalf("%d signatures: error = %v, expected %v", count, err, expected)

@@ -98,6 +98,8 @@ func listLargestBetweenOrderers() []proto.Message {
 		&wire.CertificateRevocation{Fingerprints: make([]byte, contract.MaxRevokedClients*len(transport.Fingerprint{})), Signature: make([]byte, 64)},
 		// These have only fields of a fixed size.
 		&wire.BlockRequest{}, &wire.IntervalRequest{}, &wire.SlowOrderers{}, &wire.CatchUpRequest{}, &wire.Ping{},
+		&wire.FetchControl{ChunkIndexes: repeatElement[uint32](4095, 4096)}, &wire.DeliveryRequest{},
+		&wire.Deliveries{Deliveries: repeatElement(&wire.Delivery{CrossBatches: splitBytes(ledger.MaxBlockBytes/8, ledger.MaxBatchesPerBlock)}, 16)},
 		&wire.AnchorRequest{}, &wire.HistoryRequest{}, &wire.KeyCheck{}, &wire.ClockCheck{},
 	}
 }
@@ -190,7 +192,7 @@ func TestLargestHonestMessageOfEveryTypeArrives(t *testing.T) {
 	}
 	betweenOrderers, betweenExecutors, toClients := listLargestBetweenOrderers(), listLargestBetweenExecutors(), listLargestToClients()
 	requireEveryBodyType(t, &wire.ExecutorMessage{}, betweenExecutors...)
-	requireEveryBodyType(t, &wire.Message{}, append(slices.Concat(betweenOrderers, toClients), &wire.ExecutorMessage{}, &wire.Release{})...)
+	requireEveryBodyType(t, &wire.Message{}, append(slices.Concat(betweenOrderers, toClients), &wire.ExecutorMessage{}, &wire.Release{}, &wire.FetchHeader{})...)
 
 	orderer, partner := startNode(t, consortium, maker.Orderer(0)), startNode(t, consortium, supplier.Orderer(0))
 	for _, body := range betweenOrderers {

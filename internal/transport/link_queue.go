@@ -25,7 +25,7 @@ func usesFragments(self, peer ledger.NodeID) bool {
 // isBulk selects the transfers between orderers that consensus messages may overtake.
 func isBulk(message *wire.Message) bool {
 	switch message.Body.(type) {
-	case *wire.Message_Batches, *wire.Message_Blocks, *wire.Message_Anchor, *wire.Message_HistoryPage:
+	case *wire.Message_Batches, *wire.Message_Blocks, *wire.Message_Anchor, *wire.Message_HistoryPage, *wire.Message_Deliveries:
 		return true
 	default:
 		return false

@@ -400,8 +400,10 @@ type Block struct {
 	Certificate *Votes `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// As in Proposal.
 	RemoteDigests [][]byte `protobuf:"bytes,4,rep,name=remote_digests,json=remoteDigests,proto3" json:"remote_digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a response to BlockRequest.omit_batches, in place of batches: by section, their concatenated digests.
+	OmittedDigests [][]byte `protobuf:"bytes,5,rep,name=omitted_digests,json=omittedDigests,proto3" json:"omitted_digests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
@@ -462,6 +464,13 @@ func (x *Block) GetRemoteDigests() [][]byte {
 	return nil
 }
 
+func (x *Block) GetOmittedDigests() [][]byte {
+	if x != nil {
+		return x.OmittedDigests
+	}
+	return nil
+}
+
 // BlockRequest asks for certified blocks on the chain that ends at tip_hash or,
 // if the receiver lacks that block, at its highest notarized block.
 type BlockRequest struct {
@@ -469,7 +478,10 @@ type BlockRequest struct {
 	FirstHeight uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
 	TipHash     []byte                 `protobuf:"bytes,2,opt,name=tip_hash,json=tipHash,proto3" json:"tip_hash,omitempty"`
 	// If nonzero, the response ends with the block that reaches this size.
-	ByteLimit     uint32 `protobuf:"varint,3,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	ByteLimit uint32 `protobuf:"varint,3,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	// The receiver may omit the batches of a block if the response has its finalization, or that of a descendant.
+	// Without a tip_hash, the response must then end with a finalized block.
+	OmitBatches   bool `protobuf:"varint,4,opt,name=omit_batches,json=omitBatches,proto3" json:"omit_batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,12 +537,17 @@ func (x *BlockRequest) GetByteLimit() uint32 {
 	return 0
 }
 
+func (x *BlockRequest) GetOmitBatches() bool {
+	if x != nil {
+		return x.OmitBatches
+	}
+	return false
+}
+
 // Blocks answers a BlockRequest, in ascending height.
 type Blocks struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Blocks []*Block               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The sender forwards these blocks from another member, and the next voter of its cluster is to request their successors.
-	EndsTurn      bool `protobuf:"varint,2,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Blocks        []*Block               `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,13 +587,6 @@ func (x *Blocks) GetBlocks() []*Block {
 		return x.Blocks
 	}
 	return nil
-}
-
-func (x *Blocks) GetEndsTurn() bool {
-	if x != nil {
-		return x.EndsTurn
-	}
-	return false
 }
 
 // Status is a voter's progress, with the certificates that the receiver lacks.
@@ -789,10 +799,11 @@ func (x *Incarnation) GetSignature() *Signature {
 	return nil
 }
 
-// BatchRequest asks a leader to repeat its proposal with the named batches.
+// BatchRequest tells a leader that the sender did not get the named batches of a proposal from their origin.
 type BatchRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	BlockHash []byte                 `protobuf:"bytes,1,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only from version 0.2.0, to which the leader repeats this proposal with those batches.
+	BlockHash []byte `protobuf:"bytes,1,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
 	// Concatenated digests.
 	BatchDigests  []byte `protobuf:"bytes,2,opt,name=batch_digests,json=batchDigests,proto3" json:"batch_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1088,20 +1099,21 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\areports\x18\x05 \x03(\v2\x11.cordon.v1.ReportR\areports\x12\x16\n" +
 	"\x06relays\x18\x06 \x03(\rR\x06relays\x12%\n" +
 	"\x0eremote_digests\x18\x0e \x03(\fR\rremoteDigests\x12\"\n" +
-	"\favailability\x18\x0f \x01(\fR\favailability\"\x94\x01\n" +
+	"\favailability\x18\x0f \x01(\fR\favailability\"\xbd\x01\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\abatches\x18\x02 \x03(\fR\abatches\x122\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x10.cordon.v1.VotesR\vcertificate\x12%\n" +
-	"\x0eremote_digests\x18\x04 \x03(\fR\rremoteDigests\"k\n" +
+	"\x0eremote_digests\x18\x04 \x03(\fR\rremoteDigests\x12'\n" +
+	"\x0fomitted_digests\x18\x05 \x03(\fR\x0eomittedDigests\"\x8e\x01\n" +
 	"\fBlockRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x19\n" +
 	"\btip_hash\x18\x02 \x01(\fR\atipHash\x12\x1d\n" +
 	"\n" +
-	"byte_limit\x18\x03 \x01(\rR\tbyteLimit\"O\n" +
+	"byte_limit\x18\x03 \x01(\rR\tbyteLimit\x12!\n" +
+	"\fomit_batches\x18\x04 \x01(\bR\vomitBatches\"8\n" +
 	"\x06Blocks\x12(\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x10.cordon.v1.BlockR\x06blocks\x12\x1b\n" +
-	"\tends_turn\x18\x02 \x01(\bR\bendsTurn\"\xd6\x03\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x10.cordon.v1.BlockR\x06blocksJ\x04\b\x02\x10\x03\"\xd6\x03\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10committed_height\x18\x02 \x01(\x04R\x0fcommittedHeight\x12%\n" +

@@ -171,11 +171,11 @@ func (x *Batches) GetEarlyCopy() bool {
 // BatchFetch asks for batches by digest.
 type BatchFetch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The concatenated digests of batches that the receiver has offered.
+	// The concatenated digests of batches that may not be ordered yet.
 	OfferedDigests []byte `protobuf:"bytes,1,opt,name=offered_digests,json=offeredDigests,proto3" json:"offered_digests,omitempty"`
-	// The overdue flag of that offer, which the answer repeats.
+	// With version 0.2.0, the overdue flag of that offer, which the answer repeats.
 	Overdue bool `protobuf:"varint,2,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// Batches of committed blocks, from an orderer of the receiver's cluster.
+	// Batches of blocks that may be committed. Version 0.2.0 accepts them only from its own cluster.
 	Blocks        []*BlockDigests `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -240,8 +240,10 @@ type BlockDigests struct {
 	Digests []byte `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
 	// Only on disk: the origins of the block's recovery batches.
 	RecoveredOrderers []uint32 `protobuf:"varint,3,rep,packed,name=recovered_orderers,json=recoveredOrderers,proto3" json:"recovered_orderers,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in a BatchFetch between voters: the indexes of these batches in Block.batches, so that only they are read.
+	BatchIndexes  []uint32 `protobuf:"varint,4,rep,packed,name=batch_indexes,json=batchIndexes,proto3" json:"batch_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockDigests) Reset() {
@@ -291,6 +293,13 @@ func (x *BlockDigests) GetDigests() []byte {
 func (x *BlockDigests) GetRecoveredOrderers() []uint32 {
 	if x != nil {
 		return x.RecoveredOrderers
+	}
+	return nil
+}
+
+func (x *BlockDigests) GetBatchIndexes() []uint32 {
+	if x != nil {
+		return x.BatchIndexes
 	}
 	return nil
 }
@@ -671,11 +680,12 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"BatchFetch\x12'\n" +
 	"\x0foffered_digests\x18\x01 \x01(\fR\x0eofferedDigests\x12\x18\n" +
 	"\aoverdue\x18\x02 \x01(\bR\aoverdue\x12/\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x17.cordon.v1.BlockDigestsR\x06blocks\"o\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x17.cordon.v1.BlockDigestsR\x06blocks\"\x94\x01\n" +
 	"\fBlockDigests\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\x12-\n" +
-	"\x12recovered_orderers\x18\x03 \x03(\rR\x11recoveredOrderers\"\x8a\x02\n" +
+	"\x12recovered_orderers\x18\x03 \x03(\rR\x11recoveredOrderers\x12#\n" +
+	"\rbatch_indexes\x18\x04 \x03(\rR\fbatchIndexes\"\x8a\x02\n" +
 	"\fBatchSummary\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x1f\n" +

@@ -95,6 +95,8 @@ type Message struct {
 	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	// The epoch of a consensus message between voters.
 	Epoch uint32 `protobuf:"varint,26,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set in the query and the response of a fetch, except to and from version 0.2.0.
+	Fetch *FetchHeader `protobuf:"bytes,90,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Submission
@@ -117,6 +119,8 @@ type Message struct {
 	//	*Message_Announcements
 	//	*Message_CatchUpRequest
 	//	*Message_CatchUpAnswer
+	//	*Message_DeliveryRequest
+	//	*Message_Deliveries
 	//	*Message_Batches
 	//	*Message_BatchFetch
 	//	*Message_Availability
@@ -127,6 +131,7 @@ type Message struct {
 	//	*Message_Anchor
 	//	*Message_HistoryRequest
 	//	*Message_HistoryPage
+	//	*Message_FetchControl
 	//	*Message_Delivery
 	//	*Message_Release
 	//	*Message_Probe
@@ -180,6 +185,13 @@ func (x *Message) GetEpoch() uint32 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Message) GetFetch() *FetchHeader {
+	if x != nil {
+		return x.Fetch
+	}
+	return nil
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -369,6 +381,24 @@ func (x *Message) GetCatchUpAnswer() *CatchUpAnswer {
 	return nil
 }
 
+func (x *Message) GetDeliveryRequest() *DeliveryRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_DeliveryRequest); ok {
+			return x.DeliveryRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetDeliveries() *Deliveries {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Deliveries); ok {
+			return x.Deliveries
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetBatches() *Batches {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Batches); ok {
@@ -454,6 +484,15 @@ func (x *Message) GetHistoryPage() *HistoryPage {
 	if x != nil {
 		if x, ok := x.Body.(*Message_HistoryPage); ok {
 			return x.HistoryPage
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetFetchControl() *FetchControl {
+	if x != nil {
+		if x, ok := x.Body.(*Message_FetchControl); ok {
+			return x.FetchControl
 		}
 	}
 	return nil
@@ -607,6 +646,14 @@ type Message_CatchUpAnswer struct {
 	CatchUpAnswer *CatchUpAnswer `protobuf:"bytes,41,opt,name=catch_up_answer,json=catchUpAnswer,proto3,oneof"`
 }
 
+type Message_DeliveryRequest struct {
+	DeliveryRequest *DeliveryRequest `protobuf:"bytes,50,opt,name=delivery_request,json=deliveryRequest,proto3,oneof"`
+}
+
+type Message_Deliveries struct {
+	Deliveries *Deliveries `protobuf:"bytes,51,opt,name=deliveries,proto3,oneof"`
+}
+
 type Message_Batches struct {
 	// Between the mempools of the members' orderers.
 	Batches *Batches `protobuf:"bytes,8,opt,name=batches,proto3,oneof"`
@@ -647,6 +694,11 @@ type Message_HistoryRequest struct {
 
 type Message_HistoryPage struct {
 	HistoryPage *HistoryPage `protobuf:"bytes,57,opt,name=history_page,json=historyPage,proto3,oneof"`
+}
+
+type Message_FetchControl struct {
+	// Between two orderers, or two executors.
+	FetchControl *FetchControl `protobuf:"bytes,58,opt,name=fetch_control,json=fetchControl,proto3,oneof"`
 }
 
 type Message_Delivery struct {
@@ -714,6 +766,10 @@ func (*Message_CatchUpRequest) isMessage_Body() {}
 
 func (*Message_CatchUpAnswer) isMessage_Body() {}
 
+func (*Message_DeliveryRequest) isMessage_Body() {}
+
+func (*Message_Deliveries) isMessage_Body() {}
+
 func (*Message_Batches) isMessage_Body() {}
 
 func (*Message_BatchFetch) isMessage_Body() {}
@@ -733,6 +789,8 @@ func (*Message_Anchor) isMessage_Body() {}
 func (*Message_HistoryRequest) isMessage_Body() {}
 
 func (*Message_HistoryPage) isMessage_Body() {}
+
+func (*Message_FetchControl) isMessage_Body() {}
 
 func (*Message_Delivery) isMessage_Body() {}
 
@@ -1322,6 +1380,104 @@ func (x *CatchUpAnswer) GetIsUnstarted() bool {
 	return false
 }
 
+// DeliveryRequest asks a voter for the sender's shard's part of the blocks first_height to last_height.
+type DeliveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHeight   uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	LastHeight    uint64                 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliveryRequest) Reset() {
+	*x = DeliveryRequest{}
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliveryRequest) ProtoMessage() {}
+
+func (x *DeliveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliveryRequest.ProtoReflect.Descriptor instead.
+func (*DeliveryRequest) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DeliveryRequest) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *DeliveryRequest) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
+	}
+	return 0
+}
+
+// Deliveries answers a DeliveryRequest with delivered blocks, in ascending height. It is empty if the sender lacks the first one.
+type Deliveries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deliveries    []*Delivery            `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deliveries) Reset() {
+	*x = Deliveries{}
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deliveries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deliveries) ProtoMessage() {}
+
+func (x *Deliveries) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
+func (*Deliveries) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Deliveries) GetDeliveries() []*Delivery {
+	if x != nil {
+		return x.Deliveries
+	}
+	return nil
+}
+
 // WitnessState has the durable values of two fields of a VotingRecord.
 type WitnessState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1334,7 +1490,7 @@ type WitnessState struct {
 
 func (x *WitnessState) Reset() {
 	*x = WitnessState{}
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1502,7 @@ func (x *WitnessState) String() string {
 func (*WitnessState) ProtoMessage() {}
 
 func (x *WitnessState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1515,7 @@ func (x *WitnessState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessState.ProtoReflect.Descriptor instead.
 func (*WitnessState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WitnessState) GetRecovering() bool {
@@ -1386,7 +1542,7 @@ type ChangeApprovals struct {
 
 func (x *ChangeApprovals) Reset() {
 	*x = ChangeApprovals{}
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1554,7 @@ func (x *ChangeApprovals) String() string {
 func (*ChangeApprovals) ProtoMessage() {}
 
 func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1567,7 @@ func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApprovals.ProtoReflect.Descriptor instead.
 func (*ChangeApprovals) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
@@ -1432,7 +1588,7 @@ type IntervalRequest struct {
 
 func (x *IntervalRequest) Reset() {
 	*x = IntervalRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[12]
+	mi := &file_cordon_v1_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1600,7 @@ func (x *IntervalRequest) String() string {
 func (*IntervalRequest) ProtoMessage() {}
 
 func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[12]
+	mi := &file_cordon_v1_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1613,7 @@ func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntervalRequest.ProtoReflect.Descriptor instead.
 func (*IntervalRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IntervalRequest) GetStepCount() uint32 {
@@ -1481,7 +1637,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[13]
+	mi := &file_cordon_v1_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1649,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[13]
+	mi := &file_cordon_v1_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1662,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -1558,7 +1714,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[14]
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1726,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[14]
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1739,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -1674,7 +1830,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[15]
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1842,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[15]
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1855,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -1755,7 +1911,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[16]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1923,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[16]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1936,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -1801,12 +1957,13 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xdf\x10\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xcf\x12\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
 	"collection\x12\x14\n" +
-	"\x05epoch\x18\x1a \x01(\rR\x05epoch\x12 \n" +
+	"\x05epoch\x18\x1a \x01(\rR\x05epoch\x12,\n" +
+	"\x05fetch\x18Z \x01(\v2\x16.cordon.v1.FetchHeaderR\x05fetch\x12 \n" +
 	"\n" +
 	"submission\x18\x02 \x01(\fH\x00R\n" +
 	"submission\x121\n" +
@@ -1830,7 +1987,11 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x14announcement_request\x18P \x01(\v2\x1e.cordon.v1.AnnouncementRequestH\x00R\x13announcementRequest\x12@\n" +
 	"\rannouncements\x18Q \x01(\v2\x18.cordon.v1.AnnouncementsH\x00R\rannouncements\x12E\n" +
 	"\x10catch_up_request\x18( \x01(\v2\x19.cordon.v1.CatchUpRequestH\x00R\x0ecatchUpRequest\x12B\n" +
-	"\x0fcatch_up_answer\x18) \x01(\v2\x18.cordon.v1.CatchUpAnswerH\x00R\rcatchUpAnswer\x12.\n" +
+	"\x0fcatch_up_answer\x18) \x01(\v2\x18.cordon.v1.CatchUpAnswerH\x00R\rcatchUpAnswer\x12G\n" +
+	"\x10delivery_request\x182 \x01(\v2\x1a.cordon.v1.DeliveryRequestH\x00R\x0fdeliveryRequest\x127\n" +
+	"\n" +
+	"deliveries\x183 \x01(\v2\x15.cordon.v1.DeliveriesH\x00R\n" +
+	"deliveries\x12.\n" +
 	"\abatches\x18\b \x01(\v2\x12.cordon.v1.BatchesH\x00R\abatches\x128\n" +
 	"\vbatch_fetch\x184 \x01(\v2\x15.cordon.v1.BatchFetchH\x00R\n" +
 	"batchFetch\x12=\n" +
@@ -1843,7 +2004,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x0eanchor_request\x186 \x01(\v2\x18.cordon.v1.AnchorRequestH\x00R\ranchorRequest\x12+\n" +
 	"\x06anchor\x187 \x01(\v2\x11.cordon.v1.AnchorH\x00R\x06anchor\x12D\n" +
 	"\x0fhistory_request\x188 \x01(\v2\x19.cordon.v1.HistoryRequestH\x00R\x0ehistoryRequest\x12;\n" +
-	"\fhistory_page\x189 \x01(\v2\x16.cordon.v1.HistoryPageH\x00R\vhistoryPage\x121\n" +
+	"\fhistory_page\x189 \x01(\v2\x16.cordon.v1.HistoryPageH\x00R\vhistoryPage\x12>\n" +
+	"\rfetch_control\x18: \x01(\v2\x17.cordon.v1.FetchControlH\x00R\ffetchControl\x121\n" +
 	"\bdelivery\x18\n" +
 	" \x01(\v2\x13.cordon.v1.DeliveryH\x00R\bdelivery\x12.\n" +
 	"\arelease\x18\v \x01(\v2\x12.cordon.v1.ReleaseH\x00R\arelease\x12(\n" +
@@ -1896,7 +2058,16 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x10 \x01(\x06R\rrecoveryNonce\x12%\n" +
 	"\x0elacks_partners\x18\x11 \x01(\bR\rlacksPartners\x121\n" +
 	"\awitness\x18\x12 \x01(\v2\x17.cordon.v1.WitnessStateR\awitness\x12!\n" +
-	"\fis_unstarted\x18\x13 \x01(\bR\visUnstarted\"j\n" +
+	"\fis_unstarted\x18\x13 \x01(\bR\visUnstarted\"U\n" +
+	"\x0fDeliveryRequest\x12!\n" +
+	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
+	"\vlast_height\x18\x02 \x01(\x04R\n" +
+	"lastHeight\"A\n" +
+	"\n" +
+	"Deliveries\x123\n" +
+	"\n" +
+	"deliveries\x18\x01 \x03(\v2\x13.cordon.v1.DeliveryR\n" +
+	"deliveries\"j\n" +
 	"\fWitnessState\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x01 \x01(\bR\n" +
@@ -1961,7 +2132,7 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(RejectionReason)(0),          // 0: cordon.v1.RejectionReason
 	(*Message)(nil),               // 1: cordon.v1.Message
@@ -1974,87 +2145,96 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*Announcement)(nil),          // 8: cordon.v1.Announcement
 	(*CatchUpRequest)(nil),        // 9: cordon.v1.CatchUpRequest
 	(*CatchUpAnswer)(nil),         // 10: cordon.v1.CatchUpAnswer
-	(*WitnessState)(nil),          // 11: cordon.v1.WitnessState
-	(*ChangeApprovals)(nil),       // 12: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),       // 13: cordon.v1.IntervalRequest
-	(*Probe)(nil),                 // 14: cordon.v1.Probe
-	(*Ack)(nil),                   // 15: cordon.v1.Ack
-	(*Receipts)(nil),              // 16: cordon.v1.Receipts
-	(*Rejection)(nil),             // 17: cordon.v1.Rejection
-	(*CertificateRevocation)(nil), // 18: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),              // 19: cordon.v1.Proposal
-	(*Votes)(nil),                 // 20: cordon.v1.Votes
-	(*TermStart)(nil),             // 21: cordon.v1.TermStart
-	(*Status)(nil),                // 22: cordon.v1.Status
-	(*BlockRequest)(nil),          // 23: cordon.v1.BlockRequest
-	(*Blocks)(nil),                // 24: cordon.v1.Blocks
-	(*BatchRequest)(nil),          // 25: cordon.v1.BatchRequest
-	(*Batches)(nil),               // 26: cordon.v1.Batches
-	(*BatchFetch)(nil),            // 27: cordon.v1.BatchFetch
-	(*Availability)(nil),          // 28: cordon.v1.Availability
-	(*Attestations)(nil),          // 29: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),      // 30: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),         // 31: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                // 32: cordon.v1.Anchor
-	(*HistoryRequest)(nil),        // 33: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),           // 34: cordon.v1.HistoryPage
-	(*Delivery)(nil),              // 35: cordon.v1.Delivery
-	(*Release)(nil),               // 36: cordon.v1.Release
-	(*StreamedBatch)(nil),         // 37: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),       // 38: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),           // 39: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),        // 40: cordon.v1.ChangeApproval
+	(*DeliveryRequest)(nil),       // 11: cordon.v1.DeliveryRequest
+	(*Deliveries)(nil),            // 12: cordon.v1.Deliveries
+	(*WitnessState)(nil),          // 13: cordon.v1.WitnessState
+	(*ChangeApprovals)(nil),       // 14: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),       // 15: cordon.v1.IntervalRequest
+	(*Probe)(nil),                 // 16: cordon.v1.Probe
+	(*Ack)(nil),                   // 17: cordon.v1.Ack
+	(*Receipts)(nil),              // 18: cordon.v1.Receipts
+	(*Rejection)(nil),             // 19: cordon.v1.Rejection
+	(*FetchHeader)(nil),           // 20: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil), // 21: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),              // 22: cordon.v1.Proposal
+	(*Votes)(nil),                 // 23: cordon.v1.Votes
+	(*TermStart)(nil),             // 24: cordon.v1.TermStart
+	(*Status)(nil),                // 25: cordon.v1.Status
+	(*BlockRequest)(nil),          // 26: cordon.v1.BlockRequest
+	(*Blocks)(nil),                // 27: cordon.v1.Blocks
+	(*BatchRequest)(nil),          // 28: cordon.v1.BatchRequest
+	(*Batches)(nil),               // 29: cordon.v1.Batches
+	(*BatchFetch)(nil),            // 30: cordon.v1.BatchFetch
+	(*Availability)(nil),          // 31: cordon.v1.Availability
+	(*Attestations)(nil),          // 32: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),      // 33: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),         // 34: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                // 35: cordon.v1.Anchor
+	(*HistoryRequest)(nil),        // 36: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),           // 37: cordon.v1.HistoryPage
+	(*FetchControl)(nil),          // 38: cordon.v1.FetchControl
+	(*Delivery)(nil),              // 39: cordon.v1.Delivery
+	(*Release)(nil),               // 40: cordon.v1.Release
+	(*StreamedBatch)(nil),         // 41: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),       // 42: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),           // 43: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),        // 44: cordon.v1.ChangeApproval
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	16, // 0: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	17, // 1: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	2,  // 2: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
-	18, // 3: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	19, // 4: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	20, // 5: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	21, // 6: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	22, // 7: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	23, // 8: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	24, // 9: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	25, // 10: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	3,  // 11: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
-	13, // 12: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	12, // 13: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	5,  // 14: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	6,  // 15: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
-	7,  // 16: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
-	9,  // 17: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	10, // 18: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	26, // 19: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	27, // 20: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	28, // 21: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	4,  // 22: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	29, // 23: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	30, // 24: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	31, // 25: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	32, // 26: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	33, // 27: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	34, // 28: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	35, // 29: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	36, // 30: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	14, // 31: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	15, // 32: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	37, // 33: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	38, // 34: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	8,  // 35: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	39, // 36: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	30, // 37: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	11, // 38: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	39, // 39: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	40, // 40: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	30, // 41: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	30, // 42: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	0,  // 43: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	20, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
+	18, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	19, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	2,  // 3: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
+	21, // 4: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	22, // 5: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	23, // 6: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	24, // 7: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	25, // 8: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	26, // 9: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	27, // 10: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	28, // 11: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	3,  // 12: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
+	15, // 13: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	14, // 14: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	5,  // 15: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	6,  // 16: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
+	7,  // 17: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
+	9,  // 18: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	10, // 19: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	11, // 20: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
+	12, // 21: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
+	29, // 22: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	30, // 23: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	31, // 24: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	4,  // 25: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	32, // 26: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	33, // 27: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	34, // 28: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	35, // 29: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	36, // 30: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	37, // 31: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	38, // 32: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	39, // 33: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	40, // 34: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	16, // 35: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	17, // 36: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	41, // 37: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	42, // 38: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	8,  // 39: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	43, // 40: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	33, // 41: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	13, // 42: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	39, // 43: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	43, // 44: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	44, // 45: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	33, // 46: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	33, // 47: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	0,  // 48: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2065,6 +2245,7 @@ func file_cordon_v1_message_proto_init() {
 	file_cordon_v1_config_proto_init()
 	file_cordon_v1_consensus_proto_init()
 	file_cordon_v1_executor_proto_init()
+	file_cordon_v1_fetch_proto_init()
 	file_cordon_v1_ledger_proto_init()
 	file_cordon_v1_mempool_proto_init()
 	file_cordon_v1_rejoin_proto_init()
@@ -2090,6 +2271,8 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Announcements)(nil),
 		(*Message_CatchUpRequest)(nil),
 		(*Message_CatchUpAnswer)(nil),
+		(*Message_DeliveryRequest)(nil),
+		(*Message_Deliveries)(nil),
 		(*Message_Batches)(nil),
 		(*Message_BatchFetch)(nil),
 		(*Message_Availability)(nil),
@@ -2100,6 +2283,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Anchor)(nil),
 		(*Message_HistoryRequest)(nil),
 		(*Message_HistoryPage)(nil),
+		(*Message_FetchControl)(nil),
 		(*Message_Delivery)(nil),
 		(*Message_Release)(nil),
 		(*Message_Probe)(nil),
@@ -2113,7 +2297,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@ import (
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/peers"
@@ -34,6 +35,8 @@ type Log interface {
 	// NewCatchUpReader returns an EncodeDelivery for a lagging follower, which reads off the event loop and within a
 	// budget. Its result is nil until the block has been read, and it then calls resume.
 	NewCatchUpReader(shard int, resume func()) func(height uint64) *wire.Message
+	// ReadDeliveries calls done, now or later, with a shard's part of delivered blocks, through the one that reaches maxBytes.
+	ReadDeliveries(heights []uint64, shard, maxBytes int, done func([]*wire.Delivery))
 	// ResolveSection calls onComplete, now or later, with the batches of this shard's remote section.
 	ResolveSection(header *ledger.Header, digests []byte, onComplete func([]*ledger.Batch))
 	// CommitFollowedBlock takes the next block of an epoch in which this orderer is a follower.
@@ -48,7 +51,8 @@ type Config struct {
 	Directory  *ledger.Directory
 	Collection *ledger.Collection
 	Signer     crypto.Signer
-	// CatchUpThrottle is shared by the orderer's collections.
+	// Fetcher and CatchUpThrottle are shared by the orderer's collections.
+	Fetcher         *fetch.Fetcher
 	CatchUpThrottle *peers.Throttle
 }
 
@@ -173,7 +177,7 @@ func (d *Deliverer) deliverBlock(header *ledger.Header, attestations []*wire.Sig
 	}
 }
 
-// DemandNextBlock notes that something waits for this log. A follower then turns to other sources if its own is late.
+// DemandNextBlock notes that something waits for this log. A follower then fetches the next block if its stream is late.
 func (d *Deliverer) DemandNextBlock() { d.follower.demandNextBlock() }
 
 // IsAwaitingBodies reports whether the next block is attested, and lacks bodies of this shard.
@@ -187,6 +191,8 @@ func (d *Deliverer) HandleMessage(from ledger.NodeID, message *wire.Message) err
 	switch body := message.Body.(type) {
 	case *wire.Message_Attestations:
 		return d.handleAttestations(from, body.Attestations)
+	case *wire.Message_DeliveryRequest:
+		return d.handleDeliveryRequest(from, message)
 	case *wire.Message_Ack:
 		d.senders.HandleAck(from, body.Ack)
 		d.probeLaggingFollower(from, body.Ack)
@@ -218,5 +224,5 @@ func (d *Deliverer) HandleLinkUp(peer ledger.NodeID) {
 	d.follower.handleLinkChange(peer)
 }
 
-// HandleLinkDown turns to other sources if peer was the primary one.
+// HandleLinkDown turns to another source if peer was streaming the blocks.
 func (d *Deliverer) HandleLinkDown(peer ledger.NodeID) { d.follower.handleLinkChange(peer) }

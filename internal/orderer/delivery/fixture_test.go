@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/delivery"
@@ -31,6 +32,7 @@ type testCompany struct {
 // testOrderer implements delivery.Log and node.Machine.
 type testOrderer struct {
 	*delivery.Deliverer
+	fetcher         *fetch.Fetcher
 	t               *testing.T
 	company         *testCompany
 	isVoter         bool
@@ -58,9 +60,10 @@ func startCompany(t *testing.T) *testCompany {
 			o := &testOrderer{t: t, company: c, isVoter: c.committee.GetCluster(1) == id.Cluster()}
 			c.orderers = append(c.orderers, o)
 			c.AddHost(id, func(env node.Env) (node.Machine, error) {
+				o.fetcher = fetch.New(env, fetch.Config{Self: id, FaultBound: directory.OrdererFaults})
 				o.Deliverer = delivery.New(env, delivery.Config{
 					Self: id, Directory: directory, Collection: collection, Signer: require.Value(directory.Suite.NewSigner(seed)),
-					CatchUpThrottle: peers.NewThrottle(env),
+					Fetcher: o.fetcher, CatchUpThrottle: peers.NewThrottle(env),
 				}, o)
 				return o, nil
 			})
@@ -109,7 +112,17 @@ func (o *testOrderer) DeliverBlock(_ *ledger.Header, attestations []*wire.Signat
 }
 
 func (o *testOrderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
-	require.NoError(o.t, o.Deliverer.HandleMessage(from, message))
+	if !o.fetcher.HandleMessage(from, message) {
+		require.NoError(o.t, o.Deliverer.HandleMessage(from, message))
+	}
+}
+
+func (o *testOrderer) ReadDeliveries(heights []uint64, shard, _ int, done func([]*wire.Delivery)) {
+	var deliveries []*wire.Delivery
+	for _, height := range heights {
+		deliveries = append(deliveries, o.EncodeDelivery(height, shard).GetDelivery())
+	}
+	done(deliveries)
 }
 
 func (o *testOrderer) NewCatchUpReader(shard int, _ func()) func(uint64) *wire.Message {

@@ -56,13 +56,16 @@ func (m *member) parseSection(header *ledger.Header, section int, encoded [][]by
 // blockQueue holds blocks at consecutive heights.
 type blockQueue []*followedBlock
 
-// hasRoom reports whether the queue is below twice what an honest source may have in flight.
-func (q blockQueue) hasRoom() bool {
-	byteCount := 0
+func (q blockQueue) countBytes() (byteCount int) {
 	for _, block := range q {
 		byteCount += block.byteCount
 	}
-	return len(q) < 2*stream.WindowEntries && byteCount < 2*stream.WindowBytes
+	return byteCount
+}
+
+// hasRoom reports whether the queue is below twice what an honest source may have in flight.
+func (q blockQueue) hasRoom() bool {
+	return len(q) < 2*stream.WindowEntries && q.countBytes() < 2*stream.WindowBytes
 }
 
 // keepRange returns the blocks at the heights first..end-1.

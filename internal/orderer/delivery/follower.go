@@ -11,27 +11,14 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/stream"
-	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
-const (
-	// backupTimeout is how long a block waits for its attestations before the backup voters are asked.
-	backupTimeout = 10 * time.Millisecond
-	// demandTimeout is how long the primary source has to send a block that is needed.
-	demandTimeout = 50 * time.Millisecond
-	// lagTimeout is how much later than another voter the primary source may send a block.
-	lagTimeout = 25 * time.Millisecond
-	// demandTimeout and lagTimeout grow in proportion to a leader's period that exceeds busyPeriod, and at most double.
-	busyPeriod = 16 * time.Millisecond
-	// rotationPeriod lets a further source read stored blocks before it is replaced, however often a faulty one probes.
-	rotationPeriod = time.Second
-	// distrustPeriod is how long f further sources send after the primary one was late.
-	distrustPeriod = 5 * time.Second
-)
+// backupTimeout is how long a block waits for its attestations before the backup voters are asked.
+const backupTimeout = 10 * time.Millisecond
 
-// follower receives the blocks of the epochs that another cluster of this company orders. Only
-// the voter with its own index sends them, unless that one is disconnected or has been late.
+// follower receives the blocks of the epochs that another cluster of this company orders. One voter
+// streams them. If that one is late, the follower fetches them from the others; see follower_source.go.
 //
 // A voter can send a block as soon as it has attested it, so a block may arrive before its attestations.
 type follower struct {
@@ -52,36 +39,12 @@ type follower struct {
 	// requestedHeight is the last block whose attestations were requested.
 	requestedHeight uint64
 	backups         *backupSubscription
-
-	demandTimer  node.Timer
-	distrustedAt time.Time
-	// rotationCount selects the further sources.
-	rotationCount int
-	rotatedAt     time.Time
-	// isAwaitingBlock is true from a distrust of the primary source until the next accepted block.
-	isAwaitingBlock bool
-	// primaryHeight is that of the last block from the primary source. lagTimer runs while
-	// it has yet to send timedHeight, which another source has sent or attested.
-	primaryHeight, timedHeight uint64
-	lagTimer                   node.Timer
-	// progressSamples is by source index.
-	progressSamples []progressSample
-	transferTime    transferTimeEstimator
-
-	// throughput and exclusive are nil unless duplicate blocks may keep the follower behind.
-	throughput       *throughputSample
-	exclusive        *exclusiveSource
-	exclusiveTimer   node.Timer
-	exclusiveBackoff timing.Backoff
+	sourceState
 }
 
 func newFollower(m *member, deliverBlock func(*ledger.Header, []*wire.Signature)) *follower {
-	f := &follower{member: m, deliverBlock: deliverBlock, rotationCount: m.Self.Cluster().Shard}
-	f.demandTimer, f.attestationTimer = m.env.NewTimer(f.handleDemandTimeout), m.env.NewTimer(f.requestAttestations)
-	f.backups = newBackupSubscription(m)
-	f.lagTimer = m.env.NewTimer(f.handleLagTimeout)
-	f.exclusiveTimer = m.env.NewTimer(f.releaseExclusiveSource)
-	f.exclusiveBackoff = timing.Backoff{Initial: minExclusivePeriod, Max: maxExclusivePeriod}
+	f := &follower{member: m, deliverBlock: deliverBlock, backups: newBackupSubscription(m)}
+	f.lagTimer, f.attestationTimer = m.env.NewTimer(f.fetchLateBlocks), m.env.NewTimer(f.requestAttestations)
 	f.selectSource()
 	return f
 }
@@ -93,16 +56,13 @@ func (f *follower) selectSource() bool {
 		return false
 	}
 	f.primary, f.sources = cluster.Orderer(f.Self.Index()), nil
-	f.primaryHeight, f.throughput, f.exclusive = 0, nil, nil
-	f.exclusiveTimer.Stop()
-	f.lagTimer.Stop()
 	if f.primary != f.Self {
 		f.sources = f.Directory.ListOrderers(cluster)
 	}
 	f.backups.setSources(f.sources)
 	f.receiver = stream.NewReceiver(f.env, f.Collection.ID, f.sources, f.buildAck)
 	f.received, f.unattested = newReceivedAttestations(f.member), make([]blockQueue, len(f.sources))
-	f.progressSamples = make([]progressSample, len(f.sources))
+	f.resetSourceState()
 	return true
 }
 
@@ -121,100 +81,8 @@ func (f *follower) updateSource() bool {
 // start dials the sources, which then probe.
 func (f *follower) start() { f.receiver.SendAcks() }
 
-func (f *follower) isPrimaryTrusted() bool {
-	return !f.env.IsLinkDown(f.primary) && timing.GetRemaining(distrustPeriod, f.distrustedAt, f.env.Now()) == 0
-}
-
-// isActiveSource reports whether source should send blocks. f+1 sources include an honest one. More would multiply the
-// traffic of a voting cluster that is late because it is overloaded. See journal/critical-path.md.
-func (f *follower) isActiveSource(source ledger.NodeID) bool {
-	if f.exclusive != nil {
-		return source == f.exclusive.id
-	}
-	if source == f.primary || f.isPrimaryTrusted() {
-		return source == f.primary
-	}
-	remainingCount, otherCount := f.Directory.OrdererFaults, len(f.sources)-1
-	for step := 0; step < otherCount && remainingCount > 0; step++ {
-		candidate := f.sources[(f.primary.Index()+1+(f.rotationCount+step)%otherCount)%len(f.sources)]
-		if candidate == source {
-			return true
-		}
-		if !f.env.IsLinkDown(candidate) {
-			remainingCount--
-		}
-	}
-	return false
-}
-
-// scaleTimeout lengthens a timeout when long intervals show that the voting cluster is busy.
-func (f *follower) scaleTimeout(timeout time.Duration) time.Duration {
-	period := min(time.Duration(f.log.GetDelivered().PeriodMs)*time.Millisecond, 2*busyPeriod)
-	return max(timeout, timeout*period/busyPeriod, f.log.GetBlockInterval()/2)
-}
-
 func (f *follower) buildAck(source ledger.NodeID) *wire.Ack {
-	isPaused := source.Cluster() != f.primary.Cluster() || !f.isActiveSource(source)
-	return &wire.Ack{Next: f.log.GetDelivered().Height + 1, Paused: isPaused}
-}
-
-func (f *follower) handleLinkChange(peer ledger.NodeID) {
-	if f.exclusive != nil && peer == f.exclusive.id {
-		f.releaseExclusiveSource()
-	} else if peer == f.primary || peer.Cluster() == f.primary.Cluster() && !f.isPrimaryTrusted() {
-		f.receiver.SendAcks()
-	}
-}
-
-func (f *follower) demandNextBlock() {
-	if len(f.sources) > 0 {
-		node.StartTimer(f.demandTimer, f.scaleTimeout(demandTimeout))
-	}
-}
-
-// expectFromPrimary runs when another voter has the block at height. A primary source that is
-// disconnected, slow or catching up is thereby distrusted again with every block, until it keeps up.
-func (f *follower) expectFromPrimary(height uint64) {
-	if height > f.primaryHeight && !f.lagTimer.IsRunning() {
-		f.timedHeight = height
-		f.lagTimer.Reset(f.scaleTimeout(lagTimeout))
-	}
-}
-
-func (f *follower) notePrimaryBlock(height uint64) {
-	f.primaryHeight = height
-	if height >= f.timedHeight {
-		f.lagTimer.Stop()
-	}
-}
-
-// handleLagTimeout sends acknowledgements only if that resumes the other sources.
-func (f *follower) handleLagTimeout() {
-	if f.isPrimaryTrusted() {
-		f.distrustPrimary()
-	} else {
-		f.distrustedAt = f.env.Now()
-	}
-}
-
-// handleDemandTimeout turns to the next sources if the further ones were late too.
-func (f *follower) handleDemandTimeout() {
-	switch {
-	case f.isPrimaryTrusted():
-		f.distrustPrimary()
-	case timing.GetRemaining(f.transferTime.extendTimeout(rotationPeriod), f.rotatedAt, f.env.Now()) == 0:
-		f.rotationCount, f.rotatedAt = f.rotationCount+f.Directory.OrdererFaults, f.env.Now()
-		f.distrustPrimary()
-	}
-}
-
-func (f *follower) distrustPrimary() {
-	// The rotation period can exceed distrustPeriod, so a renewed distrust must not restart it.
-	if !f.isAwaitingBlock {
-		f.rotatedAt = f.env.Now()
-	}
-	f.distrustedAt, f.isAwaitingBlock = f.env.Now(), true
-	f.receiver.SendAcks()
+	return &wire.Ack{Next: f.log.GetDelivered().Height + 1, Paused: source != f.streamSource}
 }
 
 func (f *follower) handleMessage(from ledger.NodeID, message *wire.Message) error {
@@ -230,9 +98,8 @@ func (f *follower) handleMessage(from ledger.NodeID, message *wire.Message) erro
 		}
 		return f.handleDelivery(from, body.Delivery)
 	case *wire.Message_Probe:
-		if isSource && body.Probe.End > f.getLastAttested().Height+1 {
-			f.demandNextBlock()
-			f.checkProgress(from, body.Probe.End-1)
+		if isSource && body.Probe.End > 0 {
+			f.noteStatedHeight(from, body.Probe.End-1)
 		}
 		f.receiver.AnswerProbe(from, nil)
 		return nil
@@ -253,13 +120,7 @@ func (f *follower) handleDelivery(source ledger.NodeID, encoded *wire.Delivery) 
 	if err != nil {
 		return err
 	}
-	if f.throughput != nil {
-		f.throughput.receivedBytes[source.Index()] += encoded.SizeVT()
-	}
 	firstHeight := f.getLastAttested().Height + 1
-	if source == f.primary && header.Height <= firstHeight+uint64(len(f.unattested[source.Index()])) {
-		f.notePrimaryBlock(header.Height)
-	}
 	if header.Height < firstHeight {
 		return nil
 	}
@@ -282,11 +143,9 @@ func (f *follower) handleAttestations(from ledger.NodeID, message *wire.Attestat
 	if from.Cluster() == f.primary.Cluster() {
 		f.received.addMessage(from, message)
 		f.backups.noteAttestations(from, message)
-		if nextHeight := f.getLastAttested().Height + 1; message.FirstHeight >= nextHeight && len(message.Signatures) > 0 {
-			f.expectFromPrimary(nextHeight)
-			f.checkProgress(from, message.FirstHeight)
+		if f.advance(); from.Cluster() == f.primary.Cluster() && len(message.Signatures) > 0 {
+			f.noteStatedHeight(from, message.FirstHeight+uint64(len(message.Signatures))-1)
 		}
-		f.advance()
 	}
 }
 
@@ -300,6 +159,7 @@ func (f *follower) advance() {
 		hasProgressed = f.deliverNext() || f.acceptNext()
 	}
 	f.isAdvancing = false
+	f.watchStream()
 }
 
 // acceptNext moves the next block from a source's queue to attested, and reports whether it did.
@@ -326,8 +186,6 @@ func (f *follower) acceptNext() bool {
 			node.StartTimer(f.attestationTimer, backupTimeout)
 		} else if f.log.KnowsGeneration(generation) {
 			f.attestationTimer.Stop()
-			f.transferTime.recordBlock(f.env.Now(), block.byteCount)
-			f.recordThroughput(source, block.byteCount)
 			f.acceptBlock(block)
 			return true
 		}
@@ -336,9 +194,7 @@ func (f *follower) acceptNext() bool {
 }
 
 func (f *follower) acceptBlock(block *followedBlock) {
-	f.demandTimer.Stop()
-	f.isAwaitingBlock = false
-	f.expectFromPrimary(block.header.Height)
+	f.noteAcceptedBlock(block)
 	f.backups.noteAttestedBlock(block.header.Height)
 	f.attested = append(f.attested, block)
 	if len(block.missingDigests) > 0 && !f.isCommitted(block) {

@@ -19,6 +19,8 @@ const (
 	// that time plus what all awaited copies take at minUploadBytesPerSecond.
 	linkStallTimeout        = 500 * time.Millisecond
 	minUploadBytesPerSecond = 125_000
+	// A link counts as congested if a copy has not crossed it after congestionThreshold.
+	congestionThreshold = time.Second
 	// Both timeouts are congestedTimeoutFactor times as long if f+1 links to the cluster were congested within
 	// congestionMemory. One of those leads to an honest orderer, so another source would be no faster.
 	congestedTimeoutFactor = 10
@@ -54,7 +56,7 @@ type linkProgress struct {
 // links. A backlog therefore waits here, where no timeout runs and a redundant upload can be canceled.
 type copyQueue struct {
 	env        node.Env
-	congestion *linkEvents
+	faultBound int
 	seat       ledger.ClusterID
 	// waiting is in the order of startOffset, which gives each collection an equal share of the bytes.
 	waiting []*transfer
@@ -64,12 +66,14 @@ type copyQueue struct {
 	sent                  []*relayCopy
 	progressByRelay       map[ledger.NodeID]linkProgress
 	timer                 node.Timer
+	// congestedAt holds, by relay index, the last time at which a copy was slow to cross its link.
+	congestedAt []time.Time
 }
 
 func (m *member) getCopyQueue(seat ledger.ClusterID) *copyQueue {
 	return getOrCreate(&m.uplinks.copyQueues, seat, func() *copyQueue {
 		q := &copyQueue{
-			env: m.env, congestion: m.congestion, seat: seat,
+			env: m.env, faultBound: m.Directory.OrdererFaults, congestedAt: make([]time.Time, m.Directory.OrdererCount()), seat: seat,
 			endOffsetByCollection: map[ledger.CollectionID]int{}, progressByRelay: map[ledger.NodeID]linkProgress{},
 		}
 		q.timer = m.env.NewTimer(q.pollCopies)
@@ -97,11 +101,17 @@ func (q *copyQueue) addCopy(stage *uploadStage) {
 func (q *copyQueue) pollCopies() {
 	now := q.env.Now()
 	finished := q.removeFinished()
-	isWindowFull := q.isWindowFull()
+	isSaturated := q.isSaturated()
+	isWindowFull := isSaturated || q.isWindowFull()
 	q.waiting = slices.DeleteFunc(q.waiting, func(next *transfer) bool {
 		stage := next.stage
 		if stage.isCanceled() || isWindowFull && !stage.hasTimedOut(stage.startedAt) || !stage.outbox.startUpload(stage) {
 			return stage.isCanceled()
+		}
+		if isSaturated {
+			// A queued copy would arrive after the member has fetched the batch with its block.
+			stage.failedCount, finished = stage.failedCount+1, append(finished, stage)
+			return true
 		}
 		if !isWindowFull {
 			q.sentOffset = max(q.sentOffset, next.startOffset)
@@ -148,6 +158,14 @@ func (q *copyQueue) findBackloggedRelays() (relayBits uint32) {
 	return relayBits
 }
 
+// isSaturated reports whether a copy that a quorum did not wait for is still in transit after linkStallTimeout.
+// The member then gets no further copy that a quorum does not need.
+func (q *copyQueue) isSaturated() bool {
+	return slices.ContainsFunc(q.sent, func(each *relayCopy) bool {
+		return !each.isAwaited && !each.isReplaced && each.stage.optionalCount > 0 && timing.GetRemaining(linkStallTimeout, each.sentAt, q.env.Now()) == 0
+	})
+}
+
 // isWindowFull ignores up to f relays with a backlog, so that one that reads slowly delays later batches only by congestionThreshold.
 func (q *copyQueue) isWindowFull() bool {
 	relayBits, byteCount := q.findBackloggedRelays(), 0
@@ -156,7 +174,18 @@ func (q *copyQueue) isWindowFull() bool {
 			byteCount += each.stage.batch.ByteCount
 		}
 	}
-	return byteCount >= copyWindowBytes || bits.OnesCount32(relayBits) > q.congestion.Directory.OrdererFaults
+	return byteCount >= copyWindowBytes || bits.OnesCount32(relayBits) > q.faultBound
+}
+
+// wasCongested reports whether f+1 links to the cluster were congested within period. A faulty relay can congest its own.
+func (q *copyQueue) wasCongested(period time.Duration) bool {
+	linkCount := 0
+	for _, congestedAt := range q.congestedAt {
+		if timing.GetRemaining(period, congestedAt, q.env.Now()) > 0 {
+			linkCount++
+		}
+	}
+	return linkCount > q.faultBound
 }
 
 // removeFinished returns the stage of each transfer that has now ended.
@@ -165,12 +194,12 @@ func (q *copyQueue) removeFinished() (finished []*uploadStage) {
 	q.sent = slices.DeleteFunc(q.sent, func(each *relayCopy) bool {
 		isPending := q.recordProgress(each)
 		if isPending && (q.isSlow(each) || q.hasTimedOut(each, 1)) {
-			q.congestion.addEvent(each.relay)
+			q.congestedAt[each.relay.Index()] = q.env.Now()
 		}
-		isCongested := q.congestion.isConfirmed(q.seat, congestionMemory)
+		isCongested := q.wasCongested(congestionMemory)
 		hasTimedOut := isPending && q.hasTimedOut(each, 1) && (!isCongested || q.hasTimedOut(each, congestedTimeoutFactor))
 		hasFailed := hasTimedOut && !each.isReplaced
-		canRepeat := !isCongested && each.copyCount <= q.congestion.Directory.OrdererFaults
+		canRepeat := !isCongested && each.copyCount <= q.faultBound
 		switch {
 		case !each.isAwaited:
 		case !isPending || each.stage.hasTimedOut(each.sentAt) || hasFailed && !canRepeat:

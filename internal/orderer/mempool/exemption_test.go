@@ -121,7 +121,7 @@ func TestForgedBatchDoesNotDeleteBatchWithExemptVote(t *testing.T) {
 		voteCount += len(message.GetAvailability().GetSummaries())
 	}}
 	log := deletionRecordingLog{durableLog{v}, map[ledger.Hash]bool{}}
-	follower := mempool.New(env, v.buildConfig(self), log, mempool.Snapshot{})
+	follower := v.newMempool(env, self, log, mempool.Snapshot{})
 	exempt, forged := v.findBatchFor(self, true, false), v.findBatchFor(self, false, true)
 	for _, batch := range []*ledger.Batch{exempt, forged} {
 		require.NoError(t, follower.HandleMessage(batch.Origin, buildOffer(0, batch)))

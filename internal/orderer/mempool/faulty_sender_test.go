@@ -58,7 +58,7 @@ func TestFaultyOriginDoesNotExhaustHonestSignersVoteQuota(t *testing.T) {
 						require.NoError(t, followers[2].HandleMessage(id, message))
 					}
 				}}
-				followers[index] = mempool.New(env, v.buildConfig(id), durableLog{v}, mempool.Snapshot{})
+				followers[index] = v.newMempool(env, id, durableLog{v}, mempool.Snapshot{})
 			}
 			commitEverywhere := func(block *consensus.Block) {
 				v.commitBlock(block)

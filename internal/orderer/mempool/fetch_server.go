@@ -5,87 +5,116 @@ import (
 	"errors"
 	"slices"
 
+	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// maxReadBytesPerFetch bounds the blocks that are read for one request, of which it may ask for small parts.
-const maxReadBytesPerFetch = 4 * maxFetchedBytes
+const (
+	// maxReadBytesPerFetch bounds the blocks that are read for one request, of which it may ask for small parts.
+	maxReadBytesPerFetch = 4 * bodies.MaxResponseBytes
+	// indexedBatchCostBytes is charged for each batch of the uncommitted blocks, if a request searches those.
+	indexedBatchCostBytes = 64
+	// maxSharedBodyBytes bounds a body that shares a message with others, if that message may be repeated.
+	maxSharedBodyBytes = 16 << 10
+)
 
-// maxSharedBodyBytes bounds a body that shares the message of an answer with others.
-const maxSharedBodyBytes = 16 << 10
-
-// From maxWaitingDigestBytes, a throttled peer's further requests for offered bodies are dropped.
-const maxWaitingDigestBytes = 128 << 10
-
-func (m *Mempool) handleFetch(from ledger.NodeID, request *wire.BatchFetch) error {
-	digestBytes := len(request.OfferedDigests)
-	for _, block := range request.Blocks {
-		digestBytes += len(block.Digests)
+func (m *Mempool) handleFetch(from ledger.NodeID, message *wire.Message) error {
+	request, priority := message.GetBatchFetch(), fetch.PriorityLive
+	if len(request.GetBlocks()) > bodies.MaxQueryBlocks || request.SizeVT() > 2*bodies.MaxResponseBytes ||
+		len(request.GetBlocks()) > 0 && from.Cluster() != m.Self.Cluster() && !m.isShared() {
+		return errors.New("batch fetch is too large, or asks another cluster for committed private batches")
 	}
-	if len(request.Blocks) > maxFetchedBlocks || digestBytes > maxFetchedBytes ||
-		len(request.Blocks) > 0 && from.Cluster() != m.Self.Cluster() {
-		return errors.New("batch fetch is too large, or asks another cluster for committed batches")
+	if len(request.GetBlocks()) > 0 {
+		priority = fetch.SelectPriority(request.Blocks[0].GetHeight(), m.log.GetCommitted().Height)
 	}
-	// The throttle keeps only a peer's last request, but the peer sends one for each offer.
-	if waiting := m.waitingDigests[from]; len(waiting) < maxWaitingDigestBytes {
-		m.waitingDigests[from] = append(waiting, request.OfferedDigests...)
-	}
-	m.throttle.ServeAsync(from, func(finish func(int)) {
-		request.OfferedDigests = m.waitingDigests[from]
-		delete(m.waitingDigests, from)
-		m.serveFetch(from, request, func(costBytes int) { finish(digestBytes + costBytes) })
+	isPreviousVersion := message.Fetch == nil
+	m.Fetcher.ServeQuery(from, message, priority, func(respond fetch.Responder) {
+		m.findRequestedBatches(from, request, isPreviousVersion, func(batches []*ledger.Batch, costBytes int) {
+			if isPreviousVersion {
+				m.sendBodies(ledger.EncodeBatches(limitBatches(batches, maxReadBytesPerFetch)), request.GetOverdue(), from)
+				respond(nil, costBytes)
+				return
+			}
+			batches = limitBatches(batches[:min(len(batches), ledger.MaxBatchesPerBlock)], bodies.MaxResponseBytes)
+			response := &wire.Message{Body: &wire.Message_Batches{Batches: &wire.Batches{Batches: ledger.EncodeBatches(batches)}}}
+			respond(response, max(costBytes-response.SizeVT(), 0))
+		})
 	})
 	return nil
 }
 
-// serveFetch calls finish with the cost of its response in bytes.
-func (m *Mempool) serveFetch(from ledger.NodeID, request *wire.BatchFetch, finish func(costBytes int)) {
-	var unordered []*ledger.Batch
-	costBytes := 0
-	addUnordered := func(digests []byte) {
+// limitBatches returns batches through the one that reaches maxBytes.
+func limitBatches(batches []*ledger.Batch, maxBytes int) []*ledger.Batch {
+	for index, batch := range batches {
+		if maxBytes -= batch.ByteCount; maxBytes <= 0 {
+			return batches[:index+1]
+		}
+	}
+	return batches
+}
+
+// findRequestedBatches calls done with the batches of request that this orderer has, and with their cost. A requester of
+// version 0.2.0 takes the response as this orderer's offer, so it gets no batch that a voter has not verified.
+func (m *Mempool) findRequestedBatches(
+	requester ledger.NodeID, request *wire.BatchFetch, isPreviousVersion bool, done func(found []*ledger.Batch, costBytes int),
+) {
+	var found []*ledger.Batch
+	var uncommitted map[ledger.Hash]*ledger.Batch
+	if m.pool != nil && !isPreviousVersion {
+		uncommitted = m.pool.replica.IndexUncommittedBatches()
+	}
+	costBytes := len(uncommitted) * indexedBatchCostBytes
+	addUncommitted := func(digests []byte) {
 		for digest := range ledger.SplitDigests(digests) {
-			if batch := m.findUnordered(from, digest); batch != nil && costBytes < outboxLimit.byteCount {
-				unordered, costBytes = append(unordered, batch), costBytes+batch.ByteCount
+			batch := m.findUnordered(requester, digest)
+			if batch == nil && uncommitted != nil {
+				batch = cmp.Or(uncommitted[digest], m.FindUncheckedBatch(digest))
+			}
+			if batch == nil && m.isShared() && !isPreviousVersion {
+				batch = m.Bodies.FindBatch(digest)
+			}
+			if batch != nil && costBytes < maxReadBytesPerFetch {
+				found, costBytes = append(found, batch), costBytes+batch.ByteCount
 			}
 		}
 	}
-	addUnordered(request.OfferedDigests)
-	var heights []uint64
+	addUncommitted(request.GetOfferedDigests())
+	var committed []*wire.BlockDigests
 	isRequested := map[ledger.Hash]bool{}
-	for _, block := range request.Blocks {
-		if block.Height == 0 || block.Height > m.log.GetCommitted().Height {
-			addUnordered(block.Digests)
+	for _, block := range request.GetBlocks() {
+		if block.GetHeight() == 0 || block.Height > m.log.GetCommitted().Height {
+			addUncommitted(block.GetDigests())
 			continue
 		}
-		heights = append(heights, block.Height)
+		committed = append(committed, block)
 		for digest := range ledger.SplitDigests(block.Digests) {
 			isRequested[digest] = true
 		}
 	}
-	if from.Cluster().Company != m.Self.Cluster().Company {
-		unordered = m.getResponseQueue(from).addRequests(m, unordered, request.Overdue)
-	}
-	m.sendBodies(ledger.EncodeBatches(unordered), request.Overdue, from)
-	if len(heights) == 0 {
-		finish(costBytes)
+	if len(committed) == 0 {
+		done(found, costBytes)
 		return
 	}
-	m.log.ReadShardBatches(heights, maxReadBytesPerFetch-costBytes, func(batches []*ledger.Batch) {
-		var bodies [][]byte
+	m.log.ReadBatches(committed, maxReadBytesPerFetch-costBytes, func(batches []*ledger.Batch) {
 		for _, batch := range batches {
-			costBytes += batch.ByteCount
-			if isRequested[batch.Digest] {
-				bodies = append(bodies, batch.Encoded)
+			if costBytes += batch.ByteCount; isRequested[batch.Digest] {
+				found = append(found, batch)
 			}
 		}
-		m.sendBodies(bodies, false, from)
-		finish(costBytes + len(heights)*peers.BlockReadCostBytes)
+		// Another block may have committed at the height of a proposal.
+		for _, block := range committed {
+			if len(found) == 0 {
+				addUncommitted(block.Digests)
+			}
+		}
+		done(found, costBytes+len(committed)*peers.BlockReadCostBytes)
 	})
 }
 
-// sendBodies sends each large body in a message of its own, which the link drops if it still holds a copy.
+// sendBodies answers version 0.2.0. It sends each large body in a message of its own, which the link drops if it still holds a copy.
 func (m *Mempool) sendBodies(bodies [][]byte, isOverdue bool, to ledger.NodeID) {
 	bodies = slices.DeleteFunc(bodies, func(body []byte) bool {
 		if len(body) > maxSharedBodyBytes {

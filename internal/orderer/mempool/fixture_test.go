@@ -11,8 +11,12 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
+	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/fetch/bodies"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/ledger/ledgertest"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/require"
@@ -53,12 +57,23 @@ func newTestVoter(collectionName string) *testVoter {
 		tip: ledger.NewGenesisHeader(collection), remote: ledger.ClusterID{Company: 1, Shard: 1 - collection.Committee[0].Shard},
 	}
 	v.Directory, v.Collection, v.leader = directory, collection, collection.Committee[0].Orderer(0)
-	v.Config = v.buildConfig(v.leader)
-	var script simnet.Script
-	v.network.AddHost(v.Self, script.Build)
-	v.Mempool = mempool.New(script.Env, v.Config, v, mempool.Snapshot{})
+	host := fetchtest.AddNode(v.network, directory.Parameters, v.leader)
+	v.Config = v.attachFetcher(v.buildConfig(v.leader), host.Fetcher)
+	v.Mempool = mempool.New(host.Env, v.Config, v, mempool.Snapshot{})
 	v.SetReplica(v)
 	return v
+}
+
+func (v *testVoter) attachFetcher(config mempool.Config, fetcher *fetch.Fetcher) mempool.Config {
+	config.Fetcher, config.Bodies = fetcher, bodies.NewTable(bodies.Config{
+		Self: config.Self, Parameters: v.Directory.Parameters, Collection: v.Collection, Fetcher: fetcher, CacheUsage: &bodies.CacheUsage{},
+	})
+	return config
+}
+
+// newMempool returns the mempool of another orderer.
+func (v *testVoter) newMempool(env node.Env, id ledger.NodeID, log mempool.Log, snapshot mempool.Snapshot) *mempool.Mempool {
+	return mempool.New(env, v.attachFetcher(v.buildConfig(id), fetch.New(env, fetch.Config{Self: id})), log, snapshot)
 }
 
 func (v *testVoter) GetCommittee() *consensus.Committee            { return v.committee }
@@ -79,6 +94,7 @@ func (v *testVoter) DeleteUnordered(ledger.Hash)                   {}
 func (v *testVoter) GetLeaderTimeout() time.Duration               { return time.Second }
 func (v *testVoter) IsCaughtUp() bool                              { return true }
 func (v *testVoter) IsVoting() bool                                { return true }
+func (v *testVoter) IsBehind() bool                                { return false }
 func (v *testVoter) Advance()                                      {}
 func (v *testVoter) Complain()                                     { v.complaintCount++ }
 
@@ -189,4 +205,8 @@ func (v *testVoter) TimeBatch(ledger.NodeID, ledger.Hash, time.Duration) {}
 func (v *testVoter) ReportSlowPeers(ledger.NodeID)                       {}
 func (v *testVoter) IsReportedSlow(ledger.NodeID) bool                   { return false }
 
-func (v *testVoter) ReadShardBatches(_ []uint64, _ int, done func([]*ledger.Batch)) { done(nil) }
+func (v *testVoter) ReadBatches(_ []*wire.BlockDigests, _ int, done func([]*ledger.Batch)) { done(nil) }
+
+func (v *testVoter) IndexUncommittedBatches() map[ledger.Hash]*ledger.Batch {
+	return map[ledger.Hash]*ledger.Batch{}
+}

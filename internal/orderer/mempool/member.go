@@ -24,14 +24,11 @@ type member struct {
 	// ordered holds the batches of the last committed blocks.
 	ordered *orderedSet
 	uplinks *Uplinks
-	// congestion records the bodies of all collections that were slow to cross a link, in either direction.
-	congestion *linkEvents
 }
 
 func newMember(env node.Env, config Config, log Log) *member {
 	m := &member{Config: config, env: env, log: log, ordered: newOrderedSet(), uplinks: log.GetUplinks()}
 	m.clusterPeers = m.omitSelf(config.Directory.ListOrderers(config.Self.Cluster()))
-	m.congestion = &linkEvents{m, &m.uplinks.congestion}
 	return m
 }
 

@@ -8,10 +8,11 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/vector"
-	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -42,9 +43,9 @@ type Log interface {
 	IsReportedSlow(id ledger.NodeID) bool
 	// HandleBody takes each batch that arrives before it is ordered, once it is verified or if this orderer is exempt.
 	HandleBody(batch *ledger.Batch)
-	// ReadShardBatches reads committed blocks off the event loop, until it has about maxBytes. It calls
-	// done with their batches, of at least this shard's section. It skips a block that is not stored.
-	ReadShardBatches(heights []uint64, maxBytes int, done func([]*ledger.Batch))
+	// ReadBatches reads committed blocks off the event loop, until it has about maxBytes. It calls done with their
+	// batches, or at least with those at the BatchIndexes of a block that has any. It skips a block that is not stored.
+	ReadBatches(blocks []*wire.BlockDigests, maxBytes int, done func([]*ledger.Batch))
 	// SaveUnordered writes a batch, and calls then once it is durable.
 	SaveUnordered(batch *ledger.Batch, then func())
 	// DeleteUnordered undoes SaveUnordered. It becomes durable after all earlier writes.
@@ -56,6 +57,9 @@ type Replica interface {
 	GetLeaderTimeout() time.Duration
 	IsCaughtUp() bool
 	IsVoting() bool
+	// IsBehind reports whether the voter lacks a certified block.
+	IsBehind() bool
+	IndexUncommittedBatches() map[ledger.Hash]*ledger.Batch
 	// Advance proposes or votes, if that has become possible.
 	Advance()
 	Complain()
@@ -69,6 +73,8 @@ type Config struct {
 	Collection *ledger.Collection
 	Signer     crypto.Signer
 	Verifier   *ledger.SubmissionVerifier
+	Fetcher    *fetch.Fetcher
+	Bodies     *bodies.Table
 }
 
 // Snapshot is what the disk held when the orderer started.
@@ -81,15 +87,11 @@ type Snapshot struct {
 // Mempool routes the inputs of one collection to its parts.
 type Mempool struct {
 	*member
-	outbox    *outbox
-	shardPool *shardPool
-	fetcher   *fetcher
-	offered   *offeredBodies
-	throttle  *peers.Throttle
+	outbox        *outbox
+	shardPool     *shardPool
+	offeredByPeer map[ledger.NodeID]*offeredBodies
 	// peerBatches is filled only while this orderer is no voter.
 	peerBatches *peerBatches
-	// waitingDigests holds the offered bodies that each peer has requested since it was last served.
-	waitingDigests map[ledger.NodeID][]byte
 	// pool and checker are set while this orderer is a voter.
 	pool    *pool
 	checker *blockChecker
@@ -97,12 +99,11 @@ type Mempool struct {
 
 // New returns a mempool that resumes from snapshot.
 func New(env node.Env, config Config, log Log, snapshot Snapshot) *Mempool {
-	m := &Mempool{member: newMember(env, config, log), throttle: peers.NewThrottle(env)}
+	m := &Mempool{member: newMember(env, config, log)}
 	for _, block := range snapshot.Ordered {
 		m.ordered.addBlock(block)
 	}
-	m.shardPool, m.fetcher = newShardPool(m.member, snapshot.Unordered), newFetcher(m.member)
-	m.offered, m.waitingDigests = newOfferedBodies(m.member), map[ledger.NodeID][]byte{}
+	m.shardPool = newShardPool(m.member, snapshot.Unordered)
 	m.outbox, m.peerBatches = newOutbox(m.member, m.offerBatches, m.findUploadedBatch), newPeerBatches(m.member)
 	return m
 }
@@ -240,8 +241,6 @@ func (m *Mempool) HandleLeaderDown() {
 
 // HandleLinkUp repeats the offers and votes that peer may have lost with its previous connection.
 func (m *Mempool) HandleLinkUp(peer ledger.NodeID) {
-	m.fetcher.handleLinkUp(peer)
-	m.offered.reconnections.addEvent(peer)
 	switch {
 	case peer == m.log.GetLeader():
 		m.shardPool.repeatVotes(func(*heldBatch) bool { return true })

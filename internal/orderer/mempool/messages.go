@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"fmt"
-	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -31,7 +30,7 @@ func (m *Mempool) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	case *wire.Message_Batches:
 		return m.handleBatches(from, body.Batches)
 	case *wire.Message_BatchFetch:
-		return m.handleFetch(from, body.BatchFetch)
+		return m.handleFetch(from, message)
 	case *wire.Message_Availability:
 		if m.pool == nil {
 			return nil // The sender may be in another epoch.
@@ -46,35 +45,20 @@ func (m *Mempool) handleBatches(from ledger.NodeID, message *wire.Batches) (err 
 	if len(message.UploadingSubmissionId) > 0 {
 		return m.outbox.peerUploads.addNotice(from, message.UploadingSubmissionId)
 	}
-	received := offer{sender: from, isOverdue: message.Overdue, fanout: message.Fanout}
+	received := offer{sender: from, isOverdue: message.Overdue, isEarlyCopy: message.EarlyCopy, fanout: message.Fanout}
 	if received.digests, err = ledger.ParseDigests(message.Digests); err != nil {
 		return err
 	}
 	if received.batches, err = m.Directory.ParseBatches(m.Collection, message.Batches); err != nil {
 		return err
 	}
-	received.batches = m.fetcher.takeMissing(from, received.batches)
-	isFromOtherMember := from.Cluster().Company != m.Self.Cluster().Company
-	// A voter that has offered a batch may already be timing the leader on it.
-	received.isEarlyCopy = message.EarlyCopy && !slices.ContainsFunc(received.batches, func(batch *ledger.Batch) bool {
-		return m.offered.byDigest[batch.Digest] != nil
-	})
-	if m.offered.removeArrived(received.batches) && isFromOtherMember {
-		received.fanout = wire.Fanout_FANOUT_TO_RELAY
+	if m.isShared() && m.pool != nil && m.pool.replica.IsBehind() {
+		m.Bodies.CacheBatches(received.batches)
 	}
 	missingDigests := m.addOffer(received)
-	if isFromOtherMember && m.pool != nil {
-		missingDigests = m.offered.selectDigests(from, missingDigests, m.pool.inlineLimit.hasCommitInTerm)
-	}
-	m.requestBodies(from, missingDigests, message.Overdue)
+	m.Bodies.AddBatches(received.batches)
+	m.fetchOfferedBodies(from, missingDigests, message.Overdue)
 	return nil
-}
-
-func (m *Mempool) requestBodies(holder ledger.NodeID, digests []byte, isOverdue bool) {
-	if len(digests) > 0 {
-		request := &wire.BatchFetch{OfferedDigests: digests, Overdue: isOverdue}
-		m.send(&wire.Message{Body: &wire.Message_BatchFetch{BatchFetch: request}}, holder)
-	}
 }
 
 func (m *Mempool) addOffer(received offer) (missingDigests []byte) {

@@ -53,7 +53,7 @@ func (p *peerUploads) addNotice(from ledger.NodeID, id []byte) error {
 // shouldYield reports whether sent is to wait for a peer's upload. A faulty peer cannot extend the wait with further notices.
 func (p *peerUploads) shouldYield(sent *sentBatch) bool {
 	now, timeout := p.env.Now(), yieldTimeout
-	if p.congestion.isInBacklogPeriod() {
+	if slices.ContainsFunc(p.Collection.Committee, p.mayHaveBacklog) {
 		timeout = congestedYieldTimeout
 	}
 	hasNotice := slices.ContainsFunc(p.clusterPeers, func(peer ledger.NodeID) bool {
@@ -65,4 +65,11 @@ func (p *peerUploads) shouldYield(sent *sentBatch) bool {
 		sent.yieldedAt = now
 	}
 	return hasNotice && timing.GetRemaining(timeout, sent.yieldedAt, now) > 0
+}
+
+// mayHaveBacklog reports whether the links to the company of seat were congested within backlogPeriod.
+func (p *peerUploads) mayHaveBacklog(seat ledger.ClusterID) bool {
+	const backlogPeriod = 90 * time.Second
+	queue := p.uplinks.copyQueues[p.log.GetCommittee().GetCluster(seat.Company)]
+	return queue != nil && queue.wasCongested(backlogPeriod)
 }

@@ -53,26 +53,6 @@ func TestLeaderOrdersBatchThatReadsCollectionOfItsNextUpdate(t *testing.T) {
 	}
 }
 
-func TestOneFaultyOffererCannotDelayFetchesByReconnecting(t *testing.T) {
-	for reconnectedCount, expectedRequestCount := range map[int]int{1: 4, 2: 2} {
-		v := newTestVoter("all")
-		offerers, batch := v.Directory.ListOrderers(v.Collection.Committee[1]), v.buildBatch(v.remote, 0)
-		for _, peer := range offerers[:reconnectedCount] {
-			v.HandleLinkUp(peer)
-			v.HandleLinkUp(peer)
-		}
-		requestCount := 0
-		v.network.OnSend = func(*simnet.Host, ledger.NodeID, *wire.Message) { requestCount++ }
-		for _, peer := range offerers {
-			offer := &wire.Message_Batches{Batches: &wire.Batches{Digests: batch.Digest[:]}}
-			require.NoError(t, v.HandleMessage(peer, &wire.Message{Body: offer}))
-		}
-		if requestCount != expectedRequestCount || v.IsFetching(batch.Digest) != (reconnectedCount > 1) {
-			t.Errorf("%d reconnected: %d requests, and IsFetching is %t", reconnectedCount, requestCount, v.IsFetching(batch.Digest))
-		}
-	}
-}
-
 func TestRetryAtAnotherOrdererUploadsNoSecondCopy(t *testing.T) {
 	v := newTestVoter("all")
 	v.ciphertextBytes = 256 << 10

@@ -26,7 +26,7 @@ func TestVotedBatchOfLaterEpochSurvivesSeatChanges(t *testing.T) {
 		votedBatchCount += len(message.GetAvailability().GetSummaries())
 	}}
 	log := deletionRecordingLog{durableLog{v}, map[ledger.Hash]bool{}}
-	signer := mempool.New(env, v.buildConfig(self), log, mempool.Snapshot{})
+	signer := v.newMempool(env, self, log, mempool.Snapshot{})
 	offer := buildOffer(0, current, future)
 	offer.GetBatches().Overdue = false
 	require.NoError(t, signer.HandleMessage(origin, offer))

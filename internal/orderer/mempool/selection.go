@@ -13,8 +13,8 @@ import (
 // maxProposalTrafficBytes bounds the bodies in all copies of a proposal. More go through relays.
 const maxProposalTrafficBytes = 512 << 10
 
-// From maxCongestedInlineBytes of bodies, a proposal after congestion omits the large ones, which each cluster fetches once.
-const maxCongestedInlineBytes = 128 << 10
+// From maxSharedInlineBytes of bodies, a shared proposal omits the large ones, which each cluster fetches once.
+const maxSharedInlineBytes = 128 << 10
 
 // minFullBlockBytes is the size from which a block may have no room for another batch.
 const minFullBlockBytes = ledger.MaxBlockBytes - ledger.MaxBatchBytes
@@ -115,7 +115,7 @@ func (p *pool) distributeBodies(selected []*entry) (inline []*ledger.Batch) {
 			inline, byteCount = append(inline, e.body), byteCount+e.ByteCount
 		}
 	}
-	if byteCount > maxCongestedInlineBytes && p.congestion.isInBacklogPeriod() {
+	if byteCount > maxSharedInlineBytes && p.isShared() {
 		inline = slices.DeleteFunc(inline, func(batch *ledger.Batch) bool { return batch.ByteCount > maxSharedBodyBytes })
 	}
 	// With up to three members a quorum needs every cluster, so a faulty relay would delay the block.

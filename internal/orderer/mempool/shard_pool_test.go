@@ -45,7 +45,7 @@ func TestForgedBatchDoesNotDeleteValidStoredBatches(t *testing.T) {
 				}
 			}}
 			log := deletionRecordingLog{durableLog{v}, map[ledger.Hash]bool{}}
-			follower := mempool.New(env, v.buildConfig(self), log, mempool.Snapshot{Unordered: slices.Clone(batches[:test.storedCount])})
+			follower := v.newMempool(env, self, log, mempool.Snapshot{Unordered: slices.Clone(batches[:test.storedCount])})
 			follower.Start()
 			require.NoError(t, follower.HandleMessage(origin, buildOffer(0, batches...)))
 			v.network.RunFor(time.Second)

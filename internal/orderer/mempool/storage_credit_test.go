@@ -30,7 +30,7 @@ func TestUnorderedBatchesTakeBoundedDiskSpace(t *testing.T) {
 	var script simnet.Script
 	v.network.AddHost(v.remote.Orderer(0), script.Build)
 	log, env := &saveCountingLog{testVoter: v}, &interceptingEnv{Env: script.Env, onSend: func(*wire.Message) {}}
-	follower := mempool.New(env, v.buildConfig(v.remote.Orderer(0)), log, mempool.Snapshot{})
+	follower := v.newMempool(env, v.remote.Orderer(0), log, mempool.Snapshot{})
 	offerBatch := func(batch *ledger.Batch) (isStored bool) {
 		log.savedCount = 0
 		require.NoError(t, follower.HandleMessage(batch.Origin, buildOffer(0, batch)))

@@ -5,9 +5,7 @@ import "pinegate.example/cordon/internal/ledger"
 // Uplinks is the state of an orderer's links to other members. All of its collections use these links,
 // so a limit per collection would bound nothing. The zero value is ready for use.
 type Uplinks struct {
-	copyQueues     map[ledger.ClusterID]*copyQueue
-	responseQueues map[ledger.NodeID]*responseQueue
-	congestion     eventTimes
+	copyQueues map[ledger.ClusterID]*copyQueue
 }
 
 func getOrCreate[Key comparable, Value any](values *map[Key]*Value, key Key, createValue func() *Value) *Value {

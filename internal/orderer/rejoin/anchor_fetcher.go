@@ -4,21 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
-const (
-	minAnchorRequestPeriod = 250 * time.Millisecond
-	maxAnchorRequestPeriod = 8 * time.Second
-	// MaxAnchorBytes keeps an answer with many epochs within the limits of a frame, for bytes and for fields.
-	MaxAnchorBytes = ledger.MaxMessageBytes / 2
-)
+// MaxAnchorBytes keeps an answer with many epochs within the limits of a frame, for bytes and for fields.
+const MaxAnchorBytes = ledger.MaxMessageBytes / 2
 
 // LimitAnchor replaces an answer of over MaxAnchorBytes by the empty one, whose receiver starts at the genesis.
 func LimitAnchor(anchor *wire.Anchor) *wire.Anchor {
@@ -31,8 +25,9 @@ func LimitAnchor(anchor *wire.Anchor) *wire.Anchor {
 // anchorSearch collects the answers for one collection.
 type anchorSearch struct {
 	verifier
-	// unanswered holds the peers that have yet to answer.
-	unanswered []ledger.NodeID
+	// transfers has an element for each peer.
+	transfers   []*fetch.Transfer
+	answerCount int
 }
 
 // AnchorFetcher asks the cluster's other orderers for an anchor of every collection, and takes the highest of the
@@ -42,62 +37,53 @@ type AnchorFetcher struct {
 	env        node.Env
 	onFinished func(map[ledger.CollectionID]*Anchor)
 
-	// searches holds the collections that lack answers.
-	searches []*anchorSearch
-	anchors  map[ledger.CollectionID]*Anchor
-	backoff  timing.Backoff
-	timer    node.Timer
+	// searchCount is the number of collections that lack answers.
+	searchCount int
+	anchors     map[ledger.CollectionID]*Anchor
 }
 
 // NewAnchorFetcher returns a fetcher for a cluster with f >= 1 and a directory with collections. It calls
 // onFinished once. A collection without an anchor then starts at its genesis.
 func NewAnchorFetcher(env node.Env, config Config, onFinished func(map[ledger.CollectionID]*Anchor)) *AnchorFetcher {
-	f := &AnchorFetcher{
-		Config: config, env: env, onFinished: onFinished, anchors: map[ledger.CollectionID]*Anchor{},
-		backoff: timing.Backoff{Initial: minAnchorRequestPeriod, Max: maxAnchorRequestPeriod},
+	return &AnchorFetcher{
+		Config: config, env: env, onFinished: onFinished,
+		searchCount: len(config.Directory.Collections), anchors: map[ledger.CollectionID]*Anchor{},
 	}
-	f.timer = env.NewTimer(f.SendRequests)
-	for _, collection := range config.Directory.Collections {
-		f.searches = append(f.searches, &anchorSearch{verifier{config, collection}, slices.Clone(config.ClusterPeers)})
-	}
-	return f
 }
 
-// SendRequests asks every peer that has not answered, and repeats that with a backoff.
-func (f *AnchorFetcher) SendRequests() {
-	for _, peer := range f.ClusterPeers {
-		f.HandleLinkUp(peer)
-	}
-	f.timer.Reset(f.backoff.GetNextDelay())
-}
-
-// HandleLinkUp repeats the requests that peer has not answered.
-func (f *AnchorFetcher) HandleLinkUp(peer ledger.NodeID) {
-	for _, search := range f.searches {
-		if slices.Contains(search.unanswered, peer) {
-			body := &wire.Message_AnchorRequest{AnchorRequest: &wire.AnchorRequest{}}
-			f.env.Send(&wire.Message{Collection: uint64(search.collection.ID), Body: body}, peer)
+// Start asks every peer for an anchor of every collection.
+func (f *AnchorFetcher) Start() {
+	for _, collection := range f.Directory.Collections {
+		search := &anchorSearch{verifier: verifier{f.Config, collection}}
+		for index := range f.ClusterPeers {
+			search.transfers = append(search.transfers, f.Fetcher.StartTransfer(fetch.Request{
+				Collection: collection.ID, Priority: fetch.PriorityHistory, MaxBytes: ledger.MaxMessageBytes,
+				ListSources: func() []ledger.NodeID { return f.ClusterPeers[index : index+1] },
+				BuildQuery: func(ledger.NodeID) *wire.Message {
+					return &wire.Message{Body: &wire.Message_AnchorRequest{AnchorRequest: &wire.AnchorRequest{}}}
+				},
+				HandleResponse: func(source ledger.NodeID, response *wire.Message) error {
+					f.handleAnchor(search, source, response.GetAnchor())
+					return nil
+				},
+				IsPreviousResponse: func(message *wire.Message) bool { return message.GetAnchor() != nil },
+			}))
 		}
 	}
 }
 
-// HandleAnchor takes a peer's answer. An invalid one counts as an answer without an anchor.
-func (f *AnchorFetcher) HandleAnchor(from ledger.NodeID, collection ledger.CollectionID, encoded *wire.Anchor) {
-	index := slices.IndexFunc(f.searches, func(search *anchorSearch) bool { return search.collection.ID == collection })
-	if index < 0 || !slices.Contains(f.searches[index].unanswered, from) {
-		return
-	}
-	search := f.searches[index]
-	search.unanswered = slices.DeleteFunc(search.unanswered, func(peer ledger.NodeID) bool { return peer == from })
+// handleAnchor takes a peer's only answer. An invalid one counts as an answer without an anchor.
+func (f *AnchorFetcher) handleAnchor(search *anchorSearch, source ledger.NodeID, encoded *wire.Anchor) {
 	if err := f.addAnchor(search, encoded); err != nil && !errors.Is(err, errUnknownGeneration) {
-		f.env.ReportMisbehavior(from, fmt.Errorf("anchor: %w", err))
+		f.Fetcher.RejectPeer(source, fmt.Errorf("anchor: %w", err))
 	}
-	if len(search.unanswered) > f.Directory.OrdererFaults {
+	if search.answerCount++; len(f.ClusterPeers)-search.answerCount > f.Directory.OrdererFaults {
 		return
 	}
-	f.searches = slices.Delete(f.searches, index, index+1)
-	if len(f.searches) == 0 {
-		f.timer.Stop()
+	for _, transfer := range search.transfers {
+		transfer.Cancel()
+	}
+	if f.searchCount--; f.searchCount == 0 {
 		f.onFinished(f.anchors)
 	}
 }

@@ -2,10 +2,12 @@ package rejoin
 
 import (
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/fastcrypto"
@@ -57,14 +59,15 @@ func TestRetiredKeysDoNotDisplaceAnchorOfLaterGeneration(t *testing.T) {
 	genuine.EpochEnds = []*wire.EpochEnd{{Proof: &wire.Blocks{Blocks: []*wire.Block{attestedEnd.Block}}, Attestations: attestedEnd.Attestations}}
 
 	orderers := directory.ListOrderers(ledger.ClusterID{Company: 1, Shard: 1 - seat.Shard})
-	var script simnet.Script
-	simnet.New(1, directory.Parameters).AddHost(orderers[0], script.Build)
 	for _, answers := range [][]*wire.Anchor{{forged, genuine}, {genuine, forged}} {
 		var height uint64
-		config := Config{Self: orderers[0], Directory: directory, ClusterPeers: orderers[1:]}
-		fetcher := NewAnchorFetcher(script.Env, config, func(anchors map[ledger.CollectionID]*Anchor) { height = anchors[collection.ID].Header.Height })
+		network := simnet.New(1, directory.Parameters)
+		self := fetchtest.AddNode(network, directory.Parameters, orderers[0])
+		config := Config{Self: orderers[0], Directory: directory, ClusterPeers: orderers[1:], Fetcher: self.Fetcher}
+		NewAnchorFetcher(self.Env, config, func(anchors map[ledger.CollectionID]*Anchor) { height = anchors[collection.ID].Header.Height }).Start()
 		for index, answer := range answers {
-			fetcher.HandleAnchor(orderers[1+index], collection.ID, answer)
+			fetchtest.AddNode(network, directory.Parameters, orderers[1+index]).Response = &wire.Message{Body: &wire.Message_Anchor{Anchor: answer}}
+			network.RunFor(time.Second)
 		}
 		if height != expectedHeight {
 			t.Errorf("the anchor's height is %d, expected %d", height, expectedHeight)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -20,6 +21,7 @@ type Config struct {
 	Directory *ledger.Directory
 	// ClusterPeers are the other orderers of this cluster.
 	ClusterPeers []ledger.NodeID
+	Fetcher      *fetch.Fetcher
 }
 
 // Block is a verified block, with the parts that this cluster stores.

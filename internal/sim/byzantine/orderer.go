@@ -26,7 +26,9 @@ var ordererVariants = []Variant{
 		}
 	}},
 	{"withhold-deliveries", func(n *Node) {
-		n.OnSend = func(_ ledger.NodeID, message *wire.Message) bool { return n.DropIf(message.GetDelivery() != nil) }
+		n.OnSend = func(_ ledger.NodeID, message *wire.Message) bool {
+			return n.DropIf(message.GetDelivery() != nil || message.GetDeliveries() != nil)
+		}
 	}},
 	{"forge-rejections", installForgedRejections},
 	{"forge-receipts", installForgedReceipts},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/rejoin"
@@ -52,22 +53,28 @@ func (r *recordedRejoin) FindCommittee(height uint64) *consensus.Committee {
 	return consensus.NewCommittee(r.Parameters, r.collection)
 }
 
-func (r *recordedRejoin) newEnv() (*simnet.Network, node.Env) {
-	network, script := simnet.New(1, r.Parameters), &simnet.Script{}
-	network.AddHost(r.config.Self, script.Build)
-	return network, script.Env
+// startPeers returns a network in which the peers answer every query with responses, by index. Any further peer is down.
+func (r *recordedRejoin) startPeers(responses ...*wire.Message) (*simnet.Network, node.Env) {
+	network := simnet.New(1, r.Parameters)
+	self := fetchtest.AddNode(network, r.Parameters, r.config.Self)
+	for index, response := range responses {
+		fetchtest.AddNode(network, r.Parameters, r.config.ClusterPeers[index]).Response = response
+	}
+	r.config.Fetcher = self.Fetcher
+	return network, self.Env
 }
 
 func (r *recordedRejoin) acceptsAnchor(alter func(*wire.Anchor)) (isAccepted bool) {
 	anchor := &wire.Anchor{}
 	r.requireNoError(anchor.UnmarshalVT(wire.Encode(r.anchor)))
 	alter(anchor)
-	_, env := r.newEnv()
-	fetcher := rejoin.NewAnchorFetcher(env, r.config, func(anchors map[ledger.CollectionID]*rejoin.Anchor) {
-		isAccepted = len(anchors) > 0
-	})
-	fetcher.HandleAnchor(r.config.ClusterPeers[0], r.collection.ID, &wire.Anchor{})
-	fetcher.HandleAnchor(r.config.ClusterPeers[1], r.collection.ID, anchor)
+	network, env := r.startPeers(&wire.Message{Body: &wire.Message_Anchor{Anchor: &wire.Anchor{}}}, &wire.Message{Body: &wire.Message_Anchor{Anchor: anchor}})
+	isFinished := false
+	rejoin.NewAnchorFetcher(env, r.config, func(anchors map[ledger.CollectionID]*rejoin.Anchor) {
+		isFinished, isAccepted = true, len(anchors) > 0
+	}).Start()
+	network.RunFor(time.Second)
+	r.requireTrue(isFinished, "the anchor fetcher lacks an answer")
 	return isAccepted
 }
 
@@ -75,13 +82,11 @@ func (r *recordedRejoin) acceptsPage(alter func(*wire.HistoryPage)) bool {
 	page := &wire.HistoryPage{}
 	r.requireNoError(page.UnmarshalVT(wire.Encode(r.page)))
 	alter(page)
-	network, env := r.newEnv()
-	backfill := rejoin.NewBackfill(env, r.config, r.collection, r, peers.NewThrottle(env))
-	backfill.RequestPage()
+	network, env := r.startPeers(&wire.Message{Body: &wire.Message_HistoryPage{HistoryPage: page}})
 	r.isPageStored = false
-	err := backfill.HandlePage(r.config.ClusterPeers[0], page)
+	rejoin.NewBackfill(env, r.config, r.collection, r, peers.NewThrottle(env)).Start()
 	network.RunFor(time.Second)
-	return err == nil && r.isPageStored
+	return r.isPageStored
 }
 
 // alterBlockOf applies alter to the first block of a page for which isSelected holds.

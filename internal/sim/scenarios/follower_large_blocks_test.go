@@ -95,7 +95,7 @@ func TestFollowerLeavesSlowExclusiveSourceOfLargeBlocks(t *testing.T) {
 	}
 }
 
-// A large block after idle time lengthens the rotation period beyond the period in which the primary source is distrusted.
+// The primary source and another voter become silent after a large block that followed idle time.
 func TestFollowerRotatesSourcesAfterLargeBlock(t *testing.T) {
 	for otherIndex := 1; otherIndex < 4; otherIndex++ {
 		t.Run(fmt.Sprint("sources 0 and ", otherIndex), func(t *testing.T) {
@@ -120,12 +120,12 @@ func TestFollowerRotatesSourcesAfterLargeBlock(t *testing.T) {
 	}
 }
 
-// Single copies take 85% of the link. Each expiry of the exclusive source costs more than the rest can recover.
-func TestKnownBugDuplicatesKeepFollowerBehindOnNearlyFullLink(t *testing.T) {
+// Single copies take 85% of the link.
+func TestFollowersKeepUpOnNearlyFullLink(t *testing.T) {
 	require.SkipIfShort(t)
 	topology := sim.NewTopology(2, 1, 0, 0, "a")
 	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
 	runScenario(t, topology, func(s *scenario) {
-		require.ExpectFailure(s.t, s.checkFollowersKeepUp(2, 200, 3500*time.Millisecond), `is at height \d+ of 200`)
+		require.NoError(s.t, s.checkFollowersKeepUp(2, 200, 3500*time.Millisecond))
 	})
 }

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,20 +87,25 @@ func TestMemberCatchesUpUnderLoadDespiteFaultyVoter(t *testing.T) {
 				return from != b.member[0] || message.GetBlocks() == nil
 			}
 		},
-		"ends turns out of order": func(b *memberBacklog) {
-			var lastBlocks []*wire.Block
-			b.Network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
-				if to == b.member[0] && message.GetBlocks().GetEndsTurn() {
-					lastBlocks = message.GetBlocks().Blocks
-				} else if from == b.member[0] && slices.Contains(b.member, to) && (message.GetBlocks() != nil || message.GetBlockRequest() != nil) {
-					message.Body = &wire.Message_Blocks{Blocks: &wire.Blocks{Blocks: lastBlocks, EndsTurn: true}}
+		"forwards no batch": func(b *memberBacklog) {
+			b.Network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+				return from != b.member[0] || message.GetBatches() == nil
+			}
+		},
+		"claims everything and fetches nothing": func(b *memberBacklog) {
+			b.Network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+				if blocks := message.GetBatchFetch().GetBlocks(); len(blocks) > 0 && slices.Contains(b.member[1:], from) {
+					claim := &wire.FetchControl{Action: wire.FetchAction_FETCH_ACTION_CLAIM, Id: binary.LittleEndian.Uint64(blocks[0].Digests)}
+					body := &wire.Message_FetchControl{FetchControl: claim}
+					from.GetMachine().HandleMessage(b.member[0].GetID(), &wire.Message{Collection: message.Collection, Body: body})
 				}
-				return true
+				isRelease := message.GetFetchControl().GetAction() == wire.FetchAction_FETCH_ACTION_RELEASE
+				return from != b.member[0] || message.GetBatchFetch() == nil && !isRelease
 			}
 		},
 		"sources are silent": func(b *memberBacklog) {
 			b.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
-				return to.Index() == 0 && message.GetBlockRequest() != nil
+				return to.Index() == 0 && (message.GetBlockRequest() != nil || message.GetBatchFetch() != nil)
 			}
 		},
 	} {
@@ -118,29 +124,51 @@ func TestMemberCatchesUpUnderLoadDespiteFaultyVoter(t *testing.T) {
 	}
 }
 
-// The puts take 63% of the downlink, and cross it twice: as batches, and in the fetched blocks.
-func TestKnownBugMemberStaysBehindWhileLoadTakesHalfOfDownlink(t *testing.T) {
+// requireFewCopies bounds all bytes on the downlink to 1.3 times putCount values.
+func (b *memberBacklog) requireFewCopies(putCount int) {
+	b.t.Helper()
+	ratio := float64(b.downlink.TransferredBytes) / float64(putCount*ledger.MaxValueBytes)
+	b.t.Logf("the downlink has carried %.2f times the values", ratio)
+	b.requireTrue(ratio <= 1.3, "the downlink has carried too many copies")
+}
+
+// Four puts a second take 80% of the downlink.
+func TestMemberCatchesUpWhileFifthOfDownlinkIsFree(t *testing.T) {
+	runMemberBacklogScenario(t, 10, func(b *memberBacklog) { b.sendPuts(8, 4) }, func(b *memberBacklog) {
+		b.downlink.SetBandwidth(5 * ledger.MaxValueBytes)
+		for seconds := 0; seconds < 60 && b.checkLag(b.member, 1) != nil; seconds++ {
+			b.sendPuts(4, 4)
+		}
+		require.NoError(t, b.checkLag(b.member, 1))
+		b.requireFewCopies(b.sentCount)
+	})
+}
+
+// The puts take 63% of the downlink, so they must not cross it both as batches and in fetched blocks.
+func TestMemberCatchesUpWhileLoadTakesMostOfDownlink(t *testing.T) {
 	const backlogCount = 15
 	runMemberBacklogScenario(t, 10, func(b *memberBacklog) { b.sendPuts(backlogCount, 3) }, func(b *memberBacklog) {
 		b.sendPuts(90, 3)
-		require.ExpectFailure(t, b.checkLag(b.member, backlogCount), `is at height \d+ of`)
+		require.NoError(t, b.checkLag(b.member, 2))
+		b.requireFewCopies(b.sentCount)
 	})
 }
 
 // The block takes 15 s on the downlink, so a copy for each of the four voters would take one minute.
-func TestKnownBugMemberFetchesLargeBlockRepeatedlyOverSlowDownlink(t *testing.T) {
+func TestMemberFetchesLargeBlockOnceOverSlowDownlink(t *testing.T) {
 	runMemberBacklogScenario(t, 1, func(b *memberBacklog) {
 		b.sendDraft(b.collection, b.newDraft("large", buildLargePuts(7)...))
 		b.runFor(time.Second)
 	}, func(b *memberBacklog) {
-		b.runFor(3 * time.Minute)
-		require.ExpectFailure(t, b.checkLag(b.member, 0), `is at height \d+ of`)
+		b.runFor(30 * time.Second)
+		require.NoError(t, b.checkLag(b.member, 0))
+		b.requireFewCopies(7)
 		b.downlink.SetBandwidth(100 * bytesPerMegabit) // The final checks require every member to catch up.
 	})
 }
 
 // Two puts a second, to four collections in turn, take about a quarter of the downlink.
-func TestKnownBugMemberStaysBehindUnderLoadOnSeveralCollections(t *testing.T) {
+func TestMemberCatchesUpUnderLoadOnSeveralCollections(t *testing.T) {
 	require.SkipIfShort(t)
 	const backlogCount = 5
 	names := []string{"a+b+c+d", "a+b+d+e", "a+c+d+e", "a+b+c+d+e"}
@@ -165,8 +193,9 @@ func TestKnownBugMemberStaysBehindUnderLoadOnSeveralCollections(t *testing.T) {
 		var violation error
 		for _, name := range names {
 			b.collection = s.FindCollection(name)
-			violation = errors.Join(violation, b.checkLag(b.member, backlogCount))
+			violation = errors.Join(violation, b.checkLag(b.member, 1))
 		}
-		require.ExpectFailure(t, violation, `is at height \d+ of`)
+		require.NoError(t, violation)
+		b.requireFewCopies(b.sentCount)
 	})
 }

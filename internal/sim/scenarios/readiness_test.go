@@ -33,6 +33,10 @@ func (s *scenario) requireNotReady(n *sim.Node, collection *ledger.Collection) {
 		n.ID, s.getStatus(n.ID, collection).Height, s.getTip(collection).Height)
 }
 
+func hasDelivery(message *wire.Message) bool {
+	return message.GetDelivery() != nil || message.GetDeliveries() != nil
+}
+
 // One orderer of the voting cluster has an empty disk, and so states height 0. No block reaches the follower.
 func TestFollowerIsNotReadyAfterOneLowAnnouncement(t *testing.T) {
 	runForEachOrderer(t, newTopology(2, "a"), func(s *scenario, index int) {
@@ -42,7 +46,7 @@ func TestFollowerIsNotReadyAfterOneLowAnnouncement(t *testing.T) {
 		follower.Crash(sim.KillProcess)
 		s.commitBlocks(collection, 10)
 		s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
-			return to == follower.ID && message.GetDelivery() != nil || to == source.ID && message.GetBlocks() != nil
+			return to == follower.ID && hasDelivery(message) || to == source.ID && message.GetBlocks() != nil
 		}
 		s.requireTrue(source.EraseDisk(), "the fault bound is reached")
 		s.restartNodes()
@@ -159,7 +163,7 @@ func TestFollowerIgnoresUnderstatedAndStaleAnswers(t *testing.T) {
 		follower.Crash(sim.KillProcess)
 		s.commitBlocks(collection, 3)
 		s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
-			return to == follower.ID && message.GetDelivery() != nil
+			return to == follower.ID && hasDelivery(message)
 		}
 		z.OnSend = func(_ ledger.NodeID, message *wire.Message) bool {
 			if answer := message.GetCatchUpAnswer(); answer != nil {

@@ -42,7 +42,7 @@ func TestFollowerDoesNotWaitForPrimarySourceThatLags(t *testing.T) {
 		s.AvoidedOrderers = []ledger.NodeID{primary}
 		s.startOnVirtualMachines()
 		copyCount := s.countMessages(func(from, to ledger.NodeID, message *wire.Message) bool {
-			return to == follower && from != primary && message.GetDelivery() != nil
+			return to == follower && from != primary && hasDelivery(message)
 		})
 		s.runDenseLoad(collection, time.Second)
 		s.requireTrue(*copyCount == 0, "other sources sent %d blocks without a fault", *copyCount)

@@ -1,0 +1,160 @@
+package fetch_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func TestDataCrossLimitedLinkOnce(t *testing.T) {
+	for _, copyTime := range []time.Duration{100 * time.Millisecond, time.Second, time.Minute} {
+		for _, delay := range []time.Duration{time.Millisecond, 50 * time.Millisecond} {
+			t.Run(fmt.Sprint(copyTime, " and a delay of ", delay), func(t *testing.T) {
+				w := newWorld(t, 1)
+				w.DefaultConditions = simnet.Conditions{MinDelay: delay, MaxDelay: delay}
+				link := w.limitLink(copyTime, w.sources...)
+				w.fetchData(copyTime*5/4 + 24*delay)
+				w.requireCopies(link, 1.1)
+			})
+		}
+	}
+}
+
+func TestLinkThatBecomesSlowCausesNoSecondCopy(t *testing.T) {
+	w := newWorld(t, 1)
+	link := w.limitLink(100*time.Millisecond, w.sources...)
+	for range w.sources {
+		w.fetchData(time.Second)
+	}
+	link.SetBandwidth(dataBytes / 20)
+	w.fetchData(25 * time.Second)
+	w.requireCopies(link, 5.2)
+}
+
+func TestFaultySourceIsOvertakenAndThenAvoided(t *testing.T) {
+	alterParts := func(alter func(*wire.FetchHeader) bool) func(*world) {
+		return func(w *world) {
+			w.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+				return from != w.sources[0].Host || message.Fetch == nil || alter(message.Fetch)
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		injectFault func(*world)
+		isReported  bool
+	}{
+		"silent":            {injectFault: func(w *world) { w.sources[0].Response = nil }},
+		"trickles":          {injectFault: func(w *world) { w.limitLink(15*time.Second, w.sources[0]) }},
+		"withholds a chunk": {injectFault: alterParts(func(header *wire.FetchHeader) bool { return header.ChunkIndex != 100 })},
+		"other data":        {func(w *world) { w.sources[0].Response = wrapData(make([]byte, dataBytes)) }, true},
+		"too large":         {func(w *world) { w.sources[0].Response = wrapData(w.data, w.data) }, true},
+		"changes the size":  {alterParts(func(header *wire.FetchHeader) bool { header.ByteCount += header.ChunkIndex; return true }), true},
+		"unrequested chunk": {alterParts(func(header *wire.FetchHeader) bool { header.ChunkIndex += 50; return true }), true},
+		"short chunk":       {alterParts(func(header *wire.FetchHeader) bool { header.Data = nil; return true }), true},
+		"no message":        {alterParts(func(header *wire.FetchHeader) bool { header.Data = make([]byte, len(header.Data)); return true }), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			test.injectFault(w)
+			w.fetchData(300 * time.Millisecond)
+			for range 10 {
+				w.fetchData(50 * time.Millisecond)
+			}
+			if queryCount := len(w.sources[0].Queries); queryCount != 1 || (len(w.Misbehaviors) > 0) != test.isReported {
+				t.Errorf("the faulty source got %d queries, expected 1, and the reports are %v", queryCount, w.Misbehaviors)
+			}
+		})
+	}
+}
+
+func TestTricklingSourceIsOvertakenBySourceThatLackedTheData(t *testing.T) {
+	w := newWorld(t, 1)
+	w.limitLink(time.Minute, w.sources[0])
+	w.sources[1].Response = wrapData()
+	transfer := w.receivers[0].Fetcher.StartTransfer(w.buildRequest(w.receivers[0], w.sources[:2]...))
+	w.RunFor(2 * time.Second)
+	w.sources[1].Response = wrapData(w.data)
+	w.awaitTransfers(5*time.Second, transfer)
+}
+
+func TestRequestsToFaultySourceLeaveRoomOnItsLink(t *testing.T) {
+	for name, injectFault := range map[string]func(*world){
+		"silent":   func(w *world) { w.sources[0].Response = nil },
+		"trickles": func(w *world) { w.limitLink(15*time.Second, w.sources[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			injectFault(w)
+			for range 100 {
+				w.receivers[0].Fetcher.StartTransfer(w.buildRequest(w.receivers[0], w.sources[0]))
+			}
+			w.RunFor(time.Second)
+			w.fetchData(50 * time.Millisecond)
+		})
+	}
+}
+
+func TestTransferSurvivesLossAndReordering(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed)
+		w.DefaultConditions = simnet.Conditions{MaxDelay: time.Millisecond, LossProbability: 0.1, DuplicateProbability: 0.05, ReorderProbability: 0.1}
+		w.awaitTransfers(time.Minute, w.receivers[0].Fetcher.StartTransfer(w.buildRequest(w.receivers[0], w.sources[0])))
+		if len(w.Misbehaviors) > 0 {
+			t.Errorf("seed %d: honest peers were reported: %v", seed, w.Misbehaviors)
+		}
+	}
+}
+
+func TestFailureIsReportedOnceEverySourceLacksTheDataOrIsSilent(t *testing.T) {
+	w := newWorld(t, 1)
+	w.sources[0].Response, w.sources[1].Response = nil, wrapData()
+	request := w.buildRequest(w.receivers[0], w.sources[:2]...)
+	var transfer *fetch.Transfer
+	request.HandleFailure = func() { transfer.Cancel() }
+	transfer = w.receivers[0].Fetcher.StartTransfer(request)
+	if w.RunFor(5 * time.Second); !transfer.IsActive() {
+		t.Error("the request has failed while a source may still be building its response")
+	}
+	w.awaitTransfers(15*time.Second, transfer)
+}
+
+func TestPushedDataAreFetchedOnlyIfTheyAreLate(t *testing.T) {
+	const copyTime = 4 * time.Second
+	w := newWorld(t, 1)
+	link, request := w.limitLink(copyTime, w.sources...), w.buildRequest(w.receivers[0], w.sources...)
+	request.MayBePushed = true
+	transfer := w.receivers[0].Fetcher.StartTransfer(request)
+	if w.RunFor(2 * copyTime); link.TransferredBytes > 3*fetch.ChunkBytes {
+		t.Errorf("the link has carried %d bytes while a push may be in transit", link.TransferredBytes)
+	}
+	w.awaitTransfers(3*copyTime, transfer)
+}
+
+func TestClusterFetchesSharedDataOnce(t *testing.T) {
+	const copyTime, shareKey = 2 * time.Second, 8
+	for name, test := range map[string]struct {
+		firstIndex int
+		timeout    time.Duration
+	}{"no fault": {0, copyTime * 5 / 4}, "the first claimant fetches nothing": {1, 6 * copyTime}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			link := w.limitLink(copyTime, w.sources...)
+			var transfers []*fetch.Transfer
+			for _, receiver := range w.receivers[test.firstIndex:] {
+				if test.firstIndex > 0 {
+					w.receivers[0].Env.Send(wrapControl(wire.FetchAction_FETCH_ACTION_CLAIM, shareKey), receiver.Host.GetID())
+				}
+				request := w.buildRequest(receiver, slices.Concat(w.receivers, w.sources)...)
+				request.ShareKey = shareKey
+				transfers = append(transfers, receiver.Fetcher.StartTransfer(request))
+			}
+			w.awaitTransfers(test.timeout, transfers...)
+			w.requireCopies(link, 1.1)
+		})
+	}
+}
