@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/peers"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -66,8 +67,6 @@ type Request struct {
 	// HandleFailure, if set, runs whenever every source lacks the data or has long been silent. It may cancel the request.
 	HandleFailure func()
 
-	// Delay precedes the first query.
-	Delay time.Duration
 	// MaxBytes bounds the encoded response. ExpectedBytes estimates it, or is zero.
 	MaxBytes, ExpectedBytes int
 	// ShareKey, unless zero, identifies data that the other nodes of this cluster request too, and serve once they have it.
@@ -122,8 +121,8 @@ func New(env node.Env, config Config) *Fetcher {
 
 // StartTransfer begins to fetch. It calls no function of request before it returns.
 func (f *Fetcher) StartTransfer(request Request) *Transfer {
-	t := &Transfer{request: request, fetcher: f, awaitedSince: f.clock.getElapsed() + request.Delay}
-	t.roundStartsAt = t.awaitedSince
+	now := f.clock.getElapsed()
+	t := &Transfer{request: request, fetcher: f, awaitedSince: now, roundStartsAt: now, exclusionsAsOf: now}
 	f.transfers[request.Priority] = append(f.transfers[request.Priority], t)
 	f.scheduleAdvance(t.roundStartsAt)
 	return t
@@ -132,7 +131,9 @@ func (f *Fetcher) StartTransfer(request Request) *Transfer {
 // RejectPeer takes the error of a response that was verified after Request.HandleResponse had returned.
 func (f *Fetcher) RejectPeer(id ledger.NodeID, cause error) {
 	f.env.ReportMisbehavior(id, cause)
-	f.getPeer(id).chargeTime(maxScore, f.clock.getElapsed())
+	p := f.getPeer(id)
+	p.excludedUntil = f.clock.getElapsed() + timing.ComputeBackoff(minExclusionPeriod, maxScore, p.rejectionCount)
+	p.rejectionCount++
 }
 
 // HandleMessage takes each message of a peer with this node's role, and reports whether it was a response or a FetchControl.

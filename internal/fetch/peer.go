@@ -18,6 +18,8 @@ const (
 	// A peer that has taken a time d is avoided for scoreFactor*d, up to maxScore.
 	scoreFactor = 10
 	maxScore    = 30 * time.Second
+	// A peer that has sent an invalid response is not asked for minExclusionPeriod, which doubles each time up to maxScore.
+	minExclusionPeriod = 2 * time.Second
 	// remoteScore is added to the score of each peer outside this cluster.
 	remoteScore = time.Second
 
@@ -72,7 +74,8 @@ type peer struct {
 	responseBytes int
 
 	// avoidedUntil yields the score.
-	avoidedUntil time.Duration
+	avoidedUntil, excludedUntil time.Duration
+	rejectionCount              int
 	// respondedAt is the time of the last part of any response, and recentWait a decaying maximum of the waits for one.
 	respondedAt, recentWait time.Duration
 	// roundTrip is the shortest time from a query to its first part on this connection.

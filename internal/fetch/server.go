@@ -61,9 +61,10 @@ type requester struct {
 	queries      []*servedQuery
 	waitingBytes int
 	// nextBuildAt is by priority, and is never while a response is being built.
-	nextBuildAt [priorityCount]time.Duration
-	responses   []*heldResponse
-	heldBytes   int
+	nextBuildAt     [priorityCount]time.Duration
+	lastCollections [priorityCount]uint64
+	responses       []*heldResponse
+	heldBytes       int
 }
 
 type server struct {
@@ -164,12 +165,18 @@ func (s *server) serveRequesters() {
 	s.scheduleTimer()
 }
 
-func (r *requester) findNextQuery(priority Priority) *servedQuery {
-	index := slices.IndexFunc(r.queries, func(q *servedQuery) bool { return q.priority == priority && q.build != nil })
-	if index < 0 || r.heldBytes >= maxHeldBytes {
+// findNextQuery lets the collections take turns, in the cyclic order of their IDs.
+func (r *requester) findNextQuery(priority Priority) (next *servedQuery) {
+	if r.heldBytes >= maxHeldBytes {
 		return nil
 	}
-	return r.queries[index]
+	getDistance := func(q *servedQuery) uint64 { return q.collection - r.lastCollections[priority] - 1 }
+	for _, q := range r.queries {
+		if q.priority == priority && q.build != nil && (next == nil || getDistance(q) < getDistance(next)) {
+			next = q
+		}
+	}
+	return next
 }
 
 func (s *server) scheduleTimer() {
@@ -194,7 +201,7 @@ func (s *server) scheduleTimer() {
 
 func (s *server) buildResponse(r *requester, q *servedQuery) {
 	build := q.build
-	q.build, r.nextBuildAt[q.priority] = nil, never
+	q.build, r.nextBuildAt[q.priority], r.lastCollections[q.priority] = nil, never, q.collection
 	build(func(response *wire.Message, extraCostBytes int) {
 		costBytes := q.byteCount + response.SizeVT() + extraCostBytes
 		r.nextBuildAt[q.priority] = s.clock.getElapsed() + time.Duration(costBytes)*time.Second/maxServedBytesPerSecond
@@ -208,6 +215,11 @@ func (s *server) buildResponse(r *requester, q *servedQuery) {
 
 func (s *server) sendResponse(r *requester, q *servedQuery, message *wire.Message) {
 	message.Collection = q.collection
+	if interceptor, isSimulated := s.env.(node.ResponseInterceptor); isSimulated && q.header != nil && message.SizeVT() > ChunkBytes {
+		if message = interceptor.InterceptResponse(message, r.id); message == nil {
+			return
+		}
+	}
 	if q.header == nil || message.SizeVT() <= ChunkBytes {
 		if q.header != nil {
 			message.Fetch = &wire.FetchHeader{Part: wire.FetchPart_FETCH_PART_RESPONSE, RequestId: q.header.RequestId}
@@ -228,7 +240,9 @@ func (s *server) sendResponse(r *requester, q *servedQuery, message *wire.Messag
 // buildEnvelope keeps the type of the body, by which a link queues and counts a message.
 func buildEnvelope(response *wire.Message) *wire.Message {
 	envelope, reflected := &wire.Message{Collection: response.Collection, Epoch: response.Epoch}, response.ProtoReflect()
-	envelope.ProtoReflect().Mutable(reflected.WhichOneof(reflected.Descriptor().Oneofs().ByName("body")))
+	if body := reflected.WhichOneof(reflected.Descriptor().Oneofs().ByName("body")); body != nil && body.Message() != nil {
+		envelope.ProtoReflect().Mutable(body)
+	}
 	return envelope
 }
 

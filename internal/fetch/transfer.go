@@ -40,6 +40,9 @@ type Transfer struct {
 	askedPeers, retriedPeers []*peer
 	roundStartsAt            time.Duration
 	failedRoundCount         int
+	// A peer that was excluded at exclusionsAsOf stays so until all other sources have failed. Its quick
+	// invalid responses could otherwise keep ending the transfer before a slow honest one arrives.
+	exclusionsAsOf time.Duration
 
 	// awaitedSince is the start of the latest copy.
 	awaitedSince time.Duration
@@ -260,7 +263,8 @@ func (t *Transfer) selectSource(hasAttempt bool, now time.Duration) (source *pee
 	needsChunks := hasAttempt && now < t.awaitedSince+maxPreviousVersionTimeout
 	for _, id := range t.request.ListSources() {
 		p := t.fetcher.getPeer(id)
-		if slices.Contains(t.askedPeers, p) || t.fetcher.env.IsLinkDown(id) || needsChunks && t.fetcher.IsPreviousVersion(id) {
+		if slices.Contains(t.askedPeers, p) || t.fetcher.env.IsLinkDown(id) || p.excludedUntil > t.exclusionsAsOf ||
+			needsChunks && t.fetcher.IsPreviousVersion(id) {
 			continue
 		}
 		if p == t.preferredPeer && p.hasRoom(hasAttempt, now) {
@@ -299,8 +303,10 @@ func (t *Transfer) finishRound(now time.Duration) time.Duration {
 	t.failedRoundCount++
 	t.releaseClaim()
 	mayRespond := slices.ContainsFunc(t.attempts, func(a *attempt) bool { return now < a.respondedAt+2*maxTimeout })
-	if t.request.HandleFailure != nil && !mayRespond {
-		t.request.HandleFailure()
+	if !mayRespond {
+		if t.exclusionsAsOf = now; t.request.HandleFailure != nil {
+			t.request.HandleFailure()
+		}
 	}
 	return t.roundStartsAt
 }

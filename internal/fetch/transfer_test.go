@@ -1,12 +1,14 @@
 package fetch_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -156,5 +158,23 @@ func TestClusterFetchesSharedDataOnce(t *testing.T) {
 			w.awaitTransfers(test.timeout, transfers...)
 			w.requireCopies(link, 1.1)
 		})
+	}
+}
+
+// The caller verifies a response only after it has ended the transfer, as a backfill does.
+func TestQuickInvalidResponsesDoNotStarveSlowSource(t *testing.T) {
+	w := newWorld(t, 1)
+	receiver, faulty, isFetched := w.receivers[0], w.sources[0].Host.GetID(), false
+	w.SetConditions(w.sources[1].Host, receiver.Host, simnet.Conditions{MinDelay: 300 * time.Millisecond, MaxDelay: 300 * time.Millisecond})
+	request := w.buildRequest(receiver, w.sources[:2]...)
+	request.HandleResponse = func(source ledger.NodeID, _ *wire.Message) error {
+		if isFetched = source != faulty; !isFetched {
+			receiver.Fetcher.RejectPeer(source, errors.New("the data differ"))
+			receiver.Fetcher.StartTransfer(request)
+		}
+		return nil
+	}
+	if receiver.Fetcher.StartTransfer(request); !w.RunUntil(time.Minute, func() bool { return isFetched }) {
+		t.Errorf("the honest response has not arrived after %d invalid ones", len(w.Misbehaviors))
 	}
 }

@@ -156,6 +156,12 @@ type Env interface {
 	Fail(cause error)
 }
 
+// ResponseInterceptor is an Env of the simulator. Its faults must see a fetched response whole, which Send gets only in chunks.
+type ResponseInterceptor interface {
+	// InterceptResponse returns the response to send, or nil to drop it. It does not modify its argument.
+	InterceptResponse(response *wire.Message, to ledger.NodeID) *wire.Message
+}
+
 // TransmissionTracker reports whether some of the tracked messages have neither left this machine nor been
 // dropped. sentBytes changes whenever their link makes progress.
 type TransmissionTracker func() (sentBytes uint64, isPending bool)

@@ -139,8 +139,8 @@ func (l *collectionLog) start() {
 	l.deliverer.Start()
 	l.startRole()
 	l.mempool.Start()
-	l.backfill.Start()
-	l.repair.Start()
+	l.backfill.RequestPage()
+	l.repair.RequestPage()
 	l.startWait.scheduleCheck()
 }
 

@@ -2,7 +2,6 @@ package rejoin
 
 import (
 	"fmt"
-	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/fetch"
@@ -16,9 +15,6 @@ const (
 	// A page ends at either limit.
 	maxPageBlocks = 128
 	maxPageBytes  = 512 << 10
-
-	// invalidPageDelay bounds the rate of invalid pages while only a faulty peer answers.
-	invalidPageDelay = 250 * time.Millisecond
 )
 
 // IsPageFull reports whether a page with blockCount blocks and byteCount bytes takes no further block.
@@ -50,16 +46,14 @@ func NewBackfill(env node.Env, config Config, collection *ledger.Collection, log
 	return &Backfill{verifier: verifier{config, collection}, env: env, log: log, throttle: throttle.ShareRate()}
 }
 
-// Start fetches pages until the log is complete.
-func (b *Backfill) Start() { b.requestPage(0) }
-
-func (b *Backfill) requestPage(delay time.Duration) {
+// RequestPage fetches the next page, and then the following ones until the log is complete.
+func (b *Backfill) RequestPage() {
 	lastHeight := b.log.GetFirstHeight() - 1
 	if lastHeight == 0 {
 		return
 	}
 	b.Fetcher.StartTransfer(fetch.Request{
-		Collection: b.collection.ID, Priority: fetch.PriorityHistory, Delay: delay,
+		Collection: b.collection.ID, Priority: fetch.PriorityHistory,
 		MaxBytes: ledger.MaxMessageBytes, ExpectedBytes: maxPageBytes,
 		ListSources: func() []ledger.NodeID { return b.ClusterPeers },
 		BuildQuery: func(ledger.NodeID) *wire.Message {
@@ -91,12 +85,12 @@ func (b *Backfill) handlePage(source ledger.NodeID, page *wire.HistoryPage) erro
 			if err != nil {
 				b.Fetcher.RejectPeer(source, fmt.Errorf("history page: %w", err))
 				finish(0)
-				b.requestPage(invalidPageDelay)
+				b.RequestPage()
 				return
 			}
 			b.log.PrependBlocks(blocks, func() {
 				finish(0)
-				b.requestPage(0)
+				b.RequestPage()
 			})
 		})
 	})

@@ -81,6 +81,19 @@ func (e *hookedEnv) Send(message *wire.Message, to ...ledger.NodeID) {
 	}
 }
 
+// InterceptResponse implements node.ResponseInterceptor.
+func (e *hookedEnv) InterceptResponse(response *wire.Message, to ledger.NodeID) *wire.Message {
+	if e.node.OnSend != nil {
+		if response = CloneMessage(response); !e.node.OnSend(to, response) {
+			return nil
+		}
+	}
+	if network, isInterceptor := e.Env.(node.ResponseInterceptor); isInterceptor {
+		return network.InterceptResponse(response, to)
+	}
+	return response
+}
+
 // machine passes what the honest machine receives through the hooks, and rotates the variants.
 type machine struct {
 	node.Machine

@@ -84,7 +84,7 @@ func (r *recordedRejoin) acceptsPage(alter func(*wire.HistoryPage)) bool {
 	alter(page)
 	network, env := r.startPeers(&wire.Message{Body: &wire.Message_HistoryPage{HistoryPage: page}})
 	r.isPageStored = false
-	rejoin.NewBackfill(env, r.config, r.collection, r, peers.NewThrottle(env)).Start()
+	rejoin.NewBackfill(env, r.config, r.collection, r, peers.NewThrottle(env)).RequestPage()
 	network.RunFor(time.Second)
 	return r.isPageStored
 }

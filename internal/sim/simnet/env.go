@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/wire"
@@ -131,3 +133,15 @@ func (e *hostEnv) NewPreciseTimer(fire func()) node.Timer { return e.NewTimer(fi
 
 // RecordLatency implements node.Env. Virtual time says nothing about speed.
 func (e *hostEnv) RecordLatency(node.Stage, time.Duration) {}
+
+// InterceptResponse implements node.ResponseInterceptor.
+func (e *hostEnv) InterceptResponse(response *wire.Message, to ledger.NodeID) *wire.Message {
+	target := e.network.FindHost(to)
+	if e.network.OnDeliver == nil || target == nil {
+		return response
+	}
+	if response = proto.CloneOf(response); !e.network.OnDeliver(e.host, target, response) {
+		return nil
+	}
+	return response
+}

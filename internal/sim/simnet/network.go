@@ -37,7 +37,8 @@ type Network struct {
 	// is down. It must neither modify nor retain message.
 	OnSend func(from *Host, to ledger.NodeID, message *wire.Message)
 	// OnDeliver, if set, observes every decoded message just before its
-	// receiver does. If it returns false, the message is dropped.
+	// receiver does. If it returns false, the message is dropped. It also sees
+	// each chunked response whole, before the first of its parts is sent.
 	OnDeliver func(from, to *Host, message *wire.Message) bool
 	// OnEventEnd, if set, runs after each event of a host.
 	OnEventEnd func(host *Host)
