@@ -181,7 +181,7 @@ func (a *attempt) repeatRequest() {
 func (a *attempt) noteProgress(now time.Duration) {
 	p := a.peer
 	p.respondedAt, p.recentWait = now, max(now-a.progressedAt, p.recentWait*7/8)
-	p.roundTrip = min(p.roundTrip, now-a.startedAt)
+	p.noteRoundTrip(now - a.startedAt)
 	a.progressedAt, a.respondedAt = now, now
 	a.updateWindows(func() { a.isStalled = false })
 }

@@ -19,7 +19,7 @@ const (
 	scoreFactor = 10
 	maxScore    = 30 * time.Second
 	// A peer that has sent an invalid response is not asked for minExclusionPeriod, which doubles each time up to maxScore.
-	minExclusionPeriod = 2 * time.Second
+	minExclusionPeriod = 500 * time.Millisecond
 	// remoteScore is added to the score of each peer outside this cluster.
 	remoteScore = time.Second
 
@@ -30,6 +30,8 @@ const (
 // window bounds the chunks that are requested and have not arrived.
 type window struct {
 	initialCount, pendingCount int
+	// period is windowPeriod, unless the round trip is long.
+	period *time.Duration
 	// arrivedCount decays exponentially, and had this value at decayedAt.
 	arrivedCount float64
 	decayedAt    time.Duration
@@ -37,7 +39,7 @@ type window struct {
 
 func (w *window) decayArrivals(now time.Duration) {
 	if now != w.decayedAt {
-		w.arrivedCount *= math.Exp(-float64(now-w.decayedAt) / float64(windowPeriod))
+		w.arrivedCount *= math.Exp(-float64(now-w.decayedAt) / float64(*w.period))
 		w.decayedAt = now
 	}
 }
@@ -100,8 +102,10 @@ func (f *Fetcher) getPeer(id ledger.NodeID) *peer {
 	if p.link = f.linkByCluster[id.Cluster()]; p.link == nil {
 		p.link = &link{maxBusyCount: f.config.FaultBound + 1}
 		p.link.initialCount = p.link.maxBusyCount * p.window.initialCount
+		p.link.period = new(windowPeriod)
 		f.linkByCluster[id.Cluster()] = p.link
 	}
+	p.window.period = p.link.period
 	p.resetConnection()
 	f.peerByID[id], p.link.peers = p, append(p.link.peers, p)
 	return p
@@ -110,6 +114,15 @@ func (f *Fetcher) getPeer(id ledger.NodeID) *peer {
 // resetConnection keeps the score, since a faulty peer can reconnect at any time.
 func (p *peer) resetConnection() {
 	p.recentWait, p.roundTrip, p.chunkTimeExpiresAt, p.claimedKeys = 0, never, 0, nil
+}
+
+// noteRoundTrip lets the windows of a distant cluster grow too. A faulty peer cannot raise the shortest round trip.
+func (p *peer) noteRoundTrip(roundTrip time.Duration) {
+	p.roundTrip = min(p.roundTrip, roundTrip)
+	for _, other := range p.link.peers {
+		roundTrip = min(roundTrip, other.roundTrip)
+	}
+	*p.link.period = max(windowPeriod, 4*roundTrip)
 }
 
 func (p *peer) findAttempt(requestID uint64) *attempt {

@@ -18,7 +18,7 @@ const (
 	queryOverheadBytes = 1 << 10
 	// No response is built while those that await chunk requests have maxHeldBytes.
 	maxHeldBytes = 16 << 20
-	// A response is discarded after heldResponseTimeout without a chunk request.
+	// A response then makes room after heldResponseTimeout without a chunk request.
 	heldResponseTimeout = 10 * time.Second
 )
 
@@ -71,7 +71,7 @@ type server struct {
 	env           node.Env
 	clock         *clock
 	requesterByID map[ledger.NodeID]*requester
-	// active holds the requesters with a query or a response.
+	// active holds the requesters with a query.
 	active []*requester
 	timer  node.Timer
 }
@@ -155,7 +155,7 @@ func (s *server) refuseRequest(to ledger.NodeID, collection, requestID uint64) {
 func (s *server) serveRequesters() {
 	now := s.clock.getElapsed()
 	for _, r := range slices.Clone(s.active) {
-		r.removeResponses(func(response *heldResponse) bool { return response.expiresAt <= now })
+		r.removeResponses(func(response *heldResponse) bool { return r.heldBytes >= maxHeldBytes && response.expiresAt <= now })
 		for priority := range priorityCount {
 			if q := r.findNextQuery(priority); q != nil && r.nextBuildAt[priority] <= now {
 				s.buildResponse(r, q)
@@ -181,10 +181,12 @@ func (r *requester) findNextQuery(priority Priority) (next *servedQuery) {
 
 func (s *server) scheduleTimer() {
 	deadline := never
-	s.active = slices.DeleteFunc(s.active, func(r *requester) bool { return len(r.queries)+len(r.responses) == 0 })
+	s.active = slices.DeleteFunc(s.active, func(r *requester) bool { return len(r.queries) == 0 })
 	for _, r := range s.active {
 		for _, response := range r.responses {
-			deadline = min(deadline, response.expiresAt)
+			if r.heldBytes >= maxHeldBytes {
+				deadline = min(deadline, response.expiresAt)
+			}
 		}
 		for priority := range priorityCount {
 			if r.findNextQuery(priority) != nil {
