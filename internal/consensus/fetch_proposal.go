@@ -40,7 +40,8 @@ func (r *Replica) requestProposedBatches(e *entry) {
 		},
 		HandleFailure: func() { p.hasFetchFailed = true },
 	}
-	if request.IsShared = leader.Cluster() != r.Self.Cluster() && request.ByteCount > maxDuplicatedBytes; request.IsShared {
+	request.IsShared = leader.Cluster() != r.Self.Cluster() && request.ByteCount > maxDuplicatedBytes && !r.isPreviousVersion(leader)
+	if request.IsShared {
 		request.Sources = append(r.Fetcher.ListSharingPeers(), leader)
 		// An origin offers a batch while it still sends it to the members that a quorum does not need.
 		request.MayBePushed = r.committee.countSeats() > 3

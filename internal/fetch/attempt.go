@@ -213,6 +213,8 @@ func (a *attempt) setByteCount(byteCount int) error {
 	switch maxBytes := a.transfer.request.MaxBytes; {
 	case byteCount <= ChunkBytes || byteCount > maxBytes:
 		return fmt.Errorf("chunked response of %d bytes is outside %d..%d", byteCount, ChunkBytes+1, maxBytes)
+	case a.byteCount == 0 && a.peer.countIncompleteBytes() >= maxIncompleteBytes:
+		return ErrUnavailable
 	case a.byteCount == 0:
 		a.byteCount = byteCount
 		a.updateWindows(func() { a.chunks = a.chunks[:min(len(a.chunks), countChunks(byteCount))] })

@@ -23,6 +23,9 @@ const (
 	// remoteScore is added to the score of each peer outside this cluster.
 	remoteScore = time.Second
 
+	// maxIncompleteBytes bounds the memory for the responses that one peer has begun. An honest server holds half of that.
+	maxIncompleteBytes = 2 * maxHeldBytes
+
 	// chunkTimeLifetime is how long a measurement of a peer's rate replaces a new one.
 	chunkTimeLifetime = 10 * time.Second
 )
@@ -146,6 +149,13 @@ func (p *peer) countUnrequestedChunks() (chunkCount int) {
 		chunkCount += a.countUnrequestedChunks()
 	}
 	return chunkCount
+}
+
+func (p *peer) countIncompleteBytes() (byteCount int) {
+	for _, a := range p.attempts {
+		byteCount += a.byteCount
+	}
+	return byteCount
 }
 
 // hasRoom reports whether a further attempt would not just slow the running ones. A probe needs only one chunk.

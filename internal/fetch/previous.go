@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -19,6 +20,16 @@ const (
 // IsPreviousVersion reports whether peer may run version 0.2.0. A query to it must have only the fields of that version.
 func (f *Fetcher) IsPreviousVersion(peer ledger.NodeID) bool {
 	return f.env.GetWireVersion(peer) == wire.Version2
+}
+
+// canProbePreviousVersion waits long, since such a peer answers a probe with a whole copy.
+func (t *Transfer) canProbePreviousVersion(now time.Duration) bool {
+	return now >= t.awaitedSince+maxPreviousVersionTimeout
+}
+
+// isServingCollection matters for a peer of version 0.2.0, which keeps only the latest waiting query of each collection.
+func (p *peer) isServingCollection(collection ledger.CollectionID) bool {
+	return slices.ContainsFunc(p.attempts, func(a *attempt) bool { return !a.isStalled && a.transfer.request.Collection == collection })
 }
 
 // getPreviousVersionTimeout doubles with each timeout of a response that may still be in transit, which one on a broken link is not.

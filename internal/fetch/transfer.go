@@ -259,22 +259,23 @@ func (t *Transfer) lacksData(p *peer) bool {
 func (t *Transfer) selectSource(hasAttempt bool, now time.Duration) (source *peer, hasRoom bool) {
 	var best, bestWithRoom *peer
 	bestScore, bestScoreWithRoom := never, never
-	// A peer of version 0.2.0 would answer a probe with a whole copy.
-	needsChunks := hasAttempt && now < t.awaitedSince+maxPreviousVersionTimeout
 	for _, id := range t.request.ListSources() {
-		p := t.fetcher.getPeer(id)
+		p, isPreviousVersion := t.fetcher.getPeer(id), t.fetcher.IsPreviousVersion(id)
 		if slices.Contains(t.askedPeers, p) || t.fetcher.env.IsLinkDown(id) || p.excludedUntil > t.exclusionsAsOf ||
-			needsChunks && t.fetcher.IsPreviousVersion(id) {
+			isPreviousVersion && hasAttempt && !t.canProbePreviousVersion(now) {
 			continue
 		}
-		if p == t.preferredPeer && p.hasRoom(hasAttempt, now) {
+		hasRoom := func() bool {
+			return p.hasRoom(hasAttempt, now) && (!isPreviousVersion || !p.isServingCollection(t.request.Collection))
+		}
+		if p == t.preferredPeer && hasRoom() {
 			return p, true
 		}
 		score := p.getScore(now)
 		if score < bestScore {
 			best, bestScore = p, score
 		}
-		if score < bestScoreWithRoom && p.hasRoom(hasAttempt, now) {
+		if score < bestScoreWithRoom && hasRoom() {
 			bestWithRoom, bestScoreWithRoom = p, score
 		}
 	}

@@ -178,3 +178,43 @@ func TestQuickInvalidResponsesDoNotStarveSlowSource(t *testing.T) {
 		t.Errorf("the honest response has not arrived after %d invalid ones", len(w.Misbehaviors))
 	}
 }
+
+func TestUnfinishedResponsesOfOnePeerAreBounded(t *testing.T) {
+	w, receivedBytes := newWorld(t, 1), map[uint64]int{}
+	w.OnDeliver = func(_, _ *simnet.Host, message *wire.Message) bool {
+		if control := message.GetFetchControl(); control.GetAction() == wire.FetchAction_FETCH_ACTION_CLOSE {
+			delete(receivedBytes, control.Id)
+		} else if index := message.Fetch.GetChunkIndex(); index == dataBytes/fetch.ChunkBytes {
+			return false
+		} else if index > 0 {
+			receivedBytes[message.Fetch.RequestId] += len(message.Fetch.Data)
+		}
+		return true
+	}
+	for range 100 {
+		w.receivers[0].Fetcher.StartTransfer(w.buildRequest(w.receivers[0], w.sources[0]))
+	}
+	if w.RunFor(10 * time.Second); len(receivedBytes) < 16 || len(receivedBytes) > 32 {
+		t.Errorf("the receiver holds chunks of %d responses of 1 MiB, expected 16 to 32", len(receivedBytes))
+	}
+}
+
+func TestPeerOfPreviousVersionGetsOneQueryPerCollection(t *testing.T) {
+	w := newWorld(t, 1)
+	receiver, source := w.receivers[0], w.receivers[1]
+	source.Host.SetWireVersion(wire.Version2)
+	w.ResetConnection(receiver.Host, source.Host)
+	w.RunFor(time.Second)
+	source.Response = wrapData(w.data)
+	w.SetConditions(source.Host, receiver.Host, simnet.Conditions{MinDelay: 150 * time.Millisecond, MaxDelay: 150 * time.Millisecond})
+	var transfers []*fetch.Transfer
+	for index := range 6 {
+		request := w.buildRequest(receiver, source)
+		request.Collection = ledger.CollectionID(index % 2)
+		transfers = append(transfers, receiver.Fetcher.StartTransfer(request))
+	}
+	if w.RunFor(100 * time.Millisecond); len(source.Queries) != 2 || source.Queries[0].Fetch != nil {
+		t.Fatalf("the peer got %v, expected two queries without a header", source.Queries)
+	}
+	w.awaitTransfers(time.Second, transfers...)
+}

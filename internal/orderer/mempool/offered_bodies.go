@@ -2,24 +2,32 @@ package mempool
 
 import (
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
 )
 
 const (
 	// An offer of another member is split into at most maxDemandsPerOffer demands. It states no sizes,
 	// but the bodies of a long offer are small, and each large one then has a transfer of its own.
 	maxDemandsPerOffer = 64
-	// From maxDemandsPerOfferer open demands, an orderer's further offers are dropped. An honest one repeats them.
+	// An orderer's further offers are dropped while maxDemandsPerOfferer demands are open, or
+	// have failed within failurePeriod. An honest one repeats its offers.
 	maxDemandsPerOfferer = 2 * maxDemandsPerOffer
+	failurePeriod        = time.Second
 )
 
 // offeredBodies holds what one orderer has offered by digest, and this one is fetching.
 type offeredBodies struct {
 	// isOverdue has a key for each digest, and is true if any offer of it was overdue.
-	isOverdue   map[ledger.Hash]bool
-	demandCount int
+	isOverdue map[ledger.Hash]bool
+	// The open demands hold batches of heldBytes.
+	demandCount, heldBytes int
+	// failedCount demands have failed since countedSince.
+	failedCount  int
+	countedSince time.Time
 }
 
 // fetchOfferedBodies fetches the batches with missingDigests, and then takes them as if offerer had sent them.
@@ -28,18 +36,24 @@ func (m *Mempool) fetchOfferedBodies(offerer ledger.NodeID, missingDigests []byt
 		return
 	}
 	offered := getOrCreate(&m.offeredByPeer, offerer, func() *offeredBodies { return &offeredBodies{isOverdue: map[ledger.Hash]bool{}} })
+	if now := m.env.Now(); timing.GetRemaining(failurePeriod, offered.countedSince, now) == 0 {
+		offered.failedCount, offered.countedSince = 0, now
+	}
 	var added []ledger.Hash
 	for digest := range ledger.SplitDigests(missingDigests) {
 		if wasOverdue, isKnown := offered.isOverdue[digest]; isKnown {
 			offered.isOverdue[digest] = wasOverdue || isOverdue
-		} else if offered.demandCount < maxDemandsPerOfferer && len(offered.isOverdue) < senderQuota.batchCount {
+		} else if offered.demandCount+offered.failedCount < maxDemandsPerOfferer && len(offered.isOverdue) < senderQuota.batchCount {
 			offered.isOverdue[digest], added = isOverdue, append(added, digest)
 		}
 	}
 	request := bodies.Request{Sources: []ledger.NodeID{offerer}, IsShared: offerer.Cluster().Company != m.Self.Cluster().Company}
 	digestsPerDemand := len(added)
 	if request.IsShared {
-		request.Sources, digestsPerDemand = append(m.Fetcher.ListSharingPeers(), offerer), (len(added)+maxDemandsPerOffer-1)/maxDemandsPerOffer
+		request.Sources = append(m.Fetcher.ListSharingPeers(), offerer)
+	}
+	if request.IsShared && !m.Fetcher.IsPreviousVersion(offerer) {
+		digestsPerDemand = (len(added) + maxDemandsPerOffer - 1) / maxDemandsPerOffer
 	}
 	// Neither a silent offerer nor a silent peer with a claim may have the leader blamed for a batch.
 	if m.log.GetLeader() == m.Self {
@@ -52,28 +66,31 @@ func (m *Mempool) fetchOfferedBodies(offerer ledger.NodeID, missingDigests []byt
 
 func (m *Mempool) openOfferDemand(offerer ledger.NodeID, offered *offeredBodies, request bodies.Request) {
 	var demand *bodies.Demand
+	heldBytes := 0
 	closeDemand := func() {
 		demand.Close()
-		offered.demandCount--
+		offered.demandCount, offered.heldBytes = offered.demandCount-1, offered.heldBytes-heldBytes
 		for _, digest := range request.Digests {
 			delete(offered.isOverdue, digest)
 		}
 	}
-	// The demand ends with its first batches, so that it holds none beyond the offerer's quota in the pool.
-	request.HandleFailure, request.HandleArrival = closeDemand, func([]*ledger.Batch) {
-		received := offer{sender: offerer}
-		for index, digest := range request.Digests {
-			if received.isOverdue = received.isOverdue || offered.isOverdue[digest]; demand.Batches[index] != nil {
-				received.batches = append(received.batches, demand.Batches[index])
-			} else {
-				received.digests = append(received.digests, digest)
-			}
-		}
+	request.HandleFailure = func() {
 		closeDemand()
-		m.fetchOfferedBodies(offerer, m.addOffer(received), received.isOverdue)
+		offered.failedCount++
+	}
+	request.HandleArrival = func(arrived []*ledger.Batch) {
+		received := offer{sender: offerer, batches: arrived}
+		for _, batch := range arrived {
+			received.isOverdue = received.isOverdue || offered.isOverdue[batch.Digest]
+			heldBytes, offered.heldBytes = heldBytes+batch.ByteCount, offered.heldBytes+batch.ByteCount
+		}
+		if demand.MissingCount == 0 || offered.heldBytes > senderQuota.byteCount {
+			closeDemand()
+		}
+		m.addOffer(received)
 	}
 	demand = m.Bodies.OpenDemand(request)
 	if offered.demandCount++; demand.MissingCount < len(request.Digests) {
-		request.HandleArrival(nil)
+		request.HandleArrival(slices.DeleteFunc(slices.Clone(demand.Batches), func(batch *ledger.Batch) bool { return batch == nil }))
 	}
 }
