@@ -21,7 +21,7 @@ func (r *Replica) handleBlockRequest(from ledger.NodeID, message *wire.Message) 
 	request := message.GetBlockRequest()
 	r.Fetcher.ServeQuery(from, message, fetch.SelectPriority(request.GetFirstHeight(), r.committed.Height), func(respond fetch.Responder) {
 		// A voter of this cluster shares the fetch of the omitted batches.
-		if request.GetOmitBatches() && from.Cluster() == r.Self.Cluster() {
+		if request.GetOmitBatches() && from.Cluster() == r.Self.Cluster() && !r.Fetcher.IsPreviousVersion(from) {
 			if blocks := r.encodeBacklog(request.FirstHeight); len(blocks) > 0 {
 				respond(r.wrapBlocks(blocks), 0)
 				return
@@ -51,6 +51,7 @@ func (p *participant) wrapBlocks(blocks []*wire.Block) *wire.Message {
 
 // serveBlocks answers request with the epoch's blocks through committedHeight, and then with tail, which holds their successors.
 func (p *participant) serveBlocks(to ledger.NodeID, request *wire.BlockRequest, committedHeight uint64, tail []*wire.Block, respond fetch.Responder) {
+	omitsBatches := request.GetOmitBatches() && !p.Fetcher.IsPreviousVersion(to)
 	firstHeight := max(request.GetFirstHeight(), p.committee.Genesis.Height+1)
 	byteLimit := int(min(cmp.Or(request.GetByteLimit(), maxFetchedBytes), maxFetchedBytes))
 	isResponseFull := func(blockCount, byteCount int) bool { return blockCount >= maxFetchedBlocks || byteCount >= byteLimit }
@@ -64,8 +65,8 @@ func (p *participant) serveBlocks(to ledger.NodeID, request *wire.BlockRequest, 
 			addBlock(block.Encode())
 		}
 		finalCount := countFinalBlocks(blocks)
-		hasOmitted := request.GetOmitBatches() && !isNearby && omitLargeBatches(blocks[:finalCount], committed)
-		if hasOmitted || request.GetOmitBatches() && len(request.TipHash) == 0 {
+		hasOmitted := omitsBatches && !isNearby && omitLargeBatches(blocks[:finalCount], committed)
+		if hasOmitted || omitsBatches && len(request.TipHash) == 0 {
 			blocks, tail = blocks[:finalCount], nil
 		}
 		for index, block := range tail {

@@ -38,8 +38,6 @@ type fetchingState struct {
 
 	// backlog holds the final blocks that await their batches, or those of an ancestor.
 	backlog []*backlogBlock
-	// needsWholeBlocks means that only voters of version 0.2.0 may have those batches.
-	needsWholeBlocks bool
 	// proposals holds the entries with an open demand.
 	proposals []*entry
 }
@@ -84,6 +82,8 @@ func (r *Replica) scheduleFetch() {
 	r.closeProposalDemands()
 	if !r.IsBehind() {
 		r.endCatchUp()
+	} else if len(f.backlog) > 0 && !r.canFetchOmittedBatches() {
+		r.dropBacklog() // Further peers have connected.
 	}
 	target, committedRound := r.findFetchTarget(), getHeaderRound(r.committed)
 	if target == nil || !f.requestedRound.IsAfter(committedRound) {
@@ -111,7 +111,7 @@ func (r *Replica) endCatchUp() {
 	f := &r.fetching
 	r.dropBacklog()
 	r.Bodies.ClearCache()
-	f.needsWholeBlocks, f.responseBytes = false, 0
+	f.responseBytes = 0
 }
 
 func (r *Replica) requestMissingData() {
@@ -155,7 +155,7 @@ func (r *Replica) buildBlockRequest(source ledger.NodeID, target *wire.Votes) *w
 		request.TipHash = cmp.Or(r.findMissingCertificate(), target).BlockHash
 	}
 	if !r.Fetcher.IsPreviousVersion(source) {
-		request.OmitBatches = r.committee.countSeats() > 1 && !f.needsWholeBlocks
+		request.OmitBatches = r.canFetchOmittedBatches()
 	} else if source.Cluster() != r.Self.Cluster() {
 		request.ByteLimit = previousVersionByteLimit
 	}

@@ -62,7 +62,7 @@ func (r *Replica) extendBacklog(blocks []*wire.Block) (lastHeight uint64, err er
 		if header.Height <= r.getFetchedHeight() {
 			continue
 		}
-		if !r.extendsChain(header, chain) || encoded.Certificate == nil {
+		if !r.extendsChain(header, chain) || encoded.Certificate == nil || hasOmittedBatches(encoded) && !r.canFetchOmittedBatches() {
 			break
 		}
 		block, err := r.verifyBacklogBlock(header, encoded)
@@ -125,15 +125,26 @@ func (r *Replica) requestOmittedBatches(block *backlogBlock) {
 		HandleArrival: func([]*ledger.Batch) { r.Advance() },
 		HandleFailure: func() {
 			r.dropBacklog()
-			r.fetching.needsWholeBlocks = slices.ContainsFunc(r.peers, r.isPreviousVersion)
 			r.Advance()
 		},
 	})
 }
 
-// isPreviousVersion is false for a disconnected peer, whose version is unknown.
+// canFetchOmittedBatches reports whether an honest holder of each final block serves its batches by digest, which version 0.2.0
+// does not. A quorum includes another member's cluster with f+1 honest holders, so at most f of each may run that version.
+func (r *Replica) canFetchOmittedBatches() bool {
+	previousCounts := map[ledger.ClusterID]int{}
+	return r.committee.countSeats() > 1 && !slices.ContainsFunc(r.peers, func(peer ledger.NodeID) bool {
+		if peer.Cluster() != r.Self.Cluster() && r.isPreviousVersion(peer) {
+			previousCounts[peer.Cluster()]++
+		}
+		return previousCounts[peer.Cluster()] > r.committee.faults
+	})
+}
+
+// isPreviousVersion is false for a peer that is not connected, whose version is unknown.
 func (r *Replica) isPreviousVersion(peer ledger.NodeID) bool {
-	return !r.env.IsLinkDown(peer) && r.Fetcher.IsPreviousVersion(peer)
+	return r.Fetcher.IsConnected(peer) && r.Fetcher.IsPreviousVersion(peer)
 }
 
 func (r *Replica) dropBacklog() {

@@ -41,9 +41,17 @@ type neighbor struct {
 type gossipState struct {
 	neighbors []*neighbor
 	timer     node.Timer
+	// joinRequests tracks the periodic requests of a joining replica.
+	joinRequests map[ledger.NodeID]joinRequest
+}
+
+type joinRequest struct {
+	agePeriods   int
+	isUnanswered bool
 }
 
 func (r *Replica) initializeGossip() {
+	r.gossip.joinRequests = map[ledger.NodeID]joinRequest{}
 	for _, peer := range r.listNeighbors() {
 		r.gossip.neighbors = append(r.gossip.neighbors, &neighbor{id: peer})
 	}
@@ -82,6 +90,27 @@ func (r *Replica) requestStatus(peers ...ledger.NodeID) {
 	r.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, peers...)
 }
 
+// selectJoinReceivers returns the peers that a joining replica asks in this period. An answer holds certificates and
+// incarnations, so those of all other members could fill the downlink, and delay themselves and the missing blocks.
+func (r *Replica) selectJoinReceivers() (receivers []ledger.NodeID) {
+	isCatchingUp := r.joining.hasQuorum && !r.joining.isCaughtUp && r.IsBehind()
+	for _, peer := range r.peers {
+		request, duePeriods := r.gossip.joinRequests[peer], 1
+		switch {
+		case peer.Cluster() == r.Self.Cluster():
+		case isCatchingUp:
+			duePeriods = 8 * maxGossipBackoff
+		case request.isUnanswered:
+			duePeriods = maxGossipBackoff
+		}
+		if request.agePeriods++; request.agePeriods >= duePeriods {
+			receivers = append(receivers, peer)
+		}
+		r.gossip.joinRequests[peer] = request
+	}
+	return receivers
+}
+
 // handleGossipTimeout gossips also before a quorum has answered, since certificates need no trust in their sender.
 func (r *Replica) handleGossipTimeout() {
 	if r.incarnations.isSaveDue {
@@ -92,7 +121,7 @@ func (r *Replica) handleGossipTimeout() {
 		r.recoverFromWitnesses()
 	}
 	if r.needsAnswers() {
-		r.requestJoinStatus(r.peers...)
+		r.requestJoinStatus(r.selectJoinReceivers()...)
 		r.scheduleGossip()
 	}
 	current := r.getProgress()

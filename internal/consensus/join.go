@@ -112,6 +112,9 @@ func (r *Replica) requestJoinStatus(peers ...ledger.NodeID) {
 			return !slices.Contains(peers, voter)
 		})
 	}
+	for _, peer := range pending {
+		r.gossip.joinRequests[peer] = joinRequest{isUnanswered: true}
+	}
 	r.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, pending...)
 }
 
@@ -119,6 +122,7 @@ func (r *Replica) requestJoinStatus(peers ...ledger.NodeID) {
 // answer is the highest finalized one, since the replica can fetch only what is certified.
 func (r *Replica) noteJoinStatus(from ledger.NodeID, status *wire.Status) {
 	if status.AnswerTo == r.joining.nonce {
+		delete(r.gossip.joinRequests, from)
 		answer := catchup.Answer{Height: r.finalization.GetHeight(), IsRecovering: status.Recovering || status.Ended}
 		answer.IsRecovering = answer.IsRecovering || r.isSuperseded(from, status)
 		r.joining.answers.RecordAnswer(from, answer)

@@ -268,7 +268,9 @@ func (a *attempt) deliverResponse(response *wire.Message) {
 	a.finish(nil)
 	switch err := t.request.HandleResponse(a.peer.id, response); {
 	case err == nil:
-		a.peer.responseBytes = a.byteCount
+		p := a.peer
+		p.responseBytes = a.byteCount
+		p.link.usefulAvoidedUntil = max(p.link.usefulAvoidedUntil, a.respondedAt+min(scoreFactor*(a.respondedAt-a.startedAt), maxScore))
 		t.chargeClaimants(a)
 		t.Cancel()
 	case !errors.Is(err, ErrUnavailable):

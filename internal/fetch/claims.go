@@ -106,15 +106,21 @@ func (t *Transfer) updateClaimants(now time.Duration) {
 	}
 	for _, id := range f.config.ClusterPeers {
 		p := f.getPeer(id)
-		isAwaited := p.claimedKeys[shareKey] && p.avoidedUntil-now < remoteScore && !t.hasPromotedAttempt() &&
+		isAwaited := p.claimedKeys[shareKey] && p.avoidedUntil-now < remoteScore && !slices.ContainsFunc(t.attempts, (*attempt).isWorthFinishing) &&
 			(!t.hasOwnClaim || t.getRank(id) < t.getRank(f.config.Self)) &&
 			!slices.ContainsFunc(t.claimWaits, func(wait claimWait) bool { return wait.claimant == p })
 		if isAwaited {
 			t.awaitedSince, t.claimWaits = now, append(t.claimWaits, claimWait{claimant: p, startedAt: now, isOpen: true})
 			t.releaseClaim()
+			for _, a := range t.attempts {
+				a.isPromoted = a.isPromoted && !a.peer.isRemote
+			}
 		}
 	}
 }
+
+// isWorthFinishing is false for an attempt that has only just begun, whose claim may have crossed another one.
+func (a *attempt) isWorthFinishing() bool { return a.isPromoted && !a.isStalled && a.receivedCount > 2 }
 
 func (w *claimWait) close(now time.Duration) {
 	if w.isOpen {

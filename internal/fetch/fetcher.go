@@ -140,6 +140,8 @@ func (f *Fetcher) RejectPeer(id ledger.NodeID, cause error) {
 // The owner handles all others, and passes each query to ServeQuery.
 func (f *Fetcher) HandleMessage(from ledger.NodeID, message *wire.Message) (isHandled bool) {
 	switch header := message.Fetch; {
+	case (header != nil || message.GetFetchControl() != nil) && f.IsPreviousVersion(from):
+		f.env.ReportMisbehavior(from, errors.New("fetch message on a link of wire version 2"))
 	case message.GetFetchControl() != nil:
 		f.handleControl(from, message)
 	case header == nil:
@@ -181,6 +183,7 @@ func (f *Fetcher) HandleLinkChange(id ledger.NodeID) {
 	for len(p.attempts) > 0 {
 		p.attempts[0].finish(ErrUnavailable)
 	}
+	p.hasLinkEvent = true
 	p.resetConnection()
 	for _, transfers := range f.transfers {
 		for _, t := range transfers {

@@ -63,6 +63,8 @@ type link struct {
 	window
 	peers        []*peer
 	maxBusyCount int
+	// usefulAvoidedUntil is the highest avoidedUntil that one useful response has caused.
+	usefulAvoidedUntil time.Duration
 	// chunkTime is the last measurement at any of peers.
 	chunkTime time.Duration
 }
@@ -71,7 +73,9 @@ type link struct {
 type peer struct {
 	id       ledger.NodeID
 	isRemote bool
-	attempts []*attempt
+	// hasLinkEvent is false until the first connection, before which the version of the peer is unknown.
+	hasLinkEvent bool
+	attempts     []*attempt
 	// A peer may use its own window, which grows with what it delivers, or an equal share of that of its link.
 	window window
 	link   *link
@@ -185,10 +189,12 @@ func (p *peer) growWindows(now time.Duration) {
 	p.link.noteArrival(share, now)
 }
 
-// chargeTime takes the time that a request has spent on the peer, with or without a result. Peers therefore get
-// equal times instead of equal numbers of requests, and no kind of response lets a slow peer take more.
+// chargeTime takes the time that a request has spent on the peer, with or without a result. Peers therefore get equal
+// times instead of equal numbers of requests. Many short times add up, but only to the score of the slowest useful
+// peer on the link, so that the scores of busy peers do not all reach maxScore.
 func (p *peer) chargeTime(duration, now time.Duration) {
-	p.avoidedUntil = max(p.avoidedUntil, now+min(scoreFactor*duration, maxScore))
+	charge := min(scoreFactor*duration, maxScore)
+	p.avoidedUntil = max(p.avoidedUntil, now+charge, min(p.avoidedUntil+charge, p.link.usefulAvoidedUntil+1))
 }
 
 // getScore is lower for a better source.
@@ -196,6 +202,9 @@ func (p *peer) getScore(now time.Duration) time.Duration {
 	score := max(p.avoidedUntil-now, 0)
 	if len(p.attempts) > 0 {
 		score = max(score, min(now-p.attempts[0].startedAt, maxScore))
+	}
+	if !p.hasLinkEvent {
+		score += maxScore // It would answer a query of version 0.2.0 with a whole response.
 	}
 	if p.isRemote {
 		score += remoteScore

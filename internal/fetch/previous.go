@@ -22,6 +22,11 @@ func (f *Fetcher) IsPreviousVersion(peer ledger.NodeID) bool {
 	return f.env.GetWireVersion(peer) == wire.Version2
 }
 
+// IsConnected is false before the first connection to peer too, when IsPreviousVersion is true for any peer.
+func (f *Fetcher) IsConnected(peer ledger.NodeID) bool {
+	return f.getPeer(peer).hasLinkEvent && !f.env.IsLinkDown(peer)
+}
+
 // canProbePreviousVersion waits long, since such a peer answers a probe with a whole copy.
 func (t *Transfer) canProbePreviousVersion(now time.Duration) bool {
 	return now >= t.awaitedSince+maxPreviousVersionTimeout

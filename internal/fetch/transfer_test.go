@@ -218,3 +218,20 @@ func TestPeerOfPreviousVersionGetsOneQueryPerCollection(t *testing.T) {
 	}
 	w.awaitTransfers(time.Second, transfers...)
 }
+
+func TestQuickMinimalResponsesGetOnlyTheirShareOfTime(t *testing.T) {
+	const pageTime, duration = 200 * time.Millisecond, 10 * time.Second
+	w, pageCount := newWorld(t, 1), 0
+	w.limitLink(pageTime, w.sources...)
+	w.sources[0].Response = wrapData([]byte("one small block"))
+	request := w.buildRequest(w.receivers[0], w.sources[:3]...)
+	request.HandleResponse = func(_ ledger.NodeID, response *wire.Message) error {
+		pageCount += response.SizeVT() / dataBytes
+		w.receivers[0].Fetcher.StartTransfer(request)
+		return nil
+	}
+	w.receivers[0].Fetcher.StartTransfer(request)
+	if w.RunFor(duration); pageCount < int(duration/pageTime)/2 {
+		t.Errorf("the two honest sources sent %d pages in the time for %d", pageCount, duration/pageTime)
+	}
+}

@@ -12,6 +12,9 @@ const (
 	bulkShareDivisor = 4
 	// minDeduplicatedBytes is the size from which a frame is not queued behind a copy of itself.
 	minDeduplicatedBytes = 16 << 10
+	// The small parts of fetched responses take turns with the other frames like one further collection.
+	// Behind a large bulk frame, their receiver would see no progress, and would ask another peer.
+	fetchedPartsQueue ledger.CollectionID = 0
 )
 
 // linkQueue holds a link's unsent frames. Bulk frames form a byte stream of their own, which is
@@ -25,7 +28,7 @@ func usesFragments(self, peer ledger.NodeID) bool {
 // isBulk selects the transfers between orderers that consensus messages may overtake.
 func isBulk(message *wire.Message) bool {
 	switch message.Body.(type) {
-	case *wire.Message_Batches, *wire.Message_Blocks, *wire.Message_Anchor, *wire.Message_HistoryPage, *wire.Message_Deliveries:
+	case *wire.Message_Batches, *wire.Message_Blocks, *wire.Message_Anchor, *wire.Message_HistoryPage:
 		return true
 	default:
 		return false
@@ -49,7 +52,9 @@ func (q *linkQueue) pushFrame(
 	collection ledger.CollectionID, message *wire.Message, frame []byte, canFragment bool,
 ) (isQueued bool) {
 	target := &q.regular
-	if canFragment && isBulk(message) {
+	if message.Fetch.GetPart() > wire.FetchPart_FETCH_PART_QUERY {
+		collection = fetchedPartsQueue
+	} else if canFragment && isBulk(message) {
 		target = &q.bulk
 	}
 	if len(frame) >= minDeduplicatedBytes && !isRepeatedInOrder(message) && target.containsFrame(collection, frame) {

@@ -27,8 +27,8 @@ func (d *Deliverer) probeLaggingFollower(follower ledger.NodeID, ack *wire.Ack) 
 
 // handleDeliveryRequest serves the delivered blocks that this cluster has ordered, as its streams do.
 func (d *Deliverer) handleDeliveryRequest(follower ledger.NodeID, message *wire.Message) error {
-	if follower.Cluster() == d.Self.Cluster() {
-		return errors.New("delivery request from this cluster")
+	if follower.Cluster() == d.Self.Cluster() || message.Fetch == nil {
+		return errors.New("delivery request is from this cluster, or has no request ID")
 	}
 	request := message.GetDeliveryRequest()
 	d.Fetcher.ServeQuery(follower, message, fetch.SelectPriority(request.GetFirstHeight(), d.log.GetDelivered().Height), func(respond fetch.Responder) {

@@ -168,7 +168,7 @@ func (f *follower) fetchLateBlocks() {
 func (f *follower) rotatePreviousVersionSource() {
 	const maxRotationPeriod = 16 * time.Second
 	isPreviousVersion := func(source ledger.NodeID) bool {
-		return !f.env.IsLinkDown(source) && f.Fetcher.IsPreviousVersion(source)
+		return f.Fetcher.IsConnected(source) && f.Fetcher.IsPreviousVersion(source)
 	}
 	if slices.ContainsFunc(f.sources, isPreviousVersion) && f.hasKeptSourceFor(timing.ComputeBackoff(minSourcePeriod, maxRotationPeriod, f.rotationCount)) {
 		f.rotationCount++

@@ -29,7 +29,7 @@ func TestMemberCatchesUpBesidePreviousVersion(t *testing.T) {
 	for name, prepare := range map[string]func(*memberBacklog){
 		"its sources":       func(b *memberBacklog) { b.reconnectInVersion2(b.others...) },
 		"two of its voters": func(b *memberBacklog) { b.reconnectInVersion2(b.member[:2]...) },
-		"all sources but one that withholds batches": func(b *memberBacklog) {
+		"all sources but one, which could withhold batches": func(b *memberBacklog) {
 			b.reconnectInVersion2(b.others[1:]...)
 			b.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
 				return to == b.others[0].GetID() && message.GetBatchFetch() != nil
@@ -41,7 +41,7 @@ func TestMemberCatchesUpBesidePreviousVersion(t *testing.T) {
 				b.sendPuts(8, 10)
 				prepare(b)
 			}, func(b *memberBacklog) {
-				b.runFor(15 * time.Second)
+				b.runFor(5 * time.Second)
 				require.NoError(t, b.checkLag(b.member, 0))
 			})
 		})
