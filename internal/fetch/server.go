@@ -29,6 +29,9 @@ type Responder func(response *wire.Message, extraCostBytes int)
 // ServeQuery calls build once the rate of the sender allows it, unless the query has been closed by then.
 // The sender's other queries of that priority wait until build has called its argument, which it must do, now or later.
 func (f *Fetcher) ServeQuery(from ledger.NodeID, query *wire.Message, priority Priority, build func(Responder)) {
+	if f.IsPreviousVersion(from) {
+		query.Fetch = nil
+	}
 	f.server.addQuery(from, &servedQuery{
 		collection: query.Collection, header: query.Fetch, byteCount: query.SizeVT() + queryOverheadBytes, priority: priority, build: build,
 	})

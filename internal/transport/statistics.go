@@ -39,10 +39,11 @@ type trafficTable [64]Traffic
 
 // findEntry returns the counters for an encoded message: those of its first body field.
 func (t *trafficTable) findEntry(encoded []byte) *Traffic {
-	const collectionField = 1
+	const collectionField, epochField, fetchField = 1, 26, 90
 	number, _, length := protowire.ConsumeField(encoded)
-	if number == collectionField && length > 0 {
-		number, _, _ = protowire.ConsumeTag(encoded[length:])
+	for length > 0 && (number == collectionField || number == epochField || number == fetchField) {
+		encoded = encoded[length:]
+		number, _, length = protowire.ConsumeField(encoded)
 	}
 	return &t[min(int(number), len(t)-1)]
 }
