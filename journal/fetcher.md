@@ -57,3 +57,22 @@ What was wrong in between:
 | Twelve sources are better than one | 24 flows left the pushes a seventh of the link, and probes took 25% of 2 Mbit/s | One transfer of final batches per voter and collection while the link is slow |
 | Gossip is small | Certificates for a lagging member took 18% of 2 Mbit/s | Every 2 s instead of 250 ms while it fetches: 4% |
 | A claimant that is overtaken once is faulty | One honest claimant in 70 was. Its claims were then ignored for 20 s, and a quarter of the link went to duplicates | Three failures, less the successes. At 50 Mbit/s, from 326 blocks behind to 8 |
+
+## On real processes
+
+The simulator's limited link serves its connections in turn and loses nothing. A restarted member with four collections behind `tc htb`
+(16 Mbit/s, a queue of 50 ms, puts at 80%) showed a collapse that no simulation had: 2.5 copies of each batch, and almost no commit.
+
+| Cause | Change |
+|---|---|
+| A probe crosses a first-in, first-out queue as one burst, so it measures the whole link and not one copy's share | The wait grows with the number of copies in transit |
+| On a busy machine, a peer of the own cluster took over 100 ms, so its score put it behind other members, and its claims were ignored | The own cluster is preferred by 15 s, and claims have a record of their own. With the previous change, 1.9 copies |
+| Windows of 500 ms overflowed the queue. TCP then stopped single connections for seconds, each stall started another attempt, and those caused more loss | Windows of 100 ms. Timeouts grow with a delay that f+1 peers of one cluster show. 1.1 copies |
+| A joining voter asked every peer for its status every 250 ms until it had caught up, and each answer had 3 KiB | It repeats an unanswered request to another member after 2 s, and after 16 s while it fetches blocks |
+| Chunks waited behind a pushed batch on the same connection, which looked like silence | They take turns with the small messages |
+
+## Review
+
+An independent model-written review found two faults. One faulty peer of the new version could send digests and then trickle the batches, while the
+honest holders ran v0.2.0: a voter now accepts digests only if an honest holder must serve them. And a peer with quick, minimal responses
+took 80% of a transfer's time, since its score forgot all but the last (27 pages instead of 147): short times now add up.

@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/peers"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -170,6 +171,12 @@ func (r *Replica) handleBlockResponse(source ledger.NodeID, response *wire.Messa
 		// The peer's earlier blocks may not be ancestors of the missing one.
 		delete(f.nextHeightByPeer, source)
 		return cmp.Or(err, fetch.ErrUnavailable)
+	}
+	// A voter of this cluster is asked first, so a faulty one could otherwise supply a long backlog block by block.
+	isShort := !peers.IsCatchUpStepFull(len(response.GetBlocks().GetBlocks()), response.SizeVT()) && response.SizeVT() < maxFetchedBytes
+	if isShort && source.Cluster() == r.Self.Cluster() && len(f.backlog) == 0 && lastHeight+peers.MaxLiveBlocks < r.finalization.GetHeight() {
+		f.nextHeightByPeer[source] = lastHeight + 1
+		return fetch.ErrUnavailable
 	}
 	if f.transfer.Cancel(); r.IsBehind() {
 		f.nextHeightByPeer[source], f.responseBytes = lastHeight+1, response.SizeVT()

@@ -67,6 +67,8 @@ func (t *Transfer) startAttempt(p *peer, chunkCount int, now time.Duration) *att
 	return a
 }
 
+func (a *attempt) isRunning() bool { return a.isPromoted && !a.isStalled }
+
 func (a *attempt) countPendingChunks() int {
 	if a.isStalled {
 		return 0
@@ -138,7 +140,7 @@ func (a *attempt) getDeadline() time.Duration {
 	case a.query.Fetch == nil:
 		return a.progressedAt + a.getPreviousVersionTimeout()
 	}
-	timeout := timing.ComputeBackoff(max(t.getMinTimeout(a.peer), 3*a.peer.recentWait), maxTimeout, t.failedRoundCount)
+	timeout := timing.ComputeBackoff(max(t.getMinTimeout(a.peer), 3*a.peer.recentWait, 3*t.fetcher.getCongestionDelay(a.peer)), maxTimeout, t.countBackoffs())
 	return a.getWaitStart() + timeout
 }
 
@@ -182,6 +184,7 @@ func (a *attempt) noteProgress(now time.Duration) {
 	p := a.peer
 	p.respondedAt, p.recentWait = now, max(now-a.progressedAt, p.recentWait*7/8)
 	p.noteRoundTrip(now - a.startedAt)
+	p.delayForgottenAt = max(p.delayForgottenAt, now+delayMemoryFactor*min(now-a.progressedAt-p.link.roundTrip, maxTimeout))
 	a.progressedAt, a.respondedAt = now, now
 	a.updateWindows(func() { a.isStalled = false })
 }
@@ -241,7 +244,6 @@ func (a *attempt) handleChunk(index int, data []byte) {
 	a.updateWindows(func() { a.chunks[index].data, a.receivedCount = bytes.Clone(data), a.receivedCount+1 })
 	p.growWindows(now)
 	p.chunkTime, p.chunkTimeExpiresAt = a.transmissionTime/time.Duration(a.receivedCount), now+chunkTimeLifetime
-	p.link.chunkTime = p.chunkTime
 	switch {
 	case a.receivedCount == countChunks(a.byteCount):
 		a.assembleResponse()

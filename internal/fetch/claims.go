@@ -47,7 +47,18 @@ func (f *Fetcher) handleClaim(from ledger.NodeID, shareKey uint64) {
 }
 
 func (f *Fetcher) handleRelease(from ledger.NodeID, shareKey uint64) {
-	delete(f.getPeer(from).claimedKeys, shareKey)
+	p := f.getPeer(from)
+	if !p.claimedKeys[shareKey] {
+		return
+	}
+	delete(p.claimedKeys, shareKey)
+	for _, transfers := range f.transfers {
+		for _, t := range transfers {
+			if t.request.ShareKey == shareKey {
+				t.retryPeer(p, f.clock.getElapsed())
+			}
+		}
+	}
 	f.scheduleAdvance(0)
 }
 
@@ -71,6 +82,7 @@ func (t *Transfer) getClaimTime(source *peer) time.Duration {
 func (t *Transfer) sendClaim() {
 	if t.request.ShareKey != 0 && !t.hasOwnClaim {
 		t.hasOwnClaim = true
+		t.fetcher.downlink.reserveChunks(t)
 		t.notifyCluster(wire.FetchAction_FETCH_ACTION_CLAIM)
 	}
 }
@@ -106,7 +118,7 @@ func (t *Transfer) updateClaimants(now time.Duration) {
 	}
 	for _, id := range f.config.ClusterPeers {
 		p := f.getPeer(id)
-		isAwaited := p.claimedKeys[shareKey] && p.avoidedUntil-now < remoteScore && !slices.ContainsFunc(t.attempts, (*attempt).isWorthFinishing) &&
+		isAwaited := p.claimedKeys[shareKey] && p.claimsIgnoredUntil <= now && !slices.ContainsFunc(t.attempts, (*attempt).isWorthFinishing) &&
 			(!t.hasOwnClaim || t.getRank(id) < t.getRank(f.config.Self)) &&
 			!slices.ContainsFunc(t.claimWaits, func(wait claimWait) bool { return wait.claimant == p })
 		if isAwaited {
@@ -120,7 +132,7 @@ func (t *Transfer) updateClaimants(now time.Duration) {
 }
 
 // isWorthFinishing is false for an attempt that has only just begun, whose claim may have crossed another one.
-func (a *attempt) isWorthFinishing() bool { return a.isPromoted && !a.isStalled && a.receivedCount > 2 }
+func (a *attempt) isWorthFinishing() bool { return a.isRunning() && a.receivedCount > 2 }
 
 func (w *claimWait) close(now time.Duration) {
 	if w.isOpen {
@@ -132,8 +144,7 @@ func (t *Transfer) hasClaimant() bool {
 	return slices.ContainsFunc(t.claimWaits, func(wait claimWait) bool { return wait.isOpen })
 }
 
-// chargeClaimants charges a claimant that keeps failing to supply the data with the time for which it was awaited.
-// The claims of a peer are ignored while its score exceeds remoteScore.
+// chargeClaimants ignores the claims of a peer that keeps failing to supply the data, for scoreFactor times the last wait.
 func (t *Transfer) chargeClaimants(successful *attempt) {
 	now := t.fetcher.clock.getElapsed()
 	for _, wait := range t.claimWaits {
@@ -143,7 +154,7 @@ func (t *Transfer) chargeClaimants(successful *attempt) {
 			p.failedClaimCount = max(p.failedClaimCount-1, 0)
 		case wait.duration > minRemoteTimeout/2: // A claim that crossed another one is released sooner.
 			if p.failedClaimCount = min(p.failedClaimCount+1, maxFailedClaimCount); p.failedClaimCount == maxFailedClaimCount {
-				p.chargeTime(wait.duration, now)
+				p.claimsIgnoredUntil = now + min(scoreFactor*wait.duration, maxScore)
 			}
 		}
 	}

@@ -101,10 +101,8 @@ type Fetcher struct {
 	peerByID      map[ledger.NodeID]*peer
 	linkByCluster map[ledger.ClusterID]*link
 	lastRequestID uint64
-	// isDownlinkFull is set, during advanceTransfers, for a collection with a replicated transfer that needs over half a windowPeriod more.
-	// Further ones would make all of them finish later, and would take the share of the batches that are pushed.
-	isDownlinkFull map[ledger.CollectionID]bool
-	timer          node.Timer
+	downlink      downlinkLoad
+	timer         node.Timer
 	// timerDeadline is the time at which timer fires, if it is running.
 	timerDeadline time.Duration
 }
@@ -113,7 +111,7 @@ type Fetcher struct {
 func New(env node.Env, config Config) *Fetcher {
 	f := &Fetcher{
 		config: config, env: env, clock: clock{env: env, lastReading: env.Now()},
-		peerByID: map[ledger.NodeID]*peer{}, linkByCluster: map[ledger.ClusterID]*link{}, isDownlinkFull: map[ledger.CollectionID]bool{},
+		peerByID: map[ledger.NodeID]*peer{}, linkByCluster: map[ledger.ClusterID]*link{},
 	}
 	f.server, f.timer = newServer(env, &f.clock), env.NewTimer(f.advanceTransfers)
 	return f
@@ -208,7 +206,7 @@ func (f *Fetcher) advanceTransfers() {
 	now := f.clock.getElapsed()
 	isCongested := f.config.IsCongested != nil && f.config.IsCongested()
 	deadline := never
-	clear(f.isDownlinkFull)
+	f.measureDownlink(now)
 	for priority := range f.transfers {
 		f.transfers[priority] = slices.DeleteFunc(f.transfers[priority], func(t *Transfer) bool { return t.isFinished })
 		for _, t := range f.transfers[priority] {

@@ -10,8 +10,10 @@ import (
 const (
 	// A window holds what its link has delivered in about windowPeriod. It therefore doubles with each round trip
 	// until the link is full, and other messages then wait behind chunks for at most that time.
-	windowPeriod    = 500 * time.Millisecond
-	maxWindowChunks = 8 << 20 / ChunkBytes
+	windowPeriod = 500 * time.Millisecond
+	// A router toward another cluster may drop what exceeds about remoteWindowPeriod of its rate.
+	remoteWindowPeriod = 100 * time.Millisecond
+	maxWindowChunks    = 8 << 20 / ChunkBytes
 	// An idle peer may be asked for initialLocalChunks in this cluster, and for one chunk in another.
 	initialLocalChunks = 256 << 10 / ChunkBytes
 
@@ -21,7 +23,7 @@ const (
 	// A peer that has sent an invalid response is not asked for minExclusionPeriod, which doubles each time up to maxScore.
 	minExclusionPeriod = 500 * time.Millisecond
 	// remoteScore is added to the score of each peer outside this cluster.
-	remoteScore = time.Second
+	remoteScore = maxScore / 2
 
 	// maxIncompleteBytes bounds the memory for the responses that one peer has begun. An honest server holds half of that.
 	maxIncompleteBytes = 2 * maxHeldBytes
@@ -63,10 +65,10 @@ type link struct {
 	window
 	peers        []*peer
 	maxBusyCount int
+	// roundTrip is the shortest one of peers.
+	roundTrip time.Duration
 	// usefulAvoidedUntil is the highest avoidedUntil that one useful response has caused.
 	usefulAvoidedUntil time.Duration
-	// chunkTime is the last measurement at any of peers.
-	chunkTime time.Duration
 }
 
 // peer is what a Fetcher knows about one source, over all collections.
@@ -87,6 +89,8 @@ type peer struct {
 	rejectionCount              int
 	// respondedAt is the time of the last part of any response, and recentWait a decaying maximum of the waits for one.
 	respondedAt, recentWait time.Duration
+	// delayForgottenAt yields the longest recent wait beyond the round trip.
+	delayForgottenAt time.Duration
 	// roundTrip is the shortest time from a query to its first part on this connection.
 	roundTrip time.Duration
 	// chunkTime is the time that the link took for each chunk, and is valid until chunkTimeExpiresAt.
@@ -95,7 +99,8 @@ type peer struct {
 	// claimedKeys holds the share keys that a peer of this cluster is fetching.
 	claimedKeys map[uint64]bool
 	// failedClaimCount is the number of its recent claims that yielded no data, less those that did.
-	failedClaimCount int
+	failedClaimCount   int
+	claimsIgnoredUntil time.Duration
 }
 
 func (f *Fetcher) getPeer(id ledger.NodeID) *peer {
@@ -120,6 +125,7 @@ func (f *Fetcher) getPeer(id ledger.NodeID) *peer {
 
 // resetConnection keeps the score, since a faulty peer can reconnect at any time.
 func (p *peer) resetConnection() {
+	p.delayForgottenAt = 0
 	p.recentWait, p.roundTrip, p.chunkTimeExpiresAt, p.claimedKeys = 0, never, 0, nil
 }
 
@@ -129,7 +135,10 @@ func (p *peer) noteRoundTrip(roundTrip time.Duration) {
 	for _, other := range p.link.peers {
 		roundTrip = min(roundTrip, other.roundTrip)
 	}
-	*p.link.period = max(windowPeriod, 4*roundTrip)
+	p.link.roundTrip = roundTrip
+	if *p.link.period = max(windowPeriod, 4*roundTrip); p.isRemote {
+		*p.link.period = max(remoteWindowPeriod, 4*roundTrip)
+	}
 }
 
 func (p *peer) findAttempt(requestID uint64) *attempt {
@@ -143,6 +152,14 @@ func (p *peer) findAttempt(requestID uint64) *attempt {
 
 func (p *peer) countFreeChunks(now time.Duration) int {
 	linkCount := p.link.countFreeChunks(now)
+	// A window can shrink below the chunks that faulty peers already owe.
+	pendingPeerCount := 0
+	for _, other := range p.link.peers {
+		pendingPeerCount += min(other.window.pendingCount, 1)
+	}
+	if p.window.pendingCount == 0 && pendingPeerCount < p.link.maxBusyCount {
+		linkCount = max(linkCount, 1)
+	}
 	equalShare := int(p.link.arrivedCount)/p.link.maxBusyCount - p.window.pendingCount
 	return min(max(p.window.countFreeChunks(now), equalShare), linkCount)
 }
@@ -204,7 +221,7 @@ func (p *peer) getScore(now time.Duration) time.Duration {
 		score = max(score, min(now-p.attempts[0].startedAt, maxScore))
 	}
 	if !p.hasLinkEvent {
-		score += maxScore // It would answer a query of version 0.2.0 with a whole response.
+		score += 2 * maxScore // It would answer a query of version 0.2.0 with a whole response.
 	}
 	if p.isRemote {
 		score += remoteScore

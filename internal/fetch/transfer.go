@@ -22,7 +22,7 @@ const (
 	maxRetryDelay = time.Second
 
 	// A transfer waits for room at its best source, unless the score of a source with room is within scoreTolerance.
-	scoreTolerance = remoteScore / 2
+	scoreTolerance = 500 * time.Millisecond
 )
 
 // Transfer is a running Request.
@@ -93,26 +93,34 @@ func (t *Transfer) advanceAttempts(now time.Duration) time.Duration {
 	t.updateClaimants(now)
 	deadline := never
 	for _, a := range t.attempts {
-		if !a.isPromoted && !a.isStalled && a.byteCount > 0 {
+		if !a.isRunning() && a.byteCount > 0 {
 			if promotionTime := t.getPromotionTime(a); promotionTime <= now {
 				t.promoteAttempt(a, now)
 			} else {
 				deadline = min(deadline, promotionTime)
 			}
 		}
-		if a.isPromoted && !a.isStalled {
+		if a.isRunning() {
 			a.requestChunks(now)
-		}
-		if t.request.IsReplicated && a.peer.isRemote && time.Duration(a.countUnrequestedChunks())*a.peer.link.chunkTime > windowPeriod/2 {
-			t.fetcher.isDownlinkFull[t.request.Collection] = true
 		}
 		deadline = min(deadline, a.getDeadline())
 	}
 	return deadline
 }
 
+// countBackoffs returns how often the timeouts double. More stalled attempts than faulty peers explain indicate congestion.
+func (t *Transfer) countBackoffs() int {
+	stalledCount := 0
+	for _, a := range t.attempts {
+		if a.isStalled && a.peer.isRemote {
+			stalledCount++
+		}
+	}
+	return max(t.failedRoundCount, 2*(stalledCount-t.fetcher.config.FaultBound))
+}
+
 func (t *Transfer) hasPromotedAttempt() bool {
-	return slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.isPromoted && !a.isStalled })
+	return slices.ContainsFunc(t.attempts, (*attempt).isRunning)
 }
 
 // isAwaitingUnseenCopy reports whether a copy that is none of the attempts may be on its way from another cluster.
@@ -125,7 +133,8 @@ func (t *Transfer) isAwaitingUnseenCopy() bool {
 
 func (t *Transfer) getPromotionTime(a *attempt) time.Duration {
 	switch {
-	case !t.hasPromotedAttempt() && (!a.peer.isRemote || !t.isAwaitingUnseenCopy()):
+	case !t.hasPromotedAttempt() && !t.isAwaitingUnseenCopy(),
+		!a.peer.isRemote && !slices.ContainsFunc(t.attempts, func(other *attempt) bool { return other.isRunning() && !other.peer.isRemote }):
 		return 0
 	case a.receivedCount == 0:
 		return never
@@ -138,12 +147,14 @@ func (t *Transfer) getPromotionTime(a *attempt) time.Duration {
 // in which its window grows. The nodes that share a request differ by rank, so that the claim of the first stops the others.
 func (t *Transfer) getHedgeTime(p *peer, chunkTime time.Duration, chunkCount int) time.Duration {
 	copyTime, rank := chunkTime*time.Duration(chunkCount), time.Duration(t.getRank(t.fetcher.config.Self))
-	return t.awaitedSince + hedgeFactor*copyTime + p.roundTrip*time.Duration(bits.Len(uint(2*chunkCount))) + rank*(copyTime/2+claimInterval)
+	factor := time.Duration(hedgeFactor + 2*max(t.fetcher.downlink.copyCount-1, 0))
+	roundTrips := (p.roundTrip + 2*t.fetcher.getCongestionDelay(p)) * time.Duration(bits.Len(uint(2*chunkCount)))
+	return t.awaitedSince + factor*copyTime + roundTrips + rank*(copyTime/2+claimInterval)
 }
 
 func (t *Transfer) promoteAttempt(promoted *attempt, now time.Duration) {
 	for _, a := range t.attempts {
-		a.isPromoted = a == promoted || a.isPromoted && !a.isStalled
+		a.isPromoted = a == promoted || a.isRunning()
 	}
 	t.awaitedSince = now
 	if promoted.peer.isRemote {
@@ -168,17 +179,18 @@ func (t *Transfer) askNextSource(now time.Duration) time.Duration {
 	case source == nil:
 		return t.finishRound(now)
 	}
-	// A peer of this cluster may have the data by now, so paused probes do not delay the query to it.
+	// A peer of this cluster may have the data by now, so attempts at other clusters do not delay the query to it.
 	isProbe := source.isRemote && (hasAttempt || t.isAwaitingUnseenCopy()) ||
-		slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.isStalled && (a.isPromoted || !a.peer.isRemote) })
+		slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.isStalled && !a.peer.isRemote })
 	dueAt := t.getClaimTime(source)
 	if isProbe {
+		dueAt = max(dueAt, max(t.awaitedSince, t.askedAt)+3*t.fetcher.getCongestionDelay(source))
 		dueAt = max(dueAt, t.getProbeTime(source != t.preferredPeer && (hasAttempt || t.hasClaimant()), now))
 	}
 	switch {
 	case now < dueAt:
 		return dueAt
-	case !hasRoom || source.isRemote && !isProbe && t.request.IsReplicated && t.fetcher.isDownlinkFull[t.request.Collection]:
+	case !hasRoom || source.isRemote && !isProbe && t.request.IsReplicated && !t.hasOwnClaim && t.fetcher.downlink.freeChunks <= 0:
 		return now + scoreTolerance // An arrival usually makes room earlier.
 	}
 	return t.askSource(source, isProbe, now)
@@ -227,7 +239,7 @@ func (t *Transfer) getProbeTime(needsTimeout bool, now time.Duration) time.Durat
 			// Simultaneous probes of the waiting nodes would measure only a share of the link.
 			timeout = minRemoteTimeout + time.Duration(t.getRank(t.fetcher.config.Self))*minRemoteTimeout/4
 		}
-		probeTime += timing.ComputeBackoff(timeout, maxProbePeriod, t.probeCount+t.failedRoundCount)
+		probeTime += timing.ComputeBackoff(timeout, maxProbePeriod, t.probeCount+t.countBackoffs())
 	}
 	byteCount := t.request.ExpectedBytes
 	for _, a := range t.attempts {

@@ -125,16 +125,17 @@ func TestFailureIsReportedOnceEverySourceLacksTheDataOrIsSilent(t *testing.T) {
 	w.awaitTransfers(15*time.Second, transfer)
 }
 
+// Each of the four receivers may be getting its own copy over the link.
 func TestPushedDataAreFetchedOnlyIfTheyAreLate(t *testing.T) {
 	const copyTime = 4 * time.Second
 	w := newWorld(t, 1)
 	link, request := w.limitLink(copyTime, w.sources...), w.buildRequest(w.receivers[0], w.sources...)
 	request.MayBePushed = true
 	transfer := w.receivers[0].Fetcher.StartTransfer(request)
-	if w.RunFor(2 * copyTime); link.TransferredBytes > 3*fetch.ChunkBytes {
+	if w.RunFor(4 * copyTime); link.TransferredBytes > 3*fetch.ChunkBytes {
 		t.Errorf("the link has carried %d bytes while a push may be in transit", link.TransferredBytes)
 	}
-	w.awaitTransfers(3*copyTime, transfer)
+	w.awaitTransfers(8*copyTime, transfer)
 }
 
 func TestClusterFetchesSharedDataOnce(t *testing.T) {
