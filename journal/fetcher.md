@@ -34,6 +34,18 @@ The fetcher delivers untrusted bytes, and each caller verifies them as before. T
 
 An orderer now serves committed batches of a shared collection to other members by digest. They already got the same batches in blocks.
 
+## State transfer
+
+An executor's state transfer had a ninth mechanism: one current peer for each collection, timeouts from 1 to 512 s, and a table of page latencies.
+It now makes one request for each chunk or page, and verifies them as before. A faulty peer can no longer hold its last eight chunks, or
+prolong a timeout by answering another collection. The fetcher talks only to the executors of the same cluster, so nothing new crosses the firewall.
+
+Two things had to change in the fetcher. A caller that verifies in a job has ended its request by then, so a quick faulty peer could cancel
+a slow honest response each time: an invalid response now excludes its sender. And a window of 500 ms never grew on a longer round trip.
+
+Equal scores alone did not bound an endless record. The faulty peer overtook each of the slower honest peer's pages, and
+`TestEndlessRecordGetsBoundedShareOfTransfer` was unfinished after 2 minutes. The transfer therefore still gives each peer its own turn within one record.
+
 ## Measurements
 
 All are from the simulator. One member of four returns behind a limited downlink, under puts of 256 KiB. *Ratio* is all bytes on that link,

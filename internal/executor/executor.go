@@ -17,6 +17,8 @@ import (
 
 // Executor is the node.Machine of an executor.
 type Executor struct {
+	transfers     *statesync.Service
+	maintainer    *maintainer
 	store         *records.Store
 	pipelines     []*pipeline
 	pipelinesByID map[ledger.CollectionID]*pipeline
@@ -53,13 +55,14 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	recordStore := records.NewStoreWithLimits(store, computeStoreLimits(directory.Parameters, self, store.GetFileMemoryBytes()))
 	e := &Executor{store: recordStore, pipelinesByID: make(map[ledger.CollectionID]*pipeline)}
 	e.sessions = sessionkeys.New(env, self, directory.ExecutorCount())
-	transfers := statesync.NewService(env, directory, self, recordStore, func() {
+	e.transfers = statesync.NewService(env, directory, self, recordStore, func() {
 		for _, p := range e.pipelines {
 			p.advance()
 		}
 	})
+	e.maintainer = &maintainer{env: env, store: recordStore}
 	shared := sharedServices{
-		sessions: e.sessions, transfers: transfers, maintainer: &maintainer{env: env, store: recordStore},
+		sessions: e.sessions, transfers: e.transfers, maintainer: e.maintainer,
 		quotas: newFirewallQuotas(directory.Parameters), siblingThrottle: peers.NewThrottle(env),
 	}
 	for _, collection := range directory.Collections {
@@ -105,6 +108,11 @@ func (e *Executor) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	if e.sessions.HandleMessage(from, message) {
 		return
 	}
+	if e.transfers.HandleMessage(from, message) {
+		// A transfer writes to the store without advancing a pipeline.
+		e.maintainer.startIfNeeded()
+		return
+	}
 	if p := e.pipelinesByID[ledger.CollectionID(message.GetCollection())]; p != nil {
 		p.handleMessage(from, message)
 	}
@@ -112,6 +120,7 @@ func (e *Executor) HandleMessage(from ledger.NodeID, message *wire.Message) {
 
 // HandleLinkUp implements node.Machine.
 func (e *Executor) HandleLinkUp(peer ledger.NodeID) {
+	e.transfers.HandleLinkChange(peer)
 	for _, p := range e.pipelines {
 		p.outbox.HandleLinkUp(peer)
 		p.exchange.HandleLinkUp(peer)
@@ -121,8 +130,8 @@ func (e *Executor) HandleLinkUp(peer ledger.NodeID) {
 
 // HandleLinkDown implements node.Machine.
 func (e *Executor) HandleLinkDown(peer ledger.NodeID) {
+	e.transfers.HandleLinkChange(peer)
 	for _, p := range e.pipelines {
-		p.replica.HandleLinkDown(peer)
 		p.readiness.GetHolders().HandleLinkEvent(peer)
 	}
 }

@@ -175,10 +175,6 @@ func (p *pipeline) handlePeerMessage(from ledger.NodeID, message *wire.ExecutorM
 		p.readiness.AnswerRequest(from, body.HeightRequest, p.progress.height, p.inbox.checkpoint.Proof)
 	case *wire.ExecutorMessage_HeightReport:
 		p.handleHeightReport(from, body.HeightReport)
-	default:
-		p.replica.HandleMessage(from, message)
-		// A transfer writes to the store without advancing the pipeline.
-		p.maintainer.startIfNeeded()
 	}
 }
 

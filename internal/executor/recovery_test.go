@@ -99,10 +99,9 @@ func TestEmptyExecutorRecoversDespiteLyingPeer(t *testing.T) {
 			w.commitLargeBlocks(3)
 			w.waitUntilIdle()
 			w.network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
-				if from.GetID() == faultyPeer {
-					corrupt(message.GetExecutor().GetRecordPage(), message.GetExecutor().GetStatePart())
-				}
-				return true
+				return w.corruptFromPeer(faultyPeer, from.GetID(), message, func(answer *wire.Message) {
+					corrupt(answer.GetExecutor().GetRecordPage(), answer.GetExecutor().GetStatePart())
+				})
 			}
 			w.stores[empty] = memorykv.New()
 			w.network.FindHost(empty).Restart()

@@ -116,7 +116,8 @@ func TestReportedStoreCostCoversPermanentFiles(t *testing.T) {
 		return true
 	}
 	request := &wire.ExecutorMessage_RecordRequest{RecordRequest: &wire.RecordRequest{Height: 1}}
-	w.findPipeline(peer, w.all).handlePeerMessage(requester, &wire.ExecutorMessage{Body: request})
+	body := &wire.Message_Executor{Executor: &wire.ExecutorMessage{Body: request}}
+	w.network.FindHost(peer).GetMachine().HandleMessage(requester, &wire.Message{Collection: uint64(w.all.collection.ID), Body: body})
 	w.network.RunFor(time.Second)
 	if fileBytes := w.measureFileBytes(peer, "genesis", "values", "index"); reportedCost < fileBytes {
 		t.Errorf("the reported cost is %d, expected at least the %d bytes of the files", reportedCost, fileBytes)

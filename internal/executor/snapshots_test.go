@@ -360,10 +360,7 @@ func TestEmptiedExecutorRejectsWrongSnapshotAndHistory(t *testing.T) {
 	} {
 		w.network.Misbehaviors = nil
 		w.editMessage = func(from ledger.NodeID, message *wire.Message) bool {
-			if from == w.firstPeer {
-				test.edit(message)
-			}
-			return true
+			return w.corruptFromPeer(w.firstPeer, from, message, test.edit)
 		}
 		w.emptyDisk()
 		w.checkAgainstModel()

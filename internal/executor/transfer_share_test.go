@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -59,7 +61,7 @@ func TestEndlessRecordGetsBoundedShareOfTransfer(t *testing.T) {
 	}
 }
 
-// One invalid chunk restricts the requests to the other peer, which then answers just before each timeout.
+// One invalid chunk excludes the fast peer for a while, and the other one is slow.
 func TestChunkTransferLeavesSlowPeerAfterFailedPart(t *testing.T) {
 	require.SkipIfShort(t)
 	w := newWorld(t, getLargeFixture(), 1, maker)
@@ -109,8 +111,8 @@ func TestEndlessTableCopyDoesNotDelayGenesisRecovery(t *testing.T) {
 	})
 }
 
-// The faulty peer sends a chunk shortly before each timeout of 1 s. The other one is idle for most of the transfer.
-func TestKnownBugFaultyPeerDelaysItsLastChunks(t *testing.T) {
+// The faulty peer sends a chunk every 700 ms. The other one is idle for most of the transfer.
+func TestFaultyPeerCannotDelayItsLastChunks(t *testing.T) {
 	require.SkipIfShort(t)
 	w := newWorld(t, getLargeFixture(), 1, maker)
 	emptied, faultyPeer := w.network.FindHost(getExecutorID(0, 0)), w.network.FindHost(getExecutorID(0, 1))
@@ -131,11 +133,11 @@ func TestKnownBugFaultyPeerDelaysItsLastChunks(t *testing.T) {
 	if delay := measureTransfer() - baseline; delay > 3*time.Second {
 		violation = fmt.Errorf("the faulty peer adds %v to a transfer of %v", delay, baseline)
 	}
-	require.ExpectFailure(t, violation, `the faulty peer adds [0-7](\.\d+)?s `)
+	require.NoError(t, violation)
 }
 
-// The faulty peer never answers the private collection. It has the faster link, so the shared collection's transfer stays with it.
-func TestKnownBugPeerProlongsTimeoutThroughOtherCollection(t *testing.T) {
+// The faulty peer never answers the private collection. It has the faster link.
+func TestPeerCannotProlongTimeoutThroughOtherCollection(t *testing.T) {
 	require.SkipIfShort(t)
 	w := newRejoinWorld(t, 100)
 	w.commitLargeBlocks(12)
@@ -159,5 +161,21 @@ func TestKnownBugPeerProlongsTimeoutThroughOtherCollection(t *testing.T) {
 	if delay := measureTransfer(true) - baseline; delay > 3*time.Second {
 		violation = fmt.Errorf("the peer adds %v to a transfer that takes %v while it is silent", delay, baseline)
 	}
-	require.ExpectFailure(t, violation, `the peer adds [0-7](\.\d+)?s `)
+	require.NoError(t, violation)
+}
+
+// corruptFromPeer applies corrupt to a message from faultyPeer. Until that peer is reported, it drops each message
+// of another peer that corrupt would change, so that the transfer asks the faulty one. It reports whether to deliver message.
+func (w *world) corruptFromPeer(faultyPeer, from ledger.NodeID, message *wire.Message, corrupt func(*wire.Message)) bool {
+	body := message.GetExecutor()
+	switch {
+	case body.GetRecordPage() == nil && body.GetStatePart() == nil:
+	case from == faultyPeer:
+		corrupt(message)
+	case !w.hasReported(faultyPeer):
+		corrupted := proto.CloneOf(message)
+		corrupt(corrupted)
+		return proto.Equal(message, corrupted)
+	}
+	return true
 }

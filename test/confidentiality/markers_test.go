@@ -156,7 +156,10 @@ func TestMarkersStayWithMembersExecutors(t *testing.T) {
 
 	collected := collectEvidence(t, c.Deployment)
 	for _, n := range emptied {
-		if !slices.ContainsFunc(collected[n.Name].listMessages(), func(m *wire.Message) bool { return m.GetExecutor().GetRecordPage() != nil }) {
+		isState := func(m *wire.Message) bool {
+			return m.GetExecutor().GetRecordPage() != nil || len(m.Fetch.GetData()) > 0
+		}
+		if !slices.ContainsFunc(collected[n.Name].listMessages(), isState) {
 			t.Errorf("%s took part in no state transfer", n.Name)
 		}
 	}

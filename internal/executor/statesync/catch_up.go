@@ -2,9 +2,9 @@ package statesync
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/storage/snapshot"
@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A snapshot is abandoned after failuresPerPeer timeouts, refusals or invalid parts in a row for each peer, and one
-	// more for each costPerFailure of its cost. A peer may have to pass all later keys in order to read one chunk.
-	failuresPerPeer, costPerFailure = 2, 64 << 20
+	// A snapshot is abandoned after minFailureCount failures of one part, one more for each peer, and one more for
+	// each costPerFailure of its cost. A peer may have to pass all later keys in order to read one chunk.
+	minFailureCount, costPerFailure = 1, 64 << 20
 	// After maxSnapshotAttempts abandoned snapshots in a row, a transfer copies every record instead.
 	maxSnapshotAttempts = 3
 	// snapshotRetryDelay lets the stable checkpoint arrive that has replaced an abandoned snapshot.
@@ -51,7 +51,7 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 // all collections, but is unverified. If only that cost rules the snapshot out, the peers outside askedPeers are asked too.
 func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 	probe, store := &scheduleSink{RecordSink: c.Sink}, r.scope.store
-	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, func(transfer *recordTransfer) {
+	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, askedPeers, func(transfer *recordTransfer) {
 		certified := probe.schedule.GetCertified()
 		installedHeight := r.scope.getHistoryGap().GetSnapshot().GetHeight()
 		isSmaller := c.Stored.Height == 0 || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
@@ -63,7 +63,6 @@ func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 		case isEligible && store.HasSpaceForSnapshot(certified, missingStoreCost):
 			r.fetchSnapshot(c, certified)
 		case isEligible && len(askedPeers) < len(r.scope.peers):
-			r.source.selectPeer(func(peer ledger.NodeID) bool { return !slices.Contains(askedPeers, peer) })
 			r.probeCheckpoint(c, askedPeers)
 		case c.Stored.Height < installedHeight && installedHeight < c.CheckpointHeight:
 			// A crash came between the installation and the commit.
@@ -88,8 +87,8 @@ func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot) {
 	logger := r.scope.env.Logger().With("collection", r.scope.collection.Name, "height", certified.Height)
 	logger.Info("fetching a snapshot", "cost", certified.Cost)
 	sink := &installingSink{RecordSink: c.Sink, stored: c.Stored}
-	maxAttemptCount := failuresPerPeer*len(r.scope.peers) + int(certified.Cost/costPerFailure)
-	r.fetchParts(certified.Height, maxAttemptCount, func(list records.ChunkList) (_ chunkReceiver, err error) {
+	maxFailureCount := len(r.scope.peers) + minFailureCount + int(certified.Cost/costPerFailure)
+	r.fetchParts(certified.Height, maxFailureCount, func(list records.ChunkList) (_ chunkReceiver, err error) {
 		sink.receiver, err = r.scope.store.NewSnapshotReceiver(r.scope.getID(), certified, list)
 		return sink.receiver, err
 	}, func(isComplete bool) {
@@ -105,19 +104,17 @@ func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot) {
 }
 
 func (r *Replica) fetchLastRecords(span recordSpan, sink RecordSink) {
-	r.fetchRecords(span, sink, func(*recordTransfer) {
+	r.fetchRecords(span, sink, nil, func(*recordTransfer) {
 		r.abandonedCount = 0
 		removeAbandoned := func() error { return r.scope.store.RemoveReceivedSnapshots(r.scope.getID(), span.lastHeight) }
 		r.scope.runJob(removeAbandoned, func() { r.finishCatchUp(true) })
 	})
 }
 
-func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, done func(finished *recordTransfer)) {
-	r.recordTransfer = startRecordTransfer(r.source, span, sink, r.scope.runJob, func() {
-		finished := r.recordTransfer
-		r.recordTransfer = nil
-		done(finished)
-	})
+func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, avoidedPeers []ledger.NodeID, done func(finished *recordTransfer)) {
+	t := &recordTransfer{scope: r.scope, priority: fetch.PriorityCatchUp, span: span, sink: sink, runPageJob: r.scope.runJob, avoidedPeers: avoidedPeers}
+	t.done = func() { done(t) }
+	t.startFetching()
 }
 
 // scheduleSink reads the header and schedule of a checkpoint's record, and stores nothing.

@@ -1,4 +1,4 @@
-// Package statesync copies state between the executors of one cluster.
+// Package statesync copies state between the executors of one cluster. Package fetch selects the peers and carries the data.
 //
 //	service.go    what the collections of a node share; replica.go is one collection's part
 //	genesis.go    fetches a genesis
@@ -7,7 +7,6 @@
 //	parts.go      copies chunks, and records.go block records
 //	snapshots.go  computes snapshots, in the background
 //	pacer.go      keeps background work behind live traffic
-//	source.go     chooses the peer to fetch from; page_latency.go compares their speeds
 //	server.go     answers peers, within a budget
 //	readiness.go  decides when an executor that has started has what its peers have
 //
@@ -15,5 +14,5 @@
 //
 //   - Nothing that a peer sent is stored before it is verified against the descriptor or a stable checkpoint.
 //   - A node serves its peers with one job at a time, at a bounded rate.
-//   - Every pair of a peer and a collection gets its turn, so no transfer can block another.
+//   - The peers take turns, and so do the collections of each peer.
 package statesync

@@ -33,19 +33,19 @@ func (r *Replica) FetchGenesis(done func(records.GenesisRoot)) {
 	var root records.GenesisRoot
 	var receiver *records.GenesisReceiver
 	r.isFetching = true
-	r.fetchParts(genesisHeight, math.MaxInt, func(list records.ChunkList) (_ chunkReceiver, err error) {
+	var recovery *tableRecovery
+	transfer := r.fetchParts(genesisHeight, math.MaxInt, func(list records.ChunkList) (_ chunkReceiver, err error) {
 		if root, err = list.ComputeRoot(); err != nil || !r.isGenesisRoot(root) {
 			return nil, fmt.Errorf("%w: chunk list does not match the descriptor", records.ErrInvalidChunk)
 		}
 		receiver, err = r.scope.store.NewGenesisReceiver(r.scope.getID(), root, list)
 		return receiver, err
 	}, func(bool) {
-		r.tableRecovery.stopRecovery()
-		r.tableRecovery = nil
+		recovery.stopRecovery()
 		r.scope.runJob(receiver.Finish, func() {
 			r.isFetching = false
 			done(root)
 		})
 	})
-	r.tableRecovery = startTableRecovery(r.partTransfer)
+	recovery = startTableRecovery(transfer)
 }

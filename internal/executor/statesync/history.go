@@ -3,6 +3,7 @@ package statesync
 import (
 	"bytes"
 
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -13,8 +14,7 @@ const historyPauseFactor = 3
 // historyFetcher copies the records before an installed snapshot, while the executor executes later blocks.
 type historyFetcher struct {
 	scope
-	source *source
-	pacer  *pacer
+	pacer *pacer
 	// sink is used only for its StoreRecord.
 	sink     RecordSink
 	transfer *recordTransfer
@@ -42,10 +42,11 @@ func (h *historyFetcher) advance() {
 		}, done)
 	}
 	span := recordSpan{missing.Base.Height, missing.Last.Height, missing.Base.Digest}
-	h.transfer = startRecordTransfer(h.source, span, sink, storePage, func() {
+	h.transfer = &recordTransfer{scope: h.scope, priority: fetch.PriorityHistory, span: span, sink: sink, runPageJob: storePage, done: func() {
 		h.transfer = nil
 		h.advance()
-	})
+	}}
+	h.transfer.startFetching()
 }
 
 // historySink is the RecordSink of a missing range. It shrinks the gap as often as execution would sync.

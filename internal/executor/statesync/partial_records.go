@@ -5,10 +5,15 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
 )
 
-// maxWaitLead is how much longer a transfer waits for one peer's copy of a record than for another peer's.
-const maxWaitLead = 2 * time.Second
+const (
+	// maxWaitLead is how much longer a transfer waits for one peer's copy of a record than for another peer's.
+	maxWaitLead = 2 * time.Second
+	// The other peers then have up to maxTurnDuration for one page.
+	maxTurnDuration = 8 * time.Second
+)
 
 // partialRecord is what one peer has sent of one record. Only a whole record can be verified, so a large one from a
 // slow peer looks like an endless one from a faulty peer. The peers therefore get equal time, and each keeps its progress.
@@ -31,35 +36,43 @@ func (t *recordTransfer) getPartial(peer ledger.NodeID) *partialRecord {
 	return t.partials[len(t.partials)-1]
 }
 
-// balanceWaits changes to a peer that has had less time for the unfinished record, and has not failed recently.
+// balanceWaits lets the last sender continue its unfinished record, whose start another peer would send again, until it has had its time.
 func (t *recordTransfer) balanceWaits() {
-	source := t.source
-	maxWaited := t.getPartial(source.current).waited - maxWaitLead
-	source.selectPeer(func(peer ledger.NodeID) bool {
-		return t.getPartial(peer).waited <= maxWaited && !source.latencies.hasFailed(peer, source.env.Now())
-	})
+	partial := t.getPartial(t.lastSender)
+	isBehind := func(peer ledger.NodeID) bool { return t.getPartial(peer).waited+maxWaitLead <= partial.waited }
+	switch {
+	case len(partial.prefix) == 0:
+	case slices.ContainsFunc(t.peers, isBehind):
+		t.avoidedPeers = slices.DeleteFunc(slices.Clone(t.peers), isBehind)
+	default:
+		t.request.PreferSource(t.lastSender)
+	}
 }
 
-// removeVerifiedPartials counts the time of each other peer's copy of the records that supplier sent as a failure.
-func (t *recordTransfer) removeVerifiedPartials(supplier ledger.NodeID) {
-	t.partials = slices.DeleteFunc(t.partials, func(partial *partialRecord) bool {
-		isVerified := partial.height > t.verified.height
-		if isVerified && partial.peer != supplier && partial.waited > 0 {
-			t.source.latencies.penalizePeer(partial.peer, partial.waited, t.source.env.Now())
+func (t *recordTransfer) listSources() []ledger.NodeID {
+	if timing.GetRemaining(maxTurnDuration, t.requestedAt, t.env.Now()) == 0 {
+		t.stopAvoidingPeers()
+	}
+	return slices.DeleteFunc(slices.Clone(t.peers), func(peer ledger.NodeID) bool { return slices.Contains(t.avoidedPeers, peer) })
+}
+
+// stopAvoidingPeers charges a whole turn to the other peers, which have supplied no page.
+func (t *recordTransfer) stopAvoidingPeers() {
+	for _, peer := range t.peers {
+		if len(t.avoidedPeers) > 0 && !slices.Contains(t.avoidedPeers, peer) {
+			t.getPartial(peer).waited += maxTurnDuration
 		}
-		return isVerified
-	})
+	}
+	t.avoidedPeers = nil
+}
+
+func (t *recordTransfer) removeVerifiedPartials() {
+	t.partials = slices.DeleteFunc(t.partials, func(partial *partialRecord) bool { return partial.height > t.verified.height })
 }
 
 // removeInvalidPartials follows an invalid record from supplier. The other peers keep their copies of that record.
 func (t *recordTransfer) removeInvalidPartials(supplier ledger.NodeID) {
-	var waited time.Duration
 	t.partials = slices.DeleteFunc(t.partials, func(partial *partialRecord) bool {
-		if partial.peer == supplier {
-			waited += partial.waited
-		}
 		return partial.peer == supplier || partial.height != t.requestHeight
 	})
-	t.getPartial(supplier).waited = waited
-	t.source.latencies.penalizePeer(supplier, waited, t.source.env.Now())
 }

@@ -3,8 +3,8 @@ package statesync
 import (
 	"errors"
 	"slices"
-	"time"
 
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
@@ -15,8 +15,10 @@ const (
 	chunkListPart = 0
 	// genesisHeight is the PartRequest height of the genesis.
 	genesisHeight = 0
-	// maxOpenParts bounds the parts that are requested from one peer or being stored.
-	maxOpenParts = 8
+	// maxOpenParts bounds the parts that are requested or being stored.
+	maxOpenParts = 16
+	// A chunk has about expectedChunkBytes.
+	expectedChunkBytes = 1 << 20
 )
 
 // chunkReceiver verifies and stores chunks. Its AddChunk runs in concurrent jobs.
@@ -25,158 +27,122 @@ type chunkReceiver interface {
 	AddChunk(index int, chunk []byte) error
 }
 
-// partTransfer copies the chunk list and then the chunks of a genesis or a snapshot. Each connected
-// peer has its own window of requests, so a slow one supplies fewer chunks and delays no others.
+// partTransfer copies the chunk list and then the chunks of a genesis or a snapshot.
 type partTransfer struct {
 	scope
-	source *source
 	height uint64
 	// openReceiver verifies the chunk list in a job. receiver is its result.
 	openReceiver func(records.ChunkList) (chunkReceiver, error)
 	receiver     chunkReceiver
 	done         func(isComplete bool)
-	// Each missing part is unrequested, requested or being stored.
-	unrequested []uint32
-	requested   []partRequest
-	// openCounts holds, by peer, the parts that are requested or being stored. It has no zero entry.
-	openCounts map[ledger.NodeID]int
-	// hasFailedPart restricts the requests to the source's current peer.
-	hasFailedPart bool
-	// slowPeer is the peer that the current one replaced for being slow, or 0.
-	slowPeer ledger.NodeID
-	// waitStartedAt is when the current peer was selected or last answered.
-	waitStartedAt time.Time
-	// attemptCount counts the calls of repeatRequests since the last valid part.
-	attemptCount, maxAttemptCount int
+	// Each missing part is unrequested, requested, or one of storingCount.
+	unrequested  []uint32
+	requested    []*partRequest
+	storingCount int
+	// failureCounts holds, by part, how often it was invalid, or no peer supplied it, since the last valid part.
+	failureCounts   map[uint32]int
+	maxFailureCount int
+	isAbandoned     bool
 }
 
 type partRequest struct {
-	part uint32
-	peer ledger.NodeID
+	part     uint32
+	transfer *fetch.Transfer
 }
 
-// fetchParts calls done once no job of the transfer runs. It gives up after maxAttemptCount failures in a row.
+// fetchParts calls done once no job of the transfer runs. It gives up after maxFailureCount failures of one part.
 func (r *Replica) fetchParts(
-	height uint64, maxAttemptCount int, openReceiver func(records.ChunkList) (chunkReceiver, error), done func(isComplete bool),
-) {
-	r.partTransfer = &partTransfer{
-		scope: r.scope, source: r.source, height: height, maxAttemptCount: maxAttemptCount, openReceiver: openReceiver,
-		unrequested: []uint32{chunkListPart}, openCounts: make(map[ledger.NodeID]int),
-		done: func(isComplete bool) {
-			r.partTransfer = nil
-			done(isComplete)
+	height uint64, maxFailureCount int, openReceiver func(records.ChunkList) (chunkReceiver, error), done func(isComplete bool),
+) *partTransfer {
+	t := &partTransfer{
+		scope: r.scope, height: height, maxFailureCount: maxFailureCount, openReceiver: openReceiver, done: done,
+		unrequested: []uint32{chunkListPart}, failureCounts: map[uint32]int{},
+	}
+	t.advance()
+	return t
+}
+
+// advance requests further parts, or ends the transfer.
+func (t *partTransfer) advance() {
+	for ; !t.isAbandoned && len(t.unrequested) > 0 && len(t.requested)+t.storingCount < maxOpenParts; t.unrequested = t.unrequested[1:] {
+		t.requestPart(t.unrequested[0])
+	}
+	if len(t.requested)+t.storingCount == 0 {
+		t.done(!t.isAbandoned)
+	}
+}
+
+// buildPartRequest returns a request for the answer to query from one of sources. It passes an available part to handlePart.
+func (s scope) buildPartRequest(query *wire.PartRequest, sources []ledger.NodeID, handlePart func(ledger.NodeID, []byte)) fetch.Request {
+	isAnswer := func(message *wire.Message) bool {
+		part := message.GetExecutor().GetStatePart()
+		return part != nil && part.Part == query.Part && part.Height == query.Height && part.TablePage == query.TablePage
+	}
+	return fetch.Request{
+		Collection: s.collection.ID, Priority: fetch.PriorityCatchUp, MaxBytes: ledger.MaxMessageBytes, IsPreviousResponse: isAnswer,
+		ListSources: func() []ledger.NodeID { return sources },
+		BuildQuery: func(ledger.NodeID) *wire.Message {
+			return wrapMessage(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_PartRequest{PartRequest: query}})
+		},
+		HandleResponse: func(source ledger.NodeID, response *wire.Message) error {
+			part := response.GetExecutor().GetStatePart()
+			if !isAnswer(response) || part.Unavailable {
+				return fetch.ErrUnavailable
+			}
+			handlePart(source, part.Data)
+			return nil
 		},
 	}
-	r.source.startTransfer(r.partTransfer.repeatRequests)
 }
 
-func (t *partTransfer) repeatRequests() {
-	t.cancelRequests(func(ledger.NodeID) bool { return true })
-	t.attemptCount++
+func (t *partTransfer) requestPart(part uint32) {
+	request := t.buildPartRequest(&wire.PartRequest{Part: part, Height: t.height}, t.peers, func(source ledger.NodeID, data []byte) {
+		t.storePart(part, data, func(cause error) { t.fetcher.RejectPeer(source, cause) })
+	})
+	if request.HandleFailure = func() { t.noteFailure(part) }; part != chunkListPart {
+		request.ExpectedBytes = expectedChunkBytes
+	}
+	t.requested = append(t.requested, &partRequest{part, t.fetcher.StartTransfer(request)})
+}
+
+func (t *partTransfer) noteFailure(part uint32) {
+	if t.failureCounts[part]++; t.failureCounts[part] >= t.maxFailureCount {
+		for _, request := range t.requested {
+			request.transfer.Cancel()
+		}
+		t.isAbandoned, t.requested = true, nil
+	}
 	t.advance()
 }
 
-func (t *partTransfer) cancelRequests(isCanceled func(ledger.NodeID) bool) {
-	for index, request := range slices.Backward(t.requested) {
-		if isCanceled(request.peer) {
-			t.unrequested, t.requested = slices.Insert(t.unrequested, 0, request.part), slices.Delete(t.requested, index, index+1)
-			t.closePart(request.peer)
-		}
-	}
-	t.slowPeer, t.waitStartedAt = 0, t.env.Now()
-}
-
-// replaceSlowPeer takes an answer of the only peer that gets requests. Its outstanding requests stay valid.
-func (t *partTransfer) replaceSlowPeer() {
-	source, peer := t.source, t.source.current
-	source.latencies.addSample(source.measureWait(t.waitStartedAt))
-	t.waitStartedAt = t.env.Now()
-	if source.replaceSlowPeer(); source.current != peer {
-		t.slowPeer = peer
-	}
-}
-
-// handleFailedPart follows an invalid or unavailable part. Unless the transfer relied on peer, it repeats only that
-// peer's requests, so that trying another peer makes no chunk cross a slow link twice.
-func (t *partTransfer) handleFailedPart(peer ledger.NodeID) {
-	source := t.source
-	if !t.hasFailedPart || peer == source.current && t.slowPeer == 0 {
-		t.hasFailedPart = true
-		source.skipPeer(peer)
+// storePart verifies and stores part, unless it is not missing or is being stored.
+func (t *partTransfer) storePart(part uint32, data []byte, rejectSource func(cause error)) {
+	if index := slices.IndexFunc(t.requested, func(request *partRequest) bool { return request.part == part }); index >= 0 {
+		t.requested[index].transfer.Cancel()
+		t.requested = slices.Delete(t.requested, index, index+1)
+	} else if index := slices.Index(t.unrequested, part); index >= 0 {
+		t.unrequested = slices.Delete(t.unrequested, index, index+1)
+	} else {
 		return
 	}
-	source.latencies.penalizePeer(peer, maxTransferTimeout, t.env.Now())
-	if peer == source.current {
-		source.selectPeer(func(other ledger.NodeID) bool { return other == t.slowPeer })
-	}
-	t.cancelRequests(func(other ledger.NodeID) bool { return other == peer })
-	t.advance()
-}
-
-// advance sends the requests that the windows allow, or ends the transfer.
-func (t *partTransfer) advance() {
-	if t.attemptCount <= t.maxAttemptCount {
-		t.requestParts()
-	}
-	if len(t.openCounts) == 0 {
-		t.source.finishTransfer()
-		t.done(len(t.unrequested) == 0)
-	}
-}
-
-func (t *partTransfer) requestParts() {
-	for _, peer := range slices.Concat([]ledger.NodeID{t.source.current}, t.peers) {
-		if peer != t.source.current && (t.hasFailedPart || t.env.IsLinkDown(peer)) {
-			continue
-		}
-		for len(t.unrequested) > 0 && t.openCounts[peer] < maxOpenParts {
-			request := &wire.PartRequest{Part: t.unrequested[0], Height: t.height}
-			t.unrequested, t.requested = t.unrequested[1:], append(t.requested, partRequest{request.Part, peer})
-			t.openCounts[peer]++
-			t.source.sendRequest(peer, &wire.ExecutorMessage{Body: &wire.ExecutorMessage_PartRequest{PartRequest: request}})
-		}
-	}
-}
-
-func (t *partTransfer) closePart(peer ledger.NodeID) {
-	if t.openCounts[peer]--; t.openCounts[peer] == 0 {
-		delete(t.openCounts, peer)
-	}
-}
-
-func (t *partTransfer) handlePart(from ledger.NodeID, part *wire.StatePart) {
-	index := slices.Index(t.requested, partRequest{part.Part, from})
-	if index < 0 || part.Height != t.height {
-		t.source.extension.noteLateAnswer()
-		return
-	}
-	if part.Unavailable && t.height != genesisHeight {
-		t.handleFailedPart(from)
-		return
-	}
-	if t.hasFailedPart && from == t.source.current && from != 0 {
-		t.replaceSlowPeer()
-	}
-	t.requested = slices.Delete(t.requested, index, index+1)
-	t.source.noteAnswer(from, len(t.requested) > 0)
+	t.storingCount++
 	receiver := t.receiver
 	var peerError error
 	t.runJob(func() (err error) {
 		if receiver == nil {
-			receiver, err = t.openReceiver(part.Data)
+			receiver, err = t.openReceiver(data)
 		} else {
-			err = receiver.AddChunk(int(part.Part)-1, part.Data)
+			err = receiver.AddChunk(int(part)-1, data)
 		}
 		if errors.Is(err, records.ErrInvalidChunk) {
 			peerError, err = err, nil
 		}
 		return err
 	}, func() {
-		t.closePart(from)
-		if peerError != nil {
-			t.unrequested = slices.Insert(t.unrequested, 0, part.Part)
-			t.env.ReportMisbehavior(from, peerError)
-			t.handleFailedPart(from)
+		if t.storingCount--; peerError != nil {
+			t.unrequested = slices.Insert(t.unrequested, 0, part)
+			rejectSource(peerError)
+			t.noteFailure(part)
 			return
 		}
 		if t.receiver == nil {
@@ -185,8 +151,7 @@ func (t *partTransfer) handlePart(from ledger.NodeID, part *wire.StatePart) {
 				t.unrequested = append(t.unrequested, uint32(chunk)+1)
 			}
 		}
-		t.attemptCount = 0
-		t.source.extension.noteProgress()
+		clear(t.failureCounts)
 		t.advance()
 	})
 }

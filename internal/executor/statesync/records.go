@@ -8,6 +8,7 @@ import (
 
 	"pinegate.example/cordon/internal/executor/apply"
 	"pinegate.example/cordon/internal/executor/statedigest"
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -55,16 +56,19 @@ type chainCursor struct {
 // recordTransfer copies block records backwards, from a certified one. Each record holds the hash of the
 // next one to arrive, so each is verified on arrival and stored at once.
 type recordTransfer struct {
-	source     *source
-	span       recordSpan
-	runPageJob jobRunner
-	sink       RecordSink
-	done       func()
-	verified   chainCursor
+	scope
+	priority fetch.Priority
+	// avoidedPeers are asked for the next page only once the others have failed.
+	avoidedPeers []ledger.NodeID
+	span         recordSpan
+	runPageJob   jobRunner
+	sink         RecordSink
+	done         func()
+	verified     chainCursor
 
 	// requestHeight is the first record that is not completely received.
 	requestHeight uint64
-	isRequested   bool
+	request       *fetch.Transfer
 	requestedAt   time.Time
 	// One peer supplies all of a record, so that an invalid one names its sender.
 	partials []*partialRecord
@@ -73,49 +77,50 @@ type recordTransfer struct {
 	// lastSender sent the last accepted page, and reported senderStoreCost in it.
 	lastSender      ledger.NodeID
 	senderStoreCost uint64
+	lastPageBytes   int
 }
 
-// startRecordTransfer copies span to sink, in jobs that it passes to runPageJob, and then calls done.
-func startRecordTransfer(source *source, span recordSpan, sink RecordSink, runPageJob jobRunner, done func()) *recordTransfer {
-	t := &recordTransfer{
-		source: source, span: span, sink: sink, runPageJob: runPageJob, done: done,
-		verified: chainCursor{height: span.lastHeight}, requestHeight: span.lastHeight,
-	}
-	source.startTransfer(func() {
-		t.isRequested = false
-		t.requestPage()
-	})
-	return t
+// startFetching copies span to sink, in jobs that it passes to runPageJob, and then calls done.
+func (t *recordTransfer) startFetching() {
+	t.verified, t.requestHeight = chainCursor{height: t.span.lastHeight}, t.span.lastHeight
+	t.requestPage()
 }
 
-func (t *recordTransfer) buildRequest() *wire.RecordRequest {
-	offset := uint64(len(t.getPartial(t.source.current).prefix))
-	return &wire.RecordRequest{Height: t.requestHeight, Offset: offset, LowestHeight: t.span.baseHeight + 1}
+func (t *recordTransfer) buildRequest(peer ledger.NodeID) *wire.RecordRequest {
+	return &wire.RecordRequest{Height: t.requestHeight, Offset: uint64(len(t.getPartial(peer).prefix)), LowestHeight: t.span.baseHeight + 1}
 }
 
 func (t *recordTransfer) requestPage() {
-	if !t.isRequested && t.requestHeight > t.span.baseHeight && len(t.pages) < maxQueuedPages {
-		t.isRequested, t.requestedAt = true, t.source.env.Now()
-		t.source.sendRequest(t.source.current, &wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: t.buildRequest()}})
+	if t.request.IsActive() || t.requestHeight <= t.span.baseHeight || len(t.pages) >= maxQueuedPages {
+		return
 	}
+	t.requestedAt, t.request = t.env.Now(), t.fetcher.StartTransfer(fetch.Request{
+		Collection: t.collection.ID, Priority: t.priority, MaxBytes: 2 * pageBytes, ExpectedBytes: t.lastPageBytes,
+		ListSources: t.listSources,
+		BuildQuery: func(peer ledger.NodeID) *wire.Message {
+			return wrapMessage(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: t.buildRequest(peer)}})
+		},
+		HandleResponse: t.handlePage, HandleFailure: t.stopAvoidingPeers,
+		IsPreviousResponse: func(message *wire.Message) bool {
+			request := message.GetExecutor().GetRecordPage().GetRequest()
+			return request.GetHeight() == t.requestHeight && request.LowestHeight == t.span.baseHeight+1
+		},
+	})
+	t.balanceWaits()
 }
 
-func (t *recordTransfer) handlePage(from ledger.NodeID, page *wire.RecordPage) {
-	source, actual, expected := t.source, page.GetRequest(), t.buildRequest()
-	if !t.isRequested || from != source.current || actual.GetHeight() != expected.Height ||
-		actual.GetOffset() != expected.Offset || actual.GetLowestHeight() != expected.LowestHeight {
-		source.extension.noteLateAnswer()
-		return
+func (t *recordTransfer) handlePage(from ledger.NodeID, response *wire.Message) error {
+	page, expected := response.GetExecutor().GetRecordPage(), t.buildRequest(from)
+	if actual := page.GetRequest(); actual.GetHeight() != expected.Height || actual.Offset != expected.Offset || actual.LowestHeight != expected.LowestHeight {
+		return fetch.ErrUnavailable
 	}
-	partial, latency := t.getPartial(from), source.measureWait(t.requestedAt)
-	partial.waited += latency
-	isShort, err := t.checkPage(page, len(partial.prefix))
-	if err != nil {
+	partial := t.getPartial(from)
+	partial.waited += max(t.env.Now().Sub(t.requestedAt), 0)
+	if err := t.checkPage(page, len(partial.prefix)); err != nil {
 		partial.prefix = nil
-		source.rejectPeer(from, err)
-		return
+		return err
 	}
-	t.lastSender, t.senderStoreCost = from, page.StoreCost
+	t.lastSender, t.senderStoreCost, t.lastPageBytes = from, page.StoreCost, page.SizeVT()
 	var complete [][]byte
 	prefix := partial.prefix
 	for index, fragment := range page.Fragments {
@@ -125,42 +130,35 @@ func (t *recordTransfer) handlePage(from ledger.NodeID, page *wire.RecordPage) {
 		}
 	}
 	t.requestHeight -= uint64(len(complete))
-	partial.prefix, t.isRequested = nil, false
+	partial.prefix, t.avoidedPeers = nil, nil
 	t.getPartial(from).prefix = prefix
-	source.noteAnswer(from, false)
-	source.latencies.addSample(latency)
 	if len(complete) > 0 {
 		if t.pages = append(t.pages, receivedPage{from, complete}); len(t.pages) == 1 {
 			t.storeFirstPage()
 		}
-		if isShort {
-			source.skipPeer(from)
-		} else {
-			source.replaceSlowPeer()
-		}
-	} else {
-		t.balanceWaits()
 	}
+	t.request.Cancel()
 	t.requestPage()
+	return nil
 }
 
-// checkPage requires full pages, so that a peer cannot avoid the timeout by sending a few bytes at a time. Only a
-// peer that lacks the next record sends a short page, which ends its turn.
-func (t *recordTransfer) checkPage(page *wire.RecordPage, offset int) (isShort bool, err error) {
+// checkPage requires full pages, so that a peer cannot prolong a transfer by sending a few bytes at a time. Only a
+// peer that lacks the next record sends a short page.
+func (t *recordTransfer) checkPage(page *wire.RecordPage, offset int) error {
 	byteCount := 0
 	for _, fragment := range page.Fragments {
 		byteCount += len(fragment)
 	}
 	fragmentCount, remainingCount := uint64(len(page.Fragments)), t.requestHeight-t.span.baseHeight
 	isFinal := fragmentCount == remainingCount && !page.Truncated
-	isShort = byteCount < pageBytes && !isFinal
+	isShort := byteCount < pageBytes && !isFinal
 	// A record of format 1 includes its bundle.
-	maxRecordBytes := apply.MaxRecordBytes + t.source.collection.ComputeMaxVectorBytes()
+	maxRecordBytes := apply.MaxRecordBytes + t.collection.ComputeMaxVectorBytes()
 	if fragmentCount > remainingCount || byteCount > pageBytes || isShort && (page.Truncated || fragmentCount == 0) ||
 		offset > maxRecordBytes {
-		return false, fmt.Errorf("page at block %d, offset %d has %d fragments of %d bytes", t.requestHeight, offset, fragmentCount, byteCount)
+		return fmt.Errorf("page at block %d, offset %d has %d fragments of %d bytes", t.requestHeight, offset, fragmentCount, byteCount)
 	}
-	return isShort, nil
+	return nil
 }
 
 func (t *recordTransfer) storeFirstPage() {
@@ -172,17 +170,17 @@ func (t *recordTransfer) storeFirstPage() {
 	}, func() {
 		t.pages[0] = receivedPage{}
 		t.pages, t.verified = t.pages[1:], cursor
-		t.removeVerifiedPartials(page.peer)
+		t.removeVerifiedPartials()
 		switch {
 		case !isValid:
 			t.pages, t.requestHeight = nil, cursor.height
 			t.removeInvalidPartials(page.peer)
-			t.source.rejectPeer(page.peer, fmt.Errorf("record of block %d does not match the checkpoint at block %d", cursor.height, t.span.lastHeight))
+			t.fetcher.RejectPeer(page.peer, fmt.Errorf("record of block %d does not match the checkpoint at block %d", cursor.height, t.span.lastHeight))
+			t.request.Cancel()
+			t.requestPage()
 		case cursor.height == t.span.baseHeight:
-			t.source.finishTransfer()
 			t.done()
 		default:
-			t.source.extension.noteProgress()
 			if len(t.pages) > 0 {
 				t.storeFirstPage()
 			}

@@ -2,7 +2,6 @@ package statesync
 
 import (
 	"fmt"
-	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
@@ -20,6 +19,10 @@ func (s scope) getID() uint64 { return uint64(s.collection.ID) }
 
 func (s scope) sendMessage(message *wire.ExecutorMessage, peers ...ledger.NodeID) {
 	s.env.Send(&wire.Message{Collection: s.getID(), Body: &wire.Message_Executor{Executor: message}}, peers...)
+}
+
+func wrapMessage(body *wire.ExecutorMessage) *wire.Message {
+	return &wire.Message{Body: &wire.Message_Executor{Executor: body}}
 }
 
 func (s scope) getHistoryGap() *wire.HistoryGap { return s.store.GetHistoryGap(s.getID()) }
@@ -43,18 +46,12 @@ func (s scope) runJob(work func() error, done func()) {
 type Replica struct {
 	scope         scope
 	isGenesisRoot func(records.GenesisRoot) bool
-	source        *source
-	// queues is aligned with the peers.
-	queues    []requestQueue
+	// readers is aligned with the peers.
+	readers   []peerReader
 	history   *historyFetcher
 	snapshots *snapshotRunner
 
-	// While isFetching is true, at most one transfer is set.
-	isFetching     bool
-	partTransfer   *partTransfer
-	recordTransfer *recordTransfer
-	// tableRecovery is set while partTransfer copies the genesis.
-	tableRecovery *tableRecovery
+	isFetching bool
 	// finishCatchUp ends the current FetchState. retryTimer calls it after an abandoned snapshot.
 	finishCatchUp  func(isCommitted bool)
 	retryTimer     node.Timer
@@ -65,43 +62,14 @@ type Replica struct {
 // The StoreRecord of historySink gets the records before an installed snapshot.
 func (s *Service) NewReplica(collection *ledger.Collection, isGenesisRoot func(records.GenesisRoot) bool, historySink RecordSink) *Replica {
 	r := &Replica{scope: scope{s, collection}, isGenesisRoot: isGenesisRoot}
-	r.source = newSource(r.scope)
-	r.history = &historyFetcher{scope: r.scope, source: newSource(r.scope), pacer: newPacer(r.scope), sink: historySink}
+	r.history = &historyFetcher{scope: r.scope, pacer: newPacer(r.scope), sink: historySink}
 	r.snapshots = &snapshotRunner{scope: r.scope, pacer: newPacer(r.scope)}
 	r.retryTimer = s.env.NewTimer(func() { r.finishCatchUp(false) })
 	for _, peer := range s.peers {
-		r.queues = append(r.queues, requestQueue{scope: r.scope, peer: peer})
+		r.readers = append(r.readers, peerReader{scope: r.scope, peer: peer})
 	}
 	s.replicas = append(s.replicas, r)
 	return r
-}
-
-// HandleMessage takes a request for state or an answer to one, and ignores any other message.
-func (r *Replica) HandleMessage(from ledger.NodeID, message *wire.ExecutorMessage) {
-	index := slices.Index(r.scope.peers, from)
-	switch {
-	case index < 0:
-	case message.GetRecordPage() != nil:
-		for _, transfer := range [...]*recordTransfer{r.recordTransfer, r.history.transfer} {
-			if transfer != nil {
-				transfer.handlePage(from, message.GetRecordPage())
-			}
-		}
-	case message.GetStatePart().GetTablePage() > 0:
-		if r.tableRecovery != nil {
-			r.tableRecovery.handlePage(index, message.GetStatePart())
-		}
-	case message.GetStatePart() != nil && r.partTransfer != nil:
-		r.partTransfer.handlePart(from, message.GetStatePart())
-	default:
-		r.scope.server.addRequest(&r.queues[index], message)
-	}
-}
-
-// HandleLinkDown moves the transfers away from peer.
-func (r *Replica) HandleLinkDown(peer ledger.NodeID) {
-	r.source.handleLinkDown(peer)
-	r.history.source.handleLinkDown(peer)
 }
 
 // AdvanceBackgroundWork fetches missing history, and computes the snapshots of schedule. The arguments are
@@ -115,10 +83,10 @@ func (r *Replica) AdvanceBackgroundWork(schedule *wire.SnapshotSchedule, logCost
 // IsFetching reports whether FetchGenesis or FetchState has yet to call its done. Neither may be called until then.
 func (r *Replica) IsFetching() bool { return r.isFetching }
 
-// DescribeSource names the peer that a transfer asks.
+// DescribeSource names what a transfer copies from.
 func (r *Replica) DescribeSource() string {
 	if len(r.scope.peers) == 0 {
 		return "its salvage, a backup or a replay, since the cluster has no other executor"
 	}
-	return r.scope.directory.FormatNodeName(r.source.current)
+	return "the other executors of its cluster"
 }

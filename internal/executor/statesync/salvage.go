@@ -10,7 +10,7 @@ func (r *Replica) restoreSalvage(c CatchUp) {
 }
 
 func (r *Replica) restoreSalvagedPage(transfer *recordTransfer, cursor chainCursor) {
-	isValid, reader := true, requestQueue{scope: r.scope}
+	isValid, reader := true, peerReader{scope: r.scope}
 	r.scope.runJob(func() error {
 		for byteCount := 0; isValid && byteCount < pageBytes && cursor.height > transfer.span.baseHeight; {
 			encoded, _, err := reader.loadRecord(cursor.height)

@@ -1,9 +1,11 @@
 package statesync
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/storage/records"
@@ -22,30 +24,32 @@ const (
 	// Within those rates, the server pauses for pauseFactor times as long as its last job took. That
 	// includes the job's wait for a processor, so the server slows down when the node is busy.
 	pauseFactor = 3
-	// maxQueuedRequests is for one peer and collection. The peer repeats a dropped request.
-	maxQueuedRequests = 2 * maxOpenParts
 )
 
-// errUnfinished makes the server call an answerFunc again, in its queue's next turn.
+// errUnfinished makes the server call an answerFunc again, after the other jobs.
 var errUnfinished = errors.New("the answer needs another step")
 
 // answerFunc runs off the event loop. It returns a nil answer if the requested data is not stored.
 type answerFunc func() (answer *wire.ExecutorMessage, costBytes int, err error)
 
-// requestQueue holds one peer's requests in one collection.
-type requestQueue struct {
+// peerReader reads the answers to one peer in one collection.
+type peerReader struct {
 	scope
-	peer     ledger.NodeID
-	requests []answerFunc
+	peer ledger.NodeID
 	// slowChunk belongs to the job.
 	slowChunk slowChunk
 }
 
-// server answers one request at a time, from each nonempty queue in turn.
+type answerJob struct {
+	reader      *peerReader
+	buildAnswer answerFunc
+	sendAnswer  func(*wire.ExecutorMessage)
+}
+
+// server runs one step of one answer at a time. The fetcher queues the requests, and passes on two of each peer.
 type server struct {
-	env node.Env
-	// turns holds the nonempty queues.
-	turns       []*requestQueue
+	env         node.Env
+	jobs        []answerJob
 	isAnswering bool
 	pause       node.Timer
 	// lastTruncated belongs to the job. It saves reading a large record again for each of its pages.
@@ -63,43 +67,48 @@ func newServer(env node.Env) *server {
 	return s
 }
 
-// addRequest copies the request's fields, so that a queue does not retain a frame whose size the peer chose.
-func (s *server) addRequest(queue *requestQueue, message *wire.ExecutorMessage) {
-	var answer answerFunc
-	if r := message.GetRecordRequest(); r != nil {
-		request := &wire.RecordRequest{Height: r.Height, Offset: r.Offset, LowestHeight: r.LowestHeight}
-		storeCost := queue.measureStoreCost()
-		answer = func() (*wire.ExecutorMessage, int, error) { return queue.loadRecordPage(request, storeCost) }
-	} else if r := message.GetPartRequest(); r.GetTablePage() > 0 {
-		part, page := r.Part, r.TablePage
-		answer = func() (*wire.ExecutorMessage, int, error) { return queue.loadTablePage(part, page) }
-	} else if r != nil {
-		height, part := r.Height, r.Part
-		answer = func() (*wire.ExecutorMessage, int, error) { return queue.loadStatePart(height, part) }
+func (s *server) addRequest(reader *peerReader, message *wire.Message) {
+	job, priority, isPreviousVersion := answerJob{reader: reader}, fetch.PriorityCatchUp, message.Fetch == nil
+	if r := message.GetExecutor().GetRecordRequest(); r != nil {
+		request, storeCost := &wire.RecordRequest{Height: r.Height, Offset: r.Offset, LowestHeight: r.LowestHeight}, reader.measureStoreCost()
+		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) { return reader.loadRecordPage(request, storeCost) }
+	} else {
+		// The chunk of a snapshot can take many steps, for which block records must not wait.
+		priority = fetch.PriorityHistory
+		r := message.GetExecutor().GetPartRequest()
+		height, part, page := r.Height, r.Part, r.TablePage
+		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) {
+			if page > 0 {
+				return reader.loadTablePage(part, page)
+			}
+			return reader.loadStatePart(height, part)
+		}
 	}
-	if answer == nil || len(queue.requests) >= maxQueuedRequests {
-		return
-	}
-	if len(queue.requests) == 0 {
-		s.turns = append(s.turns, queue)
-	}
-	queue.requests = append(queue.requests, answer)
-	s.answerNext()
+	reader.fetcher.ServeQuery(reader.peer, message, priority, func(respond fetch.Responder) {
+		job.sendAnswer = func(answer *wire.ExecutorMessage) {
+			if answer == nil && isPreviousVersion {
+				respond(nil, 0)
+			} else {
+				respond(wrapMessage(cmp.Or(answer, &wire.ExecutorMessage{})), 0)
+			}
+		}
+		s.jobs = append(s.jobs, job)
+		s.answerNext()
+	})
 }
 
 func (s *server) answerNext() {
-	if s.isAnswering || s.pause.IsRunning() || len(s.turns) == 0 {
+	if s.isAnswering || s.pause.IsRunning() || len(s.jobs) == 0 {
 		return
 	}
-	queue := s.turns[0]
-	buildAnswer := queue.requests[0]
+	job := s.jobs[0]
 	s.isAnswering = true
 	var answer *wire.ExecutorMessage
 	var costBytes int
 	var answerError error
 	start := s.env.Now()
-	queue.runJob(func() error {
-		answer, costBytes, answerError = buildAnswer()
+	job.reader.runJob(func() error {
+		answer, costBytes, answerError = job.buildAnswer()
 		if errors.Is(answerError, errUnfinished) || errors.Is(answerError, records.ErrChunkChanged) {
 			return nil
 		}
@@ -107,17 +116,12 @@ func (s *server) answerNext() {
 	}, func() {
 		if errors.Is(answerError, records.ErrChunkChanged) {
 			// Stopping would let one peer's request stop every executor of the cluster.
-			s.env.Logger().Error("cannot serve a snapshot", "collection", queue.collection.Name, "cause", answerError)
+			s.env.Logger().Error("cannot serve a snapshot", "collection", job.reader.collection.Name, "cause", answerError)
 		}
-		if !errors.Is(answerError, errUnfinished) {
-			queue.requests = queue.requests[1:]
-		}
-		s.turns = s.turns[1:]
-		if len(queue.requests) > 0 {
-			s.turns = append(s.turns, queue)
-		}
-		if answer != nil {
-			queue.sendMessage(answer, queue.peer)
+		if s.jobs = s.jobs[1:]; errors.Is(answerError, errUnfinished) {
+			s.jobs = append(s.jobs, job)
+		} else {
+			job.sendAnswer(answer)
 		}
 		s.isAnswering = false
 		s.pause.Reset(computePause(max(costBytes, answer.SizeVT(), minAnswerCostBytes), s.env.Now().Sub(start)))
@@ -132,11 +136,11 @@ func computePause(costBytes int, elapsed time.Duration) time.Duration {
 	return min(max((1+pauseFactor)*elapsed, minInterval), maxInterval) - elapsed
 }
 
-func (q *requestQueue) loadRecordPage(request *wire.RecordRequest, storeCost uint64) (_ *wire.ExecutorMessage, costBytes int, _ error) {
+func (p *peerReader) loadRecordPage(request *wire.RecordRequest, storeCost uint64) (_ *wire.ExecutorMessage, costBytes int, _ error) {
 	page := &wire.RecordPage{Request: request, StoreCost: storeCost}
 	offset, remainingBytes := request.Offset, uint64(pageBytes)
 	for height := request.Height; height >= max(request.LowestHeight, 1) && remainingBytes > 0; height-- {
-		record, readBytes, err := q.loadRecord(height)
+		record, readBytes, err := p.loadRecord(height)
 		costBytes += recordCostBytes + readBytes
 		isMissing := offset >= uint64(len(record))
 		if err != nil || isMissing && len(page.Fragments) == 0 {
@@ -148,22 +152,22 @@ func (q *requestQueue) loadRecordPage(request *wire.RecordRequest, storeCost uin
 		end := min(offset+remainingBytes, uint64(len(record)))
 		page.Fragments, page.Truncated = append(page.Fragments, record[offset:end]), end < uint64(len(record))
 		if page.Truncated {
-			q.server.lastTruncated = cachedRecord{q.getID(), height, record}
+			p.server.lastTruncated = cachedRecord{p.getID(), height, record}
 		}
 		offset, remainingBytes = 0, remainingBytes-(end-offset)
 	}
 	return &wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordPage{RecordPage: page}}, costBytes, nil
 }
 
-func (q *requestQueue) loadRecord(height uint64) (encoded []byte, readBytes int, err error) {
-	cached := q.server.lastTruncated
-	if cached.collection == q.getID() && cached.height == height {
-		q.server.lastTruncated = cachedRecord{}
+func (p *peerReader) loadRecord(height uint64) (encoded []byte, readBytes int, err error) {
+	cached := p.server.lastTruncated
+	if cached.collection == p.getID() && cached.height == height {
+		p.server.lastTruncated = cachedRecord{}
 		return cached.encoded, 0, nil
 	}
-	encoded, found, err := q.store.GetBlock(q.getID(), height)
+	encoded, found, err := p.store.GetBlock(p.getID(), height)
 	if !found && (err == nil || errors.Is(err, records.ErrHistoryMissing)) {
-		encoded, err = q.store.GetSalvagedBlock(q.getID(), height)
+		encoded, err = p.store.GetSalvagedBlock(p.getID(), height)
 	}
 	if errors.Is(err, records.ErrSalvageUnscanned) {
 		return nil, 0, errUnfinished

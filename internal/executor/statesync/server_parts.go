@@ -23,21 +23,21 @@ type slowChunk struct {
 	reader *records.SnapshotChunkReader
 }
 
-func (q *requestQueue) loadStatePart(height uint64, part uint32) (_ *wire.ExecutorMessage, costBytes int, err error) {
+func (p *peerReader) loadStatePart(height uint64, part uint32) (_ *wire.ExecutorMessage, costBytes int, err error) {
 	answer, keyCount := &wire.StatePart{Part: part, Height: height}, 0
 	switch {
 	case height == genesisHeight && part == chunkListPart:
-		answer.Data, err = q.store.GetIncompleteChunkList(q.getID())
+		answer.Data, err = p.store.GetIncompleteChunkList(p.getID())
 	case height == genesisHeight:
-		if answer.Data, err = q.store.ReadChunk(q.getID(), int(part)-1); errors.Is(err, records.ErrNoGenesis) {
-			answer.Data, err = q.store.ReadChunkOfIncompleteGenesis(q.getID(), int(part)-1)
+		if answer.Data, err = p.store.ReadChunk(p.getID(), int(part)-1); errors.Is(err, records.ErrNoGenesis) {
+			answer.Data, err = p.store.ReadChunkOfIncompleteGenesis(p.getID(), int(part)-1)
 		}
 	case part == chunkListPart:
-		answer.Data, err = q.store.GetSnapshotChunkList(q.getID(), height)
+		answer.Data, err = p.store.GetSnapshotChunkList(p.getID(), height)
 		// Each hash is an entry of the kv.Store, which costs about as much as one key for each of its bytes.
 		keyCount = len(answer.Data)
 	default:
-		answer.Data, keyCount, err = q.readSnapshotChunk(height, int(part)-1)
+		answer.Data, keyCount, err = p.readSnapshotChunk(height, int(part)-1)
 	}
 	costBytes = len(answer.Data) + keyCostBytes*keyCount
 	switch {
@@ -51,25 +51,25 @@ func (q *requestQueue) loadStatePart(height uint64, part uint32) (_ *wire.Execut
 	return &wire.ExecutorMessage{Body: &wire.ExecutorMessage_StatePart{StatePart: answer}}, costBytes, nil
 }
 
-func (q *requestQueue) loadTablePage(part, page uint32) (_ *wire.ExecutorMessage, costBytes int, err error) {
+func (p *peerReader) loadTablePage(part, page uint32) (_ *wire.ExecutorMessage, costBytes int, err error) {
 	answer := &wire.StatePart{Part: part, TablePage: page}
-	if answer.Data, err = q.store.ReadTablePage(q.getID(), int(part)-1, int(page)-1); err != nil {
+	if answer.Data, err = p.store.ReadTablePage(p.getID(), int(part)-1, int(page)-1); err != nil {
 		return nil, 0, err
 	}
 	return &wire.ExecutorMessage{Body: &wire.ExecutorMessage_StatePart{StatePart: answer}}, len(answer.Data), nil
 }
 
 // readSnapshotChunk runs one step, and returns errUnfinished unless that was the last.
-func (q *requestQueue) readSnapshotChunk(height uint64, index int) (chunk []byte, keyCount int, err error) {
-	reader := q.slowChunk.reader
-	if q.slowChunk.height != height || q.slowChunk.index != index {
-		if reader, err = q.store.NewSnapshotChunkReader(q.getID(), height, index); err != nil {
+func (p *peerReader) readSnapshotChunk(height uint64, index int) (chunk []byte, keyCount int, err error) {
+	reader := p.slowChunk.reader
+	if p.slowChunk.height != height || p.slowChunk.index != index {
+		if reader, err = p.store.NewSnapshotChunkReader(p.getID(), height, index); err != nil {
 			return nil, 0, err
 		}
 	}
 	chunk, keyCount, err = reader.RunStep()
 	if err == nil && chunk == nil {
-		q.slowChunk, err = slowChunk{height, index, reader}, errUnfinished
+		p.slowChunk, err = slowChunk{height, index, reader}, errUnfinished
 	}
 	return chunk, keyCount, err
 }

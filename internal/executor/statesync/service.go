@@ -3,9 +3,11 @@ package statesync
 import (
 	"slices"
 
+	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // Service is the state that all collections of an executor share. It belongs to the event loop.
@@ -17,10 +19,7 @@ type Service struct {
 	peers    []ledger.NodeID
 	server   *server
 	replicas []*Replica
-	// answerCounts counts, by peer, the answers to this executor's requests.
-	answerCounts map[ledger.NodeID]int
-	// transferCount is the number of running transfers, which share the links to the peers.
-	transferCount int
+	fetcher  *fetch.Fetcher
 	// isRecoveringTable limits the memory for copies of genesis tables to that of one tableRecovery.
 	isRecoveringTable bool
 	// revision is the result of GetRevision. isAwaited is true if a block waits for the next one.
@@ -32,10 +31,38 @@ type Service struct {
 // NewService returns the service of the executor self. It calls handleRevision after each change of GetRevision.
 func NewService(env node.Env, directory *ledger.Directory, self ledger.NodeID, store *records.Store, handleRevision func()) *Service {
 	executors := directory.ListExecutors(self.Cluster())
+	peers := slices.Concat(executors[self.Index()+1:], executors[:self.Index()])
 	return &Service{
-		env: env, directory: directory, store: store, server: newServer(env), answerCounts: map[ledger.NodeID]int{},
-		peers:    slices.Concat(executors[self.Index()+1:], executors[:self.Index()]),
+		env: env, directory: directory, store: store, server: newServer(env), peers: peers,
+		fetcher:  fetch.New(env, fetch.Config{Self: self, ClusterPeers: peers, FaultBound: len(peers) / 2}),
 		revision: 1, handleRevision: handleRevision,
+	}
+}
+
+// HandleMessage reports whether message is a peer's request for state or part of an answer, and then processes it.
+func (s *Service) HandleMessage(from ledger.NodeID, message *wire.Message) (isHandled bool) {
+	peerIndex := slices.Index(s.peers, from)
+	if peerIndex < 0 {
+		return false
+	}
+	if s.fetcher.HandleMessage(from, message) {
+		return true
+	}
+	if body := message.GetExecutor(); body.GetRecordRequest() == nil && body.GetPartRequest() == nil {
+		return false
+	}
+	for _, r := range s.replicas {
+		if r.scope.getID() == message.Collection {
+			s.server.addRequest(&r.readers[peerIndex], message)
+		}
+	}
+	return true
+}
+
+// HandleLinkChange runs when the link to any node breaks or comes up.
+func (s *Service) HandleLinkChange(peer ledger.NodeID) {
+	if slices.Contains(s.peers, peer) {
+		s.fetcher.HandleLinkChange(peer)
 	}
 }
 
