@@ -147,7 +147,7 @@ func (t *Transfer) getPromotionTime(a *attempt) time.Duration {
 // in which its window grows. The nodes that share a request differ by rank, so that the claim of the first stops the others.
 func (t *Transfer) getHedgeTime(p *peer, chunkTime time.Duration, chunkCount int) time.Duration {
 	copyTime, rank := chunkTime*time.Duration(chunkCount), time.Duration(t.getRank(t.fetcher.config.Self))
-	factor := time.Duration(hedgeFactor + 2*max(t.fetcher.downlink.copyCount-1, 0))
+	factor := time.Duration(hedgeFactor + max(t.fetcher.downlink.copyCount-1, 0))
 	roundTrips := (p.roundTrip + 2*t.fetcher.getCongestionDelay(p)) * time.Duration(bits.Len(uint(2*chunkCount)))
 	return t.awaitedSince + factor*copyTime + roundTrips + rank*(copyTime/2+claimInterval)
 }

@@ -36,7 +36,7 @@ type answerFunc func() (answer *wire.ExecutorMessage, costBytes int, err error)
 type peerReader struct {
 	scope
 	peer ledger.NodeID
-	// slowChunk belongs to the job.
+	// slowChunk belongs to the job. A peer has only one request for a part among the jobs.
 	slowChunk slowChunk
 }
 
