@@ -83,6 +83,9 @@ The simulator's limited link serves its connections in turn and loses nothing. A
 | A joining voter asked every peer for its status every 250 ms until it had caught up, and each answer had 3 KiB | It repeats an unanswered request to another member after 2 s, and after 16 s while it fetches blocks |
 | Chunks waited behind a pushed batch on the same connection, which looked like silence | They take turns with the small messages |
 
+With the final code and puts at 70% of that link, the member caught up in 48 s in one run on a busy machine. The link carried 1.25 times the
+puts' bytes, with TCP's headers and all other messages. At 80%, those took most of the rest, and the lag still grew slowly.
+
 ## Review
 
 An independent model-written review found two faults. One faulty peer of the new version could send digests and then trickle the batches, while the
