@@ -130,7 +130,12 @@ func mayConcernUpgrade(result Result) bool {
 	// Executors give these answers for the keys of an encoding, before they check its versions.
 	unknown, isUnknown := errors.AsType[*UnknownError](result.Err)
 	return isUnknown && unknown.Cause == nil &&
-		slices.Contains([]Reason{ReasonUnauthorized, ReasonDependencyPending, ReasonResultTooLarge}, unknown.Reason)
+		slices.Contains([]Reason{ReasonUnauthorized, ReasonDependencyPending, ReasonResultTooLarge, ReasonKeyUsedBeforeUpgrade}, unknown.Reason)
+}
+
+func isUsedBeforeUpgrade(result Result) bool {
+	unknown, isUnknown := errors.AsType[*UnknownError](result.Err)
+	return isUnknown && unknown.Cause == nil && unknown.Reason == ReasonKeyUsedBeforeUpgrade
 }
 
 // followUpgrades repeats only after a new result, or once to replace a cached snapshot.
@@ -187,7 +192,7 @@ func (r *resolver) resolveWritingCalls(body *wire.Transaction, snapshot *contrac
 	if r.isFenced(current) {
 		return r.submitRejectedCalls(body, snapshot)
 	}
-	return r.submitCalls(body, snapshot, current, use)
+	return r.submitCalls(current, use)
 }
 
 // resolveCallsWithoutWrite is resolveWritingCalls if current only reads, or if the installed versions fail with invalid.
@@ -214,12 +219,12 @@ func (r *resolver) resolveCallsWithoutWrite(
 	}
 	// A read-only encoding checks no record, so it would apply after a final refusal.
 	switch {
-	case r.mayHaveOwnOutcome:
-		return r.resolveProvisionalRefusal(body, snapshot, ReasonIdempotencyKeyReused)
+	case r.ownOutcomeReason != "":
+		return nil, r.call.buildUnknownError(r.ownOutcomeReason, nil, r.sentAt)
 	case use.hasFence, mayHaveRecord && use.mayHaveOutcome(use.recordShards, slices.Max(snapshot.listEarlierPositions(body))):
 		return r.submitRejectedCalls(body, snapshot)
 	default:
-		return r.submitCalls(body, snapshot, current, keyUse{})
+		return r.submitCalls(current, keyUse{})
 	}
 }
 
@@ -261,11 +266,11 @@ func (r *resolver) submitRejectedCalls(body *wire.Transaction, snapshot *contrac
 			return nil, err
 		}
 	}
-	return r.submitCalls(body, snapshot, unbound, keyUse{})
+	return r.submitCalls(unbound, keyUse{})
 }
 
 // submitCalls sends encoding, or ends with its earlier result, since snapshot is newer than that result.
-func (r *resolver) submitCalls(body *wire.Transaction, snapshot *contractSnapshot, encoding *contract.Transaction, use keyUse) (*Receipt, error) {
+func (r *resolver) submitCalls(encoding *contract.Transaction, use keyUse) (*Receipt, error) {
 	result, isAnswered := r.results[encoding.Digest]
 	if !isAnswered {
 		if result = r.submitEncoding(encoding, use); mayConcernUpgrade(result) || r.shouldRepeatLookup(result) {
@@ -273,19 +278,9 @@ func (r *resolver) submitCalls(body *wire.Transaction, snapshot *contractSnapsho
 		}
 	}
 	if receipt := result.Receipt; receipt != nil && receipt.reply.Result.Provisional {
-		return r.resolveProvisionalRefusal(body, snapshot, receipt.Reason)
+		return nil, r.call.buildUnknownError(receipt.Reason, nil, r.sentAt)
 	}
 	return result.Receipt, result.Err
-}
-
-// resolveProvisionalRefusal ends a transaction whose last encoding has a provisional refusal with reason.
-func (r *resolver) resolveProvisionalRefusal(body *wire.Transaction, snapshot *contractSnapshot, reason Reason) (*Receipt, error) {
-	if reason == ReasonIdempotencyKeyReused {
-		if receipt, err := r.resolveFormat1Outcome(body, snapshot); receipt != nil || err != nil {
-			return receipt, err
-		}
-	}
-	return nil, r.call.buildUnknownError(reason, nil, r.sentAt)
 }
 
 // isFenced reports whether a fence has stopped current, whose versions were still installed after its result.
@@ -326,6 +321,7 @@ func (r *resolver) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 			continue
 		}
 		switch result := r.submitEncoding(earlier, keyUse{}); {
+		case isUsedBeforeUpgrade(result): // Another encoding may match that outcome.
 		case mayConcernUpgrade(result):
 			unresolved = cmp.Or(unresolved, result.Err)
 		case !lacksClaim(result): // Executors ask for a claim only if they have found no outcome.

@@ -1,13 +1,10 @@
 package client
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"pinegate.example/cordon/internal/require"
-	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -27,29 +24,4 @@ func TestRetryProbesReplacedVersionByLogTime(t *testing.T) {
 			}
 		}
 	}
-}
-
-// A final refusal needs the contract versions at the outcome's position, which only the outcome query returns.
-func TestKnownBugReusedKeyStaysUnknownWithoutOutcomeQuery(t *testing.T) {
-	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
-		cluster.Intercept = func(opened *submission.Opened) wire.Reason {
-			if opened.Transactions[0].Query.GetOutcome() != nil {
-				return wire.Reason_REASON_UNAUTHORIZED
-			}
-			return wire.Reason_REASON_UNSPECIFIED
-		}
-		operation := &wire.Operation{Kind: &wire.Operation_Call{Call: &wire.Call{Contract: "pay", Function: "run"}}}
-		body := &wire.Transaction{IdempotencyKey: []byte("payment-1"), Operations: []*wire.Operation{operation}}
-		snapshot := &contractSnapshot{versions: map[string][]*contractVersion{"pay": {
-			{ContractVersion: &wire.ContractVersion{Number: 1, Position: 1}}, {ContractVersion: &wire.ContractVersion{Number: 2, Position: 3}},
-		}}}
-		r := resolver{ctx: t.Context(), call: &call{
-			ctx: t.Context(), owner: cluster.client, target: cluster.client.engine.collections["all"], transaction: require.Value(encodeBody(body)),
-		}}
-		_, err := r.resolveProvisionalRefusal(body, snapshot, ReasonIdempotencyKeyReused)
-		if unknown, _ := errors.AsType[*UnknownError](err); err != nil && (unknown == nil || unknown.Reason != ReasonIdempotencyKeyReused) {
-			t.Fatalf("the error is %v, expected the reason %q", err, ReasonIdempotencyKeyReused)
-		}
-		require.ExpectFailure(t, err, `outcome unknown \(idempotency_key_reused\)`)
-	})
 }

@@ -48,7 +48,7 @@ const (
 // The reasons for an unknown outcome. All but ReasonNoReply are what executors
 // or orderers last said about one copy of the transaction. ReasonResultTooLarge is also
 // one, for a copy that exceeded a budget of its block. So is ReasonIdempotencyKeyReused, for
-// a call whose key has an outcome from before the format change. Only Status tells them apart.
+// a call that may have applied under a contract version that is no longer known. Only Status tells them apart.
 const (
 	ReasonNoReply           Reason = "no_reply"
 	ReasonMalformed         Reason = "malformed"
@@ -74,6 +74,9 @@ const (
 	ReasonReservationExceeded Reason = "reservation_exceeded"
 	// ReasonKeyNotClaimed means that a copy needed a claim of its idempotency key. The client then obtains one.
 	ReasonKeyNotClaimed Reason = "key_not_claimed"
+	// ReasonKeyUsedBeforeUpgrade means that the idempotency key has an outcome from v0.1.0, which may be this
+	// transaction's in another encoding. No retry changes that. GetOutcome returns the outcome.
+	ReasonKeyUsedBeforeUpgrade Reason = "key_used_before_upgrade"
 	// ReasonReplayed means that orderers repeatedly returned only the reply to a second copy of a read, which has no data.
 	ReasonReplayed Reason = "replayed"
 	// ReasonClientTooOld means that the collection has changed to a format that this SDK does not support.

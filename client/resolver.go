@@ -32,8 +32,8 @@ type resolver struct {
 	mayHaveExecuted bool
 	// wasValid is set once replaced versions are known to accept the calls, with keys that the profile permits.
 	wasValid bool
-	// mayHaveOwnOutcome is set once a refusal has stated that another encoding may have executed.
-	mayHaveOwnOutcome bool
+	// ownOutcomeReason is that of the last result which stated that another encoding may have executed, or "".
+	ownOutcomeReason Reason
 }
 
 // resolverKey marks the context of a resolver. Its transaction was admitted, so neither the queue limit nor the Close
@@ -154,7 +154,9 @@ func (r *resolver) noteResult(encoding *contract.Transaction, result Result) {
 	r.wasValid = r.wasValid || result.Receipt != nil
 	r.mayHaveExecuted = r.mayHaveExecuted || result.Receipt == nil || result.Receipt.Reason != ReasonContractUpgraded
 	if receipt := result.Receipt; receipt != nil && receipt.reply.Result.Provisional && receipt.Reason == ReasonIdempotencyKeyReused {
-		r.mayHaveOwnOutcome = true
+		r.ownOutcomeReason = receipt.Reason
+	} else if isUsedBeforeUpgrade(result) {
+		r.ownOutcomeReason = ReasonKeyUsedBeforeUpgrade
 	}
 }
 

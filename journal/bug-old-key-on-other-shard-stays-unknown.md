@@ -22,3 +22,5 @@
 - **Cost:** None measured.
 - **Test:** `TestCallThatReusesKeyOfFormat1IsRefused/counters_on_every_shard` fails without the fix.
   The original script passes.
+
+**Superseded** by [a reason of its own](format1-outcome-mismatch.md), which closes the open cases.

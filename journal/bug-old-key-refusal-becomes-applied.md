@@ -12,3 +12,5 @@
   - The outcome's versions have expired, so nobody can rule out that it is the call's own (the same test).
   - The profile may not query the outcome, so the SDK lacks its position (`TestKnownBugReusedKeyStaysUnknownWithoutOutcomeQuery`).
 - **Test:** `TestCallThatReusesKeyOfFormat1IsRefused/refused_function_becomes_read-only` fails without the fix. The original script passes.
+
+**Superseded** by [a reason of its own](format1-outcome-mismatch.md), which closes the open cases.

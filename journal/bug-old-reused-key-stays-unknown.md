@@ -10,3 +10,5 @@
 - **Cost:** None measured. The call still ends `unknown` once that version was replaced 36 hours ago, since the SDK no longer searches it.
   That breaks no promise: the outcome is older still, and keys are compared for only 24 hours.
 - **Tests:** `TestCallThatReusesKeyOfFormat1IsRefused` and `TestHasVersionsOfUsesTheVersionAtPosition`. The original script passes.
+
+**Superseded** by [a reason of its own](format1-outcome-mismatch.md), which closes the open cases.

@@ -13,6 +13,7 @@ var explanations = map[client.Reason]string{
 	client.ReasonSourceAbsent:         "the source record does not exist",
 	client.ReasonNotADependency:       "a transaction reads only its own collection and those with all of its members and more",
 	client.ReasonIdempotencyKeyReused: "another transaction has this idempotency key; choose a new one",
+	client.ReasonKeyUsedBeforeUpgrade: "this or another transaction used the idempotency key under v0.1.0; query the key's outcome, and choose a new key only if that is another's",
 	client.ReasonResultTooLarge:       "it reads, returns or writes too many bytes; split it",
 	client.ReasonContractRefused:      "the contract gave no message",
 	client.ReasonWrongKeyEpoch:        "the collection's key was rotated meanwhile; try again",

@@ -53,6 +53,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Applied"}
         "409": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Unknown"}
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/NotSent"}
   /v1/collections/{collection}/outcome:
@@ -99,6 +100,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Applied"}
         "409": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Unknown"}
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/NotSent"}
     delete:
@@ -112,6 +114,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Applied"}
         "409": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Unknown"}
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/NotSent"}
   /v1/collections/{collection}/values:
@@ -300,7 +303,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {required: [id, reason], properties: {status: {const: refused}}}}}
     Unknown:
-      description: It may have applied, and may still. Repeat the request to find out.
+      description: It may have applied, and may still. After 504, repeat the request to find out. After 422, its key was used under v0.1.0, so query the outcome.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {properties: {status: {const: unknown}}}}}
@@ -328,7 +331,7 @@ components:
           type: string
           enum: [invalid_request, not_a_dependency, position_not_reached, unauthenticated, browser_request, wrong_host, no_credential,
             unknown_path, unknown_collection, unknown_contract, record_absent, wrong_method, refused, body_too_large, overloaded,
-            unavailable, unknown_outcome]
+            unavailable, unknown_outcome, key_used_before_upgrade]
         detail: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
     Profile:

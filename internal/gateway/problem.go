@@ -16,23 +16,24 @@ type problemCode struct {
 }
 
 var (
-	codeInvalidRequest     = problemCode{"invalid_request", http.StatusBadRequest}
-	codeNotADependency     = problemCode{"not_a_dependency", http.StatusBadRequest}
-	codePositionNotReached = problemCode{"position_not_reached", http.StatusBadRequest}
-	codeUnauthenticated    = problemCode{"unauthenticated", http.StatusUnauthorized}
-	codeBrowserRequest     = problemCode{"browser_request", http.StatusForbidden}
-	codeWrongHost          = problemCode{"wrong_host", http.StatusForbidden}
-	codeNoCredential       = problemCode{"no_credential", http.StatusForbidden}
-	codeUnknownPath        = problemCode{"unknown_path", http.StatusNotFound}
-	codeUnknownCollection  = problemCode{"unknown_collection", http.StatusNotFound}
-	codeUnknownContract    = problemCode{"unknown_contract", http.StatusNotFound}
-	codeRecordAbsent       = problemCode{"record_absent", http.StatusNotFound}
-	codeWrongMethod        = problemCode{"wrong_method", http.StatusMethodNotAllowed}
-	codeRefused            = problemCode{"refused", http.StatusConflict}
-	codeBodyTooLarge       = problemCode{"body_too_large", http.StatusRequestEntityTooLarge}
-	codeOverloaded         = problemCode{"overloaded", http.StatusTooManyRequests}
-	codeUnavailable        = problemCode{"unavailable", http.StatusServiceUnavailable}
-	codeUnknownOutcome     = problemCode{"unknown_outcome", http.StatusGatewayTimeout}
+	codeInvalidRequest       = problemCode{"invalid_request", http.StatusBadRequest}
+	codeNotADependency       = problemCode{"not_a_dependency", http.StatusBadRequest}
+	codePositionNotReached   = problemCode{"position_not_reached", http.StatusBadRequest}
+	codeUnauthenticated      = problemCode{"unauthenticated", http.StatusUnauthorized}
+	codeBrowserRequest       = problemCode{"browser_request", http.StatusForbidden}
+	codeWrongHost            = problemCode{"wrong_host", http.StatusForbidden}
+	codeNoCredential         = problemCode{"no_credential", http.StatusForbidden}
+	codeUnknownPath          = problemCode{"unknown_path", http.StatusNotFound}
+	codeUnknownCollection    = problemCode{"unknown_collection", http.StatusNotFound}
+	codeUnknownContract      = problemCode{"unknown_contract", http.StatusNotFound}
+	codeRecordAbsent         = problemCode{"record_absent", http.StatusNotFound}
+	codeWrongMethod          = problemCode{"wrong_method", http.StatusMethodNotAllowed}
+	codeRefused              = problemCode{"refused", http.StatusConflict}
+	codeBodyTooLarge         = problemCode{"body_too_large", http.StatusRequestEntityTooLarge}
+	codeKeyUsedBeforeUpgrade = problemCode{"key_used_before_upgrade", http.StatusUnprocessableEntity}
+	codeOverloaded           = problemCode{"overloaded", http.StatusTooManyRequests}
+	codeUnavailable          = problemCode{"unavailable", http.StatusServiceUnavailable}
+	codeUnknownOutcome       = problemCode{"unknown_outcome", http.StatusGatewayTimeout}
 )
 
 // problem is the problem details object of RFC 9457, with the default type about:blank.

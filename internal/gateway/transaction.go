@@ -164,6 +164,10 @@ func explainOutcome(result client.Result, outcome *transactionOutcome, remedy st
 		if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown && unknown.IsReadOnly() {
 			failure = newProblem(codeUnknownOutcome, "%v: %s. Nothing has changed; repeat the request", result.Err, explanation)
 		}
+		if outcome.Reason == client.ReasonKeyUsedBeforeUpgrade {
+			// Callers repeat a request after status 504, which would never end.
+			failure = newProblem(codeKeyUsedBeforeUpgrade, "%s", explanation)
+		}
 	}
 	failure.Outcome = outcome
 	return failure

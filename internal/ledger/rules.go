@@ -39,6 +39,8 @@ type Rules struct {
 	// MarksProvisionalRefusals: a call of a replaced contract version, or of version 0, is refused as upgraded, and
 	// Result.Provisional decides whether the refusal is stored.
 	MarksProvisionalRefusals bool
+	// ReportsFormat1Mismatch: a transaction whose key has another digest in an outcome of format 1 is not executed, instead of refused.
+	ReportsFormat1Mismatch bool
 	// OwnsIdempotencyKeys: a write executes only if it checks the shard of its idempotency key, or has a claim from it.
 	OwnsIdempotencyKeys bool
 	// RecordsClientKey: an outcome has the key of the client whose copy executed, and the reply to a retry names that key.

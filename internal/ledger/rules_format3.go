@@ -12,6 +12,7 @@ func buildFormat3Rules() Rules {
 	rules.RequiresClientFormat = true
 
 	// Outcomes and retries.
+	rules.ReportsFormat1Mismatch = true
 	rules.OwnsIdempotencyKeys = true
 	rules.RecordsClientKey = true
 	rules.ComparesCanonicalCalls = true

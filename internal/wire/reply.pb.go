@@ -113,6 +113,8 @@ const (
 	Reason_REASON_RESERVATION_EXCEEDED Reason = 30
 	// The transaction only reads, and the same submission has been answered at an earlier position.
 	Reason_REASON_REPLAYED Reason = 31
+	// Since format 3: the idempotency key has an outcome of format 1 with another digest, which may be this transaction's.
+	Reason_REASON_KEY_USED_BEFORE_UPGRADE Reason = 33
 	// Since format 3: the copy reads a dependency for which its envelope has no minimum.
 	Reason_REASON_UNDECLARED_READ Reason = 32
 	// Since format 3: the copy was built for an earlier format than its block's. A client of v0.2.0 prints only the
@@ -150,39 +152,41 @@ var (
 		25:  "REASON_WRONG_KEY_EPOCH",
 		30:  "REASON_RESERVATION_EXCEEDED",
 		31:  "REASON_REPLAYED",
+		33:  "REASON_KEY_USED_BEFORE_UPGRADE",
 		32:  "REASON_UNDECLARED_READ",
 		426: "REASON_CLIENT_TOO_OLD",
 		40:  "REASON_KEY_NOT_CLAIMED",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":            0,
-		"REASON_CONDITION_FAILED":       1,
-		"REASON_OUT_OF_BOUNDS":          2,
-		"REASON_INSUFFICIENT_BALANCE":   3,
-		"REASON_NOT_AN_INTEGER":         4,
-		"REASON_SOURCE_ABSENT":          5,
-		"REASON_NOT_A_DEPENDENCY":       6,
-		"REASON_IDEMPOTENCY_KEY_REUSED": 7,
-		"REASON_RESULT_TOO_LARGE":       8,
-		"REASON_MALFORMED":              9,
-		"REASON_EXPIRED":                10,
-		"REASON_UNAUTHORIZED":           11,
-		"REASON_MISPLACED":              12,
-		"REASON_CONTRACT_REFUSED":       13,
-		"REASON_CONTRACT_FAILED":        14,
-		"REASON_CONTRACT_NOT_FOUND":     15,
-		"REASON_CONTRACT_UPGRADED":      16,
-		"REASON_CONTRACT_INVALID":       17,
-		"REASON_KEY_PROTECTED":          18,
-		"REASON_POSITION_NOT_REACHED":   36,
-		"REASON_BLOCK_STEPS_EXHAUSTED":  19,
-		"REASON_DEPENDENCY_PENDING":     24,
-		"REASON_WRONG_KEY_EPOCH":        25,
-		"REASON_RESERVATION_EXCEEDED":   30,
-		"REASON_REPLAYED":               31,
-		"REASON_UNDECLARED_READ":        32,
-		"REASON_CLIENT_TOO_OLD":         426,
-		"REASON_KEY_NOT_CLAIMED":        40,
+		"REASON_UNSPECIFIED":             0,
+		"REASON_CONDITION_FAILED":        1,
+		"REASON_OUT_OF_BOUNDS":           2,
+		"REASON_INSUFFICIENT_BALANCE":    3,
+		"REASON_NOT_AN_INTEGER":          4,
+		"REASON_SOURCE_ABSENT":           5,
+		"REASON_NOT_A_DEPENDENCY":        6,
+		"REASON_IDEMPOTENCY_KEY_REUSED":  7,
+		"REASON_RESULT_TOO_LARGE":        8,
+		"REASON_MALFORMED":               9,
+		"REASON_EXPIRED":                 10,
+		"REASON_UNAUTHORIZED":            11,
+		"REASON_MISPLACED":               12,
+		"REASON_CONTRACT_REFUSED":        13,
+		"REASON_CONTRACT_FAILED":         14,
+		"REASON_CONTRACT_NOT_FOUND":      15,
+		"REASON_CONTRACT_UPGRADED":       16,
+		"REASON_CONTRACT_INVALID":        17,
+		"REASON_KEY_PROTECTED":           18,
+		"REASON_POSITION_NOT_REACHED":    36,
+		"REASON_BLOCK_STEPS_EXHAUSTED":   19,
+		"REASON_DEPENDENCY_PENDING":      24,
+		"REASON_WRONG_KEY_EPOCH":         25,
+		"REASON_RESERVATION_EXCEEDED":    30,
+		"REASON_REPLAYED":                31,
+		"REASON_KEY_USED_BEFORE_UPGRADE": 33,
+		"REASON_UNDECLARED_READ":         32,
+		"REASON_CLIENT_TOO_OLD":          426,
+		"REASON_KEY_NOT_CLAIMED":         40,
 	}
 )
 
@@ -1056,7 +1060,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x18\n" +
-	"\x14VERDICT_NOT_EXECUTED\x10\x03*\x98\x06\n" +
+	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xbc\x06\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x18\n" +
@@ -1083,7 +1087,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x19REASON_DEPENDENCY_PENDING\x10\x18\x12\x1a\n" +
 	"\x16REASON_WRONG_KEY_EPOCH\x10\x19\x12\x1f\n" +
 	"\x1bREASON_RESERVATION_EXCEEDED\x10\x1e\x12\x13\n" +
-	"\x0fREASON_REPLAYED\x10\x1f\x12\x1a\n" +
+	"\x0fREASON_REPLAYED\x10\x1f\x12\"\n" +
+	"\x1eREASON_KEY_USED_BEFORE_UPGRADE\x10!\x12\x1a\n" +
 	"\x16REASON_UNDECLARED_READ\x10 \x12\x1a\n" +
 	"\x15REASON_CLIENT_TOO_OLD\x10\xaa\x03\x12\x1a\n" +
 	"\x16REASON_KEY_NOT_CLAIMED\x10(B'Z%pinegate.example/cordon/internal/wireb\x06proto3"

@@ -67,7 +67,6 @@ func TestFirstBlockOfFormat2FindsOutcomeOfSiblingProfile(t *testing.T) {
 		transaction.Operations = append(transaction.Operations, client.Add(string(name), 1))
 	}
 	transaction.IdempotencyKey = incrementKey
-	if receipt := require.Value(maker.Submit(ctx, transaction)); receipt.Reason != client.ReasonIdempotencyKeyReused {
-		t.Errorf("the reason is %q, expected %q", receipt.Reason, client.ReasonIdempotencyKeyReused)
-	}
+	_, err := maker.Submit(ctx, transaction)
+	requireUsedBeforeUpgrade(t, err)
 }

@@ -33,5 +33,6 @@ func init() {
 		{"Preparation: quota per origin", prepare + "streamed.go", "origin.isWithin(originQuota)", "origin.isWithin(collectionQuota)"},
 		{"Contract: no library text", "internal/contract/call.go", "failure.StableMessage", "failure.Message"},
 		{"Record: the salt seed covers every writing submission", "internal/executor/release/record.go", "(isSecret || t.Index == 0)", "t.Index == 0"},
+		disable("Outcome: a mismatch with format 1 is no refusal", apply+"outcome.go", "r.environment.Rules.ReportsFormat1Mismatch"),
 	}...)
 }

@@ -234,6 +234,11 @@ func (r *Run) answerRepetition(t *plan.Transaction, stored []repeatRecord) (Answ
 			!t.Body.HasVersionsOf(r.environment.Registry, record.Position)
 		refusal.Provisional = refusal.Provisional || hasSameCalls || mayHaveSameCalls
 	}
+	// No outcome of format 1 is that of a fence, so the refusal of one is true.
+	mayHaveApplied := t.Body.FenceShard == nil && slices.ContainsFunc(stored, func(record repeatRecord) bool { return record.isFormat1 })
+	if r.environment.Rules.ReportsFormat1Mismatch && mayHaveApplied {
+		return buildNotExecuted(t, wire.Reason_REASON_KEY_USED_BEFORE_UPGRADE), nil
+	}
 	if len(fences) == len(stored) && t.Body.HasCall() {
 		return r.answerFencedCall(t, fences), nil
 	}

@@ -2,13 +2,13 @@ package apply
 
 import (
 	"crypto/sha256"
-	"errors"
 	"testing"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -36,33 +36,37 @@ func buildFormat1Outcome(applied *contract.Transaction, position uint64) repeatR
 	return repeatRecord{Value: &wire.Value{Exists: true, Data: outcome, Position: position}, isFormat1: true}
 }
 
-// Executors check an outcome before they verify a call's keys, and an outcome of format 1 has no digest without them.
-func TestKnownBugCallOfFormat1WithOtherKeysGetsFinalRefusal(t *testing.T) {
-	run, stored := buildRunWithVersions(1), []repeatRecord{buildFormat1Outcome(buildPayCall(1, "declared"), 2)}
-	var violation error
-	if !require.Value(run.answerRepetition(&plan.Transaction{Body: buildPayCall(1, "other")}, stored)).Result.Provisional {
-		violation = errors.New("a call that was applied gets a final refusal")
-	}
-	require.ExpectFailure(t, violation, "a call that was applied gets a final refusal")
-}
-
-// A final refusal needs one encoding with the contract versions of every outcome of format 1 under the idempotency key.
-func TestKnownBugCallThatReusesKeyOfFormat1StaysUnknown(t *testing.T) {
-	checkFinalRefusal := func(run *Run, stored ...repeatRecord) error {
+// An outcome of format 1 has the digest of one encoding, so a call with other keys or versions may be the applied one.
+func TestMismatchWithOutcomeOfFormat1IsNoRefusal(t *testing.T) {
+	applied := buildPayCall(1, "first")
+	first, second := buildFormat1Outcome(applied, 2), buildFormat1Outcome(buildPayCall(2, "second"), 4)
+	for name, test := range map[string]struct {
+		run    *Run
+		stored []repeatRecord
+	}{
+		"other declared keys":         {buildRunWithVersions(1), []repeatRecord{first}},
+		"outcomes under two versions": {buildRunWithVersions(1, 2), []repeatRecord{second, first}},
+		"expired version":             {buildRunWithVersions(2), []repeatRecord{first}},
+	} {
+		getResult := func(body *contract.Transaction) *wire.Result {
+			return require.Value(test.run.answerRepetition(&plan.Transaction{Opened: &submission.Opened{}, Body: body}, test.stored)).Result
+		}
 		for version := range uint64(3) {
-			if !require.Value(run.answerRepetition(&plan.Transaction{Body: buildPayCall(version, "other")}, stored)).Result.Provisional {
-				return nil
+			result := getResult(buildPayCall(version, "other"))
+			if result.Verdict != wire.Verdict_VERDICT_NOT_EXECUTED || result.Reason != wire.Reason_REASON_KEY_USED_BEFORE_UPGRADE {
+				t.Errorf("%s: version %d has the result %v", name, version, result)
 			}
 		}
-		return errors.New("the refusal is provisional under every version")
+		if result := getResult(applied); result.Verdict != wire.Verdict_VERDICT_APPLIED {
+			t.Errorf("%s: the applied encoding has the result %v", name, result)
+		}
+		fence := require.Value(contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: applied.IdempotencyKey, FenceShard: new(uint32(0))})))
+		if result := getResult(fence); result.Verdict != wire.Verdict_VERDICT_REFUSED {
+			t.Errorf("%s: a fence has the result %v", name, result)
+		}
+		test.run.environment.Rules = ledger.Format2.GetRules()
+		if result := getResult(buildPayCall(1, "other")); result.Reason != wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED || result.Provisional == (name == "other declared keys") {
+			t.Errorf("%s: the result in format 2 has changed to %v", name, result)
+		}
 	}
-	first, second := buildFormat1Outcome(buildPayCall(1, "first"), 2), buildFormat1Outcome(buildPayCall(2, "second"), 4)
-	require.NoError(t, checkFinalRefusal(buildRunWithVersions(1, 2), first))
-	require.NoError(t, checkFinalRefusal(buildRunWithVersions(2), second))
-	t.Run("outcomes under two versions", func(t *testing.T) {
-		require.ExpectFailure(t, checkFinalRefusal(buildRunWithVersions(1, 2), first, second), "the refusal is provisional under every version")
-	})
-	t.Run("expired version", func(t *testing.T) {
-		require.ExpectFailure(t, checkFinalRefusal(buildRunWithVersions(2), first), "the refusal is provisional under every version")
-	})
 }

@@ -1,0 +1,16 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+
+	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/clientjson"
+)
+
+func TestKeyUsedBeforeUpgradeHasStatusThatCallersDoNotRepeat(t *testing.T) {
+	outcome := &transactionOutcome{Outcome: clientjson.Outcome{Status: client.StatusUnknown, Reason: client.ReasonKeyUsedBeforeUpgrade}}
+	if failure := explainOutcome(client.Result{}, outcome, ""); failure.Status != http.StatusUnprocessableEntity || failure.Outcome != outcome {
+		t.Errorf("the problem is %+v, expected status 422 with the outcome", failure)
+	}
+}
