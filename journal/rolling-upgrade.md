@@ -53,3 +53,14 @@ An independent model-written review of the format change found no fault, and ran
 Another one traced reason 426 through the SDK of v0.2.0, and found no path to a definite answer. It noted that the marker follows
 the configuration: a node that misses the update stores blocks of format 3 without it. Version 0.2.0 would take such a store for
 corrupt and move it aside, instead of refusing it. The manual forbids a rollback after the approval.
+
+## Evidence
+
+`TestOperationsRollingUpgrade` runs the real program of v0.2.0. The simulator cannot, so it restricts links to wire version 2, and compares each
+message on them with that release's field numbers. It does not look inside encoded bytes, other than approvals.
+
+To learn what the golden logs detect, each field of `Rules` was inverted in turn. The first recording missed the shares of steps and queries in format 2,
+so the logs now have blocks that exhaust those budgets. They still miss the ordering rules, which executors do not check, and these execution rules:
+`LoadsFairly`, `ExemptsSubmittedBytes`, `PrunesAllContracts`, `CountsContractsPerCompany`, `ReleasesEmptyBundles` and `RefusesUnreachedPositions`,
+and in format 1 also `HasOutcomeCopies` and `PlansOnlyAdmitted`. In an earlier recording one syntax error made nearly every contract call end as
+`contract_not_found`, and it replayed without a difference. The recorder therefore prints a count of each reason and message.
