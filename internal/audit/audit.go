@@ -79,11 +79,16 @@ func VerifyLog(ctx context.Context, directory *ledger.Directory, company ledger.
 		err = fmt.Errorf("no orderer has a valid block %d", passed.Height+1)
 	case lastHeight == 0 && !log.hasAnswer:
 		err = errNoAnswer
+	default:
+		err = log.confirmCurrent(ctx)
 	}
 	result := Result{name, passed.Height, passed.GetLastPosition(), fmt.Sprintf("%x", passed.Hash[:]), passed.KeyEpoch, map[string]uint64{}, a.findings}
 	for _, id := range passed.Dependencies {
 		dependency := dependencies[id]
 		result.DependencyHeights[dependency.collection.Name] = dependency.current.Height
+		if err == nil {
+			err = dependency.confirmCurrent(ctx)
+		}
 	}
 	return result, cmp.Or(ctx.Err(), err)
 }

@@ -29,6 +29,8 @@ type chain struct {
 	current        *ledger.Header
 	verified       []*ledger.Header
 	finalizedCount int
+	// currentSeat is the company's cluster that ordered current.
+	currentSeat ledger.ClusterID
 	// hasAnswer is true once an orderer has been read to its end.
 	hasAnswer bool
 }
@@ -58,6 +60,7 @@ func (c *chain) advance(ctx context.Context) bool {
 		return false
 	}
 	c.current, c.verified, c.finalizedCount = c.verified[0], c.verified[1:], c.finalizedCount-1
+	c.currentSeat = c.committee.GetCluster(c.company)
 	if c.current.EndsEpoch() {
 		c.committee, c.hasAnswer = c.committee.BuildNext(c.directory, c.current), false
 		c.verified, c.finalizedCount = nil, 0 // The rest are closing blocks.

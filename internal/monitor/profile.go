@@ -117,15 +117,31 @@ func LoadProfile(directory string) ([]Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s of %s: %w", targetsName, directory, err)
 	}
+	generations, err := loadCertificateGenerations(directory)
+	if err != nil {
+		return nil, err
+	}
 	sources := make([]Source, len(groups))
 	for index, group := range groups {
 		client := &http.Client{
-			Transport:     &http.Transport{TLSClientConfig: transport.NewOperatorConfig(identity, authority, group.Labels.ID), DisableKeepAlives: true},
+			Transport:     &http.Transport{TLSClientConfig: transport.NewOperatorConfig(identity, authority, group.Labels.ID, generations...), DisableKeepAlives: true},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
 		sources[index] = Source{group.Labels.ID, group.Labels.Company, client, "https://" + group.Targets[0]}
 	}
 	return sources, nil
+}
+
+// loadCertificateGenerations returns none for an inner tier, whose operator host has no file of LoadDirectory.
+func loadCertificateGenerations(directory string) (generations []*wire.CertificateGeneration, _ error) {
+	content, err := LoadDirectory(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, company := range content.GetCompanies() {
+		generations = append(generations, company.CertificateGenerations...)
+	}
+	return generations, err
 }
 
 // LoadDirectory returns the collections and public keys in the directory of an orderers' operator host.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // ListenForOperators returns a TLS listener that accepts a connection only after a handshake with an operator
@@ -73,7 +74,8 @@ func (l *guardedListener) Accept() (net.Conn, error) {
 }
 
 // NewOperatorConfig returns the TLS configuration with which an operator connects to node.
-func NewOperatorConfig(identity tls.Certificate, authority *x509.CertPool, node ledger.NodeID) *tls.Config {
+// It refuses a certificate that generations retire.
+func NewOperatorConfig(identity tls.Certificate, authority *x509.CertPool, node ledger.NodeID, generations ...*wire.CertificateGeneration) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{identity},
@@ -82,6 +84,9 @@ func NewOperatorConfig(identity tls.Certificate, authority *x509.CertPool, node 
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if id, err := parseCertificateID(state.PeerCertificates[0]); err != nil || id != node {
 				return fmt.Errorf("the server's certificate is not that of %s", node)
+			}
+			if getCertificateGeneration(state.PeerCertificates[0]) < ledger.FindCertificateGeneration(generations, node) {
+				return fmt.Errorf("certificate of %s is retired, because the node was replaced", node)
 			}
 			return nil
 		},

@@ -2,6 +2,8 @@ package transport_test
 
 import (
 	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -108,5 +110,16 @@ func TestClientLearnsOfRetiredCertificateFromAnotherOrderer(t *testing.T) {
 func TestOneHandshakeRevealsNoRetirement(t *testing.T) {
 	if checkClientRefusesRetiredOrderer(t, true) == nil {
 		t.Error("a client without any evidence of the replacement refuses the orderer")
+	}
+}
+
+func TestOperatorRefusesRetiredCertificate(t *testing.T) {
+	replaced := maker.Orderer(1)
+	retired := require.Value(x509.ParseCertificate(transporttest.NewConsortium(t).BuildNodeConfig(t, replaced).Tls.Certificate))
+	for generation := range uint32(2) {
+		config := transport.NewOperatorConfig(tls.Certificate{}, nil, replaced, &wire.CertificateGeneration{Node: uint32(replaced), Generation: generation})
+		if err := config.VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{retired}}); (err != nil) != (generation > 0) {
+			t.Errorf("with generation %d listed, a certificate of generation 0 has the error %v", generation, err)
+		}
 	}
 }

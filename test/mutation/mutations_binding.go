@@ -32,5 +32,6 @@ func init() {
 		disable("Binding: a configuration needs a checksum", "internal/config/config.go", "!hasChecksum"),
 		{"Binding: a retirement outlasts a restart", retirement, "maps.Copy(g.byNode, stored)", "maps.Copy(stored, stored)"},
 		disable("Binding: a retirement closes connections", retirement, "l != nil && l.connection != nil"),
+		{"Audit: f+1 orderers hold the last block", "internal/audit/confirm.go", "holderCount > c.directory.OrdererFaults", "holderCount > 0"},
 	}...)
 }

@@ -1,0 +1,38 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+)
+
+// confirmCurrent requires that f+1 orderers hold the current block, if a member has retired a key.
+// Stolen retired keys can certify a fork of their generation, but cannot make an honest orderer store it. The hash
+// chain extends the confirmation to all earlier blocks.
+func (c *chain) confirmCurrent(ctx context.Context) error {
+	header := c.current
+	hasRetiredKey := func(seat ledger.ClusterID) bool { return c.directory.FindCompany(seat.Company).GetGeneration() > 0 }
+	if header.Height == 0 || !slices.ContainsFunc(c.collection.Committee, hasRetiredKey) {
+		return nil
+	}
+	for _, delay := range []time.Duration{0, storeDelay} {
+		time.Sleep(delay)
+		holderCount := 0
+		for _, orderer := range c.directory.ListOrderers(c.currentSeat) {
+			if blocks, err := c.fetchPage(ctx, orderer, c.collection.Name, header.Height); err != nil {
+				c.addFinding(orderer, c.collection, err)
+			} else if len(blocks) > 0 && bytes.Equal(blocks[0].GetHeader(), header.Encoded) {
+				holderCount++
+			}
+			if holderCount > c.directory.OrdererFaults {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("fewer than %d orderers confirm block %d of %s, which retired keys may have forged",
+		c.directory.OrdererFaults+1, header.Height, c.collection.Name)
+}
