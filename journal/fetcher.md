@@ -86,8 +86,12 @@ The simulator's limited link serves its connections in turn and loses nothing. A
 With the final code and puts at 70% of that link, the member caught up in 48 s in one run on a busy machine. The link carried 1.25 times the
 puts' bytes, with TCP's headers and all other messages. At 80%, those took most of the rest, and the lag still grew slowly.
 
+Chunks cost something on a fast link. On loopback and a busy machine, an emptied orderer was ready with 100 MiB after 1.6 to 1.8 s, against 1.2 s
+in v0.2.0. An emptied executor took 1.8 s, against 1.6 to 1.8 s. Each figure is from three runs.
+
 ## Review
 
 An independent model-written review found two faults. One faulty peer of the new version could send digests and then trickle the batches, while the
 honest holders ran v0.2.0: a voter now accepts digests only if an honest holder must serve them. And a peer with quick, minimal responses
-took 80% of a transfer's time, since its score forgot all but the last (27 pages instead of 147): short times now add up.
+took 80% of a transfer's time, since its score forgot all but the last (27 pages instead of 147): short times now add up. A second review found
+that one partner with a slow uplink lengthened the timeouts for all others, which now takes two.

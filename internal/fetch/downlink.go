@@ -22,17 +22,19 @@ type downlinkLoad struct {
 	// freeChunks is what the other clusters deliver in one window, less what the running replicated transfers need.
 	// Further ones would make all of them finish later, and would take the share of the batches that are pushed.
 	freeChunks int
-	// congestionDelay is a recent wait for an honest peer of another cluster, beyond its round trip. On a full link, TCP stops
-	// single connections for seconds. Further copies would add to the loss, so every timeout for another cluster includes it.
+	// congestionDelay is the second highest of the links, and applies to all. The highest may be due to that cluster's uplink.
 	congestionDelay time.Duration
 }
 
 func (f *Fetcher) measureDownlink(now time.Duration) {
 	f.downlink = downlinkLoad{freeChunks: initialReplicatedChunks}
+	var highestDelay time.Duration
 	for cluster, l := range f.linkByCluster {
 		if l.decayArrivals(now); cluster != f.config.Self.Cluster() {
 			f.downlink.freeChunks += int(l.arrivedCount)
-			f.downlink.congestionDelay = max(f.downlink.congestionDelay, l.getCongestionDelay(now))
+			l.congestionDelay = l.measureCongestionDelay(now)
+			f.downlink.congestionDelay = max(f.downlink.congestionDelay, min(l.congestionDelay, highestDelay))
+			highestDelay = max(highestDelay, l.congestionDelay)
 		}
 	}
 	for _, transfers := range f.transfers {
@@ -43,8 +45,8 @@ func (f *Fetcher) measureDownlink(now time.Duration) {
 	}
 }
 
-// getCongestionDelay ignores the delays of as many peers as may be faulty.
-func (l *link) getCongestionDelay(now time.Duration) time.Duration {
+// measureCongestionDelay ignores the delays of as many peers as may be faulty.
+func (l *link) measureCongestionDelay(now time.Duration) time.Duration {
 	var delays []time.Duration
 	for _, p := range l.peers {
 		if p.delayForgottenAt > now {
@@ -63,7 +65,7 @@ func (f *Fetcher) getCongestionDelay(p *peer) time.Duration {
 	if !p.isRemote {
 		return 0
 	}
-	return f.downlink.congestionDelay
+	return max(p.link.congestionDelay, f.downlink.congestionDelay)
 }
 
 func (t *Transfer) countCopies() int {

@@ -17,6 +17,8 @@ import (
 
 const dataBytes = 1 << 20
 
+var parameters = ledger.Parameters{ShardCount: 1, OrdererFaults: 1}
+
 // world has two clusters of four orderers. Each of sources has data, and none of receivers does.
 type world struct {
 	*simnet.Network
@@ -26,7 +28,6 @@ type world struct {
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
-	parameters := ledger.Parameters{ShardCount: 1, OrdererFaults: 1}
 	w := &world{Network: simnet.New(seed, parameters), t: t, data: make([]byte, dataBytes)}
 	require.Value(rand.NewChaCha8([32]byte{}).Read(w.data))
 	for index := range parameters.OrdererCount() {

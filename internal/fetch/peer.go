@@ -65,6 +65,9 @@ type link struct {
 	window
 	peers        []*peer
 	maxBusyCount int
+	// congestionDelay is a recent wait for an honest peer, beyond the round trip. On a full link, TCP stops single
+	// connections for seconds. Further copies would add to the loss, so the timeouts for another cluster include it.
+	congestionDelay time.Duration
 	// roundTrip is the shortest one of peers.
 	roundTrip time.Duration
 	// usefulAvoidedUntil is the highest avoidedUntil that one useful response has caused.

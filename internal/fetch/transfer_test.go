@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
@@ -235,4 +236,23 @@ func TestQuickMinimalResponsesGetOnlyTheirShareOfTime(t *testing.T) {
 	if w.RunFor(duration); pageCount < int(duration/pageTime)/2 {
 		t.Errorf("the two honest sources sent %d pages in the time for %d", pageCount, duration/pageTime)
 	}
+}
+
+func TestOneSlowClusterLengthensNoTimeoutForAnother(t *testing.T) {
+	w := newWorld(t, 1)
+	receiver := w.receivers[0]
+	var slow []*fetchtest.Node
+	for index := range 2 {
+		slow = append(slow, fetchtest.AddNode(w.Network, parameters, ledger.ClusterID{Company: 3}.Orderer(index)))
+		slow[index].Response = wrapData(w.data)
+		receiver.Env.Send(buildQuery(0), slow[index].Host.GetID())
+	}
+	w.RunFor(time.Second)
+	w.limitLink(2*time.Minute, slow...)
+	for _, source := range slow {
+		receiver.Fetcher.StartTransfer(w.buildRequest(receiver, source))
+	}
+	w.RunFor(10 * time.Second)
+	w.sources[0].Response = nil
+	w.fetchData(300 * time.Millisecond)
 }

@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -197,5 +198,42 @@ func TestMemberCatchesUpUnderLoadOnSeveralCollections(t *testing.T) {
 		}
 		require.NoError(t, violation)
 		b.requireFewCopies(b.sentCount)
+	})
+}
+
+func TestRestartedMemberSpendsLittleOfItsDownlinkOnStatus(t *testing.T) {
+	runMemberBacklogScenario(t, 2, func(b *memberBacklog) {
+		for _, voter := range b.member {
+			b.GetNode(voter.GetID()).Crash(sim.KillProcess)
+		}
+		b.sendPuts(30, 10)
+		b.restartNodes()
+	}, func(b *memberBacklog) {
+		b.runFor(time.Minute)
+		require.NoError(t, b.checkLag(b.member, 0))
+		b.requireFewCopies(b.sentCount)
+	})
+}
+
+// The first epoch ends with a closing block, and large blocks precede and follow it.
+func TestMemberFetchesBatchesAcrossEpochEnd(t *testing.T) {
+	require.SkipIfShort(t)
+	topology := newBandwidthTopology("a+b+c+d")
+	topology.ShardCount = 2
+	runSeed(t, 0, topology, func(s *scenario) {
+		s.startNodes()
+		b := &memberBacklog{largeValueLoad: s.newLargeValueLoad(s.FindCollection("a+b+c+d"))}
+		b.member, b.others = s.splitOrderers(4)
+		b.downlink = s.Network.LimitBandwidth(b.others, b.member, 50*bytesPerMegabit)
+		s.Network.Partition(b.member, b.others, simnet.PartitionNoticed)
+		b.sendPuts(5, 10)
+		s.dropFirstEpochEndFinalization(b.collection)
+		s.GetOperator(1).MoveSeat(b.collection, getFollowingCluster(b.collection).Shard)
+		s.awaitEpoch(b.collection, 1)
+		s.isDropped = nil
+		b.sendPuts(5, 10)
+		s.Network.Heal()
+		s.runFor(5 * time.Second)
+		require.NoError(t, b.checkLag(b.member, 0))
 	})
 }

@@ -35,6 +35,12 @@ func TestMemberCatchesUpBesidePreviousVersion(t *testing.T) {
 				return to == b.others[0].GetID() && message.GetBatchFetch() != nil
 			}
 		},
+		"f sources of each member, and f more withhold batches": func(b *memberBacklog) {
+			b.reconnectInVersion2(b.others[0], b.others[4], b.others[8])
+			b.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+				return to.Index() == 1 && to.Cluster().Company != 4 && message.GetBatchFetch() != nil
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runMemberBacklogScenario(t, 50, func(b *memberBacklog) {
