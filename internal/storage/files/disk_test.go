@@ -27,7 +27,8 @@ func TestRewriteFromWritesTheSameBytes(t *testing.T) {
 }
 
 func TestDiskDamageIncludesFileSystemMetadata(t *testing.T) {
-	for errno, expected := range map[syscall.Errno]bool{syscall.EIO: true, syscall.EBADMSG: true, errnoCorruptMetadata: true, syscall.ENOSPC: false} {
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG, errnoCorruptMetadata, syscall.ENOSPC} {
+		expected := errno != syscall.ENOSPC
 		if actual := IsDiskDamage(&fs.PathError{Err: errno}); actual != expected {
 			t.Errorf("IsDiskDamage(%v) = %t, expected %t", errno, actual, expected)
 		}
