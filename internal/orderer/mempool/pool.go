@@ -66,6 +66,7 @@ type pool struct {
 	usageByAccount map[account]usage
 	distrustedAt   map[account]time.Time
 	watchTimer     node.Timer
+	readTimer      node.Timer
 	inlineLimit    inlineLimit
 }
 
@@ -76,10 +77,8 @@ func newPool(m *member, replica Replica) *pool {
 		entryByDigest: map[ledger.Hash]*entry{}, usageByAccount: map[account]usage{}, distrustedAt: map[account]time.Time{},
 	}
 	p.verification = newVerificationQueues(m, p.isVerifying, p.applyVerdicts)
-	p.watchTimer = m.env.NewTimer(func() {
-		p.recheckReads(true)
-		p.watchLeader()
-	})
+	p.watchTimer = m.env.NewTimer(p.watchLeader)
+	p.readTimer = m.env.NewTimer(func() { p.recheckReads(true) })
 	return p
 }
 

@@ -6,12 +6,16 @@ import (
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/timing"
 )
 
 // From format 3, a batch reads each dependency for which it has a minimum. It is orderable only
 // while those reads are executable, so a read of a stalled dependency starts no leader timeout.
+
+// readCheckPeriod keeps announcements from expiring while a batch waits for the next block, however long the leader timeout is.
+const readCheckPeriod = 75 * time.Millisecond
 
 // readState is what a voter knows about the dependency reads of one batch.
 type readState struct {
@@ -34,15 +38,15 @@ func hasReads(summary *ledger.BatchSummary, tip *ledger.Header) bool {
 
 // areReadsOrderable takes an entry whose minimums this voter holds.
 func (p *pool) areReadsOrderable(e *entry, tip *ledger.Header) bool {
-	switch {
-	case !hasReads(e.BatchSummary, tip):
+	if !hasReads(e.BatchSummary, tip) {
 		return true
-	case e.state == stateOrderable:
-		// Announcements expire between two checks. If that restarted the leader's timeout, it could censor the batch.
-		return p.checkReads(e, tip) || timing.GetRemaining(p.replica.GetLeaderTimeout()/2, e.blockedSince, p.env.Now()) > 0
-	default:
+	}
+	node.StartTimer(p.readTimer, readCheckPeriod)
+	if e.state != stateOrderable {
 		return p.needsAnnouncements(e) && p.checkReads(e, tip)
 	}
+	// Announcements can expire between two checks. If that restarted the leader's timeout, it could censor the batch.
+	return p.checkReads(e, tip) || timing.GetRemaining(p.replica.GetLeaderTimeout()/2, e.blockedSince, p.env.Now()) > 0
 }
 
 // needsAnnouncements is false while the leader is likely to order e soon. That saves the other voters their requests.
