@@ -8,7 +8,6 @@ import (
 	"pinegate.example/cordon/internal/orderer/admission"
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/orderer/rejoin"
-	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -61,7 +60,11 @@ func (a logAdapter) HoldsMinimum(id ledger.CollectionID, position uint64) bool {
 	return a.log.collection.HasSuperset(id) && a.log.frontiers.HoldsPosition(id, position)
 }
 
-func (a logAdapter) GetReadGate() *vector.ReadGate { return a.log.readGate }
+func (a logAdapter) GetReadGate() mempool.ReadGate { return a.log.readGate }
+
+func (a logAdapter) FindStall(dependency ledger.CollectionID, section int) (time.Time, bool) {
+	return a.log.readGate.FindStall(dependency, section)
+}
 
 func (a logAdapter) GetAnsweredHeight() uint64 { return a.log.intake.GetAnsweredHeight() }
 

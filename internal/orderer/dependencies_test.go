@@ -47,9 +47,9 @@ func (c *testCluster) buildReads(names ...string) (batches []*ledger.Batch) {
 
 func (c *testCluster) checkChosenVector(reads namedHeights, change *wire.Change, expected namedHeights) {
 	c.t.Helper()
-	ranges, chosen, header := vector.ReadRanges{}, &wire.Header{}, c.buildChangeBlock(privateName, expected, change).Header
+	ranges, chosen, header := ledger.ReadRanges{}, &wire.Header{}, c.buildChangeBlock(privateName, expected, change).Header
 	for name, height := range reads {
-		ranges.AddRange(c.ComputeCollectionID(name), vector.HeightRange{High: height})
+		ranges.AddRange(c.ComputeCollectionID(name), ledger.HeightRange{High: height})
 	}
 	c.subject.frontiers.ChooseVector(chosen, c.subject.history.committed, header.Change, ranges)
 	if !slices.Equal(chosen.DependencyHeights, header.DependencyHeights) {
@@ -132,7 +132,7 @@ func TestOnlyReadsAndClosureRaiseEntries(t *testing.T) {
 	c.checkChosenVector(namedHeights{largestName: 2}, nil, namedHeights{largestName: 2})
 	c.checkChosenVector(namedHeights{sharedName: 1}, nil, closed)
 	c.subject.findLog(largestName).store.firstHeight = 2
-	if c.subject.frontiers.CanChooseVector(c.subject.history.committed, nil, vector.ReadRanges{c.ComputeCollectionID(sharedName): {High: 1}}) {
+	if c.subject.frontiers.CanChooseVector(c.subject.history.committed, nil, ledger.ReadRanges{c.ComputeCollectionID(sharedName): {High: 1}}) {
 		t.Error("the leader chooses a vector that names a block that it has not backfilled")
 	}
 	c.appendBlock(privateName, namedHeights{largestName: 2}, 1)

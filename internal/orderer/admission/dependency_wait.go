@@ -28,7 +28,7 @@ func (in *Intake) findStallTimeout(envelope *wire.Envelope) (remaining time.Dura
 		section = in.Directory.ShardCount
 	}
 	for _, minimum := range envelope.Minimums {
-		if since, found := in.log.GetReadGate().FindStall(ledger.CollectionID(minimum.Collection), section); found {
+		if since, found := in.log.FindStall(ledger.CollectionID(minimum.Collection), section); found {
 			remaining, isStalled = min(remaining, timing.GetRemaining(MinimumTimeout, since, in.env.Now())), true
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -22,7 +21,8 @@ type Log interface {
 	IsAdmitting() bool
 	// HoldsMinimum reports whether a block proposed now could record position of a larger collection.
 	HoldsMinimum(id ledger.CollectionID, position uint64) bool
-	GetReadGate() *vector.ReadGate
+	// FindStall reports whether this orderer's reads of dependency in section wait for it, and since when.
+	FindStall(dependency ledger.CollectionID, section int) (since time.Time, isStalled bool)
 	GetCongestion() Congestion
 	// SubmitBatch has verified submissions ordered as one batch, and calls onDelivered with the height of its block.
 	// The height is zero if all of them have expired first, or if their reads have stalled for the lifetime of a batch.

@@ -18,7 +18,6 @@ import (
 	"pinegate.example/cordon/internal/ledger/ledgertest"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/mempool"
-	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -78,7 +77,7 @@ func (v *testVoter) newMempool(env node.Env, id ledger.NodeID, log mempool.Log, 
 
 func (v *testVoter) GetCommittee() *consensus.Committee            { return v.committee }
 func (v *testVoter) GetUplinks() *mempool.Uplinks                  { return &mempool.Uplinks{} }
-func (v *testVoter) GetReadGate() *vector.ReadGate                 { return nil }
+func (v *testVoter) GetReadGate() mempool.ReadGate                 { return nil }
 func (v *testVoter) GetLeader() ledger.NodeID                      { return v.leader }
 func (v *testVoter) GetCommitted() *ledger.Header                  { return v.tip }
 func (v *testVoter) GetDelivered() *ledger.Header                  { return v.tip }

@@ -12,7 +12,6 @@ import (
 	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -27,7 +26,7 @@ type Log interface {
 	GetUplinks() *Uplinks
 	// HoldsMinimum reports whether a block proposed now could record position of a larger collection.
 	HoldsMinimum(id ledger.CollectionID, position uint64) bool
-	GetReadGate() *vector.ReadGate
+	GetReadGate() ReadGate
 	// CanVouch reports whether this orderer has recovered from any loss of its disk or key.
 	CanVouch() bool
 	// GetBlockInterval and GetBatchInterval return the minimum times between blocks, and between an origin's batches.
@@ -175,7 +174,7 @@ func (m *Mempool) FindUncheckedBatch(digest ledger.Hash) *ledger.Batch {
 type Content struct {
 	Block    consensus.Block
 	Sections []*wire.SectionSummary
-	Reads    vector.ReadRanges
+	Reads    ledger.ReadRanges
 }
 
 // SelectContent returns the content for a child of parent. uncommitted holds the ancestors after the committed block.

@@ -7,7 +7,6 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/timing"
 )
 
@@ -16,6 +15,16 @@ import (
 
 // readCheckPeriod keeps announcements from expiring while a batch waits for the next block, however long the leader timeout is.
 const readCheckPeriod = 75 * time.Millisecond
+
+// ReadGate knows the members' progress in the collection's dependencies.
+type ReadGate interface {
+	// NewRead returns the read of a dependency by a batch that arrives now.
+	NewRead(dependency ledger.CollectionID, batch *ledger.BatchSummary) ledger.DependencyRead
+	// FindExecutableRange returns the heights at which read can be ordered. If there is none, Mempool.RetryReads follows.
+	FindExecutableRange(read ledger.DependencyRead) (executable ledger.HeightRange, found bool)
+	// NoteOverdueRead takes a read of one of this orderer's batches, each time that the batch is overdue.
+	NoteOverdueRead(read ledger.DependencyRead)
+}
 
 // readState is what a voter knows about the dependency reads of one batch.
 type readState struct {
@@ -27,8 +36,8 @@ type readState struct {
 
 // checkedRead has the heights that its last check found executable.
 type checkedRead struct {
-	vector.Read
-	executable vector.HeightRange
+	ledger.DependencyRead
+	executable ledger.HeightRange
 }
 
 // hasReads reports whether a child of tip that holds the batch would be subject to the rules for reads.
@@ -62,12 +71,12 @@ func (p *pool) checkReads(e *entry, tip *ledger.Header) bool {
 	for _, minimum := range e.Minimums {
 		isListed := slices.ContainsFunc(e.reads, func(read checkedRead) bool { return read.Dependency == minimum.Collection })
 		if !isListed && slices.Contains(tip.Dependencies, minimum.Collection) {
-			e.reads = append(e.reads, checkedRead{Read: gate.NewRead(minimum.Collection, e.BatchSummary)})
+			e.reads = append(e.reads, checkedRead{DependencyRead: gate.NewRead(minimum.Collection, e.BatchSummary)})
 		}
 	}
 	for index := range e.reads {
 		var found bool
-		e.reads[index].executable, found = gate.FindExecutableRange(e.reads[index].Read)
+		e.reads[index].executable, found = gate.FindExecutableRange(e.reads[index].DependencyRead)
 		isExecutable = isExecutable && found
 	}
 	if isExecutable {
@@ -83,11 +92,11 @@ func (p *pool) canSelectReads(e *entry, tip *ledger.Header, allowsReads bool) bo
 }
 
 // collectReadRanges takes the entries of a block, which have just passed checkReads.
-func collectReadRanges(selected []*entry) (ranges vector.ReadRanges) {
+func collectReadRanges(selected []*entry) (ranges ledger.ReadRanges) {
 	for _, e := range selected {
 		for _, read := range e.reads {
 			if ranges == nil {
-				ranges = vector.ReadRanges{}
+				ranges = ledger.ReadRanges{}
 			}
 			ranges.AddRange(read.Dependency, read.executable)
 		}

@@ -33,8 +33,8 @@ type Announcer struct {
 	directory *ledger.Directory
 	frontiers Frontiers
 	tables    map[ledger.CollectionID]*progressTable
-	// hasVersion2 holds the orderers whose last connection had that wire version, which lacks announcements.
-	hasVersion2 map[ledger.NodeID]bool
+	// wasConnected holds the orderers whose wire version is known.
+	wasConnected map[ledger.NodeID]bool
 
 	isBroadcasting bool
 	// unannounced holds the tables of the next broadcast.
@@ -52,7 +52,7 @@ type subscription struct {
 func NewAnnouncer(env node.Env, self ledger.NodeID, directory *ledger.Directory, frontiers Frontiers) *Announcer {
 	a := &Announcer{
 		env: env, self: self, directory: directory, frontiers: frontiers,
-		tables: map[ledger.CollectionID]*progressTable{}, hasVersion2: map[ledger.NodeID]bool{},
+		tables: map[ledger.CollectionID]*progressTable{}, wasConnected: map[ledger.NodeID]bool{},
 	}
 	a.broadcastTimer = env.NewTimer(func() {
 		a.sendAnnouncements(a.unannounced, true, a.listOtherOrderers(self.Cluster().Company)...)
@@ -81,7 +81,7 @@ func (a *Announcer) listOtherOrderers(company ledger.CompanyID) (orderers []ledg
 	for shard := range a.directory.ShardCount {
 		orderers = append(orderers, a.directory.ListOrderers(ledger.ClusterID{Company: company, Shard: shard})...)
 	}
-	return slices.DeleteFunc(orderers, func(id ledger.NodeID) bool { return id == a.self || a.hasVersion2[id] })
+	return slices.DeleteFunc(orderers, func(id ledger.NodeID) bool { return id == a.self })
 }
 
 // NoteFormat starts the broadcasts if a delivered block has format 3, which shows that the company's orderers know them.
@@ -97,9 +97,38 @@ func (a *Announcer) HandleLinkUp(peer ledger.NodeID) {
 	if peer.Role() != ledger.RoleOrderer {
 		return
 	}
-	a.hasVersion2[peer] = a.env.GetWireVersion(peer) == wire.Version2
-	if a.isBroadcasting && !a.hasVersion2[peer] && peer.Cluster().Company == a.self.Cluster().Company {
+	if !a.wasConnected[peer] {
+		a.wasConnected[peer] = true
+		a.repeatRequests(peer.Cluster().Company)
+	}
+	if a.isBroadcasting && peer.Cluster().Company == a.self.Cluster().Company {
 		a.sendAnnouncements(a.listReadableTables(), true, peer)
+	}
+}
+
+// repeatRequests makes the waiting reads request company's announcements again.
+func (a *Announcer) repeatRequests(company ledger.CompanyID) {
+	for _, collection := range a.directory.Collections {
+		if table := a.tables[collection.ID]; table != nil && table.members[company] != nil {
+			table.members[company].requestedAt = time.Time{}
+			table.notifyGates()
+		}
+	}
+}
+
+// sendMessage skips the orderers of wire version 2, which lacks announcements. One whose version is unknown
+// gets an empty message of that version instead, which opens the connection.
+func (a *Announcer) sendMessage(message *wire.Message, orderers []ledger.NodeID) {
+	var receivers []ledger.NodeID
+	for _, id := range orderers {
+		if a.env.GetWireVersion(id) > wire.Version2 {
+			receivers = append(receivers, id)
+		} else if !a.wasConnected[id] {
+			a.env.Send(&wire.Message{Collection: message.Collection, Body: &wire.Message_Batches{Batches: &wire.Batches{}}}, id)
+		}
+	}
+	if len(receivers) > 0 {
+		a.env.Send(message, receivers...)
 	}
 }
 
@@ -125,7 +154,7 @@ func (a *Announcer) sendAnnouncements(tables []*progressTable, isBroadcast bool,
 			UsableHeight: own.usableHeight, RequiredHeight: own.requiredHeight, ExchangedHeight: own.exchangedHeight,
 		})
 	}
-	a.env.Send(&wire.Message{Collection: uint64(tables[0].collection.ID), Body: &wire.Message_Announcements{Announcements: body}}, to...)
+	a.sendMessage(&wire.Message{Collection: uint64(tables[0].collection.ID), Body: &wire.Message_Announcements{Announcements: body}}, to)
 }
 
 // NoteDelivered takes each delivered block, before its collection's frontier advances.
@@ -194,9 +223,7 @@ func (a *Announcer) requestAnnouncements(reader *ledger.Collection, table *progr
 	member.requestedHeight, member.requestedAt = max(height, member.requestedHeight), now
 	request := &wire.AnnouncementRequest{Dependency: uint64(table.collection.ID), Height: member.requestedHeight}
 	message := &wire.Message{Collection: uint64(reader.ID), Body: &wire.Message_AnnouncementRequest{AnnouncementRequest: request}}
-	if orderers := a.listOtherOrderers(company); len(orderers) > 0 {
-		a.env.Send(message, orderers...)
-	}
+	a.sendMessage(message, a.listOtherOrderers(company))
 }
 
 // isUnreachable reports whether too few orderers of cluster are connected to show that an honest one has a block.

@@ -123,7 +123,7 @@ func (t *progressTable) updateOwnAnnouncement(now time.Time, isBroadcast bool) a
 }
 
 // findAcceptedRange returns the heights that 2f+1 voters of seat hold, and accept as fresh. It may be empty.
-func (t *progressTable) findAcceptedRange(seat ledger.ClusterID, now time.Time) (accepted HeightRange, isKnown bool) {
+func (t *progressTable) findAcceptedRange(seat ledger.ClusterID, now time.Time) (accepted ledger.HeightRange, isKnown bool) {
 	usableHeights, requiredHeights := new(heightBuffer)[:0], new(heightBuffer)[:0]
 	for _, each := range t.getCluster(seat).announcements {
 		if timing.GetRemaining(announcementLifetime, each.receivedAt, now) > 0 {
@@ -132,10 +132,10 @@ func (t *progressTable) findAcceptedRange(seat ledger.ClusterID, now time.Time) 
 	}
 	voteCount := 2*t.parameters.OrdererFaults + 1
 	if len(usableHeights) < voteCount {
-		return HeightRange{}, false
+		return ledger.HeightRange{}, false
 	}
 	slices.Sort(requiredHeights)
-	return HeightRange{requiredHeights[voteCount-1], selectHighest(usableHeights, voteCount)}, true
+	return ledger.HeightRange{Low: requiredHeights[voteCount-1], High: selectHighest(usableHeights, voteCount)}, true
 }
 
 // findExecutableHeight returns the last usable block that a cluster's orderers have delivered, and

@@ -8,21 +8,6 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
-// HeightRange holds the heights from Low through High.
-type HeightRange struct{ Low, High uint64 }
-
-func (r HeightRange) containsHeight(height uint64) bool { return r.Low <= height && height <= r.High }
-
-// Read is a batch's read of one dependency.
-type Read struct {
-	Dependency ledger.CollectionID
-	Submitter  ledger.CompanyID
-	// Section is a shard, or the shard count for the cross section.
-	Section int
-	// MinHeight was usable at this orderer when the batch arrived. A lower height could hide a confirmed write.
-	MinHeight uint64
-}
-
 // ReaderLog is the log of the collection that reads.
 type ReaderLog interface {
 	GetCommittee() *consensus.Committee
@@ -45,13 +30,15 @@ func NewReadGate(announcer *Announcer, collection *ledger.Collection, log Reader
 }
 
 // NewRead returns the read of a dependency by a batch that arrives now.
-func (g *ReadGate) NewRead(dependency ledger.CollectionID, batch *ledger.BatchSummary) Read {
-	return Read{dependency, batch.Origin.Cluster().Company, batch.Section, g.frontiers.getUsable(dependency).Height}
+func (g *ReadGate) NewRead(dependency ledger.CollectionID, batch *ledger.BatchSummary) ledger.DependencyRead {
+	return ledger.DependencyRead{
+		Dependency: dependency, Submitter: batch.Origin.Cluster().Company, Section: batch.Section, MinHeight: g.frontiers.getUsable(dependency).Height,
+	}
 }
 
 // FindExecutableRange returns the heights at which read is fresh and executable for a quorum of members that includes
 // its submitter. If there is none, ReaderLog.HandleReadProgress follows the next announcement.
-func (g *ReadGate) FindExecutableRange(read Read) (executable HeightRange, found bool) {
+func (g *ReadGate) FindExecutableRange(read ledger.DependencyRead) (executable ledger.HeightRange, found bool) {
 	executable, blocker := g.evaluateRead(read, true)
 	return executable, blocker == nil
 }
@@ -63,19 +50,19 @@ func (g *ReadGate) handleProgress() {
 
 // memberRange holds the heights at which one member accepts and can execute a read.
 type memberRange struct {
-	HeightRange
+	ledger.HeightRange
 	// limiter is the cluster whose progress determines High.
 	limiter ledger.ClusterID
 }
 
 // evaluateRead requests the announcements that read needs. Unless it is executable, it returns a cluster that it waits for.
-func (g *ReadGate) evaluateRead(read Read, allowsLookahead bool) (executable HeightRange, blocker *ledger.ClusterID) {
+func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool) (executable ledger.HeightRange, blocker *ledger.ClusterID) {
 	table := g.findTable(read.Dependency)
 	if table == nil {
-		return HeightRange{}, new(g.self.Cluster())
+		return ledger.HeightRange{}, new(g.self.Cluster())
 	}
 	own := table.updateOwnAnnouncement(g.env.Now(), false)
-	ownRange := memberRange{HeightRange{max(read.MinHeight, own.requiredHeight), own.usableHeight}, g.self.Cluster()}
+	ownRange := memberRange{ledger.HeightRange{Low: max(read.MinHeight, own.requiredHeight), High: own.usableHeight}, g.self.Cluster()}
 	var submitter memberRange
 	members := make([]memberRange, 0, 8)
 	for _, seat := range g.collection.Committee {
@@ -87,21 +74,21 @@ func (g *ReadGate) evaluateRead(read Read, allowsLookahead bool) (executable Hei
 	}
 	slices.SortStableFunc(members, func(a, b memberRange) int { return cmp.Compare(b.High, a.High) })
 	for _, candidate := range members {
-		executable, memberCount := HeightRange{High: candidate.High}, 0
+		executable, memberCount := ledger.HeightRange{High: candidate.High}, 0
 		for _, member := range members {
-			if member.containsHeight(candidate.High) {
+			if member.ContainsHeight(candidate.High) {
 				executable.Low, memberCount = max(executable.Low, member.Low), memberCount+1
 			}
 		}
-		if memberCount >= consensus.CountQuorumClusters(len(members)) && submitter.containsHeight(candidate.High) {
+		if memberCount >= consensus.CountQuorumClusters(len(members)) && submitter.ContainsHeight(candidate.High) {
 			return executable, nil
 		}
 	}
 	table.addWaitingGate(g)
 	if submitter.Low > submitter.High {
-		return HeightRange{}, new(submitter.limiter)
+		return ledger.HeightRange{}, new(submitter.limiter)
 	}
-	return HeightRange{}, new(members[len(members)-1].limiter)
+	return ledger.HeightRange{}, new(members[len(members)-1].limiter)
 }
 
 // findMemberRange returns the part of limits in which company's voters accept a read, and its shards can execute it.
@@ -109,7 +96,7 @@ func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyI
 	seat := g.log.GetCommittee().GetCluster(company)
 	accepted, isKnown := table.findAcceptedRange(seat, g.env.Now())
 	if !isKnown {
-		return memberRange{HeightRange{Low: 1}, seat}
+		return memberRange{ledger.HeightRange{Low: 1}, seat}
 	}
 	limits.Low = max(limits.Low, accepted.Low)
 	if accepted.High < limits.High {
@@ -128,7 +115,7 @@ func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyI
 			}
 		}
 		if limits.Low <= limits.High && !g.canExecuteNamedBlocks(table, cluster, limits.High) {
-			return memberRange{HeightRange{Low: 1}, cluster}
+			return memberRange{ledger.HeightRange{Low: 1}, cluster}
 		}
 	}
 	return limits

@@ -10,17 +10,6 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// ReadRanges holds, for each dependency that a block reads, the heights that are executable for all of its batches.
-type ReadRanges map[ledger.CollectionID]HeightRange
-
-// AddRange takes a result of ReadGate.FindExecutableRange.
-func (r ReadRanges) AddRange(id ledger.CollectionID, added HeightRange) {
-	if current, found := r[id]; found {
-		added = HeightRange{max(current.Low, added.Low), min(current.High, added.High)}
-	}
-	r[id] = added
-}
-
 // AdvancesOnlyReads returns Rules.AdvancesOnlyReadDependencies of the child of parent with change, which may be nil.
 func AdvancesOnlyReads(parent *ledger.Header, change *ledger.Change) bool {
 	return parent.GetRules().AdvancesOnlyReadDependencies || change != nil && change.GetFormat().GetRules().AdvancesOnlyReadDependencies
@@ -30,7 +19,7 @@ func AdvancesOnlyReads(parent *ledger.Header, change *ledger.Change) bool {
 // height of each of reads. If a range is empty, its low end applies, and a shard that lags executes that read late.
 // If change, which may be nil, adds a dependency, parent must be usable. The result is false, and header invalid, if
 // a block to name is not stored.
-func (all Frontiers) ChooseVector(header *wire.Header, parent *ledger.Header, change *ledger.Change, reads ReadRanges) bool {
+func (all Frontiers) ChooseVector(header *wire.Header, parent *ledger.Header, change *ledger.Change, reads ledger.ReadRanges) bool {
 	if !AdvancesOnlyReads(parent, change) {
 		all.chooseFormat2Vector(header, parent, change)
 		return true
@@ -51,7 +40,7 @@ func (all Frontiers) ChooseVector(header *wire.Header, parent *ledger.Header, ch
 }
 
 // CanChooseVector returns the result of ChooseVector.
-func (all Frontiers) CanChooseVector(parent *ledger.Header, change *ledger.Change, reads ReadRanges) bool {
+func (all Frontiers) CanChooseVector(parent *ledger.Header, change *ledger.Change, reads ledger.ReadRanges) bool {
 	return all.ChooseVector(&wire.Header{}, parent, change, reads)
 }
 

@@ -19,7 +19,7 @@ const (
 // stallProbe tells an origin whether its overdue batch waits for a dependency. The origin then forms no further batch
 // with that read, because such batches would use up its quotas, which all of its clients share.
 type stallProbe struct {
-	read Read
+	read ledger.DependencyRead
 	// blocker is the cluster that the read waits for, or nil once the read is executable.
 	blocker *ledger.ClusterID
 	// changedAt is when the probe started, and later when it found the read executable.
@@ -36,7 +36,7 @@ func (g *ReadGate) findProbe(dependency ledger.CollectionID, section int) *stall
 }
 
 // NoteOverdueRead takes a read of one of this orderer's batches, each time that the batch is overdue.
-func (g *ReadGate) NoteOverdueRead(read Read) {
+func (g *ReadGate) NoteOverdueRead(read ledger.DependencyRead) {
 	g.removeExpiredProbes()
 	if probe, now := g.findProbe(read.Dependency, read.Section), g.env.Now(); probe != nil {
 		probe.usedAt = now
