@@ -186,6 +186,9 @@ func (c *call) claimCompletion() (sentAt time.Time, reason Reason, isClaimed boo
 func (c *call) complete(reply *submission.Receipt) {
 	c.owner.accounts[c.target.index].observePosition(reply.Position)
 	for index, position := range reply.DependencyPositions {
+		if position == 0 {
+			continue
+		}
 		if dependency := c.target.findSuperset(reply.Dependencies[index]); dependency != nil {
 			c.owner.accounts[dependency.index].observePosition(position)
 		}

@@ -82,7 +82,8 @@ func Open(profilePath string, opts ...Option) (*Client, error) {
 }
 
 // WithProfile returns a client for another identity of the same company. It shares
-// c's connections, TLS certificate, directory, queue limits and verified bundles.
+// c's connections, TLS certificate, directory, queue limits and verified bundles,
+// so the profile may cover only collections that the opened one may use or read.
 func (c *Client) WithProfile(profilePath string) (*Client, error) {
 	profile, err := config.LoadClientProfile(profilePath)
 	if err != nil {
@@ -92,11 +93,21 @@ func (c *Client) WithProfile(profilePath string) (*Client, error) {
 		!bytes.Equal(profile.GetDirectory().GetParameters().GetConsortiumId(), c.engine.directory.ConsortiumID) {
 		return nil, fmt.Errorf("profile %s is not of company %q in this consortium; use Open", profilePath, c.engine.company.Name)
 	}
+	if slices.ContainsFunc(profile.Credentials, c.engine.exceedsScope) {
+		return nil, fmt.Errorf("profile %s covers a collection that the opened profile does not; open the one with more collections first", profilePath)
+	}
 	client, err := newClient(c.engine, profile)
 	if err != nil {
 		return nil, fmt.Errorf("profile %s: %w", profilePath, err)
 	}
 	return client, nil
+}
+
+// exceedsScope reports whether signed covers a collection for which the orderers refuse the engine's certificate.
+func (e *engine) exceedsScope(signed *wire.SignedCredential) bool {
+	var credential wire.Credential
+	return len(e.hidden) > 0 && credential.UnmarshalVT(signed.GetCredential()) == nil &&
+		slices.ContainsFunc(append(credential.ReadableDependencies, credential.Collection), func(id uint64) bool { return e.hidden[ledger.CollectionID(id)] })
 }
 
 func newClient(shared *engine, profile *wire.ClientProfile) (*Client, error) {
@@ -135,9 +146,12 @@ func (c *Client) CountInvalidReceipts() uint64 { return c.engine.invalidReceiptC
 // position. A client observes its own receipts; use this for each entry of another client's ID.
 //
 // If such reads wait for 2 s, c queries collection. If that had not reached position, they end with
-// ErrPositionNotReached, and c forgets position.
+// ErrPositionNotReached, and c forgets position. A collection outside the profile's scope gives ErrUnknownCollection.
 func (c *Client) ObservePosition(collection string, position uint64) error {
 	target, err := c.findCollection(collection)
+	if err == nil && c.engine.hidden[target.ID] {
+		err = fmt.Errorf("%w %q: the profile may neither use nor read it", ErrUnknownCollection, collection)
+	}
 	if err == nil {
 		c.accounts[target.index].addClaim(target, position)
 		c.hasClaims.Store(true)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -38,6 +40,8 @@ type engine struct {
 	clusters        []*cluster
 	collections     map[string]*collectionState
 	collectionsByID map[ledger.CollectionID]*collectionState
+	// hidden holds the dependencies that the profile knows, and may neither use nor read.
+	hidden transport.HiddenCollections
 
 	invalidReceiptCount atomic.Uint64
 
@@ -106,6 +110,11 @@ func newEngine(profile *wire.ClientProfile, settings options) (*engine, error) {
 	if e.company == nil {
 		return nil, fmt.Errorf("company %d is not in the directory", profile.Company)
 	}
+	certificate, err := x509.ParseCertificate(profile.GetTls().GetCertificate())
+	if err != nil {
+		return nil, fmt.Errorf("TLS certificate: %w", err)
+	}
+	e.hidden = transport.FindHiddenCollections(directory, certificate)
 	e.clusters = make([]*cluster, directory.ShardCount)
 	// Preparing a cluster's threshold key takes most of a millisecond.
 	var group errgroup.Group

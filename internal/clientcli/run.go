@@ -148,7 +148,7 @@ func observePositions(ledger *client.Client, ids []string) error {
 			return fmt.Errorf("--after %w", err)
 		}
 		for index, entry := range entries {
-			// A dependency's entry fails only for a collection that is newer than the profile, which cannot read it.
+			// A dependency's entry fails only for a collection that the profile cannot read.
 			if err := ledger.ObservePosition(entry.Collection, entry.Position); err != nil && index == 0 {
 				return fmt.Errorf("--after: %w", err)
 			}

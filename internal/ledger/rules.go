@@ -94,6 +94,8 @@ type Rules struct {
 	HasSnapshots bool
 	// HasSecretSaltSeeds: a record's salt seed depends on the collection's key, and on every submission that writes to it.
 	HasSecretSaltSeeds bool
+	// HidesUnreadablePositions: replies and query pages show only the dependency positions that the credential may read.
+	HidesUnreadablePositions bool
 }
 
 var rulesByFormat = [...]*Rules{Format1: new(buildFormat1Rules()), Format2: new(buildFormat2Rules()), Format3: new(buildFormat3Rules())}

@@ -24,6 +24,7 @@ func buildFormat3Rules() Rules {
 
 	// Block records and replies.
 	rules.HasSecretSaltSeeds = true
+	rules.HidesUnreadablePositions = true
 
 	return rules
 }

@@ -12,16 +12,27 @@ type Vector struct {
 	DependencyPositions []uint64
 }
 
-// NewVector names positions with the descriptor's dependencies, and then with addedDependencies.
-func (c *Collection) NewVector(addedDependencies, positions []uint64) (Vector, error) {
-	if expectedCount := len(c.Dependencies) + len(addedDependencies); len(positions) != expectedCount || expectedCount > c.getMaxVectorLength() {
+// NewVector names positions with namedIDs. If those are fewer, the descriptor's dependencies precede them.
+func (c *Collection) NewVector(namedIDs, positions []uint64) (Vector, error) {
+	vector := Vector{DependencyPositions: positions}
+	if len(namedIDs) < len(positions) {
+		vector.Dependencies = slices.Clip(c.Dependencies)
+	}
+	if expectedCount := len(vector.Dependencies) + len(namedIDs); len(positions) != expectedCount || expectedCount > c.getMaxVectorLength() {
 		return Vector{}, fmt.Errorf("%d dependency positions, expected %d and at most %d", len(positions), expectedCount, c.getMaxVectorLength())
 	}
-	vector := Vector{slices.Clip(c.Dependencies), positions}
-	for _, id := range addedDependencies {
+	for _, id := range namedIDs {
 		vector.Dependencies = append(vector.Dependencies, CollectionID(id))
 	}
 	return vector, nil
+}
+
+// NewCompleteVector is NewVector for the added dependencies and the positions of a header.
+func (c *Collection) NewCompleteVector(addedIDs, positions []uint64) (Vector, error) {
+	if expectedCount := len(c.Dependencies) + len(addedIDs); len(positions) != expectedCount {
+		return Vector{}, fmt.Errorf("%d dependency positions, expected %d", len(positions), expectedCount)
+	}
+	return c.NewVector(addedIDs, positions)
 }
 
 // GetVector returns the header's dependency positions.

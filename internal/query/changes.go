@@ -147,9 +147,12 @@ func (p *pageBuilder) addOrigin(summary *blockSummary, position uint64) (origin,
 		if stamp.UnmarshalVT(summary.stamp) != nil {
 			return origin{}, fmt.Errorf("%w: stamp of block %d", kv.ErrCorrupt, summary.height)
 		}
+		if p.FilterVector != nil {
+			stamp.AddedDependencies, stamp.DependencyPositions = p.FilterVector(stamp.AddedDependencies, stamp.DependencyPositions)
+		}
 		p.page.Blocks = append(p.page.Blocks, stamp)
 		summary.blockNumber = uint64(len(p.page.Blocks))
-		p.work += rowWork + len(summary.stamp)
+		p.work += rowWork + stamp.SizeVT()
 	}
 	run := summary.runs[index]
 	authorNumber, isListed := p.authorNumbers[authorKey{run.company, string(run.clientName)}]

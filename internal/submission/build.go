@@ -53,7 +53,7 @@ type Sealed struct {
 	Cluster ledger.ClusterID
 
 	session      *Session
-	clientKey    []byte
+	credential   *credential
 	transactions []*contract.Transaction
 	// keys is nil in a key probe.
 	keys         seal.SessionList
@@ -113,7 +113,7 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 	if err != nil {
 		return nil, err
 	}
-	sealed.Cluster, sealed.clientKey, sealed.transactions = draft.Cluster, selected.PublicKey, draft.Transactions
+	sealed.Cluster, sealed.credential, sealed.transactions = draft.Cluster, selected, draft.Transactions
 	sealed.reservations.sizes = reservations.sizes
 	return sealed, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/crypto"
@@ -43,6 +44,8 @@ type credential struct {
 	signed  wire.SignedCredential
 	encoded []byte
 	digest  ledger.Hash
+	// lastVector is used only by clients.
+	lastVector atomic.Pointer[decodedVector]
 }
 
 // parseCredential decodes a copy of an encoded SignedCredential.

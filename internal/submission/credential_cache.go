@@ -31,6 +31,7 @@ type cachedCredential struct {
 	clientKey        [crypto.PublicKeySize]byte
 	clientHash       ledger.Hash
 	nameHash         ledger.Hash
+	scopeHash        ledger.Hash
 	format1ClientIDs []contract.ClientID
 	getVerifier      func() crypto.Verifier
 	dependencyChecks map[ledger.CollectionID]func() bool
@@ -86,6 +87,7 @@ func (c *credentialCache) loadCredential(digest ledger.Hash, encoded []byte) *ca
 	}
 	cached := &cachedCredential{
 		credential: parsed, clientHash: computeClientHash(parsed.PublicKey), nameHash: parsed.computeNameHash(),
+		scopeHash:        parsed.computeScopeHash(),
 		clientKey:        [crypto.PublicKeySize]byte(parsed.PublicKey),
 		format1ClientIDs: parsed.decodeFormat1ClientIDs(),
 		dependencyChecks: parsed.buildDependencyChecks(c.directory),

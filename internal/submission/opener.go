@@ -22,6 +22,7 @@ const (
 
 // Opener decrypts and authenticates one collection's submissions in the blocks of one key epoch. It is safe for concurrent use.
 type Opener struct {
+	roots          DependencyRoots
 	directory      *ledger.Directory
 	collection     *ledger.Collection
 	key            *seal.CollectionKey

@@ -123,18 +123,18 @@ func (s *Sealed) openReply(receipt *Receipt, message *wire.Receipts, index int) 
 	if body.UnmarshalVTUnsafe(plaintext) != nil || receipt.Result.UnmarshalVT(body.Result) != nil {
 		return errors.New("plaintext is not a valid ReplyBody message")
 	}
-	if receipt.Vector, err = parseVector(s.session.collection, receipt.Result.Verdict, &body); err != nil {
+	if receipt.Vector, err = s.parseVector(receipt.Result.Verdict, &body); err != nil {
 		return err
 	}
 	receipt.Position, receipt.dependencySeed, receipt.Key = body.Position, body.DependencySeed, s.session.Key
 	receipt.collection, receipt.transaction, receipt.message, receipt.index = s.session.collection, s.transactions[index], message, index
 	receipt.input = commitmentInput{
 		kind:           classifyReply(&receipt.Result),
-		clientKey:      s.clientKey,
+		clientKey:      s.credential.PublicKey,
 		digest:         receipt.transaction.Digest,
 		encodedResult:  body.Result,
 		position:       body.Position,
-		dependencyRoot: s.session.computeDependencyRoot(body.DependencySeed, receipt.Vector),
+		dependencyRoot: s.session.Roots.computeRoot(body.DependencySeed, receipt.Vector),
 	}
 	if len(body.ClientKey) > 0 {
 		receipt.input.clientKey = body.ClientKey
@@ -147,10 +147,13 @@ func (s *Sealed) openReply(receipt *Receipt, message *wire.Receipts, index int) 
 }
 
 // parseVector returns the dependency entries in body. Only an executed transaction has any.
-func parseVector(collection *ledger.Collection, verdict wire.Verdict, body *wire.ReplyBody) (ledger.Vector, error) {
+func (s *Sealed) parseVector(verdict wire.Verdict, body *wire.ReplyBody) (ledger.Vector, error) {
 	switch {
 	case verdict == wire.Verdict_VERDICT_APPLIED, verdict == wire.Verdict_VERDICT_REFUSED:
-		return collection.NewVector(body.AddedDependencies, body.DependencyPositions)
+		if body.ScopedVector != nil {
+			return s.credential.decodeVector(s.session.collection, body.ScopedVector)
+		}
+		return s.session.collection.NewVector(body.AddedDependencies, body.DependencyPositions)
 	case verdict != wire.Verdict_VERDICT_NOT_EXECUTED:
 		return ledger.Vector{}, fmt.Errorf("unknown verdict %d", verdict)
 	case len(body.DependencyPositions) > 0:
@@ -166,10 +169,10 @@ type DependencyRoots struct {
 	entries [16]atomic.Pointer[dependencyCommitment]
 }
 
-func (s *Session) computeDependencyRoot(seed []byte, vector ledger.Vector) ledger.Hash {
-	slot := &s.Roots.entries[0]
+func (r *DependencyRoots) computeRoot(seed []byte, vector ledger.Vector) ledger.Hash {
+	slot := &r.entries[0]
 	if len(seed) > 0 {
-		slot = &s.Roots.entries[int(seed[0])%len(s.Roots.entries)]
+		slot = &r.entries[int(seed[0])%len(r.entries)]
 	}
 	entry := slot.Load()
 	if entry == nil || !bytes.Equal(entry.seed, seed) ||

@@ -2,7 +2,6 @@ package submission
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,9 +37,12 @@ func (o *Opener) commitDependencies(header *ledger.Header, positions []uint64) d
 
 // ReplySealer encrypts the replies of one block. It is not safe for concurrent use.
 type ReplySealer struct {
-	opener       *Opener
-	header       *ledger.Header
-	dependencies dependencyCommitment
+	opener *Opener
+	header *ledger.Header
+	// vectors caches the vector of header by the scope hash of a credential, or zero for the complete one.
+	vectors map[ledger.Hash]*replyVector
+	// entryIndexes is nil until encodeScopedVector needs it.
+	entryIndexes map[ledger.CollectionID]int
 
 	// Scratch space for one reply.
 	encodedResult, encodedBody []byte
@@ -51,9 +53,9 @@ type ReplySealer struct {
 	reply                      wire.Reply
 }
 
-// NewReplySealer commits to the dependency vector of header, once for all of its replies.
+// NewReplySealer returns the sealer of the block with header.
 func (o *Opener) NewReplySealer(header *ledger.Header) *ReplySealer {
-	return &ReplySealer{opener: o, header: header, dependencies: o.commitDependencies(header, header.DependencyPositions)}
+	return &ReplySealer{opener: o, header: header, vectors: map[ledger.Hash]*replyVector{}}
 }
 
 // SealReply returns the encoded Reply to the transaction at index in opened, whose log position
@@ -75,16 +77,13 @@ func (s *ReplySealer) AppendReply(buffer []byte, opened *Opened, index int, posi
 			result.ClockEra = s.header.ClockEra
 		}
 	}
-	dependencies := &s.dependencies
-	if !slices.Equal(positions, dependencies.DependencyPositions) {
-		dependencies = new(s.opener.commitDependencies(s.header, positions))
-	}
 	executingKey := result.GetClientKey()
 	if executingKey != nil {
 		// The key belongs to the request's part of the commitment, which a proof of the result alone does not open.
 		result = proto.CloneOf(result)
 		result.ClientKey = nil
 	}
+	dependencies := s.selectVector(opened, positions)
 	s.encodedResult = wire.AppendEncoded(s.encodedResult[:0], result)
 	input := &s.input
 	input.clientKey, input.digest, input.encodedResult = opened.ClientKey, opened.getDigest(index), s.encodedResult
@@ -102,7 +101,8 @@ func (s *ReplySealer) AppendReply(buffer []byte, opened *Opened, index int, posi
 	s.commitment = input.computeCommitment()
 	s.body = wire.ReplyBody{
 		Result: s.encodedResult, Position: executedPosition, ClientKey: executingKey,
-		DependencyPositions: positions, DependencySeed: dependencies.seed, AddedDependencies: s.header.ListAddedDependencies(len(positions)),
+		DependencyPositions: dependencies.encodedPositions, AddedDependencies: dependencies.namedIDs,
+		ScopedVector: dependencies.scoped, DependencySeed: dependencies.seed,
 	}
 	s.encodedBody = wire.AppendEncoded(s.encodedBody[:0], &s.body)
 	s.reply.Position, s.reply.Commitment = position, s.commitment[:]

@@ -102,10 +102,17 @@ func (a *Authority) IssueNode(
 }
 
 // IssueClient returns a TLS identity for the client with the public key signingKey. company must be the authority's.
-func (a *Authority) IssueClient(random io.Reader, company ledger.CompanyID, name string, signingKey []byte, now time.Time) (*wire.TlsIdentity, error) {
+// Unless scope is empty, orderers let that client learn the positions of only those collections.
+func (a *Authority) IssueClient(
+	random io.Reader, company ledger.CompanyID, name string, signingKey []byte, now time.Time, scope ...ledger.CollectionID,
+) (*wire.TlsIdentity, error) {
 	issuer := *a
 	issuer.Lifetime = 0 // A client's credential has its own lifetime.
-	identity, err := certifyKey(random, newLeafTemplate(formatIdentity(ledger.NewClientID(company, 0)), name), a.deriveClientKey(signingKey), &issuer, now)
+	template := newLeafTemplate(formatIdentity(ledger.NewClientID(company, 0)), name)
+	if len(scope) > 0 {
+		template.Subject.OrganizationalUnit = []string{formatClientScope(scope)}
+	}
+	identity, err := certifyKey(random, template, a.deriveClientKey(signingKey), &issuer, now)
 	if err != nil {
 		return nil, fmt.Errorf("issue TLS certificate for %q: %w", name, err)
 	}

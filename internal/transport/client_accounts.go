@@ -47,7 +47,8 @@ func (n *Network) admitClient(s *session) {
 		id = client.WithConnection(n.clients.lastNumber)
 	}
 	n.clients.count++
-	n.links[id] = &link{peer: id, isRevoked: n.revokedClients.containsCertificate(s.tls.ConnectionState().PeerCertificates[0])}
+	certificate := s.tls.ConnectionState().PeerCertificates[0]
+	n.links[id] = &link{peer: id, isRevoked: n.revokedClients.containsCertificate(certificate), hidden: FindHiddenCollections(n.directory, certificate)}
 	n.attachSession(n.links[id], s, n.getNextGreeting().encode())
 }
 

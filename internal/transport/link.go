@@ -21,6 +21,7 @@ type link struct {
 	isDown bool
 	// isRevoked is set for a client whose certificate is revoked.
 	isRevoked bool
+	hidden    HiddenCollections
 	// peerGreeting and wireVersion are those of the latest connection.
 	peerGreeting greeting
 	wireVersion  wire.ProtocolVersion

@@ -99,7 +99,9 @@ func (n *Network) deliverMessage(c *connection, encoded []byte) {
 	case message.GetCertificateRevocation() != nil && (peer.Role() == ledger.RoleClient || n.isOwnOrdererLink(c.link)):
 		n.handleRevocationNotice(c, message.GetCertificateRevocation())
 	case c.link.isRevoked && len(message.GetSubmission()) > 0:
-		n.rejectRevokedSubmission(peer, message)
+		n.rejectSubmission(peer, message, wire.RejectionReason_REJECTION_REASON_CERTIFICATE_REVOKED)
+	case c.link.hidden.isProbedBy(collection, message):
+		n.rejectSubmission(peer, message, wire.RejectionReason_REJECTION_REASON_UNKNOWN_COLLECTION)
 	case isPermitted(collection, peer):
 		n.handler.HandleMessage(peer, message)
 	case collection != nil:

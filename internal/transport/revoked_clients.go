@@ -60,10 +60,10 @@ func (s FingerprintSet) containsCertificate(certificate *x509.Certificate) bool 
 	return s[ComputeKeyFingerprint(certificate)] || s[ComputeNameFingerprint(certificate.Subject.CommonName, issuedAt)]
 }
 
-// rejectRevokedSubmission answers in place of the orderer. A refused connection would look like an outage to the client.
-func (n *Network) rejectRevokedSubmission(client ledger.NodeID, message *wire.Message) {
+// rejectSubmission answers in place of the orderer. A refused connection would look like an outage to the client.
+func (n *Network) rejectSubmission(client ledger.NodeID, message *wire.Message, reason wire.RejectionReason) {
 	id := ledger.ComputeSubmissionID(message.GetSubmission())
-	rejection := &wire.Rejection{SubmissionId: id[:], Reason: wire.RejectionReason_REJECTION_REASON_CERTIFICATE_REVOKED}
+	rejection := &wire.Rejection{SubmissionId: id[:], Reason: reason}
 	// Send fails only for a large message or a forbidden collection, and this message has neither.
 	_ = n.Send(&wire.Message{Collection: message.Collection, Body: &wire.Message_Rejection{Rejection: rejection}}, client)
 }

@@ -634,7 +634,7 @@ func (x *QueryPage) GetKeyOwnership() KeyOwnership {
 type BlockStamp struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	TimestampNs int64                  `protobuf:"varint,1,opt,name=timestamp_ns,json=timestampNs,proto3" json:"timestamp_ns,omitempty"`
-	// As in the block's Header.
+	// As in the block's Header. If a page omits entries that the client may not read, added_dependencies names all others.
 	DependencyPositions []uint64 `protobuf:"varint,2,rep,packed,name=dependency_positions,json=dependencyPositions,proto3" json:"dependency_positions,omitempty"`
 	AddedDependencies   []uint64 `protobuf:"fixed64,3,rep,packed,name=added_dependencies,json=addedDependencies,proto3" json:"added_dependencies,omitempty"`
 	unknownFields       protoimpl.UnknownFields

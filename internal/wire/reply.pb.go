@@ -635,11 +635,13 @@ type ReplyBody struct {
 	// Both empty if the copy was not executed.
 	DependencyPositions []uint64 `protobuf:"varint,3,rep,packed,name=dependency_positions,json=dependencyPositions,proto3" json:"dependency_positions,omitempty"`
 	DependencySeed      []byte   `protobuf:"bytes,4,opt,name=dependency_seed,json=dependencySeed,proto3" json:"dependency_seed,omitempty"`
-	// Names the positions that follow those of the descriptor's dependencies.
+	// Names the positions that follow those of the descriptor's dependencies, or since format 3 all of them.
 	AddedDependencies []uint64 `protobuf:"fixed64,5,rep,packed,name=added_dependencies,json=addedDependencies,proto3" json:"added_dependencies,omitempty"`
 	// Since format 3: the key that the commitment names instead of the submitter's, because another client's copy executed.
 	// It is 32 zero bytes if the outcome record does not say whose copy executed.
-	ClientKey     []byte `protobuf:"bytes,6,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
+	ClientKey []byte `protobuf:"bytes,6,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
+	// Since format 3, in place of dependency_positions and added_dependencies, unless the credential has a wildcard.
+	ScopedVector  *ScopedVector `protobuf:"bytes,7,opt,name=scoped_vector,json=scopedVector,proto3" json:"scoped_vector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +718,77 @@ func (x *ReplyBody) GetClientKey() []byte {
 	return nil
 }
 
+func (x *ReplyBody) GetScopedVector() *ScopedVector {
+	if x != nil {
+		return x.ScopedVector
+	}
+	return nil
+}
+
+// ScopedVector has the entries that a credential may read. An index counts the descriptor's dependencies,
+// if the credential has reads_descriptor_dependencies, and then its readable_dependencies. Indexes ascend.
+type ScopedVector struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entries that are not zero.
+	Indexes   []uint32 `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Positions []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// The collections that are no dependency in the transaction's block.
+	AbsentIndexes []uint32 `protobuf:"varint,3,rep,packed,name=absent_indexes,json=absentIndexes,proto3" json:"absent_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScopedVector) Reset() {
+	*x = ScopedVector{}
+	mi := &file_cordon_v1_reply_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScopedVector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScopedVector) ProtoMessage() {}
+
+func (x *ScopedVector) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_reply_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScopedVector.ProtoReflect.Descriptor instead.
+func (*ScopedVector) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ScopedVector) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *ScopedVector) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *ScopedVector) GetAbsentIndexes() []uint32 {
+	if x != nil {
+		return x.AbsentIndexes
+	}
+	return nil
+}
+
 // ReceiptProof shows a third party chosen parts of a receipt.
 type ReceiptProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -738,7 +811,7 @@ type ReceiptProof struct {
 
 func (x *ReceiptProof) Reset() {
 	*x = ReceiptProof{}
-	mi := &file_cordon_v1_reply_proto_msgTypes[5]
+	mi := &file_cordon_v1_reply_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +823,7 @@ func (x *ReceiptProof) String() string {
 func (*ReceiptProof) ProtoMessage() {}
 
 func (x *ReceiptProof) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_reply_proto_msgTypes[5]
+	mi := &file_cordon_v1_reply_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +836,7 @@ func (x *ReceiptProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptProof.ProtoReflect.Descriptor instead.
 func (*ReceiptProof) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReceiptProof) GetStatement() []byte {
@@ -841,7 +914,7 @@ type CommittedPart struct {
 
 func (x *CommittedPart) Reset() {
 	*x = CommittedPart{}
-	mi := &file_cordon_v1_reply_proto_msgTypes[6]
+	mi := &file_cordon_v1_reply_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +926,7 @@ func (x *CommittedPart) String() string {
 func (*CommittedPart) ProtoMessage() {}
 
 func (x *CommittedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_reply_proto_msgTypes[6]
+	mi := &file_cordon_v1_reply_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +939,7 @@ func (x *CommittedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedPart.ProtoReflect.Descriptor instead.
 func (*CommittedPart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommittedPart) GetHash() []byte {
@@ -906,7 +979,7 @@ type DependencyOpening struct {
 
 func (x *DependencyOpening) Reset() {
 	*x = DependencyOpening{}
-	mi := &file_cordon_v1_reply_proto_msgTypes[7]
+	mi := &file_cordon_v1_reply_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +991,7 @@ func (x *DependencyOpening) String() string {
 func (*DependencyOpening) ProtoMessage() {}
 
 func (x *DependencyOpening) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_reply_proto_msgTypes[7]
+	mi := &file_cordon_v1_reply_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1004,7 @@ func (x *DependencyOpening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DependencyOpening.ProtoReflect.Descriptor instead.
 func (*DependencyOpening) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_reply_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DependencyOpening) GetCollection() uint64 {
@@ -1022,7 +1095,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x0eclaimed_shards\x18\n" +
 	" \x01(\x04R\rclaimedShards\x12\x1d\n" +
 	"\n" +
-	"client_key\x18\v \x01(\fR\tclientKey\"\xe9\x01\n" +
+	"client_key\x18\v \x01(\fR\tclientKey\"\xa7\x02\n" +
 	"\tReplyBody\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x121\n" +
@@ -1030,7 +1103,12 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x0fdependency_seed\x18\x04 \x01(\fR\x0edependencySeed\x12-\n" +
 	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\x12\x1d\n" +
 	"\n" +
-	"client_key\x18\x06 \x01(\fR\tclientKey\"\xc8\x02\n" +
+	"client_key\x18\x06 \x01(\fR\tclientKey\x12<\n" +
+	"\rscoped_vector\x18\a \x01(\v2\x17.cordon.v1.ScopedVectorR\fscopedVector\"m\n" +
+	"\fScopedVector\x12\x18\n" +
+	"\aindexes\x18\x01 \x03(\rR\aindexes\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12%\n" +
+	"\x0eabsent_indexes\x18\x03 \x03(\rR\rabsentIndexes\"\xc8\x02\n" +
 	"\fReceiptProof\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
@@ -1106,7 +1184,7 @@ func file_cordon_v1_reply_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_reply_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cordon_v1_reply_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cordon_v1_reply_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cordon_v1_reply_proto_goTypes = []any{
 	(Verdict)(0),              // 0: cordon.v1.Verdict
 	(Reason)(0),               // 1: cordon.v1.Reason
@@ -1115,26 +1193,28 @@ var file_cordon_v1_reply_proto_goTypes = []any{
 	(*KeyHolder)(nil),         // 4: cordon.v1.KeyHolder
 	(*Outcome)(nil),           // 5: cordon.v1.Outcome
 	(*ReplyBody)(nil),         // 6: cordon.v1.ReplyBody
-	(*ReceiptProof)(nil),      // 7: cordon.v1.ReceiptProof
-	(*CommittedPart)(nil),     // 8: cordon.v1.CommittedPart
-	(*DependencyOpening)(nil), // 9: cordon.v1.DependencyOpening
-	(*Value)(nil),             // 10: cordon.v1.Value
-	(*Event)(nil),             // 11: cordon.v1.Event
+	(*ScopedVector)(nil),      // 7: cordon.v1.ScopedVector
+	(*ReceiptProof)(nil),      // 8: cordon.v1.ReceiptProof
+	(*CommittedPart)(nil),     // 9: cordon.v1.CommittedPart
+	(*DependencyOpening)(nil), // 10: cordon.v1.DependencyOpening
+	(*Value)(nil),             // 11: cordon.v1.Value
+	(*Event)(nil),             // 12: cordon.v1.Event
 }
 var file_cordon_v1_reply_proto_depIdxs = []int32{
 	0,  // 0: cordon.v1.Result.verdict:type_name -> cordon.v1.Verdict
 	1,  // 1: cordon.v1.Result.reason:type_name -> cordon.v1.Reason
-	10, // 2: cordon.v1.Result.values:type_name -> cordon.v1.Value
-	11, // 3: cordon.v1.Result.events:type_name -> cordon.v1.Event
+	11, // 2: cordon.v1.Result.values:type_name -> cordon.v1.Value
+	12, // 3: cordon.v1.Result.events:type_name -> cordon.v1.Event
 	4,  // 4: cordon.v1.Result.key_holder:type_name -> cordon.v1.KeyHolder
 	3,  // 5: cordon.v1.Outcome.result:type_name -> cordon.v1.Result
-	8,  // 6: cordon.v1.ReceiptProof.parts:type_name -> cordon.v1.CommittedPart
-	9,  // 7: cordon.v1.ReceiptProof.dependencies:type_name -> cordon.v1.DependencyOpening
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 6: cordon.v1.ReplyBody.scoped_vector:type_name -> cordon.v1.ScopedVector
+	9,  // 7: cordon.v1.ReceiptProof.parts:type_name -> cordon.v1.CommittedPart
+	10, // 8: cordon.v1.ReceiptProof.dependencies:type_name -> cordon.v1.DependencyOpening
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_reply_proto_init() }
@@ -1150,7 +1230,7 @@ func file_cordon_v1_reply_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_reply_proto_rawDesc), len(file_cordon_v1_reply_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

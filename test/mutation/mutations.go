@@ -41,6 +41,8 @@ var mutations = []mutation{
 	{"Vector: fresh after a restart", "internal/orderer/vector/frontier.go", "min(f.startHeight, f.usable.Height)", "0"},
 	disable("Vector: fresh in format 2", "internal/orderer/vector/rules_format2.go", "header.Term == parent.Term"),
 	disable("Vector: minimal", "internal/orderer/vector/rules.go", "!isNamedByAny(namedHeaders, id, height)"),
+	disable("Scope: positions in a reply", "internal/submission/vector_scope.go", "s.header.GetRules().HidesUnreadablePositions"),
+	disable("Scope: positions in a page", "internal/query/changes.go", "p.FilterVector != nil"),
 	disable("Undeclared read", "internal/submission/opened.go", "!isDeclared && isInVector"),
 	disable("Vector: submissions' minimums", "internal/orderer/mempool/block_checker.go", "!summary.IsSatisfiedBy(header)"),
 	disable("Timestamp: not ahead of the clock", "internal/ledger/block_time.go", "offset > maxOffset"),

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
@@ -76,4 +77,34 @@ func (c consortium) testFalsePositionOfScopedProfile(t *testing.T) {
 	require.NoError(t, scoped.ObservePosition("a+b+c", unreachedPosition))
 	c.installContract(t, "reader", "def run_keys(args): return []\ndef run(ctx, args): pass\n")
 	requireApplied(t, scoped, run)
+}
+
+func (c consortium) testPositionsOutsideScopeAreHidden(t *testing.T) {
+	scoped := c.openClient(t, "a:a+b+c")
+	if id := requireApplied(t, scoped, client.Put("scoped", nil)).ID; len(id.GetDependencyPositions()) != 1 || !strings.Contains(id.String(), "[a+b+c:") {
+		t.Errorf("the ID is %s, expected only an entry of a+b+c", id)
+	}
+	require.ErrorIs(t, scoped.ObservePosition("a+b", 1), client.ErrUnknownCollection)
+	if _, err := scoped.WithProfile(c.GetClientProfilePath("a", 0)); err == nil {
+		t.Error("WithProfile accepted a profile with more collections than the certificate")
+	}
+	_, err := scoped.Submit(newContext(t), buildTransaction(client.GetFrom("a+b", "price")))
+	if unknown, _ := errors.AsType[*client.UnknownError](err); unknown == nil || unknown.Reason != client.ReasonUnauthorized {
+		t.Errorf("the read of a+b ended with %v, expected the reason %s", err, client.ReasonUnauthorized)
+	}
+
+	// An unscoped identity on the scoped certificate stands for a modified client. Its first read shows it a position of a+b.
+	require.Value(c.openClient(t).Submit(newContext(t), client.Transaction{Collection: "a+b", Operations: []client.Operation{client.Put("price", nil)}}))
+	path := c.issueScopedProfile(t, "a:a+b+c")
+	profile := require.Value(config.LoadClientProfile(c.GetClientProfilePath("a", 0)))
+	profile.Tls = require.Value(config.LoadClientProfile(path)).Tls
+	require.NoError(t, config.SaveClientProfile(path, profile))
+	prober, read := harness.OpenClient(t, path), client.GetFrom("a+b", "price")
+	requireApplied(t, prober, read)
+	for _, probe := range []client.Transaction{buildTransaction(read), {Collection: "a+b", Operations: []client.Operation{client.Get("price")}}} {
+		_, err := prober.Submit(newContext(t), probe)
+		if unknown, _ := errors.AsType[*client.UnknownError](err); unknown == nil || unknown.Reason != client.ReasonUnknownCollection {
+			t.Errorf("the probe in %s ended with %v, expected the reason %s", probe.Collection, err, client.ReasonUnknownCollection)
+		}
+	}
 }

@@ -22,6 +22,7 @@ func TestSDK(t *testing.T) {
 		Companies: []string{"a", "b", "c"}, ShardCount: shardCount, SharedCollections: [][]string{{"a", "b"}, {"a", "b", "c"}},
 	}))}
 	t.Run("two scopes", c.testReadsUnderTwoScopes)
+	t.Run("positions outside the scope", c.testPositionsOutsideScopeAreHidden)
 	t.Run("entries of an ID", c.testEveryEntryOfIDCounts)
 	t.Run("false position", c.testFalsePositionIsForgotten)
 	t.Run("false position of a scoped profile", c.testFalsePositionOfScopedProfile)
@@ -39,13 +40,17 @@ func (c consortium) openClient(t *testing.T, scopes ...string) *client.Client {
 	if len(scopes) == 0 {
 		return harness.OpenClient(t, c.GetClientProfilePath("a", 0))
 	}
+	return harness.OpenClient(t, c.issueScopedProfile(t, scopes...))
+}
+
+func (c consortium) issueScopedProfile(t *testing.T, scopes ...string) string {
 	path := filepath.Join(t.TempDir(), "profile.json")
 	command := []string{"client", "issue", "--dir", c.GetCompanyDirectory("a"), "--name", "scoped", "--output", path}
 	for _, scope := range scopes {
 		command = append(command, "--scope", scope)
 	}
 	harness.RunCommand(t, command...)
-	return harness.OpenClient(t, path)
+	return path
 }
 
 func newContext(t *testing.T) context.Context {

@@ -83,7 +83,7 @@ func (m *Member) buildProfile(
 	if err != nil {
 		return nil, err
 	}
-	identity, err := m.TLSAuthority.IssueClient(env.Random, m.GetID(), name, publicKey, env.Now)
+	identity, err := m.TLSAuthority.IssueClient(env.Random, m.GetID(), name, publicKey, env.Now, m.listCoveredCollections(credentials)...)
 	if err != nil {
 		return nil, err
 	}
@@ -132,6 +132,22 @@ func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.D
 		})
 	}
 	return directory
+}
+
+// listCoveredCollections returns the collections that one of credentials may use or read, ascending.
+func (m *Member) listCoveredCollections(credentials []*wire.Credential) (covered []ledger.CollectionID) {
+	for _, credential := range credentials {
+		collection := m.Directory.FindCollection(ledger.CollectionID(credential.Collection))
+		covered = append(covered, collection.ID)
+		if credential.ReadsDescriptorDependencies {
+			covered = append(covered, collection.Dependencies...)
+		}
+		for _, id := range credential.ReadableDependencies {
+			covered = append(covered, ledger.CollectionID(id))
+		}
+	}
+	slices.Sort(covered)
+	return slices.Compact(covered)
 }
 
 // listKnownCollections returns the collections that the holder of credentials must know.

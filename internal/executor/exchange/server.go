@@ -61,7 +61,7 @@ func (e *Exchange) HandleRequest(from ledger.NodeID, request *wire.SliceRequest)
 	if sender == nil || request == nil {
 		return
 	}
-	vector, err := e.collection.NewVector(request.AddedDependencies, request.DependencyPositions)
+	vector, err := e.collection.NewCompleteVector(request.AddedDependencies, request.DependencyPositions)
 	if err != nil {
 		e.env.ReportMisbehavior(from, err)
 		return

@@ -68,6 +68,9 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 				header.Dependencies[index],
 			), header.DependencyPositions[index]
 		}
+		if header.GetRules().HidesUnreadablePositions {
+			source.FilterVector = a.Transaction.Opened.NewVectorFilter(storage.collection).FilterVector
+		}
 		a.Result, err = budget.SelectBudget(request, reserve).Answer(request, source)
 		if errors.Is(err, apply.ErrOutsideScope) {
 			// The verdict tells this from an invalid credential, which says nothing about the idempotency key.
@@ -148,6 +151,10 @@ func (s *queryStorage) LoadOutcome(idempotencyKey []byte, position uint64) ([]by
 		Position:            outcome.Position,
 		DependencyPositions: positions,
 		AddedDependencies:   s.header.ListAddedDependencies(len(positions)),
+	}
+	if s.header.GetRules().HidesUnreadablePositions {
+		filter := s.submission.NewVectorFilter(s.builder.Collection)
+		disclosed.AddedDependencies, disclosed.DependencyPositions = filter.FilterVector(disclosed.AddedDependencies, positions)
 	}
 	if outcome.IsFence {
 		disclosed.IsFence, disclosed.UnboundDigest = true, outcome.UnboundDigest
