@@ -35,6 +35,13 @@ block checked that entry's freshness, in the first block of a term too. Heights 
 | Reads of a stalled dependency at their origin | Rejected after 500 ms, and no new batch is formed | Keeping them in batches. Even the 32 reads that were batched before the origin noticed a stall made a simulated orderer reject further submissions as overloaded |
 | Reads in a term's first block | An honest leader omits them | Including them. Without the old exemption, a proposal that takes over 1 s to arrive would keep every term from starting |
 
+## A member without its seat of the dependency
+
+With the gate alone, `a+b` kept its leader while a's seat of `all` was down, but b's reads of `all` waited: both members must hold the
+position, and a's other clusters got `all` only from that seat. Letting a's voters accept a certificate without the blocks was rejected,
+because a's executors would then stall in `a+b`. Its followers now fetch and attest the blocks themselves, and only for a read, so an outage
+adds no traffic for collections that nobody reads. Filters already accepted the attestations of any one cluster of their company.
+
 ## Independent model-written review
 
 It found no fault in the validity rules, and these:

@@ -59,7 +59,7 @@ func (a *Archive) HandleLinkUp(peer ledger.NodeID) {
 
 // HandleMessage processes a message of the epoch, and returns an error if the sender misbehaved.
 func (a *Archive) HandleMessage(from ledger.NodeID, message *wire.Message) error {
-	if _, isVoter := a.committee.FindSeat(from); !isVoter {
+	if _, isVoter := a.committee.FindSeat(from); !isVoter && message.GetBlockRequest() == nil {
 		return fmt.Errorf("%T from a node that is not a voter", message.Body)
 	}
 	switch body := message.Body.(type) {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 
 	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
@@ -52,6 +53,10 @@ func (p *participant) wrapBlocks(blocks []*wire.Block) *wire.Message {
 // serveBlocks answers request with the epoch's blocks through committedHeight, and then with tail, which holds their successors.
 func (p *participant) serveBlocks(to ledger.NodeID, request *wire.BlockRequest, committedHeight uint64, tail []*wire.Block, respond fetch.Responder) {
 	omitsBatches := request.GetOmitBatches() && !p.Fetcher.IsPreviousVersion(to)
+	_, isVoter := p.committee.FindSeat(to)
+	if !isVoter {
+		omitsBatches, tail = false, nil
+	}
 	firstHeight := max(request.GetFirstHeight(), p.committee.Genesis.Height+1)
 	byteLimit := int(min(cmp.Or(request.GetByteLimit(), maxFetchedBytes), maxFetchedBytes))
 	isResponseFull := func(blockCount, byteCount int) bool { return blockCount >= maxFetchedBlocks || byteCount >= byteLimit }
@@ -63,6 +68,11 @@ func (p *participant) serveBlocks(to ledger.NodeID, request *wire.BlockRequest, 
 		addBlock := func(block *wire.Block) { blocks, byteCount = append(blocks, block), byteCount+block.SizeVT() }
 		for _, block := range committed {
 			addBlock(block.Encode())
+			// A follower whose seat is disconnected needs only its own sections.
+			if !isVoter {
+				sections := slices.Concat(ledger.SelectSection(block.Batches, to.Cluster().Shard), ledger.SelectSection(block.Batches, p.Directory.ShardCount))
+				blocks[len(blocks)-1].Batches = ledger.EncodeBatches(sections)
+			}
 		}
 		finalCount := countFinalBlocks(blocks)
 		hasOmitted := omitsBatches && !isNearby && omitLargeBatches(blocks[:finalCount], committed)

@@ -149,7 +149,7 @@ func (r *Replica) Start() {
 // HandleMessage processes a consensus message, and returns an error if the
 // sender misbehaved.
 func (r *Replica) HandleMessage(from ledger.NodeID, message *wire.Message) error {
-	if _, isVoter := r.committee.FindSeat(from); !isVoter {
+	if _, isVoter := r.committee.FindSeat(from); !isVoter && message.GetBlockRequest() == nil {
 		return fmt.Errorf("%T from a node that is not a voter", message.Body)
 	}
 	defer r.Advance()

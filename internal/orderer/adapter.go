@@ -66,6 +66,8 @@ func (a logAdapter) FindStall(dependency ledger.CollectionID, section int) (time
 	return a.log.readGate.FindStall(dependency, section)
 }
 
+func (a logAdapter) NoteReadDemand() { a.log.standby.fetchBlocks() }
+
 func (a logAdapter) GetAnsweredHeight() uint64 { return a.log.intake.GetAnsweredHeight() }
 
 func (a logAdapter) HandleReadProgress() {

@@ -109,6 +109,8 @@ func (l *collectionLog) handleConsensusMessage(from ledger.NodeID, message *wire
 		return l.voter.replica.HandleMessage(from, message)
 	case epoch < l.committee.Epoch && l.pastEpochs[epoch].archive != nil:
 		return l.pastEpochs[epoch].archive.HandleMessage(from, message)
+	case message.GetBlocks() != nil:
+		return nil // The request of the standby has ended.
 	default:
 		return fmt.Errorf("%T for an epoch that this cluster does not order", message.Body)
 	}

@@ -38,6 +38,7 @@ type collectionLog struct {
 	releases    *receipts.Receiver
 
 	catchUp  *catchUp
+	standby  *standby
 	offer    *approvalOffer
 	backfill *rejoin.Backfill
 	// startWait exempts a collection that has never started from readiness.
@@ -81,7 +82,7 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 	if err := log.connectParts(); err != nil {
 		return nil, err
 	}
-	log.firewall = newFirewall(log)
+	log.firewall, log.standby = newFirewall(log), &standby{log: log}
 	log.catchUp, log.offer = newCatchUp(log), newApprovalOffer(log)
 	log.followerRecovery = newFollowerRecovery(log)
 	if err := log.catchUp.loadCheckpointRecovery(); err != nil {

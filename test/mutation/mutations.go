@@ -43,6 +43,8 @@ var mutations = []mutation{
 	disable("Vector: minimal", "internal/orderer/vector/rules.go", "!isNamedByAny(namedHeaders, id, height)"),
 	disable("Scope: positions in a reply", "internal/submission/vector_scope.go", "s.header.GetRules().HidesUnreadablePositions"),
 	disable("Scope: positions in a page", "internal/query/changes.go", "p.FilterVector != nil"),
+	{"Standby: only a finalization commits", "internal/orderer/standby.go", "); isFinalized {", "); isFinalized || true {"},
+	disable("Standby: a block extends the chain", "internal/orderer/standby.go", "ledger.Hash(header.ParentHash) != s.getLastHeader().Hash"),
 	disable("Undeclared read", "internal/submission/opened.go", "!isDeclared && isInVector"),
 	disable("Vector: submissions' minimums", "internal/orderer/mempool/block_checker.go", "!summary.IsSatisfiedBy(header)"),
 	disable("Timestamp: not ahead of the clock", "internal/ledger/block_time.go", "offset > maxOffset"),

@@ -35,6 +35,8 @@ type attester struct {
 
 	// attestedHeight is the last committed block that is known to be durable here.
 	attestedHeight uint64
+	// standbyHeight is the last block that this orderer attests as a follower.
+	standbyHeight uint64
 	// received includes this orderer's own signatures.
 	received receivedAttestations
 	// next is the tally of the next block to deliver, or of an earlier one.
@@ -80,7 +82,7 @@ func (a *attester) signAndSend(firstHeight uint64, maxCount int, to ...ledger.No
 		return 0
 	}
 	message := &wire.Attestations{FirstHeight: firstHeight}
-	for height := firstHeight; height <= a.attestedHeight && a.isVoterAt(height) && len(message.Signatures) < maxCount; height++ {
+	for height := firstHeight; height <= a.attestedHeight && a.canAttest(height) && len(message.Signatures) < maxCount; height++ {
 		message.Signatures = append(message.Signatures, a.signHeight(height))
 	}
 	if len(message.Signatures) > 0 {
@@ -148,10 +150,10 @@ func (a *attester) handleAttestations(from ledger.NodeID, message *wire.Attestat
 	a.deliverAttested()
 }
 
-// isAwaitingAttestations reports whether the next block to deliver is durable here, and this cluster ordered it.
+// isAwaitingAttestations reports whether the next block to deliver is durable here, and this cluster attests it.
 func (a *attester) isAwaitingAttestations() bool {
 	height := a.log.GetDelivered().Height + 1
-	return height <= a.attestedHeight && a.isVoterAt(height)
+	return height <= a.attestedHeight && a.canAttest(height)
 }
 
 func (a *attester) deliverAttested() {
@@ -184,6 +186,9 @@ func (a *attester) startTally(height uint64) {
 }
 
 func (a *attester) requestAttestations() {
+	if !a.isAwaitingAttestations() {
+		return // The seat has returned, and delivered the blocks of a standby.
+	}
 	a.sendAttestations(&wire.Attestations{FirstHeight: a.log.GetDelivered().Height + 1, Request: true}, a.clusterPeers...)
 	a.timer.Reset(AttestationTimeout)
 }

@@ -190,6 +190,7 @@ func (a *Announcer) HandleRequest(from ledger.NodeID, request *wire.Announcement
 	if table == nil {
 		return
 	}
+	a.frontiers.noteReadDemand(table.collection.ID)
 	table.subscriptions = slices.DeleteFunc(table.subscriptions, func(s subscription) bool { return s.peer == from })
 	if request.Height > table.usable.Height {
 		table.subscriptions = append(table.subscriptions, subscription{from, request.Height})
@@ -221,13 +222,14 @@ func (a *Announcer) requestAnnouncements(reader *ledger.Collection, table *progr
 		height = table.usable.Height + lookaheadBlockCount
 	}
 	member.requestedHeight, member.requestedAt = max(height, member.requestedHeight), now
+	a.frontiers.noteReadDemand(table.collection.ID)
 	request := &wire.AnnouncementRequest{Dependency: uint64(table.collection.ID), Height: member.requestedHeight}
 	message := &wire.Message{Collection: uint64(reader.ID), Body: &wire.Message_AnnouncementRequest{AnnouncementRequest: request}}
 	a.sendMessage(message, a.listOtherOrderers(company))
 }
 
-// isUnreachable reports whether too few orderers of cluster are connected to show that an honest one has a block.
-func (a *Announcer) isUnreachable(cluster ledger.ClusterID) bool {
+// IsUnreachable reports whether too few orderers of cluster are connected to show that an honest one has a block.
+func (a *Announcer) IsUnreachable(cluster ledger.ClusterID) bool {
 	connectedCount := 0
 	for index := range a.directory.OrdererCount() {
 		if !a.env.IsLinkDown(cluster.Orderer(index)) {

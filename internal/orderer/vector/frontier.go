@@ -23,6 +23,8 @@ type Log interface {
 	GetHeader(height uint64) *ledger.Header
 	// GetAnsweredHeight returns a height that this cluster's executors have passed.
 	GetAnsweredHeight() uint64
+	// NoteReadDemand notes that an orderer has a read of this log to order.
+	NoteReadDemand()
 	// DemandNextBlock notes that a dependent waits for this log.
 	DemandNextBlock()
 }
@@ -116,4 +118,15 @@ func (all Frontiers) HoldsPosition(id ledger.CollectionID, position uint64) bool
 	}
 	all[id].log.DemandNextBlock()
 	return false
+}
+
+// noteReadDemand passes a read of a known collection to its log, and to those that keep its last block from being usable.
+func (all Frontiers) noteReadDemand(id ledger.CollectionID) {
+	all[id].log.NoteReadDemand()
+	delivered := all[id].log.GetDelivered()
+	for index, namedID := range delivered.Dependencies {
+		if named := all[namedID]; named != nil && delivered.DependencyHeights[index] > named.usable.Height {
+			named.log.NoteReadDemand()
+		}
+	}
 }

@@ -105,7 +105,7 @@ func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyI
 	for shard := range g.directory.ShardCount {
 		cluster := ledger.ClusterID{Company: company, Shard: shard}
 		// A stopped cluster executes nothing of the reading collection, so no read can delay it.
-		if section != shard && section != g.directory.ShardCount || g.isUnreachable(cluster) {
+		if section != shard && section != g.directory.ShardCount || g.IsUnreachable(cluster) {
 			continue
 		}
 		if height := table.findExecutableHeight(cluster); height < limits.High {

@@ -51,28 +51,29 @@ func (m outageModel) canOrder(collection *ledger.Collection) bool {
 	return m.hasQuorum(collection, func(ledger.CompanyID) bool { return true })
 }
 
-// canExecute reports whether a running shard of company executes every block of collection.
+// canExecute reports whether a running shard of company can execute every block of collection.
 func (m outageModel) canExecute(company ledger.CompanyID, collection *ledger.Collection) bool {
-	return !m.canOrder(collection) || m.hasSeat(company, collection) && (collection != m.crossCollection || m.hasAllShards(company))
+	return collection != m.crossCollection || m.hasAllShards(company)
 }
 
 // canWrite does not depend on any other collection.
 func (m outageModel) canWrite(cluster ledger.ClusterID, collection *ledger.Collection) bool {
-	return m.isRunning(cluster.Company, cluster.Shard) && m.canOrder(collection) && m.canExecute(cluster.Company, collection)
+	company := cluster.Company
+	return m.isRunning(company, cluster.Shard) && m.canOrder(collection) && m.hasSeat(company, collection) && m.canExecute(company, collection)
 }
 
-// canRead needs, of a member whose shard is stopped, only that its voters get the blocks of source.
+// canRead needs no seat of source.
 func (m outageModel) canRead(cluster ledger.ClusterID, collection, source *ledger.Collection) bool {
 	isReady := func(company ledger.CompanyID) bool {
-		return m.canExecute(company, source) || !m.isRunning(company, cluster.Shard) && m.hasSeat(company, source)
+		return m.canExecute(company, source) || !m.isRunning(company, cluster.Shard)
 	}
 	return m.canWrite(cluster, collection) && isReady(cluster.Company) && m.hasQuorum(collection, isReady)
 }
 
-// canReadOldPosition holds if a quorum has lost its seats of source. No voter of it then knows of a later position.
-func (m outageModel) canReadOldPosition(company ledger.CompanyID, collection, source *ledger.Collection) bool {
+// mayReadOldPosition holds if a quorum has lost its seats of source. Only a read makes it fetch the later blocks.
+func (m outageModel) mayReadOldPosition(company ledger.CompanyID, collection, source *ledger.Collection) bool {
 	lacksSeat := func(company ledger.CompanyID) bool { return !m.hasSeat(company, source) }
-	return lacksSeat(company) && m.hasQuorum(collection, lacksSeat)
+	return m.canOrder(source) && lacksSeat(company) && m.hasQuorum(collection, lacksSeat)
 }
 
 func (m outageModel) listWritingClusters(collection *ledger.Collection) (clusters []ledger.ClusterID) {
@@ -131,7 +132,8 @@ func (s *scenario) checkOutage(model outageModel, hasCrossSection bool) {
 		tips[collection.ID] = s.getTip(collection)
 	}
 
-	s.checkReadsDuringOutage(model, tips)
+	s.checkReadsDuringOutage(model, tips, true)
+	s.checkReadsDuringOutage(model, tips, false)
 	for _, write := range s.submitPossibleWrites(model) {
 		latency := s.awaitReceipt(write)
 		s.requireTrue(latency < maxFaultFreeLatency, "a write in %s took %v", write.Entry.Collection, latency)
@@ -151,7 +153,7 @@ func (s *scenario) submitPossibleWrites(model outageModel) (writes []*sim.Transa
 }
 
 // checkReadsDuringOutage makes each cluster read each dependency of the collections that it can write.
-func (s *scenario) checkReadsDuringOutage(model outageModel, tips map[ledger.CollectionID]*ledger.Header) {
+func (s *scenario) checkReadsDuringOutage(model outageModel, tips map[ledger.CollectionID]*ledger.Header, isFirstRound bool) {
 	var checks []func()
 	for _, collection := range s.Collections {
 		for _, source := range s.Collections {
@@ -160,11 +162,14 @@ func (s *scenario) checkReadsDuringOutage(model outageModel, tips map[ledger.Col
 			}
 			for _, cluster := range model.listWritingClusters(collection) {
 				read := s.submitShardRead(cluster.Company, collection, source, cluster.Shard)
+				mayBeOld := isFirstRound && model.mayReadOldPosition(cluster.Company, collection, source)
+				if mayBeOld && !model.canRead(cluster, collection, source) {
+					continue // It waits only if the fetch of the cross section ends first.
+				}
 				checks = append(checks, func() {
-					name, isFresh := fmt.Sprintf("the read of %s in %s by %v", source.Name, collection.Name, cluster), model.canRead(cluster, collection, source)
-					isExpected := isFresh || model.canReadOldPosition(cluster.Company, collection, source)
+					name, isExpected := fmt.Sprintf("the read of %s in %s by %v", source.Name, collection.Name, cluster), model.canRead(cluster, collection, source)
 					s.requireTrue(isExpected == (read.Receipt != nil), "%s has a receipt: %v, expected %v", name, !isExpected, isExpected)
-					s.requireTrue(!isFresh || *read.Entry.SourcePosition >= tips[source.ID].GetLastPosition(), "%s is stale", name)
+					s.requireTrue(!isExpected || mayBeOld || *read.Entry.SourcePosition >= tips[source.ID].GetLastPosition(), "%s is stale", name)
 				})
 			}
 		}

@@ -264,3 +264,27 @@ func TestAnnouncementShowsNoReadOfAnotherCollection(t *testing.T) {
 		s.requireTrue(len(before) == 8 && slices.Equal(before, after), "c gets %q before the read in a+b, and %q after it", before, after)
 	})
 }
+
+func TestStandbyResumesAfterResetDuringFetch(t *testing.T) {
+	runScenario(t, sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a+b+c", "a+b", "b+c", "c+d", "a", "b"), func(s *scenario) {
+		all, private := s.FindCollection("a+b+c+d"), s.FindCollection("a")
+		standby := private.Committee[0]
+		s.requireTrue(standby != all.Committee[0], "one cluster has both seats")
+		s.startNodes()
+		s.stopCluster(all.Committee[0])
+		var write *sim.Transaction
+		for range 100 {
+			write = s.submitAdd(2, all, standby.Shard)
+			s.awaitReceipt(write)
+		}
+		s.submitShardRead(1, private, all, standby.Shard)
+		s.runUntil("a fetched block", func() bool { return s.getStatus(standby.Orderer(0), all).Height > 0 })
+		for _, id := range s.Parameters.ListOrderers(standby) {
+			s.GetNode(id).Crash(sim.ResetMachine)
+			s.GetNode(id).Restart()
+		}
+		s.awaitReceipt(s.submitShardRead(1, private, all, standby.Shard))
+		s.runFor(time.Second)
+		s.requireReadSeesWrite(s.submitShardRead(1, private, all, standby.Shard), write)
+	})
+}

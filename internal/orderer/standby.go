@@ -1,0 +1,150 @@
+package orderer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	// standbyInterval follows a round in which no partner had a further block.
+	standbyInterval = 250 * time.Millisecond
+	// maxUnfinalizedCount bounds the fetched blocks that await the finalization of a descendant.
+	maxUnfinalizedCount = 256
+)
+
+// standby fetches a follower's blocks from the other members while its company's seat is disconnected, and a read
+// needs them. Otherwise no collection whose quorum needs this company could read the collection. The follower's own
+// cluster attests those blocks. See docs/protocol.md, "Delivery without the seat".
+type standby struct {
+	log      *collectionLog
+	transfer *fetch.Transfer
+	endedAt  time.Time
+	// unfinalized is a notarized chain from the committed block. It may be abandoned, so only its source can extend it.
+	unfinalized []*consensus.Block
+	source      ledger.NodeID
+}
+
+func (s *standby) isNeeded() bool {
+	l, memberCount := s.log, len(s.log.collection.Committee)
+	return l.voter == nil && consensus.CountQuorumClusters(memberCount) < memberCount &&
+		l.history.committed.GetRules().AdvancesOnlyReadDependencies && l.announcer.IsUnreachable(l.committee.GetCluster(l.self.Cluster().Company))
+}
+
+// fetchBlocks fetches until no partner has a further block, if the seat is disconnected.
+func (s *standby) fetchBlocks() {
+	l := s.log
+	if !s.isNeeded() || s.transfer.IsActive() || timing.GetRemaining(standbyInterval, s.endedAt, l.env.Now()) > 0 {
+		return
+	}
+	// The seat may have sent its last blocks to only some orderers of this cluster.
+	s.attestCommitted()
+	committee := l.committee
+	partners := slices.DeleteFunc(slices.Clone(committee.Voters), func(id ledger.NodeID) bool { return id.Cluster().Company == l.self.Cluster().Company })
+	s.transfer = l.fetcher.StartTransfer(fetch.Request{
+		Collection: l.collection.ID, Priority: fetch.PriorityCatchUp, MaxBytes: ledger.MaxMessageBytes,
+		ListSources: func() []ledger.NodeID { return partners },
+		BuildQuery: func(source ledger.NodeID) *wire.Message {
+			request := &wire.BlockRequest{FirstHeight: l.history.committed.Height + 1}
+			if source == s.source {
+				request.FirstHeight = s.getLastHeader().Height + 1
+			}
+			return &wire.Message{Epoch: committee.Epoch, Body: &wire.Message_BlockRequest{BlockRequest: request}}
+		},
+		HandleResponse:     s.handleResponse,
+		IsPreviousResponse: func(message *wire.Message) bool { return message.GetBlocks() != nil },
+		HandleFailure:      s.endTransfer,
+	})
+}
+
+func (s *standby) endTransfer() {
+	s.transfer.Cancel()
+	s.endedAt, s.unfinalized = s.log.env.Now(), nil
+}
+
+// getLastHeader returns the parent of the next block to fetch. It drops a chain that the committed block has passed.
+func (s *standby) getLastHeader() *ledger.Header {
+	if committed := s.log.history.committed; len(s.unfinalized) == 0 || ledger.Hash(s.unfinalized[0].Header.ParentHash) != committed.Hash {
+		s.unfinalized = nil
+		return committed
+	}
+	return s.unfinalized[len(s.unfinalized)-1].Header
+}
+
+func (s *standby) handleResponse(source ledger.NodeID, response *wire.Message) error {
+	if !s.isNeeded() {
+		s.endTransfer()
+		return nil
+	}
+	if source != s.source {
+		s.source, s.unfinalized = source, nil
+	}
+	firstHeight := s.getLastHeader().Height + 1
+	err := s.addBlocks(response.GetBlocks().GetBlocks())
+	s.attestCommitted()
+	switch {
+	case err != nil:
+		return err
+	case s.getLastHeader().Height < firstHeight:
+		return fetch.ErrUnavailable
+	}
+	s.transfer.Cancel()
+	s.fetchBlocks()
+	return nil
+}
+
+// addBlocks commits the blocks through the last finalized one. It leaves the end of an epoch to the seat.
+func (s *standby) addBlocks(blocks []*wire.Block) error {
+	l := s.log
+	for _, encoded := range blocks[:min(len(blocks), maxUnfinalizedCount)] {
+		header, err := l.directory.ParseHeader(l.collection, encoded.GetHeader())
+		if err != nil {
+			return err
+		}
+		if ledger.Hash(header.ParentHash) != s.getLastHeader().Hash || header.EndsEpoch() || len(s.unfinalized) == maxUnfinalizedCount {
+			return nil
+		}
+		isFinalized, err := l.committee.VerifyBlockCertificate(l.directory, header, encoded.Certificate)
+		if err != nil {
+			return fmt.Errorf("certificate of block %d: %w", header.Height, err)
+		}
+		batches, err := s.parseSections(header, encoded.Batches)
+		if err != nil {
+			return err
+		}
+		if s.unfinalized = append(s.unfinalized, &consensus.Block{Header: header, Batches: batches}); isFinalized {
+			for _, block := range s.unfinalized {
+				l.commitFollowedBlock(block)
+			}
+			s.unfinalized = nil
+		}
+	}
+	return nil
+}
+
+// parseSections returns the batches of this shard's section and of the cross section, if encoded has exactly those.
+func (s *standby) parseSections(header *ledger.Header, encoded [][]byte) ([]*ledger.Batch, error) {
+	l := s.log
+	batches, err := l.directory.ParseBatches(l.collection, encoded)
+	if err != nil {
+		return nil, err
+	}
+	shard, shardBatchCount := l.self.Cluster().Shard, 0
+	for shardBatchCount < len(batches) && batches[shardBatchCount].Section == shard {
+		shardBatchCount++
+	}
+	return batches, errors.Join(header.CheckSection(shard, batches[:shardBatchCount]), header.CheckSection(l.directory.ShardCount, batches[shardBatchCount:]))
+}
+
+func (s *standby) attestCommitted() {
+	if height := s.log.history.committed.Height; height > s.log.deliverer.GetStandbyHeight() {
+		s.log.store.Sync(func() { s.log.deliverer.AttestAsStandby(height) })
+	}
+}
