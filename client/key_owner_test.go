@@ -52,12 +52,12 @@ func (l *simulatedLedger) requireApplied(c *Client, transaction Transaction) *Re
 	return l.requireStatus(l.submitPayment(c, transaction), StatusApplied)
 }
 
-// requireReuseRefused also requires that the refusal has a proof of transaction itself.
+// requireReuseRefused also requires that the refusal has a proof, which shows transaction unless that is a call.
 func (l *simulatedLedger) requireReuseRefused(c *Client, transaction Transaction) {
 	l.t.Helper()
 	receipt := l.requireStatus(l.submitPayment(c, transaction), StatusRefused)
 	evidence, err := c.VerifyProof(receipt.BuildProof(Disclosure{Request: true, Result: true}))
-	if require.NoError(l.t, err); !c.IsProofOf(evidence, transaction) || evidence.Reason != ReasonIdempotencyKeyReused {
+	if require.NoError(l.t, err); c.IsProofOf(evidence, transaction) == (transaction.Operations[0].kind == kindCall) || evidence.Reason != ReasonIdempotencyKeyReused {
 		l.t.Errorf("the proof shows %+v, expected the refusal of the transaction", evidence)
 	}
 }

@@ -57,8 +57,8 @@ func (c *Client) VerifyProof(proof []byte) (*Evidence, error) {
 }
 
 // IsProofOf reports whether evidence discloses exactly transaction, idempotency key included.
-// A call matches under any version of its contract, and in any spelling of its JSON arguments. A refusal
-// therefore does not prove that a modified client applied no other encoding of the same call.
+// A call matches under any version of its contract, and in any spelling of its JSON arguments.
+// The proof of a refusal has no request unless the contracts had confirmed the keys of all calls.
 func (c *Client) IsProofOf(evidence *Evidence, transaction Transaction) bool {
 	target := c.engine.collections[transaction.Collection]
 	if target == nil || evidence.Collection != target.Name {

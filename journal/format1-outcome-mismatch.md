@@ -19,5 +19,4 @@ A transaction that writes none of the outcome's shards meets the SDK's fence ins
 
 **Review.** An independent model-written review found that a fence got the new reason too, which could end an applied transaction's retry as not sent. That is fixed.
 
-**Still open,** by that review's reading, and in every format: a modified client can write a fence on another shard, declare keys there, and so get a final refusal of its applied call.
-Verifying the declared keys first would not suffice, since executors also trust a client's statement that it holds its key. The guarantees state this limit. No test shows it.
+That review also found [a forged refusal](bug-forged-refusal.md) in every format.

@@ -34,8 +34,8 @@ Among clients that follow the protocol, at most one transaction executes under a
   transaction only after all shards have answered a search that it started in the knowledge of format 3. A copy that was sent under format 2
   and ordered after the change states no claim, so it executes only if it checks the owner. Such a copy can still execute beside a
   concurrent use that executed under format 2; both then began under the rules that allow this.
-- **A false statement** in step 3 lets a client execute twice under its own name, which it could also do with two keys. It
-  gains no false proof, because the result of a claim has none, and each refusal comes from the replying shard.
+- **A false statement** in step 3 lets a client execute twice under its own name, which it could also do with two keys. The
+  result of a claim has no proof, and each refusal comes from the replying shard. That was wrongly taken to exclude [a forged refusal](bug-forged-refusal.md).
 - **Replay of format 2.** A claim is a separate message, which is decoded only from bytes that are no valid transaction, and
   format 2 answers it with `malformed` as before. The statement is a prefix that format 2 skips as an unknown field.
 

@@ -27,16 +27,17 @@ const maxReceiptFileBytes = 16 << 20
 
 // verifiedReceipt is what a receipt proves. A part that it does not disclose is empty.
 type verifiedReceipt struct {
-	Company        string            `json:"company"`
-	Shard          int               `json:"shard"`
-	KeyFingerprint string            `json:"key_fingerprint"`
-	Collection     string            `json:"collection"`
-	Position       uint64            `json:"position,omitempty"`
-	Dependencies   map[string]uint64 `json:"dependencies,omitempty"`
-	Status         string            `json:"status,omitempty"`
-	Result         map[string]any    `json:"result,omitempty"`
-	ClientKey      string            `json:"client_key,omitempty"`
-	Request        map[string]any    `json:"request,omitempty"`
+	Company           string            `json:"company"`
+	Shard             int               `json:"shard"`
+	KeyFingerprint    string            `json:"key_fingerprint"`
+	Collection        string            `json:"collection"`
+	Position          uint64            `json:"position,omitempty"`
+	Dependencies      map[string]uint64 `json:"dependencies,omitempty"`
+	Status            string            `json:"status,omitempty"`
+	Result            map[string]any    `json:"result,omitempty"`
+	ClientKey         string            `json:"client_key,omitempty"`
+	IsRequestWithheld bool              `json:"request_withheld,omitempty"`
+	Request           map[string]any    `json:"request,omitempty"`
 }
 
 // VerifyReceipt checks a saved receipt against a key file, and prints what it discloses.
@@ -82,6 +83,7 @@ func verifyReceiptFile(directory *ledger.Directory, file *submission.ReceiptFile
 	verified := &verifiedReceipt{
 		Company: directory.Companies[0].Name, Shard: disclosed.Cluster.Shard, Collection: file.Collection,
 		Position: disclosed.Position, Dependencies: map[string]uint64{}, ClientKey: hex.EncodeToString(disclosed.ClientKey),
+		IsRequestWithheld: disclosed.IsRequestWithheld,
 	}
 	for id, position := range disclosed.Dependencies {
 		verified.Dependencies[names.formatName(id)] = position
@@ -131,9 +133,12 @@ func (v *verifiedReceipt) printText(stdout io.Writer) error {
 	}
 	printLine("status", cmp.Or(v.Status, undisclosed))
 	printFields(v.Result)
-	if v.Request == nil {
+	switch {
+	case v.IsRequestWithheld:
+		printLine("request", "(withheld: a modified client can get this result for a transaction that has applied)")
+	case v.Request == nil:
 		printLine("request", undisclosed)
-	} else {
+	default:
 		printLine("client_key", cmp.Or(v.ClientKey, "(not recorded)"))
 		printFields(v.Request)
 	}

@@ -45,6 +45,8 @@ type Rules struct {
 	OwnsIdempotencyKeys bool
 	// RecordsClientKey: an outcome has the key of the client whose copy executed, and the reply to a retry names that key.
 	RecordsClientKey bool
+	// WithholdsUnconfirmedRequests: no proof shows the request of a refusal that false declared keys could have caused.
+	WithholdsUnconfirmedRequests bool
 	// ComparesCanonicalCalls: a call is a retry of one whose arguments are the same JSON value in another spelling.
 	ComparesCanonicalCalls bool
 

@@ -15,6 +15,7 @@ func buildFormat3Rules() Rules {
 	rules.ReportsFormat1Mismatch = true
 	rules.OwnsIdempotencyKeys = true
 	rules.RecordsClientKey = true
+	rules.WithholdsUnconfirmedRequests = true
 	rules.ComparesCanonicalCalls = true
 
 	// Budgets.

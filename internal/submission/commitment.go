@@ -29,6 +29,9 @@ const (
 // executed. It is read-only.
 var UnrecordedClientKey [crypto.PublicKeySize]byte
 
+// withheldRequestKey replaces the client's key in a commitment whose request no proof may show.
+const withheldRequestKey = "\x00"
+
 const saltSize = seal.SaltSize
 
 // replyKind is the hash domain of a commitment, so that a proof shows it whatever parts it opens.

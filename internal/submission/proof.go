@@ -71,6 +71,8 @@ type Disclosed struct {
 	Result       *wire.Result
 	Position     uint64
 	Dependencies map[ledger.CollectionID]uint64
+	// IsRequestWithheld is set if the proof opens a request that it does not prove.
+	IsRequestWithheld bool
 }
 
 // VerifyProof checks an encoded ReceiptProof. directory must hold the signing cluster's keys.
@@ -108,7 +110,21 @@ func VerifyProof(directory *ledger.Directory, encoded []byte) (*Disclosed, error
 	if err != nil {
 		return nil, err
 	}
+	if !disclosed.isRequestReliable(kind) {
+		disclosed.ClientKey, disclosed.Transaction = nil, nil
+		disclosed.IsRequestWithheld = isPartOpened(proof.Parts[partRequest])
+	}
 	return disclosed, nil
+}
+
+// isRequestReliable reports whether the disclosed result, if any, belongs to the operations and not only to their encoding.
+func (d *Disclosed) isRequestReliable(kind replyKind) bool {
+	parse := contract.Parse
+	if kind == replyOfFormat1 {
+		parse = contract.ParseFormat1
+	}
+	transaction, err := parse(d.Transaction)
+	return err == nil && contract.IsNormalEncoding(d.Transaction) && !transaction.MayDependOnDeclaredKeys(d.Result)
 }
 
 func isPartOpened(part *wire.CommittedPart) bool { return len(part.Salt) == saltSize }
@@ -158,7 +174,7 @@ func (d *Disclosed) hasCall() bool {
 
 // readParts fills d from the opened parts of proof, which passed checkParts.
 func (d *Disclosed) readParts(proof *wire.ReceiptProof) error {
-	if part := proof.Parts[partRequest]; isPartOpened(part) {
+	if part := proof.Parts[partRequest]; isPartOpened(part) && string(proof.ClientKey) != withheldRequestKey {
 		digest := contract.ComputeDigest(proof.Transaction)
 		if len(proof.ClientKey) != crypto.PublicKeySize || !bytes.Equal(part.Data, slices.Concat(proof.ClientKey, digest[:])) {
 			return errors.New("client key and transaction do not match the committed request")

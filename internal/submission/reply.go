@@ -71,6 +71,11 @@ func (s *ReplySealer) AppendReply(buffer []byte, opened *Opened, index int, posi
 		return append(buffer, opened.buildKeyNotice(position)...)
 	}
 	result, executedPosition, positions := outcome.Result, outcome.Position, outcome.DependencyPositions
+	if transaction := opened.Transactions[index]; transaction != nil && transaction.MayDependOnDeclaredKeys(result) &&
+		s.header.GetRules().WithholdsUnconfirmedRequests {
+		result = proto.CloneOf(result)
+		result.ClientKey = []byte(withheldRequestKey)
+	}
 	if replacement := opened.FindReplacement(index, result); replacement != nil {
 		result, executedPosition, positions = replacement, position, nil
 		if result.Reason == wire.Reason_REASON_EXPIRED {

@@ -638,7 +638,7 @@ type ReplyBody struct {
 	// Names the positions that follow those of the descriptor's dependencies, or since format 3 all of them.
 	AddedDependencies []uint64 `protobuf:"fixed64,5,rep,packed,name=added_dependencies,json=addedDependencies,proto3" json:"added_dependencies,omitempty"`
 	// Since format 3: the key that the commitment names instead of the submitter's, because another client's copy executed.
-	// It is 32 zero bytes if the outcome record does not say whose copy executed.
+	// It is 32 zero bytes if the outcome record does not say whose copy executed, and one zero byte if no proof may show the request.
 	ClientKey []byte `protobuf:"bytes,6,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
 	// Since format 3, in place of dependency_positions and added_dependencies, unless the credential has a wildcard.
 	ScopedVector  *ScopedVector `protobuf:"bytes,7,opt,name=scoped_vector,json=scopedVector,proto3" json:"scoped_vector,omitempty"`

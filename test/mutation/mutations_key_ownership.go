@@ -18,5 +18,8 @@ func init() {
 		{"Key ownership: the SDK searches after the format change", owner, "ownership != ownershipComplete; {", "ownership == ownershipNone; {"},
 		disable("Key ownership: a refusal outlasts the search", owner, "target.getKeyOwnership() == ownershipPartial"),
 		disable("Key ownership: a retry's proof names the executing client", apply+"outcome.go", "!record.isUnderOwnKey"),
+		{"Proof: only the normal encoding", "internal/submission/proof.go", " && contract.IsNormalEncoding(d.Transaction)", ""},
+		disable("Proof: a refusal follows confirmed keys", "internal/submission/proof.go", "transaction.MayDependOnDeclaredKeys(d.Result)"),
+		disable("Proof: no commitment to an unconfirmed request", "internal/submission/reply.go", "s.header.GetRules().WithholdsUnconfirmedRequests"),
 	}...)
 }

@@ -165,10 +165,22 @@ func (a *attempt) findProofError(receipt *client.Receipt) string {
 	a.ClientKey = evidence.ClientKey
 	if !a.isEqual(newResult(evidence.Status, evidence.Reason, a.OperationIndex, evidence.Message, convertValues(evidence.Values), evidence.Events)) ||
 		evidence.Company != a.Request.Credential.Company || evidence.Position != a.Position ||
-		!maps.Equal(evidence.DependencyPositions, a.Dependencies) || !a.session.IsProofOf(evidence, buildTransaction(a.Request)) {
+		!maps.Equal(evidence.DependencyPositions, a.Dependencies) || a.session.IsProofOf(evidence, buildTransaction(a.Request)) != a.hasProvableRequest() {
 		return fmt.Sprintf("the proof shows %s %s at %d%v", evidence.Status, evidence.Reason, evidence.Position, evidence.DependencyPositions)
 	}
 	return ""
+}
+
+// hasProvableRequest is false for a refusal before the last call has run, unless every shard has refused the calls.
+func (c *call) hasProvableRequest() bool {
+	if c.Status == client.StatusApplied || c.Reason == client.ReasonContractUpgraded {
+		return true
+	}
+	remaining := request{Operations: c.Request.Operations[c.OperationIndex:]}
+	if c.Reason == client.ReasonContractRefused {
+		remaining.Operations = remaining.Operations[1:]
+	}
+	return !remaining.hasOperation("call")
 }
 
 func convertValues(returned []client.Value) (values []value) {
