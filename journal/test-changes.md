@@ -382,3 +382,10 @@ Independent model-written reviews checked the first four rows.
 | The promise check's load has generated and tagged keys, and twice as many concurrent submissions, half of them with different operations. The revocation round also runs with the unedited file | `IsFirstAttempt` and the edited file skipped the default paths. The added submissions replace 5 of 100 steps that sent one new request |
 | The SDK's outage test uses tagged keys, and requires that a key of the stopped shard is not sent | It required that such a key executes, which was the bug |
 | `TestFirstBlockOfFormat2FindsOutcomeOfSiblingProfile` sends a transaction that checks every shard | Without `IsFirstAttempt`, only that reaches the first block with no earlier query. It now covers the cross section instead of a shard section |
+
+## The promise check's approvals during a long outage
+
+The round `orderer-disks` stops all executors of one shard until every orderer's disk is replaced. On four busy cores that took 129 s, and two approvals,
+which need every shard, used up their one attempt and their one `Resolve` of 60 s each within it. The check reported them as unresolved, although no
+progress was promised. That company's `Resolve` now starts after the outage. Its timeout and the number of attempts are unchanged, as are all other rounds.
+An independent model-written review narrowed the wait to that company.

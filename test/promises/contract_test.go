@@ -198,6 +198,7 @@ func (r *recorder) upgradeContract(ctx context.Context, members []*worker, inter
 		for _, w := range members {
 			a := r.submitRequest(w.primary, buildApproval(w.primary.credential, w.flow.collection, generation), finalTimeout)
 			if a.Status == client.StatusUnknown {
+				r.waitForEndOfLongOutage(w.flow.company) // An approval needs every shard of its company.
 				r.resolveAttempt(a, finalTimeout)
 			}
 		}

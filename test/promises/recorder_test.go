@@ -38,6 +38,8 @@ type recorder struct {
 	receiptFiles map[receiptSource][]receiptFile
 	// submittedRequests is the set of each *request that submitRequest has received.
 	submittedRequests sync.Map
+	// longOutages maps a company to a channel that is closed once a round no longer keeps all executors of one of its shards down.
+	longOutages sync.Map
 }
 
 // attempt is a recorded call, with what Resolve needs.
@@ -50,6 +52,12 @@ type attempt struct {
 }
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.startTime) }
+
+func (r *recorder) waitForEndOfLongOutage(company string) {
+	if ended, found := r.longOutages.Load(company); found {
+		<-ended.(chan struct{})
+	}
+}
 
 func (r *recorder) submitRequest(s *session, submitted *request, timeout time.Duration) attempt {
 	_, isRepeat := r.submittedRequests.LoadOrStore(submitted, true)

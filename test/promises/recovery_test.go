@@ -77,6 +77,9 @@ func (in *injector) replaceOrdererDisks() {
 	follower := drawElement(in.random, in.SelectNodes(func(node local.Node) bool {
 		return isOrderer(node) && in.GetCollectionStatuses(node)[node.Company].Leader == ""
 	})...)
+	outageEnded := make(chan struct{})
+	defer close(outageEnded)
+	in.load.longOutages.Store(follower.Company, outageEnded)
 	in.KillNodes(in.SelectNodes(func(node local.Node) bool {
 		return node.ID.Cluster() == follower.ID.Cluster() && node.ID.Role() == ledger.RoleExecutor
 	})...)
