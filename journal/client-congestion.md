@@ -57,3 +57,27 @@ stays behind gets 1.5 s. A stalled one keeps the larger allowance, so that a fai
 Orderers can admit far more large reads than a block can return. Each `result_too_large` grew the window like any other answer,
 so most copies were wasted. It now shrinks the window by one, and slows its growth. In `TestWindowFollowsTheBudgetOfBlocks`, in simulated
 time, 1,200 transactions took 6,003 copies and 2.44 s before, and take 1,337 and 1.54 s now. The minimum is 1.5 s.
+
+## One byte window
+
+Only requests above 64 KiB counted against a byte window, the queue was strictly oldest first, and a missed deadline started an overload
+mode of one minute. Each of the three caused a bug: [small puts ended as unknown](bug-abandoned-uploads-stall-small-writes.md),
+[large reads held back a small put](bug-large-reads-time-out-small-requests.md), and
+[a short deadline was never sent](bug-one-timeout-blocks-large-transactions.md).
+
+Every request now counts, with its reserved replies. Size classes share the queue by start-time fair queueing. There is no mode: a call
+is sent unless the bytes ahead of it would take 4 s, or half of its remaining time.
+
+The window does not follow the measured throughput. That of a client that does not fill its link shows only its own demand, which was the
+cause of the third bug. It follows the latency above the lowest recent one, divided by the bytes that were ahead. That is zero for a distant
+cluster, and the inverse of the rate for a slow link. A stalled cluster looks like a very slow link, so the estimate never assumes less than 64 KiB/s.
+
+The simulated link has 2 Mbit/s, and the caller offers four times that for 60 s. The earlier figures of large puts are those of the first entry, and the new ones are of 8 runs.
+
+| Puts and their timeout | Receipts before | Unknown before | Receipts | Unknown |
+|---|---|---|---|---|
+| 16 KiB, 2 s | 103 | 885 | 636 to 782 | 102 to 246 |
+| 256 KiB, 10 s | 44 to 45 | 19 to 21 | 51 to 52 | 13 to 14 |
+| 256 KiB, 30 s | 65 | 20 | 76 to 77 | 7 to 8 |
+
+The threshold of 64 KiB remains only in the timeouts, because a connection reports the progress of large messages alone.
