@@ -30,9 +30,12 @@ func (l *roundLimiter) fetchRound(ctx context.Context, run *queryRun) ([]query.A
 			return nil, &QueryError{Cause: err}
 		}
 		queries := l.reader.BuildQueries()
-		answers, err := run.fetchAnswers(ctx, queries)
+		answers, err := run.fetchAnswers(reservation.FetchContext, queries)
 		if err != nil {
-			reservation.Release()
+			isEvicted := reservation.FetchContext.Err() != nil && ctx.Err() == nil
+			if reservation.Release(); isEvicted {
+				continue
+			}
 			return nil, err
 		}
 		for index, answer := range answers {

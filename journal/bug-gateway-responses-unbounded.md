@@ -11,6 +11,6 @@ of `/outcome`, share 256 MiB. Past that a query gets 429, and a transaction 504,
 wait, because waiting results would have no bound.
 
 **Cost.** Values above 8 KiB are encoded twice, first for `Content-Length`. Slow readers that held the whole budget made
-other large results fail, which needed [a further fix](bug-slow-readers-fail-other-transactions.md).
+other large results fail, which needed [a further fix](gateway-preemption.md).
 
 **Test.** `TestLargeResultsAreBounded`, `TestStreamedValuesEqualTheirEncoding`. The original script passes.

@@ -10,5 +10,5 @@
   small changes beside them waited up to 18 s instead of 26 s. These are single runs, at a load average of about 300 on 32 cores.
 - **Cost:** In those runs, a fast reader of the same backlog took 136 s instead of 79 s. A stream no longer requests a second page ahead.
   More than 64 streams of a collection take turns, and so learn of an outage later than `--timeout`. Until then, those with a
-  backlog keep their reservations, so other collections [have reserves](bug-partner-outage-stalls-private-streams.md).
+  backlog keep their reservations, unless another collection [evicts them](gateway-preemption.md), which also replaced the second budget.
 - **Tests:** `TestFeedPagesCountAgainstBudget`, `TestSlowConsumerIsDisconnectedOnlyForWaitingRound` and `TestDiscardedRowsAreReadAgain`.

@@ -389,3 +389,7 @@ The round `orderer-disks` stops all executors of one shard until every orderer's
 which need every shard, used up their one attempt and their one `Resolve` of 60 s each within it. The check reported them as unresolved, although no
 progress was promised. That company's `Resolve` now starts after the outage. Its timeout and the number of attempts are unchanged, as are all other rounds.
 An independent model-written review narrowed the wait to that company.
+
+## The gateway's limits
+
+[gateway-preemption.md](gateway-preemption.md) lists those changes. One test became weaker: an upload beside a silent collection may now wait for an eviction.

@@ -2,25 +2,21 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"pinegate.example/cordon/internal/clientjson"
 )
 
-// A body is charged to gateway.bodyBytes as its chunks arrive, so a stalled upload holds only what it has sent.
+// A body is charged to gateway.byteBudget as its chunks arrive, so a stalled upload holds only what it has sent.
 // Incomplete bodies could then take the whole limit and wait for each other. To prevent that deadlock, a single chunk
 // is charged only if bodyHeadroomBytes remain free. Otherwise the request waits for the whole rest of its body at once.
-// That rest may also come from its collection's reserve, so that the outage of one collection blocks no other.
 const (
 	// bodyChunkBytes is also the length from which a body is charged. maxConnections bounds the shorter bodies.
 	bodyChunkBytes    = 64 << 10
@@ -29,7 +25,7 @@ const (
 	bodyChunkTimeout = 10 * time.Second
 )
 
-// readBody sets e.body. Even after an error, the caller must call releaseBody.
+// readBody sets e.body.
 func (e *exchange) readBody(maxBytes int64) error {
 	header, lengthBound := e.request.Header, e.request.ContentLength
 	switch {
@@ -45,24 +41,31 @@ func (e *exchange) readBody(maxBytes int64) error {
 	input, requestDeadline := http.MaxBytesReader(e.writer, e.request.Body, lengthBound), time.Now().Add(requestTimeout)
 	controller := http.NewResponseController(e.writer)
 	var chunks [][]byte
+	var chargedBytes int64
 	for receivedBytes, isComplete := int64(0), false; !isComplete; {
 		// Setting a deadline fails only on a closed connection, which the read reports.
 		_ = controller.SetReadDeadline(time.Now().Add(min(bodyChunkTimeout, time.Until(requestDeadline))))
+		if err := e.checkUploadEviction(); err != nil {
+			return err
+		}
 		// The byte past lengthBound finds the end of the body, or shows that it is too large.
 		chunk, err := readChunk(input, min(bodyChunkBytes, lengthBound-receivedBytes+1))
 		if err != nil {
-			return convertReadError(err, maxBytes)
+			return cmp.Or(e.checkUploadEviction(), convertReadError(err, maxBytes))
 		}
 		chunks, isComplete = append(chunks, chunk), len(chunk) < bodyChunkBytes
 		receivedBytes += int64(len(chunk))
-		if err := e.chargeBody(receivedBytes, lengthBound); err != nil {
+		if chargedBytes, err = e.chargeBody(chargedBytes, receivedBytes, lengthBound); err != nil {
 			return err
 		}
+	}
+	if chargedBytes > 0 {
+		e.heldBytes.StartLedgerWait(e.cancelWait)
 	}
 	// The server now reads to detect a disconnection, and would cancel the request at the deadline.
 	_ = controller.SetReadDeadline(time.Time{})
 	e.body = bytes.Join(chunks, nil)
-	return nil
+	return e.checkUploadEviction()
 }
 
 // readChunk returns fewer than byteCount bytes only at the end of input. io.ReadFull would report that end with the
@@ -82,67 +85,43 @@ func readChunk(input io.Reader, byteCount int64) ([]byte, error) {
 	return chunk, nil
 }
 
-// chargeBody raises the request's charge to receivedBytes or, if it has to wait, to lengthBound.
-func (e *exchange) chargeBody(receivedBytes, lengthBound int64) error {
-	if receivedBytes < bodyChunkBytes || receivedBytes <= e.chargedBytes+e.reservedBytes {
-		return nil
+// chargeBody raises chargedBytes to receivedBytes or, if the budget is nearly full, to lengthBound, and returns it.
+func (e *exchange) chargeBody(chargedBytes, receivedBytes, lengthBound int64) (int64, error) {
+	if receivedBytes < bodyChunkBytes {
+		return 0, nil
 	}
-	if e.tryAcquireBodyBytes(receivedBytes-e.chargedBytes, bodyHeadroomBytes) {
-		e.chargedBytes = receivedBytes
-		return nil
+	if e.getAccount().NoteTransfer(bodyChunkBytes); receivedBytes <= chargedBytes {
+		return chargedBytes, nil
 	}
-	switch remainingBytes := lengthBound - e.chargedBytes; e.waitForBodyBytes(remainingBytes) {
-	case nil:
-		return newProblem(codeOverloaded, "the bodies of the requests in progress have reached the limit of %d bytes", maxPendingBodyBytes)
-	case e.bodyBytes:
-		e.chargedBytes = lengthBound
-	default:
-		e.reservedBytes = remainingBytes
+	holder := e.getHeldBytes()
+	if chargedBytes == 0 {
+		holder.StartCallerWait(e.interruptUpload)
 	}
-	return nil
-}
-
-// waitForBodyBytes acquires byteCount from e.bodyBytes or the collection's reserve, and returns which, or nil after the timeout.
-func (e *exchange) waitForBodyBytes(byteCount int64) *semaphore.Weighted {
-	reserve := e.getQuerySlots().bodyReserve
-	if e.tryAcquireBodyBytes(byteCount, 0) {
-		return e.bodyBytes
+	if holder.TryAcquire(receivedBytes-chargedBytes, bodyHeadroomBytes) {
+		return receivedBytes, nil
 	}
-	if reserve.TryAcquire(byteCount) {
-		return reserve
-	}
-	ctx, cancel := context.WithTimeout(e.request.Context(), e.timeout)
+	ctx, cancel := context.WithTimeout(e.ctx, e.timeout)
 	defer cancel()
-	var first atomic.Pointer[semaphore.Weighted]
-	var waiters sync.WaitGroup
-	for _, candidate := range [...]*semaphore.Weighted{e.bodyBytes, reserve} {
-		waiters.Go(func() {
-			defer cancel()
-			if candidate.Acquire(ctx, byteCount) == nil && !first.CompareAndSwap(nil, candidate) {
-				candidate.Release(byteCount)
-			}
-		})
+	if holder.StartLedgerWait(e.cancelWait); holder.Acquire(ctx, lengthBound-chargedBytes) != nil {
+		return 0, cmp.Or[error](e.checkUploadEviction(), newProblem(codeOverloaded, "the requests in progress have reached the limit of %d bytes", maxHeldBytes))
 	}
-	waiters.Wait()
-	return first.Load()
+	holder.StartCallerWait(e.interruptUpload)
+	return lengthBound, nil
 }
 
-func (e *exchange) releaseBody() {
-	e.bodyBytes.Release(e.chargedBytes)
-	if e.reservedBytes > 0 {
-		e.getQuerySlots().bodyReserve.Release(e.reservedBytes)
-	}
+func (e *exchange) interruptUpload() {
+	e.cancel(newProblem(codeOverloaded, "the gateway is full, and the body arrived too slowly"))
+	_ = http.NewResponseController(e.writer).SetReadDeadline(time.Now()) // It fails only on a closed connection.
 }
 
-// tryAcquireBodyBytes acquires byteCount from g.bodyBytes if headroomBytes remain free afterwards.
-func (g *gateway) tryAcquireBodyBytes(byteCount, headroomBytes int64) bool {
-	g.headroomMutex.Lock()
-	defer g.headroomMutex.Unlock()
-	if !g.bodyBytes.TryAcquire(byteCount + headroomBytes) {
-		return false
+// checkUploadEviction also ends the connection of an evicted upload, whose read deadline may have passed.
+func (e *exchange) checkUploadEviction() error {
+	eviction, isEvicted := errors.AsType[*problem](context.Cause(e.ctx))
+	if !isEvicted {
+		return nil
 	}
-	g.bodyBytes.Release(headroomBytes)
-	return true
+	e.writer.Header().Set("Connection", "close")
+	return eviction
 }
 
 func convertReadError(err error, maxBytes int64) error {

@@ -8,11 +8,17 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/clientjson"
+	"pinegate.example/cordon/internal/pagebudget"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/submission/submissiontest"
+	"pinegate.example/cordon/internal/transport/transporttest"
+	"pinegate.example/cordon/internal/wire"
 )
 
 func TestUploadsToSilentCollectionBlockNoOther(t *testing.T) {
@@ -33,10 +39,10 @@ func TestUploadsToSilentCollectionBlockNoOther(t *testing.T) {
 		g.mux.ServeHTTP(recorder, request)
 		return recorder.ResponseRecorder
 	}
-	// An admitted body reaches the decoder, which rejects it. The cancelled context ends only a wait for g.bodyBytes.
+	// An admitted body reaches the decoder, which rejects it.
 	checkAdmission := func() error {
-		ctx, cancel := context.WithCancel(t.Context())
-		cancel()
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
 		response := postTransaction(ctx, "maker", "key", strings.Repeat("x", bodyChunkBytes))
 		if response.Code == codeOverloaded.status {
 			return fmt.Errorf("a request to another collection got %s", response.Body)
@@ -46,27 +52,18 @@ func TestUploadsToSilentCollectionBlockNoOther(t *testing.T) {
 		}
 		return nil
 	}
-	hasFreeBodyBytes := func() bool {
-		g.headroomMutex.Lock()
-		defer g.headroomMutex.Unlock()
-		isFree := g.bodyBytes.TryAcquire(1)
-		if isFree {
-			g.bodyBytes.Release(1)
-		}
-		return isFree
-	}
 	require.NoError(t, checkAdmission())
 
 	var uploads sync.WaitGroup
 	defer uploads.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	body := operations + strings.Repeat(" ", maxPendingBodyBytes/uploadCount-len(operations))
+	body := operations + strings.Repeat(" ", maxHeldBytes/uploadCount-len(operations))
 	responses := make(chan *httptest.ResponseRecorder, uploadCount)
 	for index := range uploadCount {
 		uploads.Go(func() { responses <- postTransaction(ctx, "all", fmt.Sprint(index), body) })
 	}
-	for hasFreeBodyBytes() {
+	for g.byteBudget.GetUsed() < maxHeldBytes {
 		select {
 		case response := <-responses:
 			t.Fatalf("an upload ended with %s, expected it to wait", response.Body)
@@ -76,13 +73,13 @@ func TestUploadsToSilentCollectionBlockNoOther(t *testing.T) {
 	require.NoError(t, checkAdmission())
 }
 
-func TestBodyReserveServesWaitingUploadsInTurn(t *testing.T) {
+func TestNearlyFullBudgetServesWaitingUploadsInTurn(t *testing.T) {
 	g := openTestGateway(t, time.Hour)
-	require.NoError(t, g.bodyBytes.Acquire(t.Context(), maxPendingBodyBytes))
+	holdShare(t, g.byteBudget, waitGroup{}, maxHeldBytes-clientjson.MaxOperationsBytes)
 	var uploads sync.WaitGroup
 	for range 4 {
 		uploads.Go(func() {
-			// Without a length, each upload takes the whole reserve.
+			// Without a length, each upload takes all of the free bytes.
 			response := postBody(g, io.MultiReader(strings.NewReader(strings.Repeat("x", 1<<20))))
 			if !strings.Contains(response.Body.String(), "not a JSON array") {
 				t.Errorf("got %s, expected the decoder's error", response.Body)
@@ -90,4 +87,27 @@ func TestBodyReserveServesWaitingUploadsInTurn(t *testing.T) {
 		})
 	}
 	uploads.Wait()
+}
+
+func TestEvictedTransactionThatWasSentIsUnknown(t *testing.T) {
+	body := `[{"op":"put","key":"{t}","value":"v"}]` + strings.Repeat(" ", bodyChunkBytes)
+	cluster := submissiontest.StartCluster(t)
+	var isSent atomic.Bool
+	cluster.Intercept = func(opened *submission.Opened) wire.Reason {
+		if opened.Transactions[0].IsReadOnly() {
+			return wire.Reason_REASON_UNSPECIFIED
+		}
+		isSent.Store(true)
+		return wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED // The SDK repeats the transaction.
+	}
+	g := require.Value(openGateway(t.Context(), Options{ProfilePath: cluster.WriteProfile(), TokenPath: t.TempDir() + "/token", Timeout: time.Hour}))
+	defer g.ledger.Close()
+	g.byteBudget = pagebudget.NewBudget(int64(len(body)), int64(len(body)))
+	responses := make(chan *httptest.ResponseRecorder)
+	go func() { responses <- postBody(g, strings.NewReader(body)) }()
+	transporttest.WaitUntil(t, "the transaction is sent", isSent.Load)
+	require.NoError(t, g.byteBudget.NewHolder(&pagebudget.Account{}, nil).Acquire(t.Context(), 1))
+	if response := <-responses; response.Code != http.StatusGatewayTimeout || !strings.Contains(response.Body.String(), `"status":"unknown"`) {
+		t.Errorf("the evicted transaction got %s, expected status 504 and an unknown outcome", response.Body)
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/clientjson"
+	"pinegate.example/cordon/internal/pagebudget"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 )
@@ -31,6 +32,14 @@ func openTestGateway(t *testing.T, timeout time.Duration) *gateway {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = g.ledger.Close() })
 	return g
+}
+
+// holdShare takes amount of budget for group, and ignores an eviction.
+func holdShare(t *testing.T, budget *pagebudget.Budget, group waitGroup, amount int64) *pagebudget.Holder {
+	holder := budget.NewHolder(&pagebudget.Account{Group: group}, func() {})
+	holder.Overdraw(amount)
+	t.Cleanup(holder.Release)
+	return holder
 }
 
 func postBody(g *gateway, body io.Reader) *httptest.ResponseRecorder {
@@ -62,12 +71,11 @@ func TestStalledUploadsBlockNoOtherRequest(t *testing.T) {
 	}
 }
 
-// With the collection's reserve taken, two incomplete bodies must not divide the space of one.
+// Two incomplete bodies must not divide the space of one.
 func TestIncompleteBodyLeavesHeadroom(t *testing.T) {
 	const bodyBytes = clientjson.MaxOperationsBytes
 	g := openTestGateway(t, time.Millisecond)
-	require.NoError(t, g.bodyBytes.Acquire(t.Context(), maxPendingBodyBytes-bodyBytes))
-	require.NoError(t, g.slotsByCollection["maker"].bodyReserve.Acquire(t.Context(), bodyBytes))
+	holdShare(t, g.byteBudget, waitGroup{}, maxHeldBytes-bodyBytes)
 	data, responses := make([]byte, bodyBytes/2), make(chan *httptest.ResponseRecorder, 2)
 	var writers []*io.PipeWriter
 	for range cap(responses) {
@@ -89,7 +97,7 @@ func TestIncompleteBodyLeavesHeadroom(t *testing.T) {
 func TestUploadsPastTheLimitDoNotDeadlock(t *testing.T) {
 	const uploadCount, uploadBytes = 8, clientjson.MaxOperationsBytes
 	g := openTestGateway(t, time.Minute)
-	require.NoError(t, g.bodyBytes.Acquire(t.Context(), maxPendingBodyBytes-3*uploadBytes))
+	holdShare(t, g.byteBudget, waitGroup{}, maxHeldBytes-3*uploadBytes)
 	data := make([]byte, uploadBytes)
 	var uploads sync.WaitGroup
 	for range uploadCount {
@@ -109,7 +117,7 @@ func TestUploadsPastTheLimitDoNotDeadlock(t *testing.T) {
 		})
 	}
 	uploads.Wait()
-	if !g.bodyBytes.TryAcquire(3 * uploadBytes) {
+	if g.byteBudget.GetUsed() != maxHeldBytes-3*uploadBytes {
 		t.Error("the uploads have not released their bytes")
 	}
 }
@@ -173,7 +181,7 @@ func TestBodyIsReadExactlyOrRejected(t *testing.T) {
 			for _, finalErr := range []error{io.EOF, io.ErrUnexpectedEOF} {
 				request := httptest.NewRequest(http.MethodPut, "/", io.MultiReader(strings.NewReader(expected), iotest.ErrReader(finalErr)))
 				request.ContentLength = int64(contentLength)
-				e := &exchange{gateway: g, writer: httptest.NewRecorder(), request: request}
+				e := g.newExchange(httptest.NewRecorder(), request)
 				isValid := size <= maxBytes && errors.Is(finalErr, io.EOF)
 				if err := e.readBody(maxBytes); (err == nil) != isValid || isValid && string(e.body) != expected {
 					t.Errorf("%d bytes with Content-Length %d, ending in %v: read %d bytes with the error %v", size, contentLength, finalErr, len(e.body), err)

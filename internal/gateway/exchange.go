@@ -3,12 +3,15 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
+
+	"pinegate.example/cordon/internal/pagebudget"
 )
 
 // exchange is one authenticated request and its response.
@@ -16,15 +19,31 @@ type exchange struct {
 	*gateway
 	writer  http.ResponseWriter
 	request *http.Request
-	// ctx ends when the caller disconnects, or after the gateway's timeout.
+	// ctx ends when the caller disconnects, at cancelWait, or after the gateway's timeout, which starts after the body.
 	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	startedAt  time.Time
 	collection string
 	parameters url.Values
 	body       []byte
-	// chargedBytes is what the request has acquired from bodyBytes, and reservedBytes from its collection's bodyReserve.
-	chargedBytes, reservedBytes int64
+	// Each of these is nil until the request needs it. heldBytes covers the body and the result.
+	account              *pagebudget.Account
+	heldBytes, fetchSlot *pagebudget.Holder
 	// idempotencyKey is empty until it has been validated.
 	idempotencyKey string
+}
+
+func (g *gateway) newExchange(writer http.ResponseWriter, request *http.Request) *exchange {
+	e := &exchange{gateway: g, writer: writer, request: request, startedAt: time.Now(), collection: request.PathValue("collection")}
+	e.ctx, e.cancel = context.WithCancelCause(request.Context())
+	return e
+}
+
+// close must precede the handler's return, after which an eviction may not use the response.
+func (e *exchange) close() {
+	e.fetchSlot.Release()
+	e.heldBytes.Release()
+	e.cancel(nil)
 }
 
 func (e *exchange) runRoute(route *route) error {
@@ -36,18 +55,21 @@ func (e *exchange) runRoute(route *route) error {
 		return newProblem(codeInvalidRequest,
 			"a PUT needs a Content-Length, or HTTP/1.1 and a chunked body; for an empty body, send Content-Length: 0")
 	}
-	defer e.releaseBody()
 	if err := e.readBody(route.maxBodyBytes); err != nil {
 		return err
 	}
 	var cancel context.CancelFunc
-	e.ctx, cancel = context.WithTimeout(e.request.Context(), e.timeout)
+	e.ctx, cancel = context.WithTimeout(e.ctx, e.timeout)
 	defer cancel()
 	// Package http does not extend a deadline that has passed, so none is set during the wait for the ledger.
 	_ = http.NewResponseController(e.writer).SetWriteDeadline(time.Time{})
 	// The server writes an unsent header and a stream's last chunk after the handler has returned.
 	defer renewWriteDeadline(e.writer)
-	return route.handle(e)
+	err := route.handle(e)
+	if errors.Is(err, context.Canceled) {
+		return cmp.Or(context.Cause(e.ctx), err)
+	}
+	return err
 }
 
 // collectionParameters can hold a collection's name, which may have a plus sign and never has a space.

@@ -7,16 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"pinegate.example/cordon/internal/require"
 )
 
 func TestResponseCanEndAfterASilenceLongerThanTheWriteTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := &expiringRecorder{httptest.NewRecorder(), time.Now().Add(writeTimeout)}
-		g := &gateway{timeout: time.Hour, bodyBytes: semaphore.NewWeighted(0)}
-		e := &exchange{gateway: g, writer: recorder, request: httptest.NewRequest(http.MethodGet, "/", nil)}
+		g := newGateway(t.Context(), time.Hour)
+		e := g.newExchange(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
 		require.NoError(t, e.runRoute(&route{handle: func(*exchange) error {
 			time.Sleep(2 * writeTimeout)
 			return nil

@@ -67,13 +67,14 @@ func answerWithLargeChange(request *wire.Query) *wire.QueryPage {
 }
 
 func TestFeedPagesCountAgainstBudget(t *testing.T) {
-	const pagesPerBudget = 2
+	const pagesPerBudget = 4
 	cluster := submissiontest.StartCluster(t)
 	cluster.SetQueryHandler(answerWithLargeChange)
 	options := Options{ProfilePath: cluster.WriteProfile(), TokenPath: filepath.Join(t.TempDir(), "token"), Timeout: 5 * time.Minute}
 	g := require.Value(openGateway(t.Context(), options))
 	t.Cleanup(func() { g.ledger.Close() })
-	g.streamPages = pagebudget.NewBudget(pagesPerBudget * (ledger.MaxValueBytes + 1024))
+	const limit = pagesPerBudget * (ledger.MaxValueBytes + 1024)
+	g.byteBudget = pagebudget.NewBudget(limit, limit)
 	readFeed := func(writer http.ResponseWriter, until int) {
 		g.mux.ServeHTTP(writer, httptest.NewRequest(http.MethodGet, fmt.Sprint("/v1/collections/all/feed?after=0&until=", until), nil))
 	}
@@ -81,14 +82,14 @@ func TestFeedPagesCountAgainstBudget(t *testing.T) {
 	var stalledCount atomic.Int64
 	var feeds sync.WaitGroup
 	t.Cleanup(feeds.Wait)
-	for range 2*pagesPerBudget + 1 {
+	for range pagesPerBudget + 1 {
 		ctx, cancel := context.WithCancel(t.Context())
 		stalled := make(chan struct{})
 		recorder := &stalledRecorder{httptest.NewRecorder(), &stalledCount, func() { close(stalled) }, cancel, ctx.Done()}
 		feeds.Go(func() { readFeed(recorder, 1) })
 		<-stalled
-		if count := stalledCount.Load(); count > 2*pagesPerBudget {
-			t.Fatalf("%d stalled feeds hold a page each, expected at most %d", count, 2*pagesPerBudget)
+		if count := stalledCount.Load(); count > pagesPerBudget {
+			t.Fatalf("%d stalled feeds hold a page each, expected at most %d", count, pagesPerBudget)
 		}
 	}
 

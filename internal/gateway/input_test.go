@@ -105,13 +105,15 @@ func (r *expiringRecorder) SetWriteDeadline(deadline time.Time) error {
 
 func TestStreamHasNoDeadlineBetweenWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		writer := &streamWriter{response: &expiringRecorder{ResponseRecorder: httptest.NewRecorder()}}
+		writer := &deadlineWriter{response: &expiringRecorder{ResponseRecorder: httptest.NewRecorder()}}
 		for range 2 {
 			_, err := writer.Write([]byte("event"))
 			require.NoError(t, err)
 			require.NoError(t, writer.flushResponse())
-			writer.interruptWrite()
 			time.Sleep(2 * writeTimeout)
+		}
+		if writer.interruptWrites(); writer.flushResponse() == nil {
+			t.Error("an eviction between writes had no effect")
 		}
 	})
 }

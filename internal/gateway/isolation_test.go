@@ -8,8 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"pinegate.example/cordon/internal/pagebudget"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/transport/transporttest"
@@ -27,8 +26,11 @@ func TestSilentCollectionTakesNoSlotsOfAnother(t *testing.T) {
 	defer stalled.Wait()
 	stalledCtx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	sharedSlots := g.slotsByCollection["all"]
-	for contentType, slots := range map[string]*semaphore.Weighted{"": sharedSlots.pages, linesContentType: sharedSlots.streams} {
+	for contentType, slots := range map[string]struct {
+		budget *pagebudget.Budget
+		count  int64
+	}{"": {g.fetchSlots, maxGroupFetchCount}, linesContentType: {g.streamSlots, maxGroupStreamCount}} {
+		initialCount := slots.budget.GetUsed()
 		getStatus := func(ctx context.Context, target string) int {
 			request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/collections/"+target, nil)
 			request.Header.Set("Accept", contentType)
@@ -37,14 +39,10 @@ func TestSilentCollectionTakesNoSlotsOfAnother(t *testing.T) {
 			return recorder.Code
 		}
 		transporttest.WaitUntil(t, "scans of the silent collection hold all of its slots", func() bool {
-			for range maxPageCount {
+			for range maxGroupFetchCount {
 				stalled.Go(func() { getStatus(stalledCtx, "all/records") })
 			}
-			isFree := slots.TryAcquire(1)
-			if isFree {
-				slots.Release(1)
-			}
-			return !isFree
+			return slots.budget.GetUsed() >= initialCount+slots.count
 		})
 		// The SDK rejects the cursor once the request has its slot.
 		for _, target := range []string{"maker/records?cursor=invalid", "all/records?via=maker&cursor=invalid"} {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -13,9 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"pinegate.example/cordon/internal/clientjson"
+	"pinegate.example/cordon/internal/pagebudget"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 )
@@ -55,21 +52,21 @@ func TestExhaustedLimitsRejectAndRecover(t *testing.T) {
 	})
 	require.NoError(t, err)
 	defer g.ledger.Close()
-	require.NoError(t, g.slotsByCollection["maker"].bodyReserve.Acquire(t.Context(), clientjson.MaxOperationsBytes))
 	for _, test := range []struct {
 		method, target, body string
-		limit                *semaphore.Weighted
+		limit                *pagebudget.Budget
 		size                 int64
 	}{
-		{http.MethodPost, "transactions", strings.Repeat("invalid", bodyChunkBytes), g.bodyBytes, maxPendingBodyBytes},
-		{http.MethodGet, "records?cursor=invalid", "", g.slotsByCollection["maker"].pages, maxPageCount},
+		{http.MethodPost, "transactions", strings.Repeat("invalid", bodyChunkBytes), g.byteBudget, maxHeldBytes},
+		{http.MethodGet, "records?cursor=invalid", "", g.fetchSlots, maxGroupFetchCount},
 	} {
 		for _, expectedStatus := range []int{http.StatusTooManyRequests, http.StatusBadRequest} {
-			if !test.limit.TryAcquire(test.size) {
+			if test.limit.GetUsed() != 0 {
 				t.Fatalf("%s has not released its share", test.target)
 			}
+			holder := holdShare(t, test.limit, waitGroup{collection: "maker", isRead: true}, test.size)
 			if expectedStatus != http.StatusTooManyRequests {
-				test.limit.Release(test.size)
+				holder.Release()
 				g.timeout = time.Minute
 			}
 			request := httptest.NewRequest(test.method, "/v1/collections/maker/"+test.target, strings.NewReader(test.body))
@@ -81,10 +78,10 @@ func TestExhaustedLimitsRejectAndRecover(t *testing.T) {
 				t.Errorf("%s: got %d %s, expected %d", test.target, recorder.Code, recorder.Body, expectedStatus)
 			}
 			if expectedStatus == http.StatusTooManyRequests {
-				test.limit.Release(test.size)
+				holder.Release()
 			}
 		}
-		if g.timeout = time.Millisecond; !test.limit.TryAcquire(test.size) {
+		if g.timeout = time.Millisecond; test.limit.GetUsed() != 0 {
 			t.Fatalf("%s has not released its share", test.target)
 		}
 	}
@@ -93,8 +90,9 @@ func TestExhaustedLimitsRejectAndRecover(t *testing.T) {
 func TestStreamIsBoundedAndKeptAlive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
-		g := &gateway{stopping: context.Background(), slotsByCollection: map[string]querySlots{"": {streams: semaphore.NewWeighted(1)}}}
-		e := &exchange{gateway: g, writer: recorder, request: httptest.NewRequest(http.MethodGet, "/", nil)}
+		g := newGateway(t.Context(), 0)
+		g.streamSlots = pagebudget.NewBudget(1, 1)
+		e := g.newExchange(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
 		output := require.Value(e.openStream("text/plain", "-"))
 		if _, err := e.openStream("text/plain", ""); err == nil {
 			t.Error("a stream opened past the limit")

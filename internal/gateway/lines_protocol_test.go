@@ -25,9 +25,9 @@ func TestFailedLinesAreNoSuccessOverHTTP10(t *testing.T) {
 			yield(0, errors.New("no reply"))
 		}
 	}
-	g := &gateway{stopping: t.Context()}
+	g := newGateway(t.Context(), 0)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		e := &exchange{gateway: g, writer: writer, request: request}
+		e := g.newExchange(writer, request)
 		if err := sendLines(e, "", iterateUntilError, func(item int) int { return item }); err != nil {
 			sendProblem(writer, convertError(err))
 		}

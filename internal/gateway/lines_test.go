@@ -9,8 +9,6 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"pinegate.example/cordon/client"
 )
 
@@ -24,16 +22,16 @@ func TestIncompleteLinesBreakTheConnection(t *testing.T) {
 				yield(0, errors.New("no reply"))
 			}
 		}
-		g := &gateway{stopping: t.Context(), slotsByCollection: map[string]querySlots{"": {streams: semaphore.NewWeighted(1)}}}
+		g := newGateway(t.Context(), 0)
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			_ = sendLines(&exchange{gateway: g, writer: writer, request: request}, "", failLate, func(item int) int { return item })
+			_ = sendLines(g.newExchange(writer, request), "", failLate, func(item int) int { return item })
 		}))
 		response, err := server.Client().Get(server.URL)
 		if err == nil {
 			_, err = io.ReadAll(response.Body)
 			response.Body.Close()
 		}
-		if server.Close(); err == nil || !g.slotsByCollection[""].streams.TryAcquire(1) {
+		if server.Close(); err == nil || g.streamSlots.GetUsed() != 0 {
 			t.Errorf("after %d items: error %v, expected a broken connection and a released slot", itemCount, err)
 		}
 	}

@@ -59,25 +59,22 @@ func (e *exchange) getRecord() error {
 		return newProblem(codeRecordAbsent, "the record does not exist at %s:%d", e.collection, snapshot.Position)
 	}
 	e.writer.Header().Set("Cordon-Record-Position", strconv.FormatUint(value.Position, 10))
-	sendBytes(e.writer, http.StatusOK, binaryContentType, value.Data)
-	return nil
+	return e.sendResult(binaryContentType, value.Data)
 }
 
 func (e *exchange) getValues() error {
 	keys := e.parameters["key"]
 	if len(keys) > 1 {
-		release, err := e.acquirePageSlot(e.getQuerySlots().pages)
-		if err != nil {
+		if err := e.acquireFetchSlot(); err != nil {
 			return err
 		}
-		defer release()
 	}
 	snapshot, err := e.readSnapshot(keys...)
 	if err != nil {
 		return err
 	}
 	converted := clientjson.ConvertSnapshot(e.collection, snapshot)
-	return e.sendValues(e.getQuerySlots().valueBytes, http.StatusOK, "application/json", &converted, &converted.Values)
+	return e.sendValues(http.StatusOK, "application/json", &converted, &converted.Values)
 }
 
 func (e *exchange) scanRecords() error {
@@ -120,26 +117,18 @@ func sendPage[T, J any](
 	if err != nil {
 		return err
 	}
-	release, err := e.acquirePageSlot(e.getQuerySlots().pages)
-	if err != nil {
+	if err := e.acquireFetchSlot(); err != nil {
 		return err
 	}
-	defer release()
 	page, err := getPage(e.ctx, query, subject)
 	if err != nil {
 		return err
 	}
-	releaseEncoded, err := e.acquirePageSlot(e.encodedPageSlots)
-	if err != nil {
-		return err
-	}
-	defer releaseEncoded()
 	body, err := encodePage(page, convertItem)
 	if err != nil {
-		panic("a page cannot be encoded as JSON") // As in sendValue.
+		panic("a page cannot be encoded as JSON") // As in encodeLine.
 	}
-	sendBytes(e.writer, http.StatusOK, "application/json", body)
-	return nil
+	return e.sendResult("application/json", body)
 }
 
 func (e *exchange) getOutcome() error {
@@ -159,7 +148,7 @@ func (e *exchange) getOutcome() error {
 	for index, execution := range outcome.Executions {
 		executions[index] = clientjson.ConvertResult(clientjson.BuildExecutionResult(execution), idempotencyKey)
 	}
-	return e.sendValues(e.getQuerySlots().outcomeBytes, http.StatusOK, "application/json", struct {
+	return e.sendValues(http.StatusOK, "application/json", struct {
 		Executions []clientjson.Outcome `json:"executions"`
 		Position   uint64               `json:"searched_position"`
 		Since      time.Time            `json:"searched_since"`

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -16,27 +15,11 @@ const (
 	binaryContentType = "application/octet-stream"
 )
 
-// deadlineWriter fails once its reader has taken writeTimeout for one chunk.
-type deadlineWriter struct{ http.ResponseWriter }
-
-func (w deadlineWriter) Write(data []byte) (int, error) {
-	controller, writtenCount := http.NewResponseController(w.ResponseWriter), 0
-	for chunk := range slices.Chunk(data, writeChunkBytes) {
-		if err := controller.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-			return writtenCount, err
-		}
-		count, err := w.ResponseWriter.Write(chunk)
-		if writtenCount += count; err != nil {
-			return writtenCount, err
-		}
-	}
-	return writtenCount, nil
-}
-
 // sendBytes ignores a failed write: the caller has disconnected, or sees a short body.
 func sendBytes(writer http.ResponseWriter, status int, contentType string, body []byte) {
 	sendHeader(writer, status, contentType, len(body))
-	_, _ = deadlineWriter{writer}.Write(body)
+	_, _ = (&deadlineWriter{response: writer}).Write(body)
+	renewWriteDeadline(writer) // The server flushes after the handler has returned.
 }
 
 // renewWriteDeadline follows a wait for the ledger, during which the response has no deadline.
@@ -59,10 +42,6 @@ func sendHeader(writer http.ResponseWriter, status int, contentType string, cont
 	writer.WriteHeader(status)
 }
 
-func sendValue(writer http.ResponseWriter, status int, contentType string, value any) {
-	sendBytes(writer, status, contentType, encodeLine(value))
-}
-
 func encodeLine(value any) []byte {
 	var body bytes.Buffer
 	if err := clientjson.WriteLine(&body, value); err != nil {
@@ -72,9 +51,18 @@ func encodeLine(value any) []byte {
 	return body.Bytes()
 }
 
+// sendResult is sendBytes with status 200 and chargeResult.
+func (e *exchange) sendResult(contentType string, body []byte) error {
+	writer, err := e.chargeResult(len(body))
+	if err == nil {
+		sendHeader(e.writer, http.StatusOK, contentType, len(body))
+		_, _ = writer.Write(body)
+	}
+	return err
+}
+
 func (e *exchange) sendJSON(value any) error {
-	sendValue(e.writer, http.StatusOK, "application/json", value)
-	return nil
+	return e.sendResult("application/json", encodeLine(value))
 }
 
 func sendProblem(writer http.ResponseWriter, failure *problem) {
@@ -84,7 +72,7 @@ func sendProblem(writer http.ResponseWriter, failure *problem) {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		writer.Header().Set("Retry-After", "1")
 	}
-	sendValue(writer, failure.Status, "application/problem+json", failure)
+	sendBytes(writer, failure.Status, "application/problem+json", encodeLine(failure))
 }
 
 func (e *exchange) sendSpecification() error {

@@ -96,7 +96,8 @@ func (g *gateway) dispatchMethod(candidates []route, writer http.ResponseWriter,
 		sendProblem(writer, newProblem(codeWrongMethod, "this path takes %s", strings.Join(methods, ", ")))
 		return
 	}
-	e := &exchange{gateway: g, writer: writer, request: request, collection: request.PathValue("collection")}
+	e := g.newExchange(writer, request)
+	defer e.close()
 	if err := e.runRoute(&candidates[index]); err != nil {
 		failure := convertError(err)
 		if !isReadRequest(request) && failure.Outcome == nil {

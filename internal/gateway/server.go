@@ -10,11 +10,9 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/net/netutil"
-	"golang.org/x/sync/semaphore"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/boundedfile"
@@ -30,18 +28,13 @@ const (
 	maxConnections = 4096
 	// maxHeaderBytes includes the URL, and holds the longest key, prefix and cursor when percent-encoded.
 	maxHeaderBytes = 64 << 10
-	// maxPendingBodyBytes bounds the bodies in progress that have at least bodyChunkBytes.
-	maxPendingBodyBytes = 256 << 20
-	// maxPendingResponseBytes bounds the results in progress that have at least writeChunkBytes.
-	maxPendingResponseBytes = 256 << 20
-	// reservedResponseBytes is the size of each of the two further budgets of a collection in querySlots.
-	reservedResponseBytes = 16 << 20
-	// maxStreamPageBytes bounds the pages that streams have fetched recently. Those of slow readers have as much again.
-	// The item that a stream is sending has two further copies.
-	maxStreamPageBytes = 64 << 20
-	// maxPageCount bounds the pages of one collection that are being read or sent, and those of all collections that
-	// are being sent. maxStreamCount bounds the open streams of one collection. Each shard has as many more of both.
-	maxPageCount, maxStreamCount = 64, 256
+	// maxHeldBytes bounds the bodies, results and pages of streams that have at least 64 KiB. Results may
+	// overdraw it by as much again. The item that a stream is sending has two further copies.
+	maxHeldBytes = 256 << 20
+	// maxFetchCount bounds the queries that wait for pages, and maxGroupFetchCount those of one waitGroup.
+	maxFetchCount, maxGroupFetchCount = 1024, 64
+	// maxGroupStreamCount bounds the open streams of one waitGroup.
+	maxGroupStreamCount = 256
 	// ballastBytes count as live heap, and are never touched. They make collections, which
 	// scan every connection's stack, less frequent; see journal/gateway.md.
 	ballastBytes = 128 << 20
@@ -74,12 +67,8 @@ type gateway struct {
 	timeout     time.Duration
 	mux         *http.ServeMux
 	// stopping ends when the shutdown begins.
-	stopping                                   context.Context
-	bodyBytes, responseBytes, encodedPageSlots *semaphore.Weighted
-	slotsByCollection                          map[string]querySlots
-	streamPages                                *pagebudget.Budget
-	// headroomMutex lets one request at a time test the headroom of bodyBytes.
-	headroomMutex sync.Mutex
+	stopping                            context.Context
+	byteBudget, fetchSlots, streamSlots *pagebudget.Budget
 }
 
 // Run serves until ctx ends, and then finishes the requests in progress. It prints its URL once it listens.
@@ -151,25 +140,26 @@ func (o *Options) resolveEndpoint() (*net.TCPAddr, *tls.Config, error) {
 	return address, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13}, nil
 }
 
+func newGateway(stopping context.Context, timeout time.Duration) *gateway {
+	g := &gateway{
+		timeout: timeout, stopping: stopping, byteBudget: pagebudget.NewBudget(maxHeldBytes, maxHeldBytes),
+		fetchSlots: pagebudget.NewBudget(maxFetchCount, maxGroupFetchCount), streamSlots: pagebudget.NewBudget(maxConnections, maxGroupStreamCount),
+	}
+	g.mux = g.buildMux()
+	return g
+}
+
 func openGateway(stopping context.Context, options Options) (*gateway, error) {
 	if options.Timeout <= 0 {
 		return nil, fmt.Errorf("--timeout is %s, expected a positive duration such as 30s", options.Timeout)
 	}
-	g := &gateway{
-		timeout: options.Timeout, stopping: stopping, bodyBytes: semaphore.NewWeighted(maxPendingBodyBytes),
-		responseBytes: semaphore.NewWeighted(maxPendingResponseBytes), encodedPageSlots: semaphore.NewWeighted(maxPageCount),
-		slotsByCollection: map[string]querySlots{}, streamPages: pagebudget.NewBudget(maxStreamPageBytes),
-	}
-	g.mux = g.buildMux()
+	g := newGateway(stopping, options.Timeout)
 	profile, err := config.LoadClientProfile(options.ProfilePath)
 	if err != nil {
 		return nil, err
 	}
 	if g.directory, err = ledger.NewDirectory(profile.Directory, crypto.NewSuite()); err != nil {
 		return nil, fmt.Errorf("profile %s: %w", options.ProfilePath, err)
-	}
-	for _, collection := range g.directory.Collections {
-		g.slotsByCollection[collection.Name] = newCollectionSlots(g.directory.ShardCount)
 	}
 	if g.tokenDigest, err = loadOrCreateToken(options.TokenPath); err != nil {
 		return nil, fmt.Errorf("--token-file: %w", err)

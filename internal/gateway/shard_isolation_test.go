@@ -17,6 +17,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/pagebudget"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/transport/transporttest"
 )
@@ -63,7 +64,7 @@ func checkSlotIsFree(t *testing.T, shardCount int, stalledTarget, target, conten
 	canceledCtx, cancel := context.WithCancel(t.Context())
 	cancel()
 	transporttest.WaitUntil(t, "queries of stalledTarget hold all of their slots", func() bool {
-		for range maxPageCount {
+		for range maxGroupFetchCount {
 			stalled.Go(func() { getStatus(t.Context(), stalledTarget) })
 		}
 		return getStatus(canceledCtx, stalledTarget) == http.StatusTooManyRequests
@@ -97,7 +98,25 @@ func TestStalledScansTakeNoSlotsOfValues(t *testing.T) {
 	require.NoError(t, checkSlotIsFree(t, len(tags), "records", formatValuesTarget(tags[:2]), ""))
 }
 
-func TestKnownBugValuesOfSeveralShardsShareSlots(t *testing.T) {
+func TestValuesOfStoppedShardTakeNoSlotsOfOtherShards(t *testing.T) {
 	tags := findTags(3)
-	require.ExpectFailure(t, checkSlotIsFree(t, len(tags), formatValuesTarget(tags[1:]), formatValuesTarget(tags[:2]), ""), "a query of other shards has status 429, expected a free slot")
+	require.NoError(t, checkSlotIsFree(t, len(tags), formatValuesTarget(tags[1:]), formatValuesTarget(tags[:2]), ""))
+}
+
+func TestQueryOfStoppedShardIsEvictedFromLastSlot(t *testing.T) {
+	tags := findTags(2)
+	g := openSilentGateway(t, len(tags))
+	g.fetchSlots = pagebudget.NewBudget(1, 1)
+	requireStatus := func(target string, expected int) {
+		recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
+		if g.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/collections/maker/"+target, nil)); recorder.Code != expected {
+			t.Errorf("%s got %s, expected status %d", target, recorder.Body, expected)
+		}
+	}
+	var stalled sync.WaitGroup
+	defer stalled.Wait()
+	stalled.Go(func() { requireStatus("history?key="+tags[1], http.StatusTooManyRequests) })
+	transporttest.WaitUntil(t, "the first query has the slot", func() bool { return g.fetchSlots.GetUsed() == 1 })
+	// The SDK rejects the cursor once the request has its slot.
+	requireStatus("history?cursor=invalid&key="+tags[0], http.StatusBadRequest)
 }

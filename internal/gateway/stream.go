@@ -22,7 +22,7 @@ type stream struct {
 	// ctx ends when the caller disconnects, a flush fails or the shutdown begins.
 	ctx    context.Context
 	cancel context.CancelFunc
-	writer *streamWriter
+	writer *deadlineWriter
 	// keepAlive is written after keepAliveInterval without data.
 	keepAlive string
 	// release returns the stream's slot.
@@ -36,20 +36,19 @@ type stream struct {
 
 // openStream sends nothing yet, so that a problem can replace the response until the first Write.
 func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
-	slots := e.getQuerySlots()
-	if !slots.streams.TryAcquire(1) {
-		return nil, newProblem(codeOverloaded, "the open streams have reached the limit of %d", maxStreamCount)
+	account := &pagebudget.Account{Group: e.findWaitGroup(true), StartedAt: e.startedAt, Bytes: e.byteBudget, FetchSlots: e.fetchSlots}
+	slot := e.streamSlots.NewHolder(account, nil) // Nothing waits for this budget, so it evicts nothing.
+	if !slot.TryAcquire(1, 0) {
+		return nil, newProblem(codeOverloaded, "the open streams have reached the limit of %d", maxGroupStreamCount)
 	}
-	writer := &streamWriter{response: e.writer}
+	writer := &deadlineWriter{response: e.writer, account: account}
+	account.Disconnect = writer.interruptWrites
 	s := &stream{writer: writer, keepAlive: keepAlive, buffer: bufio.NewWriterSize(writer, writeChunkBytes)}
-	account := &pagebudget.Account{
-		Budget: e.streamPages, FetchSlots: slots.streamFetches, Reserve: slots.streamReserve, Disconnect: writer.interruptWrite,
-	}
 	s.ctx, s.cancel = context.WithCancel(pagebudget.WithAccount(e.request.Context(), account))
 	unregister := context.AfterFunc(e.stopping, s.cancel)
 	s.release = func() {
 		unregister()
-		slots.streams.Release(1)
+		slot.Release()
 	}
 	setContentType(e.writer, contentType)
 	e.writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold the events in its buffer.

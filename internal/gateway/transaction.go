@@ -71,26 +71,16 @@ func (e *exchange) submitOperations(operations ...client.Operation) (err error) 
 	return e.sendOutcome(result, outcome)
 }
 
-func (e *exchange) sendOutcome(result client.Result, outcome *transactionOutcome) (err error) {
+func (e *exchange) sendOutcome(result client.Result, outcome *transactionOutcome) error {
 	const remedy = "repeat the request with the same Idempotency-Key and body"
 	switch outcome.Status {
 	case client.StatusApplied:
-		err = e.sendValues(e.getQuerySlots().outcomeBytes, http.StatusOK, "application/json", outcome, &outcome.Values)
+		return e.sendValues(http.StatusOK, "application/json", outcome, &outcome.Values)
 	case client.StatusRefused:
-		err = e.sendValues(e.getQuerySlots().outcomeBytes, codeRefused.status, "application/problem+json",
-			explainOutcome(result, outcome, remedy), nil)
+		return e.sendValues(codeRefused.status, "application/problem+json", explainOutcome(result, outcome, remedy), nil)
 	default:
 		return explainOutcome(result, outcome, remedy)
 	}
-	if err == nil {
-		return nil
-	}
-	// Status 429 would claim that the transaction was not sent.
-	failure := newProblem(codeUnknownOutcome, "%v. It may have applied; to get its outcome, %s", err, remedy)
-	failure.Outcome = &transactionOutcome{Outcome: clientjson.Outcome{
-		Status: client.StatusUnknown, Reason: client.ReasonOverloaded, Error: err.Error(), IdempotencyKey: e.idempotencyKey,
-	}}
-	return failure
 }
 
 // parseIdempotencyKey requires a key: a caller that lost the response could not learn a generated one.

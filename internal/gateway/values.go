@@ -6,8 +6,6 @@ import (
 	"io"
 	"unicode/utf8"
 
-	"golang.org/x/sync/semaphore"
-
 	"pinegate.example/cordon/internal/clientjson"
 )
 
@@ -20,33 +18,28 @@ const (
 	textChunkBytes = 8 << 10
 )
 
-// sendValues sends document, which values points into unless it is nil. It charges a large response to
-// e.responseBytes or reserve, and encodes its values as the caller reads them. It does not wait for a budget, since the
-// waiting results would have no bound. It returns an error only if it has not responded.
-func (e *exchange) sendValues(
-	reserve *semaphore.Weighted, status int, contentType string, document any, values *[]clientjson.Value,
-) error {
+// sendValues sends document, which values points into unless it is nil. It encodes large values as the caller
+// reads them. Its error is that of chargeResult.
+func (e *exchange) sendValues(status int, contentType string, document any, values *[]clientjson.Value) error {
 	var streamed []clientjson.Value
 	if values != nil && countValueBytes(*values) > textChunkBytes {
 		streamed, *values = *values, []clientjson.Value{{}}
 	}
 	envelope := encodeLine(document)
-	if heldBytes := int64(len(envelope) + countValueBytes(streamed)); heldBytes >= writeChunkBytes {
-		release, err := e.acquireResponseBytes(reserve, heldBytes)
-		if err != nil {
-			return err
-		}
-		defer release()
+	writer, err := e.chargeResult(len(envelope) + countValueBytes(streamed))
+	if err != nil {
+		return err
 	}
 	if streamed == nil {
-		sendBytes(e.writer, status, contentType, envelope)
+		sendHeader(e.writer, status, contentType, len(envelope))
+		_, _ = writer.Write(envelope)
 		return nil
 	}
 	// Without a Content-Length, an HTTP/1.0 caller could not detect a truncated response.
 	var length byteCounter
 	writeValues(&length, envelope, streamed)
 	sendHeader(e.writer, status, contentType, int(length))
-	writeValues(deadlineWriter{e.writer}, envelope, streamed)
+	writeValues(writer, envelope, streamed)
 	return nil
 }
 

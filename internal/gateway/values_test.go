@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -10,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/ledger"
@@ -26,8 +23,8 @@ func TestStreamedValuesEqualTheirEncoding(t *testing.T) {
 	var expected bytes.Buffer
 	require.NoError(t, clientjson.WriteLine(&expected, snapshot))
 	recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
-	e := &exchange{gateway: openTestGateway(t, time.Minute), writer: recorder}
-	require.NoError(t, e.sendValues(newQuerySlots().valueBytes, http.StatusOK, "application/json", &snapshot, &snapshot.Values))
+	e := openTestGateway(t, time.Minute).newExchange(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
+	require.NoError(t, e.sendValues(http.StatusOK, "application/json", &snapshot, &snapshot.Values))
 	if recorder.Body.String() != expected.String() || recorder.Result().ContentLength != int64(expected.Len()) {
 		t.Errorf("the body of %d bytes or its length differs from the encoding of %d bytes", recorder.Body.Len(), expected.Len())
 	}
@@ -68,36 +65,32 @@ func TestLargeResultsAreBounded(t *testing.T) {
 		g.mux.ServeHTTP(recorder, request)
 		return recorder
 	}
-	require.NoError(t, g.responseBytes.Acquire(t.Context(), maxPendingResponseBytes))
-	require.NoError(t, g.slotsByCollection["maker"].outcomeBytes.Acquire(t.Context(), reservedResponseBytes))
-	if status := readRecords().Code; status != http.StatusGatewayTimeout {
-		t.Errorf("a result past the limit has status %d, expected 504", status)
+	holder := holdShare(t, g.byteBudget, waitGroup{}, 2*maxHeldBytes)
+	if readRecords().heapBytes != 0 {
+		t.Error("a result past the overdraft was held for its caller")
 	}
-	g.responseBytes.Release(maxPendingResponseBytes)
+	query := g.newExchange(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
+	if err := query.sendResult(binaryContentType, make([]byte, writeChunkBytes)); err == nil || convertError(err).Status != http.StatusTooManyRequests {
+		t.Errorf("a query past the overdraft has the error %v, expected status 429", err)
+	}
+	holder.Release()
 	initialBytes := measureLiveHeap()
 	response := readRecords()
 	if heldBytes := response.heapBytes - initialBytes; response.Code != http.StatusOK || heldBytes > 10<<20 {
 		t.Errorf("a response with status %d holds %d bytes, expected 200 and less than its 12 MiB of JSON", response.Code, heldBytes)
 	}
-	if !g.responseBytes.TryAcquire(maxPendingResponseBytes) {
+	if g.byteBudget.GetUsed() != 0 {
 		t.Error("the response has not released its bytes")
 	}
 }
 
-func TestSlowReadersBlockNoOtherCollectionOrRoute(t *testing.T) {
+func TestTransactionResultOverdrawsFullBudget(t *testing.T) {
 	g := openTestGateway(t, time.Minute)
-	value := strings.Repeat("x", ledger.MaxValueBytes)
-	require.NoError(t, g.responseBytes.Acquire(t.Context(), maxPendingResponseBytes))
-	own, other := g.slotsByCollection["maker"], g.slotsByCollection["all"]
-	for _, reserve := range []*semaphore.Weighted{own.valueBytes, other.valueBytes, other.outcomeBytes} {
-		require.NoError(t, reserve.Acquire(t.Context(), reservedResponseBytes))
-	}
-	response := postBody(g, strings.NewReader(`[{"op":"put","key":"k","value":"`+value+`"},{"op":"get","key":"k"}]`))
-	if response.Code != http.StatusOK {
-		t.Errorf("the transaction has status %d, expected 200", response.Code)
-	}
-	if !own.outcomeBytes.TryAcquire(reservedResponseBytes) {
-		t.Error("a response has not released its reserved bytes")
+	holdShare(t, g.byteBudget, waitGroup{}, maxHeldBytes)
+	value := strings.Repeat("x", bodyChunkBytes/2)
+	response := postBody(g, strings.NewReader(`[{"op":"put","key":"k","value":"`+value+`"}`+strings.Repeat(`,{"op":"get","key":"k"}`, 8)+"]"))
+	if response.Code != http.StatusOK || response.Body.Len() < 8*len(value) || g.byteBudget.GetUsed() != maxHeldBytes {
+		t.Errorf("the transaction has status %d and %d bytes, and %d bytes remain charged", response.Code, response.Body.Len(), g.byteBudget.GetUsed())
 	}
 }
 
@@ -107,7 +100,7 @@ func TestFeedStreamsLargeChange(t *testing.T) {
 	change := clientjson.Change{Writes: slices.Repeat([]clientjson.Record{{Key: emptyTextJSON, Value: value}}, writeCount)}
 	g := openTestGateway(t, time.Minute)
 	sendChange := func(writer http.ResponseWriter) {
-		e := &exchange{gateway: g, writer: writer, request: httptest.NewRequest(http.MethodGet, "/", nil)}
+		e := g.newExchange(writer, httptest.NewRequest(http.MethodGet, "/", nil))
 		output := require.Value(e.openStream("text/event-stream", ""))
 		defer output.close()
 		require.NoError(t, (&eventWriter{stream: output}).writeEvent("message", 1, change))
@@ -122,18 +115,4 @@ func TestFeedStreamsLargeChange(t *testing.T) {
 	if sendChange(recorder); recorder.Body.String() != "id: 1\ndata: "+string(encodeLine(change))+"\n" {
 		t.Error("the event differs from the encoding of the change")
 	}
-}
-
-func TestKnownBugSlowReadersFailTransactionOfSameCollection(t *testing.T) {
-	g := openTestGateway(t, time.Minute)
-	// Callers that read large results of transactions slowly hold these bytes.
-	require.NoError(t, g.responseBytes.Acquire(t.Context(), maxPendingResponseBytes))
-	require.NoError(t, g.slotsByCollection["maker"].outcomeBytes.Acquire(t.Context(), reservedResponseBytes))
-	value := strings.Repeat("x", ledger.MaxValueBytes)
-	response := postBody(g, strings.NewReader(`[{"op":"put","key":"k","value":"`+value+`"},{"op":"get","key":"k"}]`))
-	var violation error
-	if response.Code != http.StatusOK {
-		violation = fmt.Errorf("the transaction has status %d, expected 200", response.Code)
-	}
-	require.ExpectFailure(t, violation, "the transaction has status 504, expected 200")
 }

@@ -1,223 +1,229 @@
-// Package pagebudget bounds the memory of the query pages that the SDK's iterators hold for the gateway's streams.
-//
-// A round of pages holds a fetch slot while it waits for the ledger, and its size in bytes until its consumer is done.
-// After slowReadTime it moves to a second budget, so that slow consumers cannot hold the one for which others wait.
-// While a fetch is stalled, a round may also use its account's reserve, so that an outage delays no other nodes' streams.
 package pagebudget
 
 import (
 	"context"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
-const (
-	// A round below minChargedBytes is not counted, and so waits for no other stream's consumer.
-	minChargedBytes = 64 << 10
-	slowReadTime    = 5 * time.Second
-	recheckInterval = time.Second
-	// A round is stalled if it has held bytes for stalledFetchTime and its fetch has not finished.
-	stalledFetchTime = time.Second
-	// ReserveBytes is the size of Account.Reserve. A larger round takes all of it.
-	ReserveBytes = 16 << 20
-)
+// overdraftFactor times a Budget's limit bounds its use after Overdraw.
+const overdraftFactor = 2
 
-// Budget is shared by all streams.
+// Budget is a weighted semaphore of bytes or slots, whose holders it can evict.
 type Budget struct {
-	limit                     int64
-	recentBytes, slowBytes    *semaphore.Weighted
-	waiterCount, stalledCount atomic.Int64
+	limit, groupLimit int64
+
+	mutex   sync.Mutex
+	used    int64
+	holders map[*Holder]struct{}
+	groups  map[any]*group
+	// waitingGroups are those with waiters, the least recently served first.
+	waitingGroups []*group
+	// timer repeats admitWaiters during a shortage.
+	timer *time.Timer
 }
 
-// NewBudget allows limit bytes of rounds that are younger than slowReadTime, and as many of older ones.
-func NewBudget(limit int64) *Budget {
-	return &Budget{limit: limit, recentBytes: semaphore.NewWeighted(limit), slowBytes: semaphore.NewWeighted(limit)}
+// group is the state of the accounts with one Account.Group.
+type group struct {
+	used int64
+	// waiters ascend by Account.StartedAt. The oldest and the newest take turns, so that none
+	// starves, and the backlog of a burst does not delay every later request.
+	waiters      []*waiter
+	isNewestNext bool
 }
 
-// computeCharge gives a round that exceeds the limit all of it.
-func (b *Budget) computeCharge(byteCount int64) int64 {
-	if byteCount < minChargedBytes {
-		return 0
-	}
-	return min(byteCount, b.limit)
+type waiter struct {
+	holder   *Holder
+	amount   int64
+	admitted chan struct{}
 }
 
-// Account is the share of one iterator.
-type Account struct {
-	Budget *Budget
-	// FetchSlots and Reserve are shared by the iterators that depend on the same nodes.
-	FetchSlots, Reserve *semaphore.Weighted
-	// Disconnect must make a blocked consumer end the iteration. It is called only while a round is unreleased.
-	Disconnect func()
-
-	unreleased sync.WaitGroup
+// NewBudget returns a budget of limit, of which one group can acquire groupLimit.
+func NewBudget(limit, groupLimit int64) *Budget {
+	return &Budget{limit: limit, groupLimit: groupLimit, holders: map[*Holder]struct{}{}, groups: map[any]*group{}}
 }
 
-type accountKey struct{}
-
-// WithAccount makes the SDK charge the iterator of the returned context to account.
-func WithAccount(ctx context.Context, account *Account) context.Context {
-	return context.WithValue(ctx, accountKey{}, account)
+// GetUsed returns the sum of all holders' amounts.
+func (b *Budget) GetUsed() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.used
 }
 
-// GetAccount returns the argument of WithAccount, or nil.
-func GetAccount(ctx context.Context) *Account {
-	account, _ := ctx.Value(accountKey{}).(*Account)
-	return account
+// HasOverdraftRoom reports whether Overdraw of amount would evict only stalled callers.
+func (b *Budget) HasOverdraftRoom(amount int64) bool {
+	return b.GetUsed()+amount <= overdraftFactor*b.limit
 }
 
-// Reservation is what one round holds.
-type Reservation struct {
+// Holder is an account's charge to a Budget. One goroutine uses it at a time.
+type Holder struct {
+	budget  *Budget
 	account *Account
 
-	mutex sync.Mutex
-	// pool is charged with byteCount. It is nil after Release.
-	pool      *semaphore.Weighted
-	byteCount int64
-	hasSlot   bool
-	// stopStallTimer ends the effect of startStallTimer. It is idempotent.
-	stopStallTimer func()
-	timer          *time.Timer
+	// budget.mutex guards the remaining fields. group is valid while the holder has an amount or a waiter.
+	group  *group
+	amount int64
+	// interrupt ends the wait that began at waitStartedAt.
+	interrupt                     func()
+	waitStartedAt                 time.Time
+	isWaitingForCaller, isEvicted bool
 }
 
-// ReserveRound takes expectedBytes and a fetch slot. Before any wait it calls discardPages, which must drop the
-// iterator's pages that belong to no reservation.
-func (a *Account) ReserveRound(ctx context.Context, expectedBytes int64, discardPages func()) (*Reservation, error) {
-	b := a.Budget
-	r := &Reservation{account: a, pool: b.recentBytes, byteCount: b.computeCharge(expectedBytes)}
-	if r.byteCount > 0 && !r.pool.TryAcquire(r.byteCount) {
-		discardPages()
-		// An iterator that is only reading ahead must neither delay nor disconnect another.
-		a.unreleased.Wait()
-		b.waiterCount.Add(1)
-		err := r.acquireBytes(ctx)
-		if b.waiterCount.Add(-1); err != nil {
-			return nil, err
-		}
-	}
-	r.startStallTimer()
-	if !a.FetchSlots.TryAcquire(1) {
-		discardPages()
-		if err := a.FetchSlots.Acquire(ctx, 1); err != nil {
-			r.stopStallTimer()
-			r.releaseBytes()
-			return nil, err
-		}
-	}
-	r.hasSlot = true
-	a.unreleased.Add(1)
-	return r, nil
+// NewHolder returns an empty holder in the state of StartLedgerWait.
+func (b *Budget) NewHolder(account *Account, cancel func()) *Holder {
+	return &Holder{budget: b, account: account, interrupt: cancel}
 }
 
-// acquireBytes waits for byteCount in recentBytes or, once any round is stalled, in the reserve. It sets pool.
-func (r *Reservation) acquireBytes(ctx context.Context) error {
-	b, reserve, reserveCharge := r.account.Budget, r.account.Reserve, min(r.byteCount, ReserveBytes)
-	ctx, cancel := context.WithCancel(ctx)
-	reserveResult := make(chan error, 1)
-	go func() {
-		defer cancel()
-		for b.stalledCount.Load() <= 0 {
-			select {
-			case <-time.After(recheckInterval):
-			case <-ctx.Done():
-				reserveResult <- ctx.Err()
-				return
-			}
-		}
-		reserveResult <- reserve.Acquire(ctx, reserveCharge)
-	}()
-	err := b.recentBytes.Acquire(ctx, r.byteCount)
-	cancel()
-	reserveErr := <-reserveResult
-	if err != nil {
-		r.pool = reserve
-		return reserveErr
-	}
-	if reserveErr == nil {
-		reserve.Release(reserveCharge)
-	}
-	return nil
+// StartLedgerWait notes that h waits for the ledger or for a budget. An eviction calls cancel,
+// which must not block, and must lead to Release. That call never follows Release or the start of another wait.
+func (h *Holder) StartLedgerWait(cancel func()) { h.startWait(cancel, false) }
+
+// StartCallerWait is StartLedgerWait for a caller's upload or download.
+func (h *Holder) StartCallerWait(disconnect func()) { h.startWait(disconnect, true) }
+
+func (h *Holder) startWait(interrupt func(), isForCaller bool) {
+	h.budget.mutex.Lock()
+	defer h.budget.mutex.Unlock()
+	h.interrupt, h.waitStartedAt, h.isWaitingForCaller, h.isEvicted = interrupt, time.Now(), isForCaller, false
 }
 
-// computePoolCharge returns what byteCount takes of pool.
-func (r *Reservation) computePoolCharge(byteCount int64) int64 {
-	if r.pool == r.account.Reserve {
-		return min(byteCount, ReserveBytes)
-	}
-	return byteCount
-}
-
-func (r *Reservation) releaseBytes() { r.pool.Release(r.computePoolCharge(r.byteCount)) }
-
-// startStallTimer includes r in stalledCount after stalledFetchTime.
-func (r *Reservation) startStallTimer() {
-	if r.byteCount == 0 {
-		r.stopStallTimer = func() {}
-		return
-	}
-	stalledCount := &r.account.Budget.stalledCount
-	timer := time.AfterFunc(stalledFetchTime, func() { stalledCount.Add(1) })
-	r.stopStallTimer = sync.OnceFunc(func() {
-		if !timer.Stop() {
-			stalledCount.Add(-1)
-		}
-	})
-}
-
-// FinishFetch returns the fetch slot, and resizes r to the round's actual byteCount. If that is unavailable, it
-// releases r and returns false, and the caller must drop the round.
-func (r *Reservation) FinishFetch(byteCount int64) bool {
-	r.stopStallTimer()
-	charge := r.account.Budget.computeCharge(byteCount)
-	if growth := r.computePoolCharge(charge) - r.computePoolCharge(r.byteCount); growth <= 0 {
-		r.pool.Release(-growth)
-	} else if !r.pool.TryAcquire(growth) {
-		r.Release()
+// TryAcquire adds amount to h if headroom remains free, and no waiter could use it instead.
+func (h *Holder) TryAcquire(amount, headroom int64) bool {
+	b := h.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if g := b.groups[h.account.Group]; g != nil && g.used+amount > b.groupLimit || b.used+amount+headroom > b.limit || b.selectWaiter() != nil {
 		return false
 	}
-	r.account.FetchSlots.Release(1)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.byteCount, r.hasSlot = charge, false; charge > 0 {
-		r.timer = time.AfterFunc(slowReadTime, r.moveToSlowBytes)
-	}
+	h.addAmount(amount)
 	return true
 }
 
-func (r *Reservation) moveToSlowBytes() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	switch b := r.account.Budget; {
-	case r.pool == nil:
-	case b.slowBytes.TryAcquire(r.byteCount):
-		r.releaseBytes()
-		r.pool = b.slowBytes
-	default:
-		if b.waiterCount.Load() > 0 {
-			r.account.Disconnect()
-		}
-		r.timer.Reset(recheckInterval)
+// Acquire waits until it can add amount to h. amount may be at most half of the limit, since slow callers may keep the rest.
+func (h *Holder) Acquire(ctx context.Context, amount int64) error {
+	b, w := h.budget, &waiter{holder: h, amount: amount, admitted: make(chan struct{})}
+	b.mutex.Lock()
+	b.addWaiter(w)
+	b.admitWaiters()
+	b.mutex.Unlock()
+	select {
+	case <-w.admitted:
+		return nil
+	case <-ctx.Done():
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !slices.Contains(h.group.waiters, w) {
+		return nil
+	}
+	b.removeWaiter(w)
+	h.addAmount(0) // This deletes an unused group.
+	b.admitWaiters()
+	return ctx.Err()
+}
+
+// Overdraw adds amount to h at once, for memory that is already in use. It must follow StartCallerWait.
+func (h *Holder) Overdraw(amount int64) {
+	h.budget.mutex.Lock()
+	defer h.budget.mutex.Unlock()
+	h.addAmount(amount)
+	h.budget.admitWaiters()
+}
+
+// ShrinkTo releases what h holds beyond amount.
+func (h *Holder) ShrinkTo(amount int64) {
+	h.budget.mutex.Lock()
+	defer h.budget.mutex.Unlock()
+	if h.amount > amount {
+		h.addAmount(amount - h.amount)
+		h.budget.admitWaiters()
 	}
 }
 
-// Release must be called once, when the round's pages are no longer used. r may be nil.
-func (r *Reservation) Release() {
-	if r == nil {
+// Release empties h, which may be nil or empty.
+func (h *Holder) Release() {
+	if h != nil {
+		h.ShrinkTo(0)
+	}
+}
+
+func (h *Holder) joinGroup() {
+	if h.group = h.budget.groups[h.account.Group]; h.group == nil {
+		h.group = &group{}
+		h.budget.groups[h.account.Group] = h.group
+	}
+}
+
+func (h *Holder) addAmount(delta int64) {
+	b := h.budget
+	if h.joinGroup(); h.amount == 0 {
+		b.holders[h], h.waitStartedAt = struct{}{}, time.Now()
+	}
+	h.amount, h.group.used, b.used = h.amount+delta, h.group.used+delta, b.used+delta
+	if h.amount == 0 {
+		delete(b.holders, h)
+	}
+	if h.group.used == 0 && len(h.group.waiters) == 0 {
+		delete(b.groups, h.account.Group)
+	}
+}
+
+func (b *Budget) addWaiter(w *waiter) {
+	w.holder.joinGroup()
+	g := w.holder.group
+	index := len(g.waiters)
+	if index == 0 {
+		b.waitingGroups = append(b.waitingGroups, g)
+	}
+	for index > 0 && g.waiters[index-1].holder.account.StartedAt.After(w.holder.account.StartedAt) {
+		index--
+	}
+	g.waiters = slices.Insert(g.waiters, index, w)
+}
+
+func (b *Budget) removeWaiter(w *waiter) {
+	g := w.holder.group
+	g.waiters = slices.DeleteFunc(g.waiters, func(other *waiter) bool { return other == w })
+	b.waitingGroups = slices.DeleteFunc(b.waitingGroups, func(other *group) bool { return other == g })
+	if len(g.waiters) > 0 {
+		b.waitingGroups = append(b.waitingGroups, g)
+	}
+}
+
+// selectWaiter returns the next waiter of the group that holds least, or nil if each one waits for its groupLimit.
+func (b *Budget) selectWaiter() (selected *waiter) {
+	for _, g := range b.waitingGroups {
+		next := g.waiters[0]
+		if g.isNewestNext {
+			next = g.waiters[len(g.waiters)-1]
+		}
+		isWithinGroupLimit := b.groupLimit >= b.limit || g.used+next.amount <= b.groupLimit
+		if isWithinGroupLimit && (selected == nil || g.used < selected.holder.group.used) {
+			selected = next
+		}
+	}
+	return selected
+}
+
+// admitWaiters admits the waiters that fit, and makes room for the next one.
+func (b *Budget) admitWaiters() {
+	next := b.selectWaiter()
+	for ; next != nil && b.used+next.amount <= b.limit; next = b.selectWaiter() {
+		b.removeWaiter(next)
+		next.holder.addAmount(next.amount)
+		next.holder.group.isNewestNext = !next.holder.group.isNewestNext
+		close(next.admitted)
+	}
+	if next == nil && b.used <= b.limit {
 		return
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.timer != nil {
-		r.timer.Stop()
+	if b.evictHolders(next); b.timer == nil {
+		b.timer = time.AfterFunc(recheckInterval, func() {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			b.timer = nil
+			b.admitWaiters()
+		})
 	}
-	if r.hasSlot {
-		r.account.FetchSlots.Release(1)
-	}
-	r.stopStallTimer()
-	r.releaseBytes()
-	r.pool = nil
-	r.account.unreleased.Done()
 }

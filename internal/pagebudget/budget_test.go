@@ -2,122 +2,130 @@ package pagebudget
 
 import (
 	"context"
-	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"pinegate.example/cordon/internal/require"
 )
 
-func TestSlowConsumerIsDisconnectedOnlyForWaitingRound(t *testing.T) {
+// startHolder overdraws amount in the state that startWait sets. The returned context ends at its eviction, which releases it.
+func startHolder(t *testing.T, budget *Budget, account *Account, amount int64, startWait func(*Holder, func())) context.Context {
+	ctx, cancel := context.WithCancel(t.Context())
+	holder := budget.NewHolder(account, cancel)
+	startWait(holder, cancel)
+	account.StartedAt = time.Now()
+	holder.Overdraw(amount)
+	context.AfterFunc(ctx, holder.Release)
+	time.Sleep(time.Millisecond)
+	return ctx
+}
+
+func requireEvicted(t *testing.T, contexts []context.Context, expected ...int) {
+	t.Helper()
+	var actual []int
+	for index, ctx := range contexts {
+		if ctx.Err() != nil {
+			actual = append(actual, index)
+		}
+	}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("the evicted holders are %v, expected %v", actual, expected)
+	}
+}
+
+func acquireWithin(t *testing.T, budget *Budget, group string, amount int64, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	return budget.NewHolder(&Account{Group: group}, func() {}).Acquire(ctx, amount)
+}
+
+func TestOnlyShortageEvictsNewestStalledCallers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const limit = 1 << 20
-		budget, slots := NewBudget(limit), semaphore.NewWeighted(1)
-		var accounts [3]Account
-		var isDisconnected [3]atomic.Bool
+		budget, accounts := NewBudget(100, 100), [5]Account{}
+		var contexts []context.Context
 		for index := range accounts {
-			accounts[index] = Account{Budget: budget, FetchSlots: slots, Disconnect: func() { isDisconnected[index].Store(true) }}
+			contexts = append(contexts, startHolder(t, budget, &accounts[index], 20, (*Holder).StartCallerWait))
 		}
-		fetchRound := func(index int, byteCount int64, expected bool) *Reservation {
-			t.Helper()
-			reservation := require.Value(accounts[index].ReserveRound(t.Context(), 0, func() { t.Error("a fetch waited") }))
-			if reservation.FinishFetch(byteCount) != expected {
-				t.Fatalf("the admission of %d bytes is %t", byteCount, !expected)
-			}
-			time.Sleep(time.Minute)
-			return reservation
+		time.Sleep(time.Minute)
+		requireEvicted(t, contexts)
+		accounts[4].NoteTransfer(progressBytes)
+		accounts[3].NoteTransfer(progressBytes - 1)
+		require.NoError(t, acquireWithin(t, budget, "", 20, time.Millisecond))
+		requireEvicted(t, contexts, 3)
+		if acquireWithin(t, budget, "", 50, time.Minute) == nil {
+			t.Error("a waiter took the half of the oldest callers")
 		}
-		first, second := fetchRound(0, limit, true), fetchRound(1, 2*limit, true)
-		fetchRound(2, minChargedBytes, false)
-		fetchRound(2, minChargedBytes-1, true).Release()
+		requireEvicted(t, contexts, 2, 3, 4)
+	})
+}
 
-		readAheadCtx, cancel := context.WithCancel(t.Context())
-		go func() { _, _ = accounts[0].ReserveRound(readAheadCtx, limit, func() {}) }()
-		if time.Sleep(time.Minute); isDisconnected[0].Load() || isDisconnected[1].Load() {
-			t.Error("a consumer was disconnected although no other had run out of rows")
+func TestOverdraftIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(100, 100)
+		var contexts []context.Context
+		for range 5 {
+			contexts = append(contexts, startHolder(t, budget, &Account{}, 50, (*Holder).StartCallerWait))
 		}
-
-		var hasDiscarded atomic.Bool
-		go func() {
-			require.Value(accounts[2].ReserveRound(t.Context(), limit, func() { hasDiscarded.Store(true) })).Release()
-		}()
-		if time.Sleep(slowReadTime); isDisconnected[0].Load() || !isDisconnected[1].Load() || !hasDiscarded.Load() {
-			t.Error("expected the waiting iterator to discard its pages, and to disconnect only the consumer beyond slowBytes")
-		}
-		cancel()
-		first.Release()
-		second.Release()
-		if synctest.Wait(); !budget.recentBytes.TryAcquire(limit) || !budget.slowBytes.TryAcquire(limit) || !slots.TryAcquire(1) {
-			t.Error("bytes or a slot remain charged after the last release")
+		requireEvicted(t, contexts, 0)
+		time.Sleep(stallTimeout + recheckInterval)
+		if used := budget.GetUsed(); used != 100 {
+			t.Errorf("%d are used after stallTimeout, expected the limit", used)
 		}
 	})
 }
 
-func TestStalledFetchesDoNotBlockOtherCollection(t *testing.T) {
+func TestLedgerWaitIsEvictedOnlyForGroupWithoutShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const limit, fetchTimeout = 4 * ReserveBytes, time.Minute
-		budget, sharedSlots, sharedReserve := NewBudget(limit), semaphore.NewWeighted(2), semaphore.NewWeighted(ReserveBytes)
-		sharedCtx, cancel := context.WithCancel(t.Context())
-		for range 40 {
-			go func() {
-				shared := Account{Budget: budget, FetchSlots: sharedSlots, Reserve: sharedReserve}
-				if reservation, err := shared.ReserveRound(sharedCtx, limit/8, func() {}); err == nil {
-					time.Sleep(fetchTimeout)
-					reservation.Release()
+		budget := NewBudget(100, 100)
+		var contexts []context.Context
+		for range 10 {
+			contexts = append(contexts, startHolder(t, budget, &Account{Group: "shared"}, 10, (*Holder).StartLedgerWait))
+		}
+		for index, test := range []struct {
+			group      string
+			timeout    time.Duration
+			isAdmitted bool
+		}{{"private", stallTimeout / 2, false}, {"shared", time.Minute, false}, {"private", time.Millisecond, true}, {"private", time.Minute, false}} {
+			if err := acquireWithin(t, budget, test.group, 10, test.timeout); (err == nil) != test.isAdmitted {
+				t.Errorf("request %d has the error %v", index, err)
+			}
+		}
+		requireEvicted(t, contexts, 0)
+	})
+}
+
+func TestRandomRequestsStayWithinLimitsAndLeaveNoState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(100, 60)
+		var requests sync.WaitGroup
+		for seed := range uint64(2000) {
+			requests.Go(func() {
+				random := rand.New(rand.NewPCG(seed, 0))
+				time.Sleep(time.Duration(random.Int64N(int64(time.Minute))))
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(random.Int64N(int64(5*time.Second))))
+				defer cancel()
+				holder := budget.NewHolder(&Account{Group: seed % 5, StartedAt: time.Now()}, cancel)
+				defer holder.Release()
+				if holder.Acquire(ctx, 1+random.Int64N(20)) != nil {
+					return
 				}
-			}()
+				budget.mutex.Lock()
+				if budget.used > budget.limit || holder.group.used > budget.groupLimit {
+					t.Errorf("%d are used, and %d by one group", budget.used, holder.group.used)
+				}
+				budget.mutex.Unlock()
+				if seed%2 == 0 {
+					holder.StartCallerWait(cancel)
+				}
+				<-ctx.Done()
+			})
 		}
-		synctest.Wait()
-		private := Account{Budget: budget, FetchSlots: semaphore.NewWeighted(1), Reserve: semaphore.NewWeighted(ReserveBytes)}
-		for _, byteCount := range []int64{minChargedBytes, ReserveBytes, 2 * ReserveBytes} {
-			startedAt := time.Now()
-			reservation := require.Value(private.ReserveRound(t.Context(), byteCount, func() {}))
-			if delay := time.Since(startedAt); delay > stalledFetchTime+recheckInterval {
-				t.Errorf("a private round of %d bytes waited for %s", byteCount, delay)
-			}
-			if !reservation.FinishFetch(2 * byteCount) {
-				t.Fatalf("a private round could not grow to %d bytes", 2*byteCount)
-			}
-			time.Sleep(2 * slowReadTime)
-			reservation.Release()
+		if requests.Wait(); budget.GetUsed() != 0 || len(budget.holders)+len(budget.groups)+len(budget.waitingGroups) > 0 {
+			t.Error("state remains after the last release")
 		}
-		cancel()
-		time.Sleep(2 * fetchTimeout)
-		if !budget.recentBytes.TryAcquire(limit) || !budget.slowBytes.TryAcquire(limit) || budget.stalledCount.Load() != 0 ||
-			!sharedReserve.TryAcquire(ReserveBytes) || !private.Reserve.TryAcquire(ReserveBytes) {
-			t.Error("bytes or a stalled round remain counted after the last release")
-		}
-	})
-}
-
-func TestKnownBugSlowConsumersDelayFastOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const limit, roundBytes = 64 << 20, 1 << 20
-		budget, slots, reserve := NewBudget(limit), semaphore.NewWeighted(64), semaphore.NewWeighted(ReserveBytes)
-		consumeRound := func(readTime time.Duration) {
-			account := Account{Budget: budget, FetchSlots: slots, Reserve: reserve}
-			reservation := require.Value(account.ReserveRound(t.Context(), roundBytes, func() {}))
-			reservation.FinishFetch(roundBytes)
-			time.Sleep(readTime)
-			reservation.Release()
-		}
-		var slowConsumers sync.WaitGroup
-		defer slowConsumers.Wait()
-		for range 200 {
-			slowConsumers.Go(func() { consumeRound(slowReadTime - time.Second) })
-		}
-		synctest.Wait()
-		startTime := time.Now()
-		consumeRound(0)
-		var violation error
-		if delay := time.Since(startTime); delay > time.Second {
-			violation = fmt.Errorf("the fast consumer waited for %s", delay)
-		}
-		require.ExpectFailure(t, violation, `the fast consumer waited for (1?\d|2[01])(\.\d+)?s`)
 	})
 }

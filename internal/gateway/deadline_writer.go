@@ -7,19 +7,23 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"pinegate.example/cordon/internal/pagebudget"
 )
 
-// streamWriter has a write deadline only while it writes. A stream waits for the ledger between its writes, and
+// deadlineWriter has a write deadline only while it writes. A stream waits for the ledger between its writes, and
 // package http does not extend a deadline that has passed.
-type streamWriter struct {
+type deadlineWriter struct {
 	response http.ResponseWriter
+	// account is nil if the response holds no charged bytes.
+	account *pagebudget.Account
 
 	mutex                    sync.Mutex
 	isWriting, isInterrupted bool
 }
 
 // Write fails once the reader has taken writeTimeout for one chunk.
-func (w *streamWriter) Write(data []byte) (writtenCount int, err error) {
+func (w *deadlineWriter) Write(data []byte) (writtenCount int, err error) {
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
 		err = w.runWithDeadline(func() error {
 			count, err := w.response.Write(chunk)
@@ -29,22 +33,25 @@ func (w *streamWriter) Write(data []byte) (writtenCount int, err error) {
 		if err != nil {
 			break
 		}
+		if w.account != nil {
+			w.account.NoteTransfer(len(chunk))
+		}
 	}
 	return writtenCount, err
 }
 
-func (w *streamWriter) flushResponse() error {
+func (w *deadlineWriter) flushResponse() error {
 	return w.runWithDeadline(http.NewResponseController(w.response).Flush)
 }
 
-func (w *streamWriter) runWithDeadline(write func() error) error {
+func (w *deadlineWriter) runWithDeadline(write func() error) error {
 	if err := w.setDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
 	return cmp.Or(write(), w.setDeadline(time.Time{}))
 }
 
-func (w *streamWriter) setDeadline(deadline time.Time) error {
+func (w *deadlineWriter) setDeadline(deadline time.Time) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isInterrupted {
@@ -54,12 +61,11 @@ func (w *streamWriter) setDeadline(deadline time.Time) error {
 	return http.NewResponseController(w.response).SetWriteDeadline(deadline)
 }
 
-// interruptWrite fails a write that is waiting for the reader, and every later one. Between writes it does nothing.
-func (w *streamWriter) interruptWrite() {
+// interruptWrites fails a write that is waiting for the reader, and every later one.
+func (w *deadlineWriter) interruptWrites() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isWriting {
-		w.isInterrupted = true
+	if w.isInterrupted = true; w.isWriting {
 		_ = http.NewResponseController(w.response).SetWriteDeadline(time.Now()) // It fails only on a closed connection.
 	}
 }
