@@ -37,6 +37,10 @@ message, so the number is 426, as in HTTP.
 **Disks.** Before it runs a configuration with format 3 in a descriptor or an approval, a node syncs a second marker file, which
 v0.2.0 refuses. Backups carry it. A layout that v0.2.0 cannot read may be written only after that.
 
+**A node that stays behind.** An executor of v0.2.0 that was started after the switch, without the update, fetched records of format 3 from its
+peers, took them for corruption and moved its store aside. A node that has the approval therefore refuses wire version 2 from its own company's nodes.
+It cannot refuse a partner's, since it does not know whether that partner has approved.
+
 ## Rejected
 
 - *An orderer's rejection of an old client.* That SDK repeats an unknown rejection until its deadline, and a known one names a wrong cause.

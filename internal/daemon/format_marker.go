@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"fmt"
-	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
@@ -13,7 +12,7 @@ import (
 // Until then, the node can return to that program.
 func (d *daemon) markApprovedFormat(store kv.Store) error {
 	diskStore, isOnDisk := store.(*pebblekv.Store)
-	if !isOnDisk || !slices.ContainsFunc(d.directory.Collections, func(c *ledger.Collection) bool { return c.GetApprovedFormat() >= ledger.Format3 }) {
+	if !isOnDisk || d.directory.GetApprovedFormat() < ledger.Format3 {
 		return nil
 	}
 	if err := diskStore.MarkFormat3(); err != nil {

@@ -82,5 +82,13 @@ func (c *Collection) GetApprovedFormat() Format {
 	return format
 }
 
+// GetApprovedFormat returns the highest format that the directory's company has approved for any collection.
+func (d *Directory) GetApprovedFormat() (format Format) {
+	for _, collection := range d.Collections {
+		format = max(format, collection.GetApprovedFormat())
+	}
+	return format
+}
+
 // IsFormatApproved reports whether the collection needs no approval of the directory's company to leave format 1.
 func (c *Collection) IsFormatApproved() bool { return c.GetApprovedFormat() >= Format2 }

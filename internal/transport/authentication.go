@@ -65,7 +65,10 @@ func (a *authenticator) buildTLSConfig(checkPeer func(ledger.NodeID) error) *tls
 			if err != nil {
 				return err
 			}
-			return checkPeer(peer)
+			if err := checkPeer(peer); err != nil {
+				return err
+			}
+			return a.checkWireVersion(peer, decodeWireVersion(state.NegotiatedProtocol))
 		},
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/transport/transporttest"
 )
@@ -42,6 +43,9 @@ func TestHeartbeatsKeepIdleConnection(t *testing.T) {
 
 func TestPeerOfPreviousReleaseNeitherGetsNorOwesHeartbeats(t *testing.T) {
 	consortium := transporttest.NewConsortium(t)
+	for _, collection := range consortium.GetDirectory(maker.Executor(0)).Collections {
+		collection.Format = ledger.Format2
+	}
 	a := startNode(t, consortium, maker.Executor(0))
 	conn, _, err := dialWithProtocol(t, consortium.GetAddress(0, a.id), consortium.BuildNodeConfig(t, maker.Executor(1)).Tls, 1, "cordon/2")
 	requireNoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -19,10 +20,26 @@ const (
 const alertNoApplicationProtocol tls.AlertError = 120
 
 func (s *session) getWireVersion() wire.ProtocolVersion {
-	if s.tls.ConnectionState().NegotiatedProtocol == version3ProtocolName {
+	return decodeWireVersion(s.tls.ConnectionState().NegotiatedProtocol)
+}
+
+func decodeWireVersion(protocolName string) wire.ProtocolVersion {
+	if protocolName == version3ProtocolName {
 		return wire.Version3
 	}
 	return wire.Version2
+}
+
+// checkWireVersion refuses a node of the own company whose program does not know the format that the company has approved.
+// An executor of v0.2.0 would fetch records of that format, and then discard its store as corrupt.
+func (a *authenticator) checkWireVersion(peer ledger.NodeID, version wire.ProtocolVersion) error {
+	if a.self.Role() == ledger.RoleClient || peer.Role() == ledger.RoleClient || peer.Cluster().Company != a.self.Cluster().Company {
+		return nil
+	}
+	if format := a.directory.GetApprovedFormat(); version < format.GetWireVersion() {
+		return fmt.Errorf("%s runs a program that is too old for the approved format %d; see docs/upgrade.md", a.directory.FormatNodeName(peer), format)
+	}
+	return nil
 }
 
 // explainVersionError adds the cause to the error of a handshake with a peer that shares no wire version.

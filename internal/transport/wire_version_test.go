@@ -37,3 +37,16 @@ func TestEachConnectionNegotiatesItsWireVersion(t *testing.T) {
 		t.Errorf("the client's wire version is %d, expected %d", actual, wire.CurrentVersion)
 	}
 }
+
+func TestOwnNodeOfWireVersion2IsRefusedOnceFormat3IsApproved(t *testing.T) {
+	consortium := transporttest.NewConsortium(t)
+	address := consortium.GetAddress(0, startNode(t, consortium, maker.Orderer(0)).id)
+	identity := consortium.BuildNodeConfig(t, maker.Orderer(1)).Tls
+	if _, _, err := dialWithProtocol(t, address, identity, 1, "cordon/2"); err == nil {
+		t.Error("the handshake of the company's own node with protocol cordon/2 succeeded")
+	}
+	_, _, err := dialWithProtocol(t, address, identity, 2, "cordon/3")
+	requireNoError(t, err)
+	_, _, err = dialWithProtocol(t, address, consortium.BuildClientProfile(t, maker.Company).Tls, 1, "cordon/2")
+	requireNoError(t, err)
+}

@@ -4,6 +4,7 @@ func init() {
 	const format1 = "internal/storage/kv/pebblekv/format1.go"
 	mutations = append(mutations, []mutation{
 		{"Format: no format is skipped", "internal/ledger/change.go", "c.GetFormat() == parent.GetFormat()+1", "c.GetFormat() > parent.GetFormat()"},
+		disable("Format: no link to an own node of v0.2.0", "internal/transport/wire_version.go", "version < format.GetWireVersion()"),
 		{"Format: a rotation keeps it", "internal/ledger/change.go", "max(change.FormatVersion, parent.FormatVersion)", "change.FormatVersion"},
 		disable("Format: the block of the change is empty", "internal/ledger/change.go", "header.CountBytes()+header.CountTransactions() > 0"),
 		{"Format: earlier headers have no extension", "internal/ledger/header.go", "header.GetRules().HasHeaderExtension", "true"},

@@ -55,12 +55,7 @@ func (m *Member) ListDependencyChanges() (changes []*wire.Change) {
 }
 
 // GetApprovedFormat returns the highest format that the company has approved for any collection.
-func (m *Member) GetApprovedFormat() (format ledger.Format) {
-	for _, collection := range m.Directory.Collections {
-		format = max(format, collection.GetApprovedFormat())
-	}
-	return format
-}
+func (m *Member) GetApprovedFormat() ledger.Format { return m.Directory.GetApprovedFormat() }
 
 // ListFormatChanges returns the changes that the collections lack up to format. It omits a collection that still
 // needs the key rotation with which it leaves format 1.
