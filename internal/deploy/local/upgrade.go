@@ -21,7 +21,7 @@ import (
 const approvalDirectoryName = "format-approval"
 
 // ApproveFormat does for every company what docs/upgrade.md asks of its operator, and returns the collections that lacked
-// an approval of ledger.CurrentFormat. It starts no stopped node. A call after an interruption performs the remaining steps.
+// an approval of ledger.CurrentFormat. It starts no node if all are stopped. A call after an interruption performs the remaining steps.
 func (d *Deployment) ApproveFormat(ctx context.Context, options StartOptions) ([]*ledger.Collection, error) {
 	workDirectory := filepath.Join(d.Directory, approvalDirectoryName)
 	unapproved, err := d.listUnapprovedCollections(ledger.CurrentFormat)
@@ -31,7 +31,7 @@ func (d *Deployment) ApproveFormat(ctx context.Context, options StartOptions) ([
 	if d.IsIsolated() {
 		return nil, fmt.Errorf("%w: an isolated deployment needs \"cordon dev down\" first", company.ErrNotUpgradable)
 	}
-	if err := runByCluster(d.Nodes, func(node Node) error { return restartOutdatedNode(ctx, options, node) }); err != nil {
+	if err := d.restartOutdatedNodes(ctx, options); err != nil {
 		return nil, err
 	}
 	// No company takes the irreversible step unless all can.
@@ -48,6 +48,23 @@ func (d *Deployment) ApproveFormat(ctx context.Context, options StartOptions) ([
 		}
 	}
 	return unapproved, os.RemoveAll(workDirectory)
+}
+
+// restartOutdatedNodes replaces the processes of an earlier program, one node of each cluster at a time. It first starts
+// the stopped nodes, which an interrupted call leaves, since a restart would otherwise be a cluster's second fault.
+func (d *Deployment) restartOutdatedNodes(ctx context.Context, options StartOptions) error {
+	hasRunningNode := false
+	otherNodes := slices.DeleteFunc(slices.Clone(d.Nodes), func(node Node) (isOutdated bool) {
+		status, err := host.FetchStatus(ctx, node.GetAdminSocketPath())
+		hasRunningNode = hasRunningNode || err == nil
+		return err == nil && status.NewestFormat < ledger.CurrentFormat
+	})
+	if hasRunningNode {
+		if err := StartNodes(ctx, options, otherNodes...); err != nil {
+			return err
+		}
+	}
+	return runByCluster(d.Nodes, func(node Node) error { return restartOutdatedNode(ctx, options, node) })
 }
 
 // restartOutdatedNode replaces a running process of an earlier program. It waits for the node if that was ready.
