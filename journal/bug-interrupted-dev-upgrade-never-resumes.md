@@ -13,3 +13,10 @@ the state was saved, and otherwise deletes it.
 **Cost.** Three more syncs per command that writes bundles or updates.
 
 **Tests.** `TestInterruptedOutputIsCompletedOrDeleted`.
+
+## A kill during the restarts for format 3
+
+`cordon dev up` was killed under load while it replaced the processes of v0.2.0, which left a filter and an executor stopped. The repeated
+command skipped stopped nodes and restarted their neighbors, so a cluster had two faults. The restarted executor never became ready, and each
+repetition waited for it. The command now starts the stopped nodes, and waits for them, before any restart.
+`TestDevUpUpgradesDeploymentWithStoppedNode` ends at the command's timeout without that.
