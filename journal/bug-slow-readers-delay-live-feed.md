@@ -11,5 +11,6 @@
     On a saturated link of 4 Mbit/s, small writes and reads took 5.9 to 6.6 s instead of 3.2 to 4.8 s, and at 2.5 Mbit/s
     [some timed out](bug-large-reads-time-out-small-requests.md) in 4 of 4 runs instead of 2 of 4. Also, 200 slow live feeds still delayed another by up to 21 s.
 - The budget stays, because memory was unbounded without it.
-- [Preemption](gateway-preemption.md) bounds the wait for bytes (`TestSlowConsumersDoNotDelayFastOne`), but a live change still took up to 13 s on real processes.
+- [Preemption](gateway-preemption.md) bounds the wait for bytes (`TestSlowConsumersDoNotDelayFastOne`), but a live change still took up to 13 s on real processes,
+  and up to 3.6 s with the SDK's size classes.
   We infer that it waits for a fetch slot and behind the other pages at the ledger. No test shows that.
