@@ -115,7 +115,8 @@ func convertValues(encoded []*wire.Value) []Value {
 
 // ID identifies a transaction by its position in its collection, with the position
 // at which it saw each dependency. It is as confidential as the collection.
-// A dependency that is newer than the profile has its ID in hexadecimal as its name.
+// From format 3 it has only the dependencies that the profile may read. In format 2, one
+// that is newer than the profile has its ID in hexadecimal as its name.
 type ID struct {
 	Collection string
 	Position   uint64

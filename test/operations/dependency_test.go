@@ -66,8 +66,8 @@ func (c *consortium) checkDependencyAdoption() local.Node {
 	if _, err := scoped.Submit(t.Context(), client.Transaction{Collection: "maker", Operations: pending.Operations}); err == nil || !strings.Contains(err.Error(), "unauthorized") {
 		t.Errorf("a read outside the scope has the error %v, expected unauthorized", err)
 	}
-	if id := applyTransaction(t, old, shared, "", client.Get("lot")).ID.String(); !strings.Contains(id, "[0x") {
-		t.Errorf("an older profile has the ID %s, expected an entry without a name", id)
+	if id := applyTransaction(t, old, shared, "", client.Get("lot")).ID.String(); !strings.HasSuffix(id, "[]") {
+		t.Errorf("an older profile has the ID %s, expected no entry of the collection that it may not read", id)
 	}
 
 	// Every answer below needs the emptied executor's share, and its copy of both sides of the change.
