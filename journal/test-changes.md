@@ -397,10 +397,11 @@ An independent model-written review narrowed the wait to that company.
 ## Ported reproducers
 
 These model-written scripts run on real processes. Each stopped before its verdict, because an interface changed.
+An independent model-written review read the four changes, and found each as strict as its original. For v0.1.0, a wrapper translated `contract retire`.
 
 | Scenario | Change | Result |
 |---|---|---|
 | Three members upgrade from v0.1.0 after the fourth has left | A refused `company update` passes if it names the collection and the member, writes no update, and every collection still commits, also after an update and a restart with v0.1.0. Otherwise every collection must commit after the upgrade | With v0.2.0 the shared collection stops. This version refuses. With all four members it completes the upgrade |
-| 64 contracts are retired, and another is installed | `cordon contract retire` replaces the approval of an empty source | The same verdict passes |
-| A withdrawn proposal is read by its digest | The same | The same verdict passes |
-| Writes share a gateway with reads that wait for a dependency, in a partitioned cluster | The idempotency keys have their records' `{tag}`, since an untagged key may wait for the partitioned shard | The same verdict passes |
+| 64 contracts are retired, and another is installed | `cordon contract retire` replaces the approval of an empty source | The unchanged verdict fails with v0.1.0, and passes with this version |
+| A withdrawn proposal is read by its digest | The same | The unchanged verdict fails with v0.1.0, and passes with this version |
+| Writes share a gateway with reads that wait for a dependency, in a partitioned cluster | The idempotency keys have their records' `{tag}`, since an untagged key may wait for the partitioned shard | The unchanged verdict fails with v0.1.0, and passes with this version |
