@@ -50,37 +50,44 @@ func (r *SegmentRepair) KeepBody(location Location) (isKept bool, err error) {
 	return true, err
 }
 
+const stagedSegmentName = "staged-batches"
+
 // WriteSegment writes each kept body at its old offset, and frames of zeros in between, so that the scrub accepts the
-// segment. The owner must first have durably recorded that it may not read the lost bodies.
+// segment. Those frames are holes, which leaves their space to the lost bodies when these are fetched into a new segment.
+// The owner must first have durably recorded that it may not read the lost bodies.
 // The damaged file has the only copy of the intact bodies, so it stays until its replacement is complete.
 func (r *SegmentRepair) WriteSegment() error {
-	flush, end := &Flush{writer: &segmentWriter{directory: stagingDirectory{r.log.directory}}}, uint32(0)
-	fillUpTo := func(offset uint32) {
-		if offset > end {
-			byteCount := offset - end - files.FrameHeaderBytes
-			flush.bodies = append(flush.bodies, appendedBody{Location{r.segment, end, byteCount}, make([]byte, byteCount)})
-		}
-	}
-	for _, location := range slices.SortedFunc(maps.Keys(r.bodies), func(a, b Location) int { return cmp.Compare(a.Offset, b.Offset) }) {
-		fillUpTo(location.Offset)
-		flush.bodies, end = append(flush.bodies, appendedBody{location, r.bodies[location]}), location.GetEnd()
-	}
-	fillUpTo(r.length)
-	err := flush.Write()
-	if file := flush.writer.file; file != nil {
-		err = errors.Join(err, file.Close())
-	}
+	staged, err := r.log.directory.Create(stagedSegmentName)
 	if err != nil {
+		return err
+	}
+	if err := errors.Join(r.writeFrames(staged), staged.Close()); err != nil {
 		return errors.Join(err, r.log.directory.Remove(stagedSegmentName))
 	}
 	return r.log.directory.Rename(stagedSegmentName, formatSegmentName(r.segment))
 }
 
-const stagedSegmentName = "staged-batches"
+func (r *SegmentRepair) writeFrames(staged files.File) error {
+	var frame []byte
+	for _, location := range slices.SortedFunc(maps.Keys(r.bodies), func(a, b Location) int { return cmp.Compare(a.Offset, b.Offset) }) {
+		if err := padSegment(staged, location.Offset); err != nil {
+			return err
+		}
+		frame = files.AppendFrame(frame[:0], r.bodies[location])
+		if err := staged.Append(frame); err != nil {
+			return err
+		}
+	}
+	if err := padSegment(staged, r.length); err != nil {
+		return err
+	}
+	return staged.Sync()
+}
 
-// stagingDirectory creates every file as stagedSegmentName.
-type stagingDirectory struct{ files.Directory }
-
-func (d stagingDirectory) Create(string) (files.File, error) {
-	return d.Directory.Create(stagedSegmentName)
+// padSegment extends segment to length with one frame of zeros.
+func padSegment(segment files.File, length uint32) error {
+	if size := uint32(segment.GetSize()); size < length {
+		return files.WriteZeroFrame(segment, length-size-files.FrameHeaderBytes)
+	}
+	return nil
 }

@@ -1,7 +1,8 @@
 package batchlog
 
 import (
-	"fmt"
+	"bytes"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -43,14 +44,29 @@ func TestRepairOnFullDiskKeepsIntactBodies(t *testing.T) {
 	}
 }
 
-// The lost bodies are fetched into a new segment.
-func TestKnownBugRepairFillsMissingSegmentWithZeros(t *testing.T) {
-	const length = 1 << 20
-	directory := files.NewMemoryDirectory()
-	require.NoError(t, NewSegmentRepair(directory, 1, length).WriteSegment())
-	var violation error
-	if size := require.Value(directory.Open(formatSegmentName(1))).GetSize(); size >= length {
-		violation = fmt.Errorf("a segment without a body takes %d bytes", size)
+// The lost bodies are fetched into a new segment, which needs their space.
+func TestLostBodiesTakeNoSpaceAfterRepair(t *testing.T) {
+	const bodyBytes = 32 << 20 // APFS allocates smaller holes.
+	path, keptBody := t.TempDir(), []byte("kept")
+	directory := files.NewDiskDirectory(path)
+	log := require.Value(Open(directory, nil, DefaultSegmentBytes))
+	log.AppendBody(make([]byte, bodyBytes))
+	kept, length := log.AppendBody(keptBody), log.AppendBody(make([]byte, bodyBytes)).GetEnd()
+	require.NoError(t, log.StartFlush().Write())
+	for _, expectsBody := range []bool{true, false} {
+		repair := NewSegmentRepair(directory, 1, length)
+		require.Value(repair.KeepBody(kept))
+		require.NoError(t, repair.WriteSegment())
+		var status syscall.Stat_t
+		require.NoError(t, syscall.Stat(filepath.Join(path, "batches-00000001.cordon"), &status))
+		if allocatedBytes := status.Blocks * 512; allocatedBytes > 1<<20 {
+			t.Errorf("the segment takes %d bytes for at most one body of %d", allocatedBytes, len(keptBody))
+		}
+		require.Value(VerifySegment(directory, 1, 0, int64(length)))
+		body, _ := require.Value(Open(directory, []uint32{length}, DefaultSegmentBytes)).ReadBody(kept)
+		if bytes.Equal(body, keptBody) != expectsBody {
+			t.Errorf("the body is %q, although expectsBody is %t", body, expectsBody)
+		}
+		require.NoError(t, directory.Remove(formatSegmentName(1)))
 	}
-	require.ExpectFailure(t, violation, "a segment without a body takes")
 }

@@ -186,6 +186,14 @@ func (f *diskFile) Append(data []byte) error {
 	return err
 }
 
+func (f *diskFile) AppendZeros(byteCount int64) error {
+	err := f.file.Truncate(f.size.Load() + byteCount)
+	if err == nil {
+		f.size.Add(byteCount)
+	}
+	return err
+}
+
 func (f *diskFile) Sync() error {
 	f.syncMutex.Lock()
 	defer f.syncMutex.Unlock()

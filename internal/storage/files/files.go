@@ -34,6 +34,8 @@ type File interface {
 	ReadAt(buffer []byte, offset int64) error
 	// Append writes data at the end. After an error the caller must not write again.
 	Append(data []byte) error
+	// AppendZeros is Append for byteCount zero bytes, which take no space if the file system has sparse files.
+	AppendZeros(byteCount int64) error
 	// Sync makes every earlier Append durable. After an error the caller must not write again.
 	Sync() error
 	// RewriteFrom writes the bytes from offset on again, unchanged, so that the next Sync covers them. After a failed

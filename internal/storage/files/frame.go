@@ -34,6 +34,16 @@ func SealFrame(frame []byte) {
 	binary.LittleEndian.PutUint32(frame[4:], ComputeChecksum(payload))
 }
 
+// WriteZeroFrame appends to file a frame whose payload is payloadBytes zeros. Only its header takes disk space.
+func WriteZeroFrame(file File, payloadBytes uint32) error {
+	frame := make([]byte, FrameHeaderBytes+int(payloadBytes))
+	SealFrame(frame)
+	if err := file.Append(frame[:FrameHeaderBytes]); err != nil {
+		return err
+	}
+	return file.AppendZeros(int64(payloadBytes))
+}
+
 // ReadFrame reads the frame at offset, which has exactly the size of buffer, and returns its payload.
 func ReadFrame(file File, buffer []byte, offset int64) (payload []byte, err error) {
 	if err := file.ReadAt(buffer, offset); err != nil {

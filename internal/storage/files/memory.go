@@ -169,6 +169,8 @@ func (f *memoryFile) Append(data []byte) error {
 	return f.directory.writeError
 }
 
+func (f *memoryFile) AppendZeros(byteCount int64) error { return f.Append(make([]byte, byteCount)) }
+
 func (f *memoryFile) Sync() error {
 	f.directory.mutex.Lock()
 	defer f.directory.mutex.Unlock()
