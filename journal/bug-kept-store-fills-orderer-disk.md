@@ -8,7 +8,7 @@
 - **Rejected:** Deleting a kept segment once its bodies are fetched. One body that was never ordered would keep it for ever.
 - **Cost:** On such a disk the orderer reads its segments twice before it starts, and once more at each start until it is ready. Until then it
   holds 16 bytes per body, for up to 16 Mi bodies, and adopts no more. Unordered and damaged bodies stay allocated.
-- **Still open:** The key-value store is written again beside the kept one (`TestKnownBugKeptKeyValueStoreOfOrdererTakesSpace`). It was 72 of 175 MiB
+- **Fixed later:** The key-value store is written again beside the kept one, in [reserved space](repair-space.md). It was 72 of 175 MiB
   after about 8 minutes of `workloads/smoke.json`, and it has the whole blocks of v0.1.0. It may hold last copies too, so it is not deleted.
 - **Tests:** `TestOrdererOnFullDiskSharesSegmentsWithKeptStore`, `TestOrdererWritesNoAdoptedBodyAgain` and `TestOnlyIntactAdoptedBodiesAreReused`
   fail without the fix. The first replaces an expected failure that required an orderer without peers to delete its kept segments.

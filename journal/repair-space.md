@@ -16,3 +16,36 @@ the bodies into a new segment. The segment took its space twice for good.
 
 `TestLostBodiesTakeNoSpaceAfterRepair` replaces an expected failure that compared the file's length. It counts allocated blocks.
 A file system without sparse files, and a restored backup, allocate the zeros.
+
+## The repair reserve
+
+An orderer that sets its store aside writes its key-value store again, which was 72 of 175 MiB after 8 minutes of `workloads/smoke.json`.
+An executor deletes a salvaged segment only once all of its blocks are stored again, and all collections fetch at once. One with six
+collections failed on a disk that was 70% full, and so did one with a single segment of 115 MiB on 176 MiB.
+
+| Option | Result |
+|---|---|
+| Delete the damaged files first | Rejected: they may hold last copies |
+| Fetch one collection at a time | Tried, and failed in 3 of 3 runs. A collection's last segment has blocks after the stable checkpoint, and outlasts the transfer |
+| A reserve of a fixed size for each collection | Rejected: 1,000 idle collections would take 250 GiB |
+| Refuse to start without the reserve | Rejected: an upgrade would stop a node that ran before |
+| Give the reserve up to ordinary writes | Rejected: the reserve would be gone exactly when the disk is nearly full |
+| An allocated file that follows the sizes of the store's files | Chosen |
+
+The reserve counts as used space, so the alerts on free space include it. The price is that a node fills its disk earlier. To lower that
+price, a value log's segments now grow with the log. With fixed segments of 256 MiB, each log below 512 MiB would have been reserved whole.
+
+Sharing an orderer's segments with the kept store, and deleting an executor's salvage as it is fetched, both remain. Without them
+the reserve would equal the store. The kept store's index is now also deleted after a repair that leaves no salvage.
+
+The first version failed on real processes: an orderer with 17 MiB of files ran out of 22 MiB. Pebble allocates 8.8 MiB for each
+write-ahead log in advance, which no file length shows. It now does so only while 1 GiB is free.
+
+An executor on a full disk then failed before it found its damage, because opening Pebble writes a table. A start now takes that from the reserve.
+Smaller segments also made a first formula wrong, which counted only the last one: the blocks after the stable checkpoint can span several.
+
+The reserve is an estimate. It does not cover the loss of several segments of batches whose files keep their space, a second repair beside
+a kept store, or segments of a value log that mix fetched history with later blocks, which stay until both are fetched.
+
+`TestRepairFitsOnFullDisk` repairs five kinds of damage on real processes, each on a tmpfs without a free byte. It replaces an expected failure that
+required an orderer to delete its kept tables. `TestRefetchOfAllCollectionsFitsRepairReserve` is the other expected failure, with the reserve as its free space.

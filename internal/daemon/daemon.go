@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -49,6 +50,8 @@ type daemon struct {
 	repairedGenesisTables []records.DamagedFile
 	// repairedSegments are the segments of bodies that this process has rewritten.
 	repairedSegments []uint32
+	// missingReserveBytes is what the repair reserve lacked after its last update.
+	missingReserveBytes atomic.Uint64
 }
 
 // Run runs a node until ctx is done, and then returns nil, or until the node
@@ -137,6 +140,9 @@ func (d *daemon) runWithRecovery(ctx context.Context) error {
 }
 
 func (d *daemon) runWithStore(ctx context.Context) error {
+	if err := freeSpaceForStart(d.config.DataDirectory, d.directory.CheckpointBytes); err != nil {
+		d.logger.Warn("cannot release reserved disk space", "cause", err)
+	}
 	if err := d.checkFormat1Owner(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}

@@ -37,10 +37,10 @@ func sumSizes(infos []fs.FileInfo) (byteCount uint64) {
 }
 
 // adoptSegments lets an orderer's new store in path share the corrupt one's segments, unless the free space exceeds
-// measureLargestStore by a quarter. They may hold the last copy of a batch, so they cannot be deleted to make room.
+// measureLargestStore by a quarter and the write-ahead logs. They may hold the last copy of a batch, so they cannot be deleted.
 func (d *daemon) adoptSegments(path string) error {
 	freeBytes, err := measureFreeBytes(d.config.DataDirectory)
-	lacksSpace := err == nil && freeBytes < measureLargestStore(d.config.DataDirectory)*5/4
+	lacksSpace := err == nil && freeBytes < measureLargestStore(d.config.DataDirectory)*5/4+maxWriteAheadBytes
 	if !lacksSpace || d.directory.OrdererFaults == 0 {
 		return nil
 	}
@@ -54,11 +54,11 @@ func (d *daemon) adoptSegments(path string) error {
 	return errors.Join(votelog.AdoptSegments(store, files.NewDiskDirectory(d.config.DataDirectory)), store.Close())
 }
 
-// shrinkKeptStores makes room for the history that an executor fetches after a repair. It runs before each start of the node.
+// shrinkKeptStores makes room for the history and the index that an executor writes after a repair. It runs before each start of the node.
 func (d *daemon) shrinkKeptStores() {
 	directory, err := filepath.EvalSymlinks(d.config.DataDirectory)
 	salvage := slices.DeleteFunc(listEntries(directory), func(info fs.FileInfo) bool { return !records.IsSalvagedSegment(info.Name()) })
-	if err != nil || len(salvage) == 0 {
+	if err != nil {
 		return
 	}
 	for _, path := range listKeptStores(directory) {
@@ -87,19 +87,20 @@ func listKeptStores(directory string) (paths []string) {
 	return paths
 }
 
-// shrinkKeptStore acts if the corrupt store at path has hard links to salvage, and the free space is below twice its size.
-// It then deletes those links, which would keep a fetched segment allocated, and the index.
+// shrinkKeptStore acts if the free space is below twice the size of the corrupt store at path. It then deletes that store's
+// hard links to salvage, which would keep a fetched segment allocated, and its index, which the value log can restore.
 func (d *daemon) shrinkKeptStore(path string, salvage []fs.FileInfo) {
 	isSalvaged := func(info fs.FileInfo) bool {
 		return slices.ContainsFunc(salvage, func(segment fs.FileInfo) bool { return os.SameFile(info, segment) })
 	}
+	isIndex := func(info fs.FileInfo) bool { return records.IsIndexTable(info.Name()) }
 	infos := listEntries(path)
 	freeBytes, err := measureFreeBytes(path)
-	if err != nil || freeBytes >= 2*sumSizes(infos) || !slices.ContainsFunc(infos, isSalvaged) {
+	if err != nil || freeBytes >= 2*sumSizes(infos) || !slices.ContainsFunc(infos, isSalvaged) && !slices.ContainsFunc(infos, isIndex) {
 		return
 	}
 	// The links are deleted last, so that the next start repeats an interrupted call.
-	for _, isSelected := range []func(fs.FileInfo) bool{func(info fs.FileInfo) bool { return records.IsIndexTable(info.Name()) }, isSalvaged} {
+	for _, isSelected := range []func(fs.FileInfo) bool{isIndex, isSalvaged} {
 		for _, info := range infos {
 			if isSelected(info) {
 				err = errors.Join(err, os.Remove(filepath.Join(path, info.Name())))

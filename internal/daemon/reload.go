@@ -64,23 +64,28 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 			stopMachine()
 			next <- loaded
 		}()
-		var scrub errgroup.Group
+		var background errgroup.Group
 		err := host.Run(machineContext, d.config, d.directory, d.logger, func(env node.Env) (node.Machine, error) {
 			machine, err := d.buildMachine(env, store)
 			if err == nil && store != nil {
-				scrub.Go(func() error {
+				ready := watchReadiness(env, machine)
+				background.Go(func() error {
+					d.maintainRepairReserve(machineContext, current.config.DataDirectory, current.directory.CheckpointBytes, ready)
+					return nil
+				})
+				background.Go(func() error {
 					defer stopMachine()
 					return defaultScrubSchedule.scrubStore(machineContext, store, machine)
 				})
 			}
 			return machine, err
-		}, host.WithAdminHandlers(adminHandlers), host.WithOperatorHandlers(operatorHandlers))
+		}, host.WithAdminHandlers(adminHandlers), host.WithOperatorHandlers(operatorHandlers), host.WithMissingReserveBytes(&d.missingReserveBytes))
 		stopMachine()
 		d.configuration = <-next
 		if isOrderer {
 			d.renewStoreIdentity()
 		}
-		if err := errors.Join(err, scrub.Wait()); err != nil {
+		if err := errors.Join(err, background.Wait()); err != nil {
 			return err
 		}
 	}

@@ -29,7 +29,11 @@ func PrepareReplay(configPath string) error {
 	if err != nil {
 		return err
 	}
-	if err = c.checkStoreOwner(store); err == nil {
+	if err = c.checkStoreOwner(store); err == nil && role == ledger.RoleExecutor {
+		// The replay writes each segment again before it deletes the old one.
+		err = getRepairReserve(c.config.DataDirectory).Release()
+	}
+	if err == nil {
 		err = RewindStore(store, role, c.directory)
 	}
 	return errors.Join(err, store.Close())

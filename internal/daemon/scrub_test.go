@@ -123,16 +123,31 @@ func TestOrdererOnFullDiskSharesSegmentsWithKeptStore(t *testing.T) {
 	}
 }
 
-// The key-value store has the headers and certificates, and the whole blocks that v0.1.0 wrote.
-func TestKnownBugKeptKeyValueStoreOfOrdererTakesSpace(t *testing.T) {
-	n := provisionNode(t, maker.Orderer(0))
-	n.writeColdData(false)
-	n.quarantineOrderer(scrubOnFullDisk)
-	var violation error
-	if kept := require.Value(filepath.Glob(n.getPath("data.corrupt-*/*.sst"))); len(kept) > 0 {
-		violation = errors.New("the old tables still fill the disk")
+// TestRepairFitsOnFullDisk in test/disk shows that the released space suffices.
+func TestEveryQuarantineReleasesRepairReserve(t *testing.T) {
+	for _, fault := range []string{corruptReadFault, corruptCompactionFault} {
+		n := provisionNode(t, maker.Orderer(0))
+		n.writeMarker()
+		requireNoError(t, files.NewDiskDirectory(n.getPath("data")).GetReserve("repair").Resize(1<<20))
+		n.stopProcess(n.startProcess(fault))
+		n.expectQuarantineCount(1)
+		if paths := require.Value(filepath.Glob(n.getPath("data*/*.reserve"))); len(paths) > 0 {
+			t.Errorf("fault %q: %v keep space from the recovery", fault, paths)
+		}
 	}
-	require.ExpectFailure(t, violation, "the old tables still fill the disk")
+}
+
+// The repair of an index leaves no salvage, and writes the whole index again.
+func TestCopyOfCorruptStoreKeepsNoSpaceOfIndex(t *testing.T) {
+	n := provisionNode(t, maker.Executor(0))
+	listPaths := func(pattern string) []string { return require.Value(filepath.Glob(n.getPath(pattern))) }
+	n.writeColdData(true)
+	requireNoError(t, damagetest.NewTruncation(50).Apply(listPaths("data/index-*")[0]))
+	n.stopProcess(n.startProcess(scrubOnFullDisk))
+	n.expectQuarantineCount(1)
+	if paths := listPaths("data.corrupt-*/index-*"); len(paths) > 0 {
+		t.Errorf("%v keep space from the new index", paths)
+	}
 }
 
 func TestNodeStopsInsteadOfKeepingNinthCorruptStore(t *testing.T) {

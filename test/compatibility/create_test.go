@@ -94,12 +94,12 @@ func (f fixture) revokeClient(t *testing.T) {
 	f.runAs(t, "maker", "client", "submit-revocation", revocationPath)
 }
 
-// buildArchive returns the regular files of a stopped deployment, without the nodes' logs, as a zip file.
+// buildArchive returns the regular files of a stopped deployment, without the nodes' logs and reserves, as a zip file.
 func buildArchive(t *testing.T, directory string) []byte {
 	var archive bytes.Buffer
 	writer, files, byteCount := zip.NewWriter(&archive), os.DirFS(directory), 0
 	require.NoError(t, fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() || path.Base(name) == "node.log" {
+		if err != nil || !entry.Type().IsRegular() || path.Base(name) == "node.log" || path.Ext(name) == ".reserve" {
 			return err
 		}
 		content := require.Value(fs.ReadFile(files, name))

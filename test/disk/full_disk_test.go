@@ -43,23 +43,31 @@ func TestFullDiskStopsNodeWithoutLoss(t *testing.T) {
 	for _, role := range []ledger.Role{ledger.RoleOrderer, ledger.RoleExecutor} {
 		t.Run(role.String()+"_file_size_limit", func(t *testing.T) { runFullDiskTest(t, role, fileSizeLimitScript, "file too large") })
 		t.Run(role.String()+"_small_file_system", func(t *testing.T) {
-			if output, err := exec.Command("unshare", "-Urm", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {
-				t.Skipf("cannot mount a tmpfs in a user namespace: %v: %s", err, output)
-			}
+			skipWithoutTmpfs(t)
 			runFullDiskTest(t, role, smallFileSystemScript, "no space left on device")
 		})
 	}
+}
+
+func skipWithoutTmpfs(t *testing.T) {
+	if output, err := exec.Command("unshare", "-Urm", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a tmpfs in a user namespace: %v: %s", err, output)
+	}
+}
+
+func writeScript(t *testing.T, scriptPath, script string) {
+	// A concurrent fork that inherited the open file would make its execution fail with ETXTBSY.
+	syscall.ForkLock.RLock()
+	err := os.WriteFile(scriptPath, []byte(script), 0o700)
+	syscall.ForkLock.RUnlock()
+	require.NoError(t, err)
 }
 
 func runFullDiskTest(t *testing.T, role ledger.Role, script, expectedCause string) {
 	d := harness.Prepare(t, harness.NewWorkload(harness.Topology{Companies: []string{"maker"}, ShardCount: 1}), harness.UseFrequentCheckpoints)
 	targets := d.SelectNodes(func(node local.Node) bool { return node.ID.Role() == role })
 	scriptPath := filepath.Join(d.Directory, "limit_disk.sh")
-	// A concurrent fork that inherited the open file would make its execution fail with ETXTBSY.
-	syscall.ForkLock.RLock()
-	err := os.WriteFile(scriptPath, []byte(script), 0o700)
-	syscall.ForkLock.RUnlock()
-	require.NoError(t, err)
+	writeScript(t, scriptPath, script)
 	d.StartOptions.Environment = []string{"CORDON=" + d.StartOptions.Executable}
 	for _, target := range targets {
 		d.StartOptions.NodeExecutables[target.Name] = scriptPath

@@ -84,7 +84,13 @@ groups:
         expr: last_over_time(cordon_disk_free_bytes[5m]) < 2 * 2^30
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.node }} has under 2 GiB of free space. It stops when its disk is full, and a repair needs space too."
+          summary: "{{ $labels.node }} has under 2 GiB of free space. It stops when its disk is full."
+      - alert: CordonRepairReserveMissing
+        expr: cordon_repair_reserve_missing_bytes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot reserve the disk space for a repair. Enlarge its disk, or delete its kept corrupt stores."
       - alert: CordonCertificateExpiring
         expr: (last_over_time(cordon_certificate_expiry_timestamp_seconds[1h]) - time() >= 0) < 90 * 86400
         labels: {severity: warning}

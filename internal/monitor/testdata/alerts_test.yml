@@ -47,9 +47,12 @@ tests:
       - {series: 'cordon_disk_free_bytes{node="full in 7 days"}', values: 100000000000-10000000x130}
       - {series: 'cordon_disk_free_bytes{node="full in 70 days"}', values: 100000000000-1000000x130}
       - {series: 'cordon_disk_free_bytes{node="almost full"}', values: 1000000000+0x130}
+      - {series: 'cordon_repair_reserve_missing_bytes{node="almost full"}', values: 3000000000+0x130}
+      - {series: 'cordon_repair_reserve_missing_bytes{node="full in 70 days"}', values: 0+0x130}
     promql_expr_test:
       - expr: count by(alertname, node) (ALERTS{alertstate="firing"})
         eval_time: 2h
         exp_samples:
           - {labels: '{alertname="CordonDiskFilling",node="full in 7 days"}', value: 1}
           - {labels: '{alertname="CordonDiskAlmostFull",node="almost full"}', value: 1}
+          - {labels: '{alertname="CordonRepairReserveMissing",node="almost full"}', value: 1}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -31,6 +32,7 @@ type host struct {
 	timers, preciseTimers timerQueue
 
 	adminHandlers, operatorHandlers map[string]http.Handler
+	missingReserveBytes             *atomic.Uint64
 
 	idleWorkers []*worker
 	workerGroup sync.WaitGroup
@@ -55,6 +57,11 @@ func WithAdminHandlers(handlers map[string]http.Handler) Option {
 // WithOperatorHandlers adds handlers to both the administration socket and the operator listener.
 func WithOperatorHandlers(handlers map[string]http.Handler) Option {
 	return func(h *host) { h.operatorHandlers = handlers }
+}
+
+// WithMissingReserveBytes exports byteCount as the disk space that the node could not reserve for a repair.
+func WithMissingReserveBytes(byteCount *atomic.Uint64) Option {
+	return func(h *host) { h.missingReserveBytes = byteCount }
 }
 
 // Run runs the machine that newMachine returns until ctx is done, and then

@@ -18,11 +18,15 @@ type snapshot struct {
 	status Status
 	stages map[node.Stage]stageTotals
 	// dataDirectory is measured in Collect, outside the event loop.
-	dataDirectory string
+	dataDirectory       string
+	missingReserveBytes uint64
 }
 
 func (h *host) takeSnapshot() snapshot {
 	s := snapshot{status: h.getStatus(), stages: make(map[node.Stage]stageTotals, len(h.latencies)), dataDirectory: h.dataDirectory}
+	if h.missingReserveBytes != nil {
+		s.missingReserveBytes = h.missingReserveBytes.Load()
+	}
 	for stage, record := range h.latencies {
 		s.stages[stage] = record.totals
 	}
@@ -49,6 +53,7 @@ func (s snapshot) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("connections", "Open links to nodes and clients.", uint64(network.ConnectionCount), nil)
 	if freeBytes, err := files.NewDiskDirectory(s.dataDirectory).MeasureFreeBytes(); err == nil {
 		sink.addGauge("disk_free_bytes", "The space that the node may still use in the file system of its data directory.", freeBytes, nil)
+		sink.addGauge("repair_reserve_missing_bytes", "The disk space that a repair needs, and that the node could not reserve.", s.missingReserveBytes, nil)
 	}
 	for _, peer := range network.DownPeers {
 		sink.addGauge("peer_down", "1 while the link to the peer is down.", 1, prometheus.Labels{"peer": peer})

@@ -30,6 +30,11 @@ func NewDiskDirectory(path string) *DiskDirectory { return &DiskDirectory{path: 
 
 func (d *DiskDirectory) getPath(name string) string { return filepath.Join(d.path, name+diskSuffix) }
 
+// ParseDiskName returns the name in a DiskDirectory of the operating system's file diskName, if that belongs to one.
+func ParseDiskName(diskName string) (name string, found bool) {
+	return strings.CutSuffix(diskName, diskSuffix)
+}
+
 // MeasureFreeBytes returns the space that the process may still use in the directory's file system.
 func (d *DiskDirectory) MeasureFreeBytes() (uint64, error) {
 	var fileSystem syscall.Statfs_t
@@ -127,7 +132,7 @@ func (d *DiskDirectory) linkFile(name, sourcePath string) error {
 func (d *DiskDirectory) List(prefix string) (names []string, err error) {
 	entries, err := os.ReadDir(d.path)
 	for _, entry := range entries {
-		if name, found := strings.CutSuffix(entry.Name(), diskSuffix); found && strings.HasPrefix(name, prefix) {
+		if name, found := ParseDiskName(entry.Name()); found && strings.HasPrefix(name, prefix) {
 			names = append(names, name)
 		}
 	}

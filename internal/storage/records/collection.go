@@ -77,10 +77,11 @@ type collection struct {
 
 func openCollection(s *Store, id uint64) (c *collection, err error) {
 	c = &collection{id: id, store: s, directory: s.backend.GetFiles(), indexSeries: newFileSeries(kindIndex, id)}
-	if c.log, err = openLog(c.directory, newFileSeries(kindValues, id), s.limits.getSegmentBytes()); err != nil {
+	minSegmentBytes := s.limits.getMinSegmentBytes()
+	if c.log, err = openLog(c.directory, newFileSeries(kindValues, id), minSegmentBytes, s.limits.getMaxSegmentBytes()); err != nil {
 		return nil, err
 	}
-	if c.bundles, err = openLog(c.directory, newFileSeries(kindBundles, id), s.limits.getBundleSegmentBytes()); err != nil {
+	if c.bundles, err = openLog(c.directory, newFileSeries(kindBundles, id), minSegmentBytes, minSegmentBytes); err != nil {
 		return nil, err
 	}
 	c.salvage.segments = map[string]*salvagedSegment{}

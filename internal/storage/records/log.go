@@ -23,9 +23,9 @@ func (s segment) getEnd() int64 { return s.start + s.file.GetSize() }
 // created, so a crash can tear only the last. Reads and syncs are safe at any time; the methods that
 // modify the log must not overlap.
 type segmentedLog struct {
-	directory    files.Directory
-	series       fileSeries
-	segmentBytes int64
+	directory                        files.Directory
+	series                           fileSeries
+	minSegmentBytes, maxSegmentBytes int64
 	// segments points to an immutable list.
 	segments atomic.Pointer[[]segment]
 
@@ -36,7 +36,7 @@ type segmentedLog struct {
 	inheritedOffset int64
 }
 
-func openLog(directory files.Directory, series fileSeries, segmentBytes int64) (*segmentedLog, error) {
+func openLog(directory files.Directory, series fileSeries, minSegmentBytes, maxSegmentBytes int64) (*segmentedLog, error) {
 	names, err := directory.List(string(series))
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func openLog(directory files.Directory, series fileSeries, segmentBytes int64) (
 		}
 		segments = append(segments, segment{int64(start), file})
 	}
-	l := &segmentedLog{directory: directory, series: series, segmentBytes: segmentBytes}
+	l := &segmentedLog{directory: directory, series: series, minSegmentBytes: minSegmentBytes, maxSegmentBytes: maxSegmentBytes}
 	l.segments.Store(&segments)
 	return l, nil
 }
@@ -79,11 +79,17 @@ func (l *segmentedLog) findSegmentName(offset int64) string {
 	return l.series.formatName(uint64(start))
 }
 
+// computeSegmentBytes returns the size at which the last segment of a log of logBytes ends. It is proportional
+// to the log, because a repair needs space for two segments. See ComputeRepairBytes.
+func (l *segmentedLog) computeSegmentBytes(logBytes int64) int64 {
+	return min(max(logBytes/8, l.minSegmentBytes), l.maxSegmentBytes)
+}
+
 // appendFrame returns the offset of frame, which must be sealed.
 func (l *segmentedLog) appendFrame(frame []byte) (offset int64, err error) {
 	segments := l.listSegments()
 	_, offset = l.getRange()
-	if len(segments) == 0 || offset-segments[len(segments)-1].start >= l.segmentBytes {
+	if len(segments) == 0 || offset-segments[len(segments)-1].start >= l.computeSegmentBytes(offset) {
 		if err := l.startSegment(); err != nil {
 			return 0, err
 		}

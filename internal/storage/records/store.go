@@ -45,8 +45,8 @@ func ComputeLimits(memoryBytes int64) Limits {
 }
 
 func (l Limits) getTotalMemtableBytes() int64 { return 3 * l.MemtableBytes }
-func (l Limits) getSegmentBytes() int64       { return 8 * l.MemtableBytes }
-func (l Limits) getBundleSegmentBytes() int64 { return l.MemtableBytes / 2 }
+func (l Limits) getMaxSegmentBytes() int64    { return 8 * l.MemtableBytes }
+func (l Limits) getMinSegmentBytes() int64    { return l.MemtableBytes / 2 }
 func (l Limits) getTableBytes() int64         { return 2 * l.MemtableBytes }
 
 // getWritebackBytes returns how much of a log is left for the sync of a checkpoint to write.

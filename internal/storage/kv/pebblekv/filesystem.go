@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"pinegate.example/cordon/internal/storage/files"
 )
 
 // failStopFS reports every failure to create, write or sync one of the store's files as fatal.
@@ -98,6 +100,16 @@ func (f *failStopFile) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
 	f.fileSystem.reporter.stopOnError(err)
 	return count, nil
+}
+
+// Preallocate is only a hint, which a nearly full disk ignores. Each log would take the size of a whole memtable, however
+// little it holds, and a repair has only the space for what it writes.
+func (f *failStopFile) Preallocate(offset, length int64) error {
+	const minFreeBytes = 1 << 30
+	if freeBytes, err := files.NewDiskDirectory(f.fileSystem.directory).MeasureFreeBytes(); err == nil && freeBytes < minFreeBytes {
+		return nil
+	}
+	return f.File.Preallocate(offset, length)
 }
 
 func (f *failStopFile) Sync() error {
