@@ -9,10 +9,7 @@
   lacks fits. That figure is unverified, so it asks the other peers before it skips. The check of the certified estimate stays.
 - **Cost:** One field in `RecordPage`. On a nearly full disk the checkpoint's record is fetched from every peer, and a small collection
   skips its snapshot while a large one is missing.
-- **Still open:** A peer that is faulty or recovering can report too little, which leaves only the earlier check
-  (`TestKnownBugUnderstatedStoreCostOverfillsDisk`). No fix was tried: trusting the largest report would let one peer prevent every snapshot.
-- **Still open:** An installed snapshot stays if the disk fills afterwards (`TestKnownBugInstalledSnapshotStaysOnFullDisk`). No fix was tried:
-  the later blocks were executed on it, so the executor would have to take back its progress.
+- **Later fixes:** [A peer that reports too little, and a disk that fills after the installation](repair-space.md#snapshots).
 - **Tests:** `TestSnapshotsOfSeveralCollectionsFitFreeSpace`, `TestOnlyStoreCostOfEveryPeerRulesOutSnapshot` and
   `TestReportedStoreCostCoversPermanentFiles` fail without the fix. The first was an expected failure whose disk reported constant free space.
   It now subtracts a fetched history, and its limit is the same. On real processes with a tmpfs, both cases above fail before the fix and pass after it.

@@ -49,3 +49,24 @@ a kept store, or segments of a value log that mix fetched history with later blo
 
 `TestRepairFitsOnFullDisk` repairs five kinds of damage on real processes, each on a tmpfs without a free byte. It replaces an expected failure that
 required an orderer to delete its kept tables. `TestRefetchOfAllCollectionsFitsRepairReserve` is the other expected failure, with the reserve as its free space.
+
+## Snapshots
+
+An emptied executor has no reserve, and holds a snapshot beside the history that has the same values. Each collection knew only its own
+certified cost, and took the rest from one peer, which could report too little. Another program could also take the space after the check.
+
+| Option | Result |
+|---|---|
+| Include the certified snapshots in every executor's repair reserve | Rejected: it takes up to the size of the current records for good, and a recovery works without a snapshot |
+| Trust the largest report | Rejected: one peer could prevent every snapshot |
+| Delete an installed snapshot when the disk fills | Rejected: it may be the last copy, and later blocks were executed on it |
+| Sum the certified costs of all collections, and allocate that space until it is written | Chosen. No signed value changes |
+
+A snapshot now waits for the other collections' checkpoint records, for at most 4 s. The peers' reports remain as a second check, because no
+checkpoint gives the size of a genesis or of the replies of format 1. For those, and for a collection that is later than 4 s, a false report can still
+admit a snapshot that does not fit.
+
+The first version shrank that reserve whenever less than 256 MiB was free. An independent model-written review showed that any steady writer
+would have drained it. It now shrinks only as the history is written. The review found no path that deletes a last copy.
+
+`TestUnderstatedStoreCostDoesNotOverfillDisk` was an expected failure. `TestHistoryKeepsItsSpaceBesideInstalledSnapshot` replaces one that required the deletion.

@@ -124,6 +124,8 @@ func newLogHandler(log io.Writer, options Options) slog.Handler {
 
 // runWithRecovery runs the node, and starts it again whenever its store turns out to be corrupt.
 func (d *daemon) runWithRecovery(ctx context.Context) error {
+	// On a full disk, the store needs this space to open. The executor reserves it again.
+	d.releaseReserves(records.HistoryReserveName)
 	if err := d.finishRestart(); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -84,6 +85,8 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 		d.configuration = <-next
 		if isOrderer {
 			d.renewStoreIdentity()
+		} else if store != nil {
+			d.releaseReserves(records.HistoryReserveName)
 		}
 		if err := errors.Join(err, background.Wait()); err != nil {
 			return err

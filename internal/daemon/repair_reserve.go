@@ -20,6 +20,7 @@ import (
 // An absent reserve is created only once the node is ready, so it takes no space from a recovery, even after a restart.
 
 const (
+	repairReserveName = "repair"
 	// reserveStepBytes is the unit of the reserve's size.
 	reserveStepBytes = 1 << 20
 	// maxWriteAheadBytes is what a new key-value store may hold twice: in its tables, and in six recycled logs.
@@ -31,7 +32,7 @@ const (
 )
 
 func getRepairReserve(dataDirectory string) files.Reserve {
-	return files.NewDiskDirectory(dataDirectory).GetReserve("repair")
+	return files.NewDiskDirectory(dataDirectory).GetReserve(repairReserveName)
 }
 
 // MeasureRepairBytes returns the free space that the largest repair of the store in dataDirectory needs.
@@ -117,9 +118,11 @@ func watchReadiness(env node.Env, machine node.Machine) <-chan struct{} {
 	return ready
 }
 
-// releaseRepairReserve only logs a failure, since the repair may fit anyway.
-func (d *daemon) releaseRepairReserve() {
-	if err := getRepairReserve(d.config.DataDirectory).Release(); err != nil {
-		d.logger.Warn("cannot release the disk space for a repair", "cause", err)
+// releaseReserves only logs a failure, since the next step may fit anyway.
+func (d *daemon) releaseReserves(names ...string) {
+	for _, name := range names {
+		if err := files.NewDiskDirectory(d.config.DataDirectory).GetReserve(name).Release(); err != nil {
+			d.logger.Warn("cannot release reserved disk space", "cause", err)
+		}
 	}
 }

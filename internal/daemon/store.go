@@ -104,7 +104,7 @@ func (d *daemon) finishRestart() error {
 	if !isRestarted {
 		return nil
 	}
-	d.releaseRepairReserve()
+	d.releaseReserves(repairReserveName, records.HistoryReserveName)
 	return errors.Join(os.Unsetenv(corruptionVariable), d.quarantineStore(errors.New(cause)))
 }
 
@@ -121,7 +121,7 @@ func findOwnExecutable() (string, error) {
 // genesis table is exempt, because a quarantine drops a damaged genesis, whose intact chunks may be the last copies.
 // So is the first to each segment of bodies, because a peer's recovery reads them all, and needs this orderer's votes.
 func (d *daemon) repairStore(cause error) error {
-	d.releaseRepairReserve()
+	d.releaseReserves(repairReserveName, records.HistoryReserveName)
 	var discard func(kv.Store) error
 	followsRepair, isExempt := time.Since(d.repairedAt) < minRepairInterval, false
 	if file, found := records.FindDamagedFile(cause); found {

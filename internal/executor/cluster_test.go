@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/kvtest"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
@@ -56,7 +57,8 @@ type world struct {
 	// writeObservers holds the functions that precede each write and sync of an executor, from its next start on.
 	writeObservers map[ledger.NodeID]func()
 	// freeBytes, if positive, is the free disk space that an executor measures, from its next start on.
-	freeBytes uint64
+	freeBytes        uint64
+	reserveDirectory *files.DiskDirectory
 }
 
 func newWorld(t reporter, f *fixture, seed uint64, companies ...ledger.CompanyID) *world {
@@ -101,7 +103,7 @@ func (w *world) addCluster(cluster ledger.ClusterID) {
 				return New(env, config, require.Value(ledger.NewDirectory(config.Directory, w.suite)), w.stores[id])
 			}
 			if w.freeBytes > 0 {
-				return New(env, w.findConfig(id), directory, smallDisk{w.stores[id], w.stores[id].GetFiles(), &w.freeBytes})
+				return New(env, w.findConfig(id), directory, smallDisk{w.stores[id], w.stores[id].GetFiles(), &w.freeBytes, w.getReserve(id)})
 			}
 			if beforeWrite := w.writeObservers[id]; beforeWrite != nil {
 				return New(env, w.findConfig(id), directory, &kvtest.ObservedStore{Store: w.stores[id], BeforeWrite: beforeWrite})

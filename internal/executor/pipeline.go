@@ -99,7 +99,7 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 	if p.readiness, err = p.transfers.NewReadiness(w.collection, p.advance); err != nil {
 		return nil, err
 	}
-	p.replica = p.transfers.NewReplica(w.collection, w.isGenesisRoot, &recordSink{worker: w})
+	p.replica = p.transfers.NewReplica(p.readiness, w.isGenesisRoot, &recordSink{worker: w})
 	root, hasGenesis, err := p.replica.LoadGenesisRoot()
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"fmt"
 	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -9,15 +10,26 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// smallDisk is a store whose directory reports freeBytes.
+// smallDisk is a store whose directory has freeBytes, less those of the reserve.
 type smallDisk struct {
 	kv.Store
 	files.Directory
 	freeBytes *uint64
+	reserve   files.Reserve
 }
 
-func (d smallDisk) GetFiles() files.Directory         { return d }
-func (d smallDisk) MeasureFreeBytes() (uint64, error) { return *d.freeBytes, nil }
+func (d smallDisk) GetFiles() files.Directory { return d }
+func (d smallDisk) MeasureFreeBytes() (uint64, error) {
+	return *d.freeBytes - min(*d.freeBytes, d.reserve.MeasureBytes()), nil
+}
+func (d smallDisk) GetReserve(string) files.Reserve { return d.reserve }
+
+func (w *world) getReserve(id ledger.NodeID) files.Reserve {
+	if w.reserveDirectory == nil {
+		w.reserveDirectory = files.NewDiskDirectory(w.t.(testing.TB).TempDir())
+	}
+	return w.reserveDirectory.GetReserve(fmt.Sprint(uint32(id)))
+}
 
 func TestExecutorFetchesSnapshotOnlyIfItFitsBesideTheHistory(t *testing.T) {
 	for _, logCopyCount := range []uint64{1, 10} {

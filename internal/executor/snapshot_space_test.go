@@ -58,8 +58,9 @@ func TestSnapshotsOfSeveralCollectionsFitFreeSpace(t *testing.T) {
 	require.NoError(t, checkSnapshotsFitFreeSpace(t))
 }
 
-func TestKnownBugUnderstatedStoreCostOverfillsDisk(t *testing.T) {
-	require.ExpectFailure(t, checkSnapshotsFitFreeSpace(t, getExecutorID(0, 1)), "snapshots and the histories need")
+func TestUnderstatedStoreCostDoesNotOverfillDisk(t *testing.T) {
+	require.NoError(t, checkSnapshotsFitFreeSpace(t, getExecutorID(0, 1)))
+	require.NoError(t, checkSnapshotsFitFreeSpace(t, getExecutorID(0, 1), getExecutorID(0, 2)))
 }
 
 // recoverEmptiedDisk reports whether the recovery fetches the shared collection's snapshot. editPage sees each RecordPage.
@@ -124,19 +125,35 @@ func TestReportedStoreCostCoversPermanentFiles(t *testing.T) {
 	}
 }
 
-// Another program fills the disk after the installation, until the history fits only without the snapshot.
-func TestKnownBugInstalledSnapshotStaysOnFullDisk(t *testing.T) {
+// Another program takes all free space after the installation.
+func TestHistoryKeepsItsSpaceBesideInstalledSnapshot(t *testing.T) {
 	w := newRejoinWorld(t, 400)
+	w.freeBytes = 1 << 30
 	w.installSnapshot()
-	w.network.RunFor(time.Second)
-	missingBytes := w.measureFileBytes(w.firstPeer, "values") - w.measureFileBytes(w.emptied, "values")
-	w.freeBytes = missingBytes - 1
-	w.network.FindHost(w.emptied).Restart()
-	w.network.RunFor(5 * time.Second)
-	require.NoError(t, w.network.CheckFailures())
-	var violation error
-	if snapshotBytes := w.measureFileBytes(w.emptied, "snapshot"); snapshotBytes > 0 {
-		violation = fmt.Errorf("snapshots keep %d bytes, while the history needs %d of %d free bytes", snapshotBytes, missingBytes, w.freeBytes)
+	reserve := w.getReserve(w.emptied)
+	for range 2 {
+		missingBytes := w.measureFileBytes(w.firstPeer, "values", "index") - w.measureFileBytes(w.emptied, "values", "index")
+		if reservedBytes := reserve.MeasureBytes(); reservedBytes < missingBytes {
+			t.Fatalf("%d bytes are reserved, while the history needs %d", reservedBytes, missingBytes)
+		}
+		require.NoError(t, reserve.Release()) // The daemon does so at each start.
+		w.network.FindHost(w.emptied).Restart()
+		w.network.RunFor(time.Second)
 	}
-	require.ExpectFailure(t, violation, `snapshots keep \d+ bytes`)
+	w.freeBytes = reserve.MeasureBytes()
+	if w.network.RunFor(time.Second); reserve.MeasureBytes() != w.freeBytes {
+		t.Fatalf("on a full disk the reserve has %d of its %d bytes", reserve.MeasureBytes(), w.freeBytes)
+	}
+	w.isHistoryWithheld = false
+	w.runUntil("the complete history needs no reserve", func() bool { return reserve.MeasureBytes() == 0 })
+	w.checkAgainstModel()
+}
+
+func TestUnavailableCollectionOnlyDelaysSnapshotOfAnother(t *testing.T) {
+	w := newRejoinWorld(t, 400)
+	w.freeBytes = 1 << 30
+	w.editMessage = func(_ ledger.NodeID, message *wire.Message) bool {
+		return message.GetExecutor().GetRecordPage() == nil || message.Collection != uint64(w.private.collection.ID)
+	}
+	w.installSnapshot()
 }

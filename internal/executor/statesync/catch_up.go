@@ -37,7 +37,7 @@ type CatchUp struct {
 func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 	r.isFetching = true
 	r.finishCatchUp = func(isCommitted bool) {
-		r.isFetching = false
+		r.isFetching, r.transferCost = false, nil
 		done(isCommitted)
 	}
 	if len(r.scope.peers) == 0 {
@@ -47,30 +47,46 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 	r.probeCheckpoint(c, nil)
 }
 
-// probeCheckpoint fetches the checkpoint's record, and continues with or without its snapshot. The sender's store cost covers
-// all collections, but is unverified. If only that cost rules the snapshot out, the peers outside askedPeers are asked too.
+// probeCheckpoint fetches the checkpoint's record, and continues with or without its snapshot. The snapshot must fit beside the
+// certified missing cost of all collections. The sender's store cost also covers genesis tables and replies of format 1, but
+// is unverified. If only that cost rules the snapshot out, the peers outside askedPeers are asked too.
 func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 	probe, store := &scheduleSink{RecordSink: c.Sink}, r.scope.store
 	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, askedPeers, func(transfer *recordTransfer) {
+		r.transferCost = &transferCost{logCost: r.estimateMissingCost(c, probe), initialLogBytes: store.MeasureLogBytes(r.scope.getID())}
 		certified := probe.schedule.GetCertified()
 		installedHeight := r.scope.getHistoryGap().GetSnapshot().GetHeight()
 		isSmaller := c.Stored.Height == 0 || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
-		isEligible := certified.GetHeight() > max(c.Stored.Height, installedHeight) && isSmaller && r.abandonedCount < maxSnapshotAttempts &&
-			store.HasSpaceForSnapshot(certified, r.estimateMissingCost(c, probe))
-		missingStoreCost := transfer.senderStoreCost - min(transfer.senderStoreCost, r.scope.measureStoreCost())
-		askedPeers = append(askedPeers, transfer.lastSender)
-		switch {
-		case isEligible && store.HasSpaceForSnapshot(certified, missingStoreCost):
-			r.fetchSnapshot(c, certified)
-		case isEligible && len(askedPeers) < len(r.scope.peers):
-			r.probeCheckpoint(c, askedPeers)
-		case c.Stored.Height < installedHeight && installedHeight < c.CheckpointHeight:
-			// A crash came between the installation and the commit.
-			r.fetchLastRecords(recordSpan{baseHeight: installedHeight, lastHeight: c.CheckpointHeight}, c.Sink)
-		default:
-			r.fetchLastRecords(recordSpan{c.Stored.Height, c.CheckpointHeight, c.Stored.Digest}, c.Sink)
+		if certified.GetHeight() <= max(c.Stored.Height, installedHeight) || !isSmaller || r.abandonedCount >= maxSnapshotAttempts {
+			r.skipSnapshot(c)
+			return
 		}
+		r.scope.awaitMissingCost(func() {
+			logCost, snapshotCost := r.scope.measureMissingCost()
+			hasSpace := store.HasSpaceForSnapshot(certified, logCost+snapshotCost)
+			missingStoreCost := transfer.senderStoreCost - min(transfer.senderStoreCost, r.scope.measureStoreCost())
+			askedPeers = append(askedPeers, transfer.lastSender)
+			switch {
+			case hasSpace && store.HasSpaceForSnapshot(certified, missingStoreCost):
+				r.fetchSnapshot(c, certified)
+			case hasSpace && len(askedPeers) < len(r.scope.peers):
+				r.probeCheckpoint(c, askedPeers)
+			default:
+				r.skipSnapshot(c)
+			}
+		})
 	})
+}
+
+// skipSnapshot fetches every missing record, after it has freed the space of any snapshot that was never installed.
+func (r *Replica) skipSnapshot(c CatchUp) {
+	span := recordSpan{c.Stored.Height, c.CheckpointHeight, c.Stored.Digest}
+	if installedHeight := r.scope.getHistoryGap().GetSnapshot().GetHeight(); c.Stored.Height < installedHeight && installedHeight < c.CheckpointHeight {
+		// A crash came between the installation and the commit.
+		span = recordSpan{baseHeight: installedHeight, lastHeight: c.CheckpointHeight}
+	}
+	removeAbandoned := func() error { return r.scope.store.RemoveReceivedSnapshots(r.scope.getID(), c.CheckpointHeight) }
+	r.scope.runJob(removeAbandoned, func() { r.fetchLastRecords(span, c.Sink) })
 }
 
 // estimateMissingCost returns the cost of the blocks from the progress to the checkpoint that probe has read. Batches
@@ -86,6 +102,8 @@ func (r *Replica) estimateMissingCost(c CatchUp, probe *scheduleSink) uint64 {
 func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot) {
 	logger := r.scope.env.Logger().With("collection", r.scope.collection.Name, "height", certified.Height)
 	logger.Info("fetching a snapshot", "cost", certified.Cost)
+	r.transferCost.snapshotCost = certified.Cost
+	r.scope.startReservingSpace()
 	sink := &installingSink{RecordSink: c.Sink, stored: c.Stored}
 	maxFailureCount := len(r.scope.peers) + minFailureCount + int(certified.Cost/costPerFailure)
 	r.fetchParts(certified.Height, maxFailureCount, func(list records.ChunkList) (_ chunkReceiver, err error) {

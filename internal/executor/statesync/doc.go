@@ -4,6 +4,7 @@
 //	genesis.go    fetches a genesis
 //	catch_up.go   fetches a snapshot and the later block records, through a stable checkpoint
 //	history.go    fetches the block records before that snapshot, in the background
+//	space.go      sums and reserves the disk space that all collections still need
 //	parts.go      copies chunks, and records.go block records
 //	snapshots.go  computes snapshots, in the background
 //	pacer.go      keeps background work behind live traffic

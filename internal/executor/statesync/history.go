@@ -47,6 +47,7 @@ func (h *historyFetcher) advance() {
 		h.advance()
 	}}
 	h.transfer.startFetching()
+	h.startReservingSpace()
 }
 
 // historySink is the RecordSink of a missing range. It shrinks the gap as often as execution would sync.

@@ -109,6 +109,11 @@ func (r *Readiness) AnswerRequest(from ledger.NodeID, request *wire.HeightReques
 // IsReady reports whether the executor has reached its peers since it started.
 func (r *Readiness) IsReady() bool { return !r.isActive }
 
+// isAwaitingFirstReports is true after a start, until the peers have reported their checkpoints or have had the time to.
+func (r *Readiness) isAwaitingFirstReports() bool {
+	return r.isActive && !r.answers.HasQuorum() && r.periodCount < keptDiskWaitPeriods
+}
+
 // IsAwaiting reports whether a report of sender counts.
 func (r *Readiness) IsAwaiting(sender ledger.NodeID) bool {
 	return r.isActive && slices.Contains(r.scope.peers, sender)

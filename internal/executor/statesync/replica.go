@@ -50,18 +50,21 @@ type Replica struct {
 	readers   []peerReader
 	history   *historyFetcher
 	snapshots *snapshotRunner
+	readiness *Readiness
 
 	isFetching bool
+	// transferCost is nil unless a FetchState is running, and has read the record of its checkpoint.
+	transferCost *transferCost
 	// finishCatchUp ends the current FetchState. retryTimer calls it after an abandoned snapshot.
 	finishCatchUp  func(isCommitted bool)
 	retryTimer     node.Timer
 	abandonedCount int
 }
 
-// NewReplica returns the replica of collection. isGenesisRoot checks a root against the descriptor, also in jobs.
+// NewReplica returns the replica of the collection of readiness. isGenesisRoot checks a root against the descriptor, also in jobs.
 // The StoreRecord of historySink gets the records before an installed snapshot.
-func (s *Service) NewReplica(collection *ledger.Collection, isGenesisRoot func(records.GenesisRoot) bool, historySink RecordSink) *Replica {
-	r := &Replica{scope: scope{s, collection}, isGenesisRoot: isGenesisRoot}
+func (s *Service) NewReplica(readiness *Readiness, isGenesisRoot func(records.GenesisRoot) bool, historySink RecordSink) *Replica {
+	r := &Replica{scope: readiness.scope, readiness: readiness, isGenesisRoot: isGenesisRoot}
 	r.history = &historyFetcher{scope: r.scope, pacer: newPacer(r.scope), sink: historySink}
 	r.snapshots = &snapshotRunner{scope: r.scope, pacer: newPacer(r.scope)}
 	r.retryTimer = s.env.NewTimer(func() { r.finishCatchUp(false) })

@@ -22,6 +22,8 @@ type Service struct {
 	fetcher  *fetch.Fetcher
 	// isRecoveringTable limits the memory for copies of genesis tables to that of one tableRecovery.
 	isRecoveringTable bool
+	// isReservingSpace is true while updateReserve has a job or a timer.
+	isReservingSpace bool
 	// revision is the result of GetRevision. isAwaited is true if a block waits for the next one.
 	revision       uint64
 	isAwaited      bool

@@ -33,34 +33,6 @@ type SnapshotReceiver struct {
 	isWritten []bool
 }
 
-// HasSpaceForSnapshot reports whether the disk holds certified beside missing blocks of missingLogCost, since a received
-// snapshot stays until the history is complete. It is true if the free space is unknown.
-func (s *Store) HasSpaceForSnapshot(certified *wire.Snapshot, missingLogCost uint64) bool {
-	// bytesPerCost allows for the index and its compactions.
-	const bytesPerCost = 2
-	disk, isMeasurable := s.backend.GetFiles().(interface{ MeasureFreeBytes() (uint64, error) })
-	if !isMeasurable {
-		return true
-	}
-	freeBytes, err := disk.MeasureFreeBytes()
-	return err != nil || freeBytes >= bytesPerCost*(certified.GetCost()+min(missingLogCost, freeBytes))
-}
-
-// MeasurePermanentBytes returns the size of an open collection's value log, index and genesis, without I/O.
-func (s *Store) MeasurePermanentBytes(collection uint64) uint64 {
-	c := s.findCollection(collection)
-	if c == nil {
-		return 0
-	}
-	start, end := c.log.getRange()
-	current := c.view.Load()
-	byteCount := end - start + current.genesis.GetSize()
-	for _, indexRun := range current.runs {
-		byteCount += indexRun.tables.GetSize()
-	}
-	return uint64(byteCount)
-}
-
 // NewSnapshotReceiver starts or resumes receiving the trusted snapshot, and deletes any other that is not
 // installed. It returns ErrInvalidChunk unless the untrusted list has the snapshot's root. At most one receiver per
 // collection may be in use.

@@ -1,0 +1,87 @@
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/node"
+)
+
+const (
+	// A snapshot waits up to maxCostWait for the other collections' costs, and checks them each costPollPeriod.
+	// Without a bound, a collection that no peer can supply would stop the recovery of all others.
+	costPollPeriod, maxCostWait = 20 * time.Millisecond, 4 * time.Second
+	reserveUpdatePeriod         = 100 * time.Millisecond
+)
+
+// transferCost is what a running FetchState has to write, according to the certified record of its checkpoint.
+type transferCost struct {
+	logCost, snapshotCost uint64
+	// initialLogBytes is the size of the value log before the transfer.
+	initialLogBytes uint64
+}
+
+// measureMissingCost returns the certified cost of what the running transfers and the history gaps of all collections still lack.
+func (s *Service) measureMissingCost() (logCost, snapshotCost uint64) {
+	for _, r := range s.replicas {
+		if cost := r.transferCost; cost != nil {
+			end := cost.initialLogBytes + cost.logCost
+			snapshotCost += cost.snapshotCost
+			logCost += end - min(end, s.store.MeasureLogBytes(r.scope.getID()))
+		}
+		if r.history.transfer != nil {
+			logCost += r.snapshots.logCost - min(r.snapshots.logCost, s.store.MeasureLogBytes(r.scope.getID()))
+		}
+	}
+	return logCost, snapshotCost
+}
+
+// isCostUnknown reports whether the collection may lack data that measureMissingCost does not count yet.
+func (r *Replica) isCostUnknown() bool {
+	return r.transferCost == nil && (r.isFetching || r.readiness.isAwaitingFirstReports())
+}
+
+// awaitMissingCost calls then once measureMissingCost covers every collection, or after maxCostWait.
+func (s *Service) awaitMissingCost(then func()) {
+	var timer node.Timer
+	var waited time.Duration
+	checkCosts := func() {
+		if waited < maxCostWait && s.store.HasLimitedSpace() && slices.ContainsFunc(s.replicas, (*Replica).isCostUnknown) {
+			waited += costPollPeriod
+			timer.Reset(costPollPeriod)
+		} else {
+			then()
+		}
+	}
+	timer = s.env.NewTimer(checkCosts)
+	checkCosts()
+}
+
+// hasSnapshot reports whether the collection fetches a snapshot, or the history before one.
+func (r *Replica) hasSnapshot() bool {
+	return r.history.transfer != nil || r.transferCost != nil && r.transferCost.snapshotCost > 0
+}
+
+// startReservingSpace keeps the disk space of all missing block records from other programs, while any collection has a snapshot.
+func (s *Service) startReservingSpace() {
+	if !s.isReservingSpace && s.store.HasLimitedSpace() {
+		s.isReservingSpace = true
+		s.updateReserve()
+	}
+}
+
+func (s *Service) updateReserve() {
+	var missingCost uint64
+	if slices.ContainsFunc(s.replicas, (*Replica).hasSnapshot) {
+		missingCost, _ = s.measureMissingCost()
+	}
+	var err error
+	s.env.RunAsync(func() { err = s.store.ReserveHistorySpace(missingCost) }, func() {
+		if err != nil {
+			s.env.Logger().Debug("cannot reserve the disk space for the history", "cause", err)
+		}
+		if s.isReservingSpace = missingCost > 0 || slices.ContainsFunc(s.replicas, (*Replica).hasSnapshot); s.isReservingSpace {
+			s.env.NewTimer(s.updateReserve).Reset(reserveUpdatePeriod)
+		}
+	})
+}
