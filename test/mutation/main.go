@@ -33,6 +33,7 @@ var dependentPackages = map[string][]string{
 	"internal/executor/prepare":   {"internal/executor", "internal/sim/scenarios"},
 	"internal/executor/release":   {"internal/executor", "internal/sim/scenarios"},
 	"internal/executor/statesync": {"internal/executor"},
+	"internal/storage/files":      {"internal/storage/batchlog"},
 	"internal/orderer":            {"internal/sim/scenarios", "internal/sim"},
 	"internal/filter":             {"internal/sim/scenarios"},
 	"internal/keyring":            {"internal/deploy/provision", "internal/deploy/company"},
