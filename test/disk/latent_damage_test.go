@@ -57,14 +57,17 @@ func TestOneDamagedBlockIsDetectedWhenRead(t *testing.T) {
 			}
 
 			if reader == "state_transfer" {
-				// Executor 2 copies from executor 0 first, and must then turn to executor 1.
+				// Executor 2 can at first copy only from executor 0, and must then turn to executor 1.
+				d.PauseNodes(intact)
 				d.KillNodes(other)
 				harness.EraseDisk(t, other.GetDataDirectory())
 				d.LaunchNodes(other)
+				waitForQuarantine(t, []local.Node{target})
+				d.ResumeNodes(intact)
 			} else {
 				submit(client.Get("cold"))
+				waitForQuarantine(t, []local.Node{target})
 			}
-			waitForQuarantine(t, []local.Node{target})
 			d.WaitUntilReady(target, other)
 
 			// A receipt now needs equal replies from the target and executor 2.
