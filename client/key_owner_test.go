@@ -351,7 +351,10 @@ func TestClaimOutlivesOutcomeOfDelayedTransaction(t *testing.T) {
 		l.requireApplied(c, newPayment("", 1))
 		release := l.holdSubmissions(c)
 		pending := submitAsync(t.Context(), c, newPayment(key, 1))
-		time.Sleep(2*ledger.ClaimValidity - time.Minute)
+		for range 2 {
+			time.Sleep(ledger.ClaimValidity - time.Minute)
+			l.requireApplied(c, newPayment("", 0)) // The log time follows only with blocks.
+		}
 		release()
 		l.requireStatus(<-pending, StatusApplied)
 		l.advanceLogTime(ledger.OutcomeRetention - time.Minute)

@@ -381,6 +381,7 @@ Independent model-written reviews checked the first four rows.
 | An approval may be refused or delayed only after a write during its review, or a declared write earlier in its cross section | Any declared write of the last two minutes excused it. The sections now come from the log's headers |
 | The promise check's load has generated and tagged keys, and twice as many concurrent submissions, half of them with different operations. The revocation round also runs with the unedited file | `IsFirstAttempt` and the edited file skipped the default paths. The added submissions replace 5 of 100 steps that sent one new request |
 | The SDK's outage test uses tagged keys, and requires that a key of the stopped shard is not sent | It required that such a key executes, which was the bug |
+| `TestRejectionByAnotherShardIsNoUseOfAKey` expects `unauthorized` for a key that the rejecting shard owns, and that a reissued profile can then use that key for other operations. A tagged key still applies | It required a write without its key's shard. `TestSearchCountsOnlyRefusedQueryAsUse` covers the search of format 2 |
 | `TestFirstBlockOfFormat2FindsOutcomeOfSiblingProfile` sends a transaction that checks every shard | Without `IsFirstAttempt`, only that reaches the first block with no earlier query. It now covers the cross section instead of a shard section |
 
 ## The promise check's approvals during a long outage

@@ -20,5 +20,9 @@ func TestRejectionByAnotherShardIsNoUseOfAKey(t *testing.T) {
 		}
 	}
 	expectFailure(t, "unauthorized", "outcome", "maker", "payment", profile, "--timeout", harness.Timeout.String())
-	c.expectOutput(`"applied"`, "add", "maker", key, "1", "--idempotency-key", "payment", profile)
+	c.expectOutput(`"applied"`, "add", "maker", key, "1", "--idempotency-key", "{"+key+"}payment", profile)
+	// The rejecting shard owns this key, so the write must neither execute nor use it up.
+	expectFailure(t, "unauthorized", "add", "maker", key, "1", "--idempotency-key", "payment", profile, "--timeout", harness.Timeout.String())
+	c.runAs("maker", "client issue --name payer --output %s", c.getPath("reissued.json"))
+	c.expectOutput(`"applied"`, "add", "maker", key, "2", "--idempotency-key", "payment", "--profile="+c.getPath("reissued.json"))
 }
