@@ -169,7 +169,7 @@ func (r *Replica) commit(tip *entry) {
 	r.closeFinalizeVotes()
 	r.scheduleGossip()
 	for _, block := range chain {
-		r.speed.turnaround.noteCommit(block, r.Speeds.GetRoundTrip(), r.env.Now())
+		r.measureCommit(block)
 		r.application.HandleCommit(block)
 		r.noteRecoveryBatches(block)
 	}

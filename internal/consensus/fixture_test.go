@@ -124,6 +124,8 @@ type testVoter struct {
 	committed []*consensus.Block
 	epochEnd  *wire.Blocks
 	syncDelay time.Duration
+	// timeoutExtension is the result of Config.GetTimeoutExtension.
+	timeoutExtension time.Duration
 	// verdict is the result of every check of a block.
 	verdict error
 	// record is the last one written, and durableRecord the last one synced.
@@ -257,6 +259,7 @@ func (w *world) newVoter(env node.Env, id ledger.NodeID, snapshot consensus.Snap
 	v := &testVoter{fixture: w.fixture, env: env, syncDelay: time.Millisecond, isDurable: map[ledger.Hash]bool{}}
 	snapshot.Committed = w.getGenesis()
 	config := consensus.Config{Self: id, Directory: w.directory, Collection: w.collection, Committee: w.committee, Signer: w.signers[id]}
+	config.GetTimeoutExtension = func() time.Duration { return v.timeoutExtension }
 	config.Speeds = peers.NewSpeedTable(nil, w.directory.OrdererFaults)
 	clusterPeers := slices.DeleteFunc(w.directory.ListOrderers(id.Cluster()), func(peer ledger.NodeID) bool { return peer == id })
 	config.Fetcher = fetch.New(env, fetch.Config{Self: id, ClusterPeers: clusterPeers, FaultBound: w.directory.OrdererFaults})

@@ -13,6 +13,9 @@ const (
 	minTermDuration = 500 * time.Millisecond
 	maxTermDuration = time.Minute
 	stablePeriod    = 10 * time.Second
+	// A leader change costs as much as several blocks, so a leader whose round trip is slow stays until it has
+	// delayed minDelayedBlockCount in a row. One busy orderer then does not lose all of its idle collections at once.
+	minDelayedBlockCount = 5
 	// leadingMargin is added to twice the excess that the work of leading has caused.
 	leadingMargin = 5 * time.Millisecond
 	// A complaint about speed is repeated with a backoff between these periods.
@@ -30,6 +33,8 @@ type leaderSpeedState struct {
 	// outlierTerm is the last term with a commit whose leader was an outlier, at outlierAt.
 	outlierTerm uint64
 	outlierAt   time.Time
+	// delayedBlockCount is the number of consecutive blocks that committed while this leader's round trip was slow.
+	delayedBlockCount int
 	// toleratedExcess is positive if the work of leading explains that much of this leader's round trip.
 	toleratedExcess time.Duration
 }
@@ -54,7 +59,7 @@ func (s *leaderSpeedState) startTerm(now time.Time, hadCommit bool) {
 	if hadCommit {
 		s.termDuration.IncreaseDelay()
 	}
-	s.termStartedAt, s.slowAt, s.toleratedExcess = now, now, 0
+	s.termStartedAt, s.slowAt, s.toleratedExcess, s.delayedBlockCount = now, now, 0, 0
 	s.repetition.Reset()
 	s.turnaround.startTerm()
 }
@@ -64,7 +69,15 @@ func (s *leaderSpeedState) startTerm(now time.Time, hadCommit bool) {
 // honest leader may be applying.
 func (r *Replica) TimeBatch(sender ledger.NodeID, digest ledger.Hash, blockInterval time.Duration) {
 	if r.IsVoting() && r.GetLeader() != r.Self {
-		r.speed.turnaround.startSample(sender, digest, blockInterval, r.env.Now())
+		r.speed.turnaround.startSample(sender, digest, blockInterval+r.GetTimeoutExtension(), r.env.Now())
+	}
+}
+
+// measureCommit takes each committed block.
+func (r *Replica) measureCommit(block *Block) {
+	r.speed.turnaround.noteCommit(block, r.Speeds.GetRoundTrip(), r.env.Now())
+	if r.speed.delayedBlockCount++; !r.Speeds.IsSlow(r.GetLeader()) {
+		r.speed.delayedBlockCount = 0
 	}
 }
 
@@ -74,6 +87,9 @@ func (r *Replica) isLeaderOutlier() bool {
 	s, leader := &r.speed, r.GetLeader()
 	if isSlow := r.Speeds.IsSlow(leader); !isSlow || r.rules.Term > r.getCommittedTerm() {
 		return isSlow
+	}
+	if s.delayedBlockCount < minDelayedBlockCount {
+		return false
 	}
 	now, excess := r.env.Now(), r.Speeds.GetExcess(leader)
 	followsOutlier := s.outlierTerm < r.rules.Term && timing.GetRemaining(stablePeriod, s.outlierAt, now) > 0

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/fetch"
@@ -19,6 +20,8 @@ type Config struct {
 	Collection *ledger.Collection
 	Committee  *Committee
 	Signer     crypto.Signer
+	// GetTimeoutExtension returns the delay of a commit that an overload explains. It is bounded, and no leader can raise it.
+	GetTimeoutExtension func() time.Duration
 	// Speeds compares the other orderers of Self's cluster. Call Replica.Advance after it has changed.
 	Speeds *peers.SpeedTable
 	// Fetcher is shared by the orderer's collections, and Bodies by the epochs of this one.

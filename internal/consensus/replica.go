@@ -40,6 +40,7 @@ type Replica struct {
 	timeouts timeouts
 	speed    leaderSpeedState
 
+	changeBudget changeBudget
 	quorumLoss   quorumLossState
 	incarnations incarnationState
 
@@ -63,11 +64,11 @@ func NewReplica(env node.Env, config Config, storage Storage, application Applic
 	r := &Replica{
 		participant: newParticipant(env, config, storage), application: application, throttle: peers.NewThrottle(env),
 		committed: snapshot.Committed, finalization: snapshot.Finalization,
-		timeouts: newTimeouts(), receivedComplaints: map[ledger.NodeID]receivedComplaint{},
+		timeouts: newTimeouts(config.GetTimeoutExtension), receivedComplaints: map[ledger.NodeID]receivedComplaint{},
 		quorumLoss: quorumLossState{claimedAt: map[ledger.NodeID]time.Time{}, answers: map[ledger.NodeID]witnessAnswer{}},
 	}
 	r.restore(snapshot)
-	r.progressTimer = r.newTimer(r.handleProgressTimeout)
+	r.progressTimer = r.newExtensibleTimer(1, r.handleProgressTimeout)
 	r.initializeJoining()
 	r.initializeVoting()
 	r.initializeFetching()

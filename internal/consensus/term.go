@@ -61,6 +61,9 @@ func (r *Replica) enterTerm(term uint64) {
 	r.voting.finalize.close()
 	r.resetRelays()
 	r.timeouts.startTerm()
+	if hadCommit {
+		r.changeBudget.countChange(r.env.Now())
+	}
 	r.speed.startTerm(r.env.Now(), hadCommit)
 	r.progressTimer.Stop()
 	r.scheduleGossip()
@@ -139,7 +142,7 @@ func (r *Replica) scheduleProgressTimeout() {
 func (r *Replica) handleProgressTimeout() {
 	// A replica that knows of a later commit is behind; the leader is not at fault.
 	if !getRound(r.finalization).IsAfter(getHeaderRound(r.committed)) || r.env.IsLinkDown(r.GetLeader()) {
-		r.Complain()
+		r.ComplainAboutDelay()
 		r.sendOpenVotes(r.peers...)
 		r.sendReport()
 	}

@@ -46,8 +46,8 @@ func (s *votingState) getLastVote(kind wire.VoteKind) *openVote {
 }
 
 func (r *Replica) initializeVoting() {
-	r.voting.notarize.timer = r.newTimer(func() { r.handleVoteTimeout(&r.voting.notarize) })
-	r.voting.finalize.timer = r.newTimer(func() { r.handleVoteTimeout(&r.voting.finalize) })
+	r.voting.notarize.timer = r.newExtensibleTimer(relayTimeoutsPerLeaderTimeout, func() { r.handleVoteTimeout(&r.voting.notarize) })
+	r.voting.finalize.timer = r.newExtensibleTimer(relayTimeoutsPerLeaderTimeout, func() { r.handleVoteTimeout(&r.voting.finalize) })
 	r.voting.bypass.period = timing.Backoff{Initial: minBypassPeriod, Max: maxBypassPeriod}
 	r.resetRelays()
 }

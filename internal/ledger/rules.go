@@ -22,6 +22,8 @@ type Rules struct {
 	HasDelegationKeys bool
 	// AdvancesOnlyReadDependencies: a minimum declares a read. Only such entries of the vector must be fresh and may be raised.
 	AdvancesOnlyReadDependencies bool
+	// HasBlockBudget: overloaded clusters request block intervals, which leaders obey and timeouts include.
+	HasBlockBudget bool
 
 	// Decryption and authentication.
 

@@ -7,6 +7,7 @@ func buildFormat3Rules() Rules {
 	// Ordering.
 	rules.HasHeaderExtension = true
 	rules.AdvancesOnlyReadDependencies = true
+	rules.HasBlockBudget = true
 
 	// Decryption and authentication.
 	rules.RequiresClientFormat = true

@@ -83,6 +83,10 @@ func (a logAdapter) GetToleratedInterval() time.Duration {
 	return a.log.schedule.GetToleratedInterval()
 }
 
+func (a logAdapter) GetBudgetInterval() time.Duration {
+	return a.log.budgetShare.GetToleratedInterval()
+}
+
 func (a logAdapter) NoteOrderable(transactionCount int) {
 	a.log.schedule.NoteOrderable(transactionCount)
 }

@@ -21,7 +21,8 @@ type pastEpoch struct {
 func (l *collectionLog) buildConsensusConfig() consensus.Config {
 	return consensus.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
-		Speeds: l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies,
+		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension,
+		Speeds:              l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies,
 	}
 }
 

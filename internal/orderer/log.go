@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/orderer/budget"
 	"pinegate.example/cordon/internal/orderer/checkpoint"
 	"pinegate.example/cordon/internal/orderer/delivery"
 	"pinegate.example/cordon/internal/orderer/mempool"
@@ -31,6 +32,7 @@ type collectionLog struct {
 	checkpoints *checkpoint.Voter
 	intake      *admission.Intake
 	schedule    *admission.Schedule
+	budgetShare *budget.Share
 	mempool     *mempool.Mempool
 	readGate    *vector.ReadGate
 	deliverer   *delivery.Deliverer
@@ -108,6 +110,7 @@ func (l *collectionLog) connectParts() error {
 	}
 	l.intake = admission.NewIntake(l.env, admissionConfig, adapter, l.history.delivered.Height)
 	l.schedule = admission.NewSchedule(l.env, admissionConfig)
+	l.budgetShare = l.blockBudget.NewShare(l.collection.ID)
 	l.releases = receipts.NewReceiver(l.env, l.collection.ID, l.releaseVerifier, l.intake, l.checkpoints)
 	deliveryConfig := delivery.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Signer: l.signer,
@@ -158,6 +161,14 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 	switch body := message.Body.(type) {
 	case *wire.Message_Checkpoint:
 		return l.checkpoints.HandleCheckpoint(from, body.Checkpoint)
+	case *wire.Message_BlockRateLimit:
+		return l.blockBudget.HandleLimit(from, body.BlockRateLimit)
+	case *wire.Message_BudgetRequest:
+		err := l.budgetShare.HandleRequest(from, body.BudgetRequest)
+		if l.voter != nil && l.getLeader() == l.self {
+			l.voter.replica.Advance() // The interval may have become shorter.
+		}
+		return err
 	case *wire.Message_SlowOrderers:
 		l.speedReports.HandleReport(from, body.SlowOrderers)
 		return nil
@@ -207,6 +218,7 @@ func (l *collectionLog) handleLinkUp(peer ledger.NodeID) {
 	l.firewall.senders.HandleLinkUp(peer)
 	l.checkpoints.HandleLinkUp(peer)
 	l.offer.handleLinkUp(peer)
+	l.budgetShare.HandleLinkUp(peer)
 	l.catchUp.handleLinkUp(peer)
 	l.catchUp.holders.HandleLinkEvent(peer)
 	l.deliverer.HandleLinkUp(peer)
@@ -269,6 +281,7 @@ func (l *collectionLog) deliver(header *ledger.Header, attestations []*wire.Sign
 	l.history.markDelivered(header, attestations)
 	l.firewall.extendWindow()
 	batches := l.history.loadBatches(header.Height, l.self.Cluster().Shard)
+	l.latenessProbe.StartSample()
 	l.intake.NoteDelivered(header, batches)
 	l.mempool.NoteDelivered(header, batches)
 	if l.voter == nil && l.getLeader() != leader {
@@ -276,7 +289,16 @@ func (l *collectionLog) deliver(header *ledger.Header, attestations []*wire.Sign
 	}
 	l.schedule.RequestInterval(l.getLeader(), l.committee.Voters)
 	l.announcer.NoteDelivered(header)
+	if l.hasBlockBudget() {
+		l.budgetShare.CountBlock(int(header.CountTransactions()))
+		l.budgetShare.UpdateRequests(l.committee.Voters)
+	}
 	l.notifyDependents()
+}
+
+// hasBlockBudget is false for a private collection, whose pacer already counts the work of all collections.
+func (l *collectionLog) hasBlockBudget() bool {
+	return len(l.collection.Committee) > 1 && l.history.delivered.GetRules().HasBlockBudget
 }
 
 // notifyDependents runs when this log has gained delivered blocks.

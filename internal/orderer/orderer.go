@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/orderer/budget"
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/orderer/receipts"
 	"pinegate.example/cordon/internal/orderer/rejoin"
@@ -37,6 +38,8 @@ type Orderer struct {
 	catchUpThrottle    *peers.Throttle
 	submissionVerifier *ledger.SubmissionVerifier
 	pacer              admission.Pacer
+	latenessProbe      *budget.Probe
+	blockBudget        *budget.Budget
 	uplinks            mempool.Uplinks
 	prober             *speed.Prober
 	speedReports       *speed.Reports
@@ -65,6 +68,9 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		logByID:            map[ledger.CollectionID]*collectionLog{}, frontiers: vector.Frontiers{},
 	}
 	o.announcer = vector.NewAnnouncer(env, o.self, directory, o.frontiers)
+	o.latenessProbe = budget.NewProbe(env, o.pacer.AddLateness)
+	o.blockBudget = budget.New(env, directory.Parameters, o.self, o.latenessProbe)
+	o.pacer.HandleFirewallLatency = o.blockBudget.AddFirewallLatency
 	o.streamQuotas = stream.NewSentBatchQuotas(directory.Parameters, directory.RowCount())
 	var err error
 	if o.disk, err = votelog.Open(env, store); err != nil {

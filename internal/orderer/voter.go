@@ -142,7 +142,8 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 		}
 		// A delay cannot add to a full block, so it would only limit the throughput. See journal/large-value-overload.md.
 		transactionCount, isBlockFull := v.log.mempool.CountUnproposed(uncommitted)
-		if remaining := v.log.schedule.GetProposalDelay(transactionCount); remaining > 0 && !isBlockFull {
+		remaining := v.log.schedule.GetProposalDelay(transactionCount, v.log.budgetShare.GetObeyedInterval(transactionCount))
+		if remaining > 0 && !isBlockFull {
 			v.pacingTimer.Reset(remaining)
 			return nil
 		}
@@ -170,6 +171,7 @@ func (v *voter) selectContent(parent *ledger.Header, uncommitted []*consensus.Bl
 func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempool.Content, change *ledger.Change) *consensus.Block {
 	now := v.log.env.Now()
 	v.setClockOffset(0)
+	v.reportOverload()
 	fields := &wire.Header{Term: term, TimestampNs: ledger.ChooseTimestampNs(parent, now), Sections: content.Sections}
 	if fields.Sections == nil {
 		fields.Sections, _ = v.log.directory.SummarizeSections(nil)
@@ -187,6 +189,7 @@ func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempoo
 func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receivedAt time.Time) error {
 	header := block.Header
 	v.observeProposalTime(header, receivedAt)
+	v.reportOverload()
 	if err := ledger.CheckTimestamp(header, parent, receivedAt); err != nil {
 		return err
 	}
@@ -208,6 +211,14 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	err := v.log.frontiers.CheckVector(header, parent, reads, receivedAt)
 	v.hasDeferredBlock = errors.Is(err, consensus.ErrDeferred)
 	return cmp.Or(err, contentErr)
+}
+
+// reportOverload runs for each proposal. The other voters must learn of an overload before it makes them time out.
+func (v *voter) reportOverload() {
+	v.log.latenessProbe.StartSample()
+	if v.log.hasBlockBudget() && !v.log.budgetShare.HasRequest() {
+		v.log.budgetShare.UpdateRequests(v.log.committee.Voters)
+	}
 }
 
 // retryDeferredBlock runs when a dependency has a new block.

@@ -113,6 +113,7 @@ type Message struct {
 	//	*Message_BatchRequest
 	//	*Message_ClockCheck
 	//	*Message_IntervalRequest
+	//	*Message_BudgetRequest
 	//	*Message_Approvals
 	//	*Message_SlowOrderers
 	//	*Message_AnnouncementRequest
@@ -125,6 +126,7 @@ type Message struct {
 	//	*Message_BatchFetch
 	//	*Message_Availability
 	//	*Message_Ping
+	//	*Message_BlockRateLimit
 	//	*Message_Attestations
 	//	*Message_Checkpoint
 	//	*Message_AnchorRequest
@@ -327,6 +329,15 @@ func (x *Message) GetIntervalRequest() *IntervalRequest {
 	return nil
 }
 
+func (x *Message) GetBudgetRequest() *BudgetRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_BudgetRequest); ok {
+			return x.BudgetRequest
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetApprovals() *ChangeApprovals {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Approvals); ok {
@@ -430,6 +441,15 @@ func (x *Message) GetPing() *Ping {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Ping); ok {
 			return x.Ping
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetBlockRateLimit() *BlockRateLimit {
+	if x != nil {
+		if x, ok := x.Body.(*Message_BlockRateLimit); ok {
+			return x.BlockRateLimit
 		}
 	}
 	return nil
@@ -618,6 +638,11 @@ type Message_IntervalRequest struct {
 	IntervalRequest *IntervalRequest `protobuf:"bytes,24,opt,name=interval_request,json=intervalRequest,proto3,oneof"`
 }
 
+type Message_BudgetRequest struct {
+	// From any orderer of a member to the voters, and from a voter to its company's followers. Since format 3.
+	BudgetRequest *BudgetRequest `protobuf:"bytes,110,opt,name=budget_request,json=budgetRequest,proto3,oneof"`
+}
+
 type Message_Approvals struct {
 	// From any orderer of a member to the voters.
 	Approvals *ChangeApprovals `protobuf:"bytes,25,opt,name=approvals,proto3,oneof"`
@@ -670,6 +695,11 @@ type Message_Availability struct {
 type Message_Ping struct {
 	// Between the orderers of a cluster.
 	Ping *Ping `protobuf:"bytes,42,opt,name=ping,proto3,oneof"`
+}
+
+type Message_BlockRateLimit struct {
+	// Since format 3.
+	BlockRateLimit *BlockRateLimit `protobuf:"bytes,111,opt,name=block_rate_limit,json=blockRateLimit,proto3,oneof"`
 }
 
 type Message_Attestations struct {
@@ -754,6 +784,8 @@ func (*Message_ClockCheck) isMessage_Body() {}
 
 func (*Message_IntervalRequest) isMessage_Body() {}
 
+func (*Message_BudgetRequest) isMessage_Body() {}
+
 func (*Message_Approvals) isMessage_Body() {}
 
 func (*Message_SlowOrderers) isMessage_Body() {}
@@ -777,6 +809,8 @@ func (*Message_BatchFetch) isMessage_Body() {}
 func (*Message_Availability) isMessage_Body() {}
 
 func (*Message_Ping) isMessage_Body() {}
+
+func (*Message_BlockRateLimit) isMessage_Body() {}
 
 func (*Message_Attestations) isMessage_Body() {}
 
@@ -1623,6 +1657,98 @@ func (x *IntervalRequest) GetStepCount() uint32 {
 	return 0
 }
 
+// BudgetRequest states the block interval that an overloaded cluster's budget allows a shared collection.
+type BudgetRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The interval is 250 ms times 2^step, for a step of 1 to 4. Zero withdraws the request.
+	Step          uint32 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BudgetRequest) Reset() {
+	*x = BudgetRequest{}
+	mi := &file_cordon_v1_message_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BudgetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BudgetRequest) ProtoMessage() {}
+
+func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
+func (*BudgetRequest) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BudgetRequest) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+// BlockRateLimit is the sender's limit on the blocks of all shared collections of its cluster.
+type BlockRateLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero means no limit.
+	BlocksPerSecond uint32 `protobuf:"varint,1,opt,name=blocks_per_second,json=blocksPerSecond,proto3" json:"blocks_per_second,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *BlockRateLimit) Reset() {
+	*x = BlockRateLimit{}
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockRateLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockRateLimit) ProtoMessage() {}
+
+func (x *BlockRateLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockRateLimit.ProtoReflect.Descriptor instead.
+func (*BlockRateLimit) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BlockRateLimit) GetBlocksPerSecond() uint32 {
+	if x != nil {
+		return x.BlocksPerSecond
+	}
+	return 0
+}
+
 // Probe asks the receiver of a stream for an Ack with rewind set.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1637,7 +1763,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[15]
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1775,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[15]
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1788,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -1714,7 +1840,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[16]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1852,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[16]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1865,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -1830,7 +1956,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1968,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1981,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -1911,7 +2037,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2049,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2062,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -1957,7 +2083,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xcf\x12\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xd9\x13\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1981,7 +2107,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\rbatch_request\x18\x13 \x01(\v2\x17.cordon.v1.BatchRequestH\x00R\fbatchRequest\x128\n" +
 	"\vclock_check\x18M \x01(\v2\x15.cordon.v1.ClockCheckH\x00R\n" +
 	"clockCheck\x12G\n" +
-	"\x10interval_request\x18\x18 \x01(\v2\x1a.cordon.v1.IntervalRequestH\x00R\x0fintervalRequest\x12:\n" +
+	"\x10interval_request\x18\x18 \x01(\v2\x1a.cordon.v1.IntervalRequestH\x00R\x0fintervalRequest\x12A\n" +
+	"\x0ebudget_request\x18n \x01(\v2\x18.cordon.v1.BudgetRequestH\x00R\rbudgetRequest\x12:\n" +
 	"\tapprovals\x18\x19 \x01(\v2\x1a.cordon.v1.ChangeApprovalsH\x00R\tapprovals\x12>\n" +
 	"\rslow_orderers\x18+ \x01(\v2\x17.cordon.v1.SlowOrderersH\x00R\fslowOrderers\x12S\n" +
 	"\x14announcement_request\x18P \x01(\v2\x1e.cordon.v1.AnnouncementRequestH\x00R\x13announcementRequest\x12@\n" +
@@ -1996,7 +2123,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\vbatch_fetch\x184 \x01(\v2\x15.cordon.v1.BatchFetchH\x00R\n" +
 	"batchFetch\x12=\n" +
 	"\favailability\x185 \x01(\v2\x17.cordon.v1.AvailabilityH\x00R\favailability\x12%\n" +
-	"\x04ping\x18* \x01(\v2\x0f.cordon.v1.PingH\x00R\x04ping\x12=\n" +
+	"\x04ping\x18* \x01(\v2\x0f.cordon.v1.PingH\x00R\x04ping\x12E\n" +
+	"\x10block_rate_limit\x18o \x01(\v2\x19.cordon.v1.BlockRateLimitH\x00R\x0eblockRateLimit\x12=\n" +
 	"\fattestations\x18\t \x01(\v2\x17.cordon.v1.AttestationsH\x00R\fattestations\x12=\n" +
 	"\n" +
 	"checkpoint\x18\x14 \x01(\v2\x1b.cordon.v1.StableCheckpointH\x00R\n" +
@@ -2077,7 +2205,11 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"0\n" +
 	"\x0fIntervalRequest\x12\x1d\n" +
 	"\n" +
-	"step_count\x18\x01 \x01(\rR\tstepCount\"l\n" +
+	"step_count\x18\x01 \x01(\rR\tstepCount\"#\n" +
+	"\rBudgetRequest\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\rR\x04step\"<\n" +
+	"\x0eBlockRateLimit\x12*\n" +
+	"\x11blocks_per_second\x18\x01 \x01(\rR\x0fblocksPerSecond\"l\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12;\n" +
@@ -2132,7 +2264,7 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(RejectionReason)(0),          // 0: cordon.v1.RejectionReason
 	(*Message)(nil),               // 1: cordon.v1.Message
@@ -2150,91 +2282,95 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*WitnessState)(nil),          // 13: cordon.v1.WitnessState
 	(*ChangeApprovals)(nil),       // 14: cordon.v1.ChangeApprovals
 	(*IntervalRequest)(nil),       // 15: cordon.v1.IntervalRequest
-	(*Probe)(nil),                 // 16: cordon.v1.Probe
-	(*Ack)(nil),                   // 17: cordon.v1.Ack
-	(*Receipts)(nil),              // 18: cordon.v1.Receipts
-	(*Rejection)(nil),             // 19: cordon.v1.Rejection
-	(*FetchHeader)(nil),           // 20: cordon.v1.FetchHeader
-	(*CertificateRevocation)(nil), // 21: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),              // 22: cordon.v1.Proposal
-	(*Votes)(nil),                 // 23: cordon.v1.Votes
-	(*TermStart)(nil),             // 24: cordon.v1.TermStart
-	(*Status)(nil),                // 25: cordon.v1.Status
-	(*BlockRequest)(nil),          // 26: cordon.v1.BlockRequest
-	(*Blocks)(nil),                // 27: cordon.v1.Blocks
-	(*BatchRequest)(nil),          // 28: cordon.v1.BatchRequest
-	(*Batches)(nil),               // 29: cordon.v1.Batches
-	(*BatchFetch)(nil),            // 30: cordon.v1.BatchFetch
-	(*Availability)(nil),          // 31: cordon.v1.Availability
-	(*Attestations)(nil),          // 32: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),      // 33: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),         // 34: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                // 35: cordon.v1.Anchor
-	(*HistoryRequest)(nil),        // 36: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),           // 37: cordon.v1.HistoryPage
-	(*FetchControl)(nil),          // 38: cordon.v1.FetchControl
-	(*Delivery)(nil),              // 39: cordon.v1.Delivery
-	(*Release)(nil),               // 40: cordon.v1.Release
-	(*StreamedBatch)(nil),         // 41: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),       // 42: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),           // 43: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),        // 44: cordon.v1.ChangeApproval
+	(*BudgetRequest)(nil),         // 16: cordon.v1.BudgetRequest
+	(*BlockRateLimit)(nil),        // 17: cordon.v1.BlockRateLimit
+	(*Probe)(nil),                 // 18: cordon.v1.Probe
+	(*Ack)(nil),                   // 19: cordon.v1.Ack
+	(*Receipts)(nil),              // 20: cordon.v1.Receipts
+	(*Rejection)(nil),             // 21: cordon.v1.Rejection
+	(*FetchHeader)(nil),           // 22: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil), // 23: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),              // 24: cordon.v1.Proposal
+	(*Votes)(nil),                 // 25: cordon.v1.Votes
+	(*TermStart)(nil),             // 26: cordon.v1.TermStart
+	(*Status)(nil),                // 27: cordon.v1.Status
+	(*BlockRequest)(nil),          // 28: cordon.v1.BlockRequest
+	(*Blocks)(nil),                // 29: cordon.v1.Blocks
+	(*BatchRequest)(nil),          // 30: cordon.v1.BatchRequest
+	(*Batches)(nil),               // 31: cordon.v1.Batches
+	(*BatchFetch)(nil),            // 32: cordon.v1.BatchFetch
+	(*Availability)(nil),          // 33: cordon.v1.Availability
+	(*Attestations)(nil),          // 34: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),      // 35: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),         // 36: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                // 37: cordon.v1.Anchor
+	(*HistoryRequest)(nil),        // 38: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),           // 39: cordon.v1.HistoryPage
+	(*FetchControl)(nil),          // 40: cordon.v1.FetchControl
+	(*Delivery)(nil),              // 41: cordon.v1.Delivery
+	(*Release)(nil),               // 42: cordon.v1.Release
+	(*StreamedBatch)(nil),         // 43: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),       // 44: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),           // 45: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),        // 46: cordon.v1.ChangeApproval
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	20, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
-	18, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	19, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	22, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
+	20, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	21, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
 	2,  // 3: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
-	21, // 4: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	22, // 5: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	23, // 6: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	24, // 7: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	25, // 8: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	26, // 9: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	27, // 10: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	28, // 11: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	23, // 4: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	24, // 5: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	25, // 6: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	26, // 7: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	27, // 8: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	28, // 9: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	29, // 10: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	30, // 11: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
 	3,  // 12: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
 	15, // 13: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	14, // 14: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	5,  // 15: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	6,  // 16: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
-	7,  // 17: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
-	9,  // 18: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	10, // 19: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	11, // 20: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
-	12, // 21: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
-	29, // 22: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	30, // 23: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	31, // 24: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	4,  // 25: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	32, // 26: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	33, // 27: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	34, // 28: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	35, // 29: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	36, // 30: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	37, // 31: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	38, // 32: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	39, // 33: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	40, // 34: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	16, // 35: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	17, // 36: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	41, // 37: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	42, // 38: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	8,  // 39: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	43, // 40: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	33, // 41: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	13, // 42: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	39, // 43: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	43, // 44: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	44, // 45: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	33, // 46: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	33, // 47: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	0,  // 48: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	16, // 14: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
+	14, // 15: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	5,  // 16: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	6,  // 17: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
+	7,  // 18: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
+	9,  // 19: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	10, // 20: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	11, // 21: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
+	12, // 22: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
+	31, // 23: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	32, // 24: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	33, // 25: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	4,  // 26: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	17, // 27: cordon.v1.Message.block_rate_limit:type_name -> cordon.v1.BlockRateLimit
+	34, // 28: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	35, // 29: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	36, // 30: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	37, // 31: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	38, // 32: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	39, // 33: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	40, // 34: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	41, // 35: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	42, // 36: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	18, // 37: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	19, // 38: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	43, // 39: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	44, // 40: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	8,  // 41: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	45, // 42: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	35, // 43: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	13, // 44: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	41, // 45: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	45, // 46: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	46, // 47: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	35, // 48: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	35, // 49: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	0,  // 50: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2265,6 +2401,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_BatchRequest)(nil),
 		(*Message_ClockCheck)(nil),
 		(*Message_IntervalRequest)(nil),
+		(*Message_BudgetRequest)(nil),
 		(*Message_Approvals)(nil),
 		(*Message_SlowOrderers)(nil),
 		(*Message_AnnouncementRequest)(nil),
@@ -2277,6 +2414,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_BatchFetch)(nil),
 		(*Message_Availability)(nil),
 		(*Message_Ping)(nil),
+		(*Message_BlockRateLimit)(nil),
 		(*Message_Attestations)(nil),
 		(*Message_Checkpoint)(nil),
 		(*Message_AnchorRequest)(nil),
@@ -2297,7 +2435,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,6 +48,10 @@ func init() {
 		{"Speed: leader changes back off", "internal/consensus/leader_speed.go", "s.termDuration.IncreaseDelay()", ""},
 		disable("Speed: voters time the leader", "internal/consensus/turnaround.go", "now.Sub(s.sentAt) > allowance"),
 		{"Speed: each sender is timed apart", "internal/consensus/turnaround.go", "s.sender == sender", "true"},
+		{"Budget: a leader obeys 2f+1 requests", "internal/orderer/budget/requests.go", "findStep(2*t.", "findStep(t."},
+		{"Budget: a voter tolerates f+1 requests", "internal/orderer/budget/requests.go", "findStep(t.parameters.OrdererFaults+1", "findStep(1"},
+		{"Budget: a limit takes f+1 orderers", "internal/orderer/budget/budget.go", "limits[b.parameters.OrdererFaults]", "limits[0]"},
+		disable("Budget: a request has at most the longest interval", "internal/orderer/budget/share.go", "step(request.GetStep()) > maxStep"),
 		{"Votes: a certificate replaces an unsent vote", "internal/consensus/chain.go",
 			"r.sendCertificateInsteadOfVote(certificate)", ""},
 	}...)

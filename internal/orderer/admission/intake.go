@@ -221,7 +221,6 @@ func (in *Intake) NoteDelivered(header *ledger.Header, batches []*ledger.Batch) 
 		summary := header.Sections[section]
 		block.usage = block.usage.add(usage{int(summary.TransactionCount), int(summary.ByteCount)})
 	}
-	in.Pacer.getRunQueue().startSample(in.env)
 	in.Pacer.countBlock(batchCount, block.usage.transactionCount, block.deliveredAt)
 	if slices.ContainsFunc(batches, func(batch *ledger.Batch) bool {
 		return batch.Origin.Cluster() == in.Self.Cluster() && batch.TransactionCount > 0

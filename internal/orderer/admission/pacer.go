@@ -47,6 +47,10 @@ const (
 	// latenessWeight times the excess.
 	maxUnloadedLateness = 1500 * time.Microsecond
 	latenessWeight      = 20
+	// maxLatenessSample keeps one stall from counting as a shortage of cores.
+	maxLatenessSample = 20 * time.Millisecond
+	// latenessSmoothing is the number of recent samples that the average mostly depends on.
+	latenessSmoothing = 32
 
 	// pairingTime is about what a pairing takes on a busy machine.
 	pairingTime = 1500 * time.Microsecond
@@ -75,8 +79,10 @@ type Pacer struct {
 	sampleCount           int
 	medianFirewallLatency time.Duration
 
-	// runQueue is used only in the cluster's pacer.
-	runQueue runQueueProbe
+	// averageLateness and HandleFirewallLatency are used only in the cluster's pacer.
+	averageLateness time.Duration
+	// HandleFirewallLatency, if set, receives each of the samples.
+	HandleFirewallLatency func(time.Duration)
 	// cluster is the pacer of all collections, if this one belongs to a single shared collection.
 	cluster *Pacer
 }
@@ -85,7 +91,10 @@ type Pacer struct {
 // intervals, so it counts no other collection's blocks or latencies. It shares only the wait for a core with p.
 func (p *Pacer) NewSharedPacer() *Pacer { return &Pacer{cluster: p} }
 
-func (p *Pacer) getRunQueue() *runQueueProbe { return &cmp.Or(p.cluster, p).runQueue }
+// AddLateness records how late a timer has fired, which is how long this process has waited for a core.
+func (p *Pacer) AddLateness(lateness time.Duration) {
+	p.averageLateness += (min(lateness, maxLatenessSample) - p.averageLateness) / latenessSmoothing
+}
 
 // countBlock records a delivered block, of which this cluster executes the given batches and transactions.
 func (p *Pacer) countBlock(batchCount, transactionCount int, now time.Time) {
@@ -117,6 +126,9 @@ func (p *Pacer) addSample(latency time.Duration, transactionCount int) {
 		windowSize = sharedLatencySampleCount
 	}
 	scaled := min(latency, time.Minute) * doublingCount / time.Duration(doublingCount+transactionCount)
+	if p.HandleFirewallLatency != nil {
+		p.HandleFirewallLatency(scaled)
+	}
 	p.samples[p.sampleCount%windowSize] = scaled
 	p.sampleCount++
 	// A median ignores a stall, which fewer blocks would not shorten.
@@ -130,7 +142,7 @@ func (p *Pacer) GetBlockInterval(isShared bool) time.Duration {
 	idleFraction := 1 - p.utilization
 	costInterval := time.Duration(float64(minBlockInterval) / (idleFraction * idleFraction))
 	interval := min(max(costInterval, queueingWeight*(p.medianFirewallLatency-maxUnloadedLatency)), saturatedInterval)
-	interval = max(interval, latenessWeight*(p.getRunQueue().averageLateness-maxUnloadedLateness))
+	interval = max(interval, latenessWeight*(cmp.Or(p.cluster, p).averageLateness-maxUnloadedLateness))
 	if isShared {
 		return min(time.Duration(sharedIntervalFactor*float64(interval)), maxSharedInterval)
 	}

@@ -54,13 +54,18 @@ func (s *Schedule) GetToleratedInterval() time.Duration {
 }
 
 // GetProposalDelay returns how long the leader must still wait before it proposes transactionCount transactions.
-func (s *Schedule) GetProposalDelay(transactionCount int) time.Duration {
+// budgetInterval is what the members' block budgets allow. Like any interval, it delays only a block whose cost is mostly fixed.
+func (s *Schedule) GetProposalDelay(transactionCount int, budgetInterval time.Duration) time.Duration {
 	interval := s.GetInterval()
 	switch {
 	case transactionCount >= ledger.MaxTransactionsPerBlock/2:
 		return 0
 	case transactionCount >= amortizingCount*s.Directory.ShardCount:
 		interval = min(interval, saturatedInterval)
+	case budgetInterval > 0:
+		// Each collection has its own phase, or the collections that caused an overload would keep proposing together.
+		phase := time.Duration(uint64(s.Collection.ID) % uint64(budgetInterval))
+		return timing.GetRemaining(budgetInterval, s.proposedAt.Add(-phase).Truncate(budgetInterval).Add(phase), s.env.Now())
 	case s.isShared() && interval >= minAlignedInterval:
 		period := interval.Truncate(minAlignedInterval)
 		return timing.GetRemaining(period, s.proposedAt.Truncate(period), s.env.Now())

@@ -85,6 +85,7 @@ func (v *testVoter) HoldsMinimum(ledger.CollectionID, uint64) bool { return true
 func (v *testVoter) CanVouch() bool                                { return true }
 func (v *testVoter) GetBlockInterval() time.Duration               { return 0 }
 func (v *testVoter) GetToleratedInterval() time.Duration           { return 0 }
+func (v *testVoter) GetBudgetInterval() time.Duration              { return 0 }
 func (v *testVoter) NoteOrderable(int)                             {}
 func (v *testVoter) GetBatchInterval() time.Duration               { return 0 }
 func (v *testVoter) HandleBody(*ledger.Batch)                      {}
@@ -96,6 +97,7 @@ func (v *testVoter) IsVoting() bool                                { return true
 func (v *testVoter) IsBehind() bool                                { return false }
 func (v *testVoter) Advance()                                      {}
 func (v *testVoter) Complain()                                     { v.complaintCount++ }
+func (v *testVoter) ComplainAboutDelay()                           { v.complaintCount++ }
 
 func (v *testVoter) buildConfig(id ledger.NodeID) mempool.Config {
 	seed := getConsortium().GetMember(1).Clusters[id.Cluster().Shard].OrdererSeeds[id.Index()]

@@ -34,6 +34,8 @@ type Log interface {
 	GetBatchInterval() time.Duration
 	// GetToleratedInterval returns the time between blocks that an honest leader may be following.
 	GetToleratedInterval() time.Duration
+	// GetBudgetInterval returns the further time for which the members' block budgets may make an honest leader wait.
+	GetBudgetInterval() time.Duration
 	// NoteOrderable takes each batch when this leader could first propose it.
 	NoteOrderable(transactionCount int)
 	// ReportSlowPeers tells another member's orderer which orderers of this cluster to avoid.
@@ -62,6 +64,7 @@ type Replica interface {
 	// Advance proposes or votes, if that has become possible.
 	Advance()
 	Complain()
+	ComplainAboutDelay()
 	TimeBatch(sender ledger.NodeID, digest ledger.Hash, blockInterval time.Duration)
 }
 

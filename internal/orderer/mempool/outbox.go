@@ -131,7 +131,7 @@ func (o *outbox) addBatch(batch *ledger.Batch, callbacks ...func(height uint64))
 func (o *outbox) adoptBatch(batch *ledger.Batch, callbacks ...func(height uint64)) {
 	if sent := o.addBatch(batch, callbacks...); sent != nil {
 		sent.isAdopted = true
-		node.StartTimer(o.timer, o.getTimeout())
+		node.StartTimer(o.timer, o.getTimeout()+o.log.GetBudgetInterval())
 	}
 }
 
@@ -154,7 +154,7 @@ func (o *outbox) offerFirst(sent *sentBatch) {
 	}
 	now := o.env.Now()
 	sent.sentAt, sent.timedFrom, sent.isUploading = now, now, false
-	node.StartTimer(o.timer, o.getTimeout())
+	node.StartTimer(o.timer, o.getTimeout()+o.log.GetBudgetInterval())
 	o.offerBatches([]*ledger.Batch{sent.Batch}, o.samples.selectAttempt(now))
 }
 
@@ -188,9 +188,10 @@ func (o *outbox) handleTimeout() {
 	}
 	var overdue, repeated []*sentBatch
 	var resent usage
-	delay := maxOverdueTimeout
+	delay, budgetInterval := maxOverdueTimeout, o.log.GetBudgetInterval()
 	for _, sent := range o.queue {
-		remaining := timing.GetRemaining(min(timeout*time.Duration(sent.overdueCount+1), maxOverdueTimeout), sent.timedFrom, now)
+		period := min(timeout*time.Duration(sent.overdueCount+1), maxOverdueTimeout) + budgetInterval
+		remaining := timing.GetRemaining(period, sent.timedFrom, now)
 		if remaining == 0 && !sent.isUploading && !resent.hasReached(forwardQuota) {
 			sent.overdueCount, sent.timedFrom, resent = sent.overdueCount+1, now, resent.add(&sent.BatchSummary)
 			o.noteOverdueReads(&sent.BatchSummary)
@@ -270,6 +271,6 @@ func (o *outbox) noteDelivered(header *ledger.Header, batches []*ledger.Batch) {
 func (o *outbox) addLatencySample(latency time.Duration) {
 	o.latency.AddSample(min(latency, 2*o.getTimeout()))
 	o.lowestLatency = min(o.lowestLatency, latency)
-	o.samples.noteLatency(latency, o.lowestLatency, o.log.GetBlockInterval())
+	o.samples.noteLatency(latency, o.lowestLatency, o.log.GetBlockInterval()+o.log.GetBudgetInterval())
 	o.env.RecordLatency(node.StageOrdering, latency)
 }

@@ -150,7 +150,7 @@ func (p *pool) watchLeader() {
 	}
 	p.scheduleWatch()
 	if shouldComplain {
-		p.replica.Complain()
+		p.replica.ComplainAboutDelay()
 	}
 }
 

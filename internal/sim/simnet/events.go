@@ -6,6 +6,7 @@ import (
 	"path"
 	"reflect"
 	"runtime"
+	"slices"
 	"time"
 )
 
@@ -66,7 +67,7 @@ func (n *Network) cancelEvent(canceled *event) {
 }
 
 func (n *Network) cancelHostEvents(host *Host) {
-	canceled := host.deferred
+	canceled := slices.Concat(host.deferred, host.runQueue)
 	host.deferred = nil
 	for _, queued := range n.queue {
 		if queued.owner == host {
@@ -85,11 +86,16 @@ func (n *Network) runNextEvent(deadline time.Duration) bool {
 	}
 	next := heap.Pop(&n.queue).(*event)
 	n.elapsed = max(n.elapsed, next.at)
+	if next.owner != nil && next.owner.isPaused {
+		next.owner.deferred = append(next.owner.deferred, next)
+	} else if next.owner == nil || !next.owner.queueEvent(next) {
+		n.runEvent(next)
+	}
+	return true
+}
+
+func (n *Network) runEvent(next *event) {
 	if next.owner != nil {
-		if next.owner.isPaused {
-			next.owner.deferred = append(next.owner.deferred, next)
-			return true
-		}
 		n.mixHash(uint64(next.owner.id))
 	}
 	n.eventCount++
@@ -98,7 +104,6 @@ func (n *Network) runNextEvent(deadline time.Duration) bool {
 	if n.OnEventEnd != nil && next.owner != nil {
 		n.OnEventEnd(next.owner)
 	}
-	return true
 }
 
 // DescribeTimers returns the host, the deadline and the callback of each running timer.

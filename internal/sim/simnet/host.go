@@ -31,6 +31,9 @@ type Host struct {
 	isPaused bool
 	// deferred holds the events that became due during the pause.
 	deferred []*event
+	// runQueue holds the due events that wait for the host, each of which takes eventCost.
+	runQueue  []*event
+	eventCost time.Duration
 }
 
 // GetID returns the host's identity.

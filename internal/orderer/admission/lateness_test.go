@@ -9,7 +9,7 @@ func TestIntervalFollowsWaitsForACore(t *testing.T) {
 	var pacer Pacer
 	addSamples := func(count int, lateness time.Duration) time.Duration {
 		for range count {
-			pacer.runQueue.addLateness(lateness)
+			pacer.AddLateness(lateness)
 		}
 		return pacer.GetBlockInterval(false)
 	}

@@ -1,0 +1,27 @@
+package budget
+
+import (
+	"math"
+	"time"
+)
+
+// decayingValue halves every halfLife. A clock that steps back counts as one that steps forward.
+type decayingValue struct {
+	halfLife  time.Duration
+	value     float64
+	updatedAt time.Time
+}
+
+func (d *decayingValue) getValue(now time.Time) float64 {
+	if d.value == 0 {
+		return 0
+	}
+	return d.value * math.Exp2(-now.Sub(d.updatedAt).Abs().Seconds()/d.halfLife.Seconds())
+}
+
+func (d *decayingValue) setValue(value float64, now time.Time) { d.value, d.updatedAt = value, now }
+
+// addEvents makes the value an estimate of the events per second.
+func (d *decayingValue) addEvents(eventCount int, now time.Time) {
+	d.setValue(d.getValue(now)+float64(eventCount)*math.Ln2/d.halfLife.Seconds(), now)
+}

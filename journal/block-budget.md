@@ -1,0 +1,45 @@
+# One block budget per cluster
+
+**Problem.** Each shared collection paced itself, as if 8 collections had its load. In `many-collections`, 600 tx/s over 198 collections
+ask a hub for about 500 blocks per second, at about 2 ms of an orderer's event loop each. Every collection appeared idle while the cluster
+was saturated. Voters then blamed their leaders. Each new leader committed an empty block, which reset the growth of the timeout, so the
+changes never ended. In v0.2.0 the private collection's p99 was 16 to 27 s, and the orderers logged a new leader 17,000 to 30,000 times.
+
+**Decision.** `docs/protocol.md` has the rules. An overloaded cluster halves the block rate that it has just achieved, divides that among its
+collections, and requests the resulting intervals. Timeouts include those intervals and the voter's own scheduling delay.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed cost per block, as the pacer has | Rejected on paper. The pacer assumes 1 ms, and we measured 2 to 5. A count also reveals a rival's volume on idle machines |
+| Equal shares of blocks | Rejected on paper: a collection with 250 tx/s would wait as long as one with 3 |
+| Shares by the square root of the transaction rate, which minimizes the mean wait | Rejected on paper: beside 100,000 tx/s, a lone transaction would wait 4 s although blocks are not the load |
+| Half equally, half by transactions | Chosen |
+| The leader obeys f+1 requests, as for the short intervals | Rejected on paper. A faulty orderer tells only the leader, and the voters replace an honest leader for waiting |
+| The leader obeys 2f+1 independent measurements | Rejected on paper. Two overloaded orderers delay every quorum and would get no relief. The orderers therefore first agree on the limit |
+
+## Measurements
+
+`many-collections` on one 32-core machine, single runs. Latencies are p99 in ms, of the private collection / the two busy pairs.
+
+| Version | `warmup` | `spread` | "new leader" lines |
+|---|---|---|---|
+| Requests at each delivery, overload from a median of 7 timer samples | 413 / 3,835 | 1,357 / 1,368 | 4,034 |
+| With the four corrections below | 1,569 / 853 | 644 / 604 | 496 |
+
+The corrections were measured only together. In the second run, all complaints but two came before `before` or after `after`, when the
+generator reads every collection at once. Many followed refusals for stale dependency positions.
+
+- **Wrong guess: a request can wait for the delivery.** The first 200 blocks arrive within a second, and partners timed out before the hub had
+  delivered them. A voter now sends its request when it sees the proposal, two late samples suffice, and a running timer adopts a later extension.
+- **Wrong guess: only the wait for a batch needs the interval.** 2,084 of the 2,617 first complaints came from the timer for a notarized block or a new term.
+- **The collections stayed synchronized.** They had started together, so the hub delivered between 29 and 139 blocks per second within one interval. Each now has its own phase.
+- **A collection that became busy kept its 4 s.** The generator's initial reads caused an overload just before `warmup`. A block with three times
+  its parent's transactions now waits for no budget.
+
+## Limits
+
+- A member with 2f+1 lying orderers in one cluster can hold its own shared collections at 4 s. With f+1, it can extend their timeouts by as much.
+- During an overload, a partner learns one of five values per block of its collection.
+- The first block of an idle collection never waits, so the start of an overload costs one block per collection.
