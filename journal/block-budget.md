@@ -27,6 +27,7 @@ collections, and requests the resulting intervals. Timeouts include those interv
 |---|---|---|---|
 | Requests at each delivery, overload from a median of 7 timer samples | 413 / 3,835 | 1,357 / 1,368 | 4,034 |
 | With the four corrections below | 1,569 / 853 | 644 / 604 | 496 |
+| With only the read dependencies advancing, and the limit on work | 460 / 852 | 752 / 656 | 144 |
 
 The corrections were measured only together. In the second run, all complaints but two came before `before` or after `after`, when the
 generator reads every collection at once. Many followed refusals for stale dependency positions.
@@ -38,8 +39,19 @@ generator reads every collection at once. Many followed refusals for stale depen
 - **A collection that became busy kept its 4 s.** The generator's initial reads caused an overload just before `warmup`. A block with three times
   its parent's transactions now waits for no budget.
 
+In the simulator, with 31 collections and a fixed cost per event at the hub, the busy collection's highest latency is 0.47 s without a leader change.
+With everything but the requested intervals, it is 23 s with 46.
+
+`overload/companies.json` has few collections. In single runs it completed at most 52,000 tx/s on a ramp, 53,000 when offered 180,000, and
+58,000 when offered 600,000. Every collection kept its proportion. We stopped the run before the generator had drained, so its history was not checked.
+
 ## Limits
 
 - A member with 2f+1 lying orderers in one cluster can hold its own shared collections at 4 s. With f+1, it can extend their timeouts by as much.
 - During an overload, a partner learns one of five values per block of its collection.
 - The first block of an idle collection never waits, so the start of an overload costs one block per collection.
+
+## Review
+
+An independent model-written review found that the firewall latencies never aged, so a cluster whose clients went quiet after a burst stayed
+overloaded. It also found that a peer of v0.2.0 could get the new messages. Both are fixed.

@@ -1,6 +1,6 @@
 # A faulty orderer orders minutes of work for a partner's executors
 
-**Found by** an independent model-run test with one lying orderer. **Open** for the flooded collection.
+**Found by** an independent model-run test with one lying orderer. Fixed in format 3.
 
 **Symptom.** For 20 s, an orderer of b offered about 3 MB/s of self-signed submissions to a+b. Each had 10 KiB and reserved 5 MiB, and
 its 321 sessions cost every executor about 30 ms. A put to a+b by a got no receipt in the 45 s after that orderer was killed.
@@ -34,7 +34,16 @@ large variations. Throughput on an idle machine was not measured.
   leaders. A faulty leader bypasses the pool, and refusing its blocks would let one slow member stop the collection.
 - A fixed rate of reservations. A rate that small executors sustain would throttle honest reads on large ones.
 
+**Fix.** Voters delay each vote in proportion to the block's declared work while a cluster reports a backlog; `docs/protocol.md` has the rules.
+That answers the last two objections. All voters learn of the backlog and extend their timeouts, no block is refused, and nothing is throttled
+without a backlog. It was tested against a model of the executors, and the flood above was not repeated on real processes.
+
+- A hard window of work was rejected on paper: a member's stopped executors would halt its partners.
+- A backlog measured in seconds of waiting was rejected on paper: a leader can order minutes of work in the first second.
+- The first version kept the request while executors were stopped. An independent model-written review found that this slowed every partner for a whole outage.
+- Sessions are not declared. A submission with a new session costs about three times its nominal work, which the slowdown of 4 covers.
+
 **Lead.** With and without the change, one cluster's executors sometimes made almost no progress on the backlog for 30 s or more, at
 low processor use. The budget for serving a peer's requests may be the cause.
 
-**Tests.** `TestBacklogOfSessionsLeavesProcessorsToOtherCollections`, and the expected failure `TestKnownBugFaultyOrdererOutrunsExecution`.
+**Tests.** `TestBacklogOfSessionsLeavesProcessorsToOtherCollections`, and `TestFaultyOrdererCannotOutrunExecution`.

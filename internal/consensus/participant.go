@@ -20,7 +20,7 @@ type Config struct {
 	Collection *ledger.Collection
 	Committee  *Committee
 	Signer     crypto.Signer
-	// GetTimeoutExtension returns the delay of a commit that an overload explains. It is bounded, and no leader can raise it.
+	// GetTimeoutExtension returns the delay of a commit that an overload explains. It must be bounded.
 	GetTimeoutExtension func() time.Duration
 	// Speeds compares the other orderers of Self's cluster. Call Replica.Advance after it has changed.
 	Speeds *peers.SpeedTable

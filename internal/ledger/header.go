@@ -28,6 +28,8 @@ type Header struct {
 	Change *Change
 	// FormatStartLogSeconds is that of wire.HeaderExtension, and zero before format 3.
 	FormatStartLogSeconds uint64
+	// IsIdleCheckpoint is wire.HeaderExtension.IdleCheckpoint, and false before format 3.
+	IsIdleCheckpoint bool
 
 	collection *Collection
 }
@@ -45,8 +47,9 @@ func (p Parameters) NewHeader(parent *Header, fields *wire.Header) *Header {
 	fields.Height = parent.Height + 1
 	fields.ParentHash = parent.Hash[:]
 	fields.FirstPosition = parent.GetLastPosition() + 1
-	fields.LogBytes = parent.LogBytes + p.computeCharge(fields)
 	extension := &wire.HeaderExtension{FormatStartLogSeconds: deriveFormatStart(fields, parent, change)}
+	extension.IdleCheckpoint = deriveIdleCheckpoint(fields, parent)
+	fields.LogBytes = parent.LogBytes + p.computeCharge(fields, extension.IdleCheckpoint)
 	header, err := decodeHeader(parent.collection, wire.AppendEncoded(wire.Encode(fields), extension))
 	if err != nil {
 		panic(fmt.Sprintf("decode a header just encoded: %v", err))
@@ -79,6 +82,7 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 			return nil, err
 		}
 		header.FormatStartLogSeconds = extension.FormatStartLogSeconds
+		header.IsIdleCheckpoint = extension.IdleCheckpoint
 	}
 	for _, id := range header.AddedDependencies {
 		header.Dependencies = append(header.Dependencies, CollectionID(id))
@@ -148,22 +152,23 @@ func countSectionBytes(header *wire.Header) (byteCount uint64) {
 }
 
 // computeCharge returns what a block adds to LogBytes. A change causes a checkpoint.
-func (p Parameters) computeCharge(header *wire.Header) uint64 {
-	if header.SignedChange != nil {
+func (p Parameters) computeCharge(header *wire.Header, isIdleCheckpoint bool) uint64 {
+	if header.SignedChange != nil || isIdleCheckpoint {
 		return countSectionBytes(header) + p.CheckpointBytes
 	}
-	return countSectionBytes(header) + (1+countReplyCharges(header))*(p.CheckpointBytes/MaxBlocksPerCheckpoint)
+	fixedCharge := p.CheckpointBytes / MaxBlocksPerCheckpoint
+	return fixedCharge + max(countSectionBytes(header)+countReplyCharges(header)*fixedCharge, countWorkCharges(header)*fixedCharge)
 }
 
 // IsCheckpoint reports whether executors sign a checkpoint after this block.
 func (p Parameters) IsCheckpoint(header *Header) bool {
-	return header.LogBytes/p.CheckpointBytes > (header.LogBytes-p.computeCharge(&header.Header))/p.CheckpointBytes
+	return header.LogBytes/p.CheckpointBytes > (header.LogBytes-p.computeCharge(&header.Header, header.IsIdleCheckpoint))/p.CheckpointBytes
 }
 
 // IsInWindow reports whether a block may enter the firewall while the stable
 // checkpoint has the given LogBytes. The window always holds the next checkpoint.
 func (p Parameters) IsInWindow(header *Header, checkpointLogBytes uint64) bool {
-	return header.LogBytes-p.computeCharge(&header.Header) < checkpointLogBytes+WindowCheckpoints*p.CheckpointBytes
+	return header.LogBytes-p.computeCharge(&header.Header, header.IsIdleCheckpoint) < checkpointLogBytes+WindowCheckpoints*p.CheckpointBytes
 }
 
 // CheckExtends verifies that header is a valid child of parent, except for the signatures of its change.
@@ -171,7 +176,10 @@ func (p Parameters) CheckExtends(header, parent *Header) error {
 	switch {
 	case header.Height != parent.Height+1 || Hash(header.ParentHash) != parent.Hash || header.Term < parent.Term:
 		return fmt.Errorf("block %d does not follow its parent", header.Height)
-	case header.FirstPosition != parent.GetLastPosition()+1 || header.LogBytes != parent.LogBytes+p.computeCharge(&header.Header):
+	case header.IsIdleCheckpoint != deriveIdleCheckpoint(&header.Header, parent):
+		return fmt.Errorf("idle checkpoint flag of block %d does not follow from its parent", header.Height)
+	case header.FirstPosition != parent.GetLastPosition()+1 ||
+		header.LogBytes != parent.LogBytes+p.computeCharge(&header.Header, header.IsIdleCheckpoint):
 		return fmt.Errorf("first position or log size of block %d does not follow from its parent", header.Height)
 	}
 	if err := checkClock(header, parent); err != nil {

@@ -24,6 +24,10 @@ type Rules struct {
 	AdvancesOnlyReadDependencies bool
 	// HasBlockBudget: overloaded clusters request block intervals, which leaders obey and timeouts include.
 	HasBlockBudget bool
+	// ChargesWork: a block's declared work counts towards the checkpoint interval, and delays votes during a backlog.
+	ChargesWork bool
+	// HasIdleCheckpoints: an empty block after a pause causes a checkpoint.
+	HasIdleCheckpoints bool
 
 	// Decryption and authentication.
 

@@ -8,6 +8,8 @@ func buildFormat3Rules() Rules {
 	rules.HasHeaderExtension = true
 	rules.AdvancesOnlyReadDependencies = true
 	rules.HasBlockBudget = true
+	rules.ChargesWork = true
+	rules.HasIdleCheckpoints = true
 
 	// Decryption and authentication.
 	rules.RequiresClientFormat = true

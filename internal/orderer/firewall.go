@@ -104,6 +104,10 @@ func (l *collectionLog) handleStableCheckpoint(stable ledger.Checkpoint) {
 	l.intake.NoteCheckpoint(stable.Height)
 	l.catchUp.holders.AdvanceHeight(stable.Height)
 	l.firewall.setCheckpoint(stable)
+	l.noteAnswered(stable.Height)
+	if l.voter != nil {
+		l.voter.watchIdleCheckpoint()
+	}
 }
 
 // DiscardCheckpoints deletes a stopped orderer's stable checkpoints and its votes for them. It then sends

@@ -111,7 +111,7 @@ func (l *collectionLog) connectParts() error {
 	l.intake = admission.NewIntake(l.env, admissionConfig, adapter, l.history.delivered.Height)
 	l.schedule = admission.NewSchedule(l.env, admissionConfig)
 	l.budgetShare = l.blockBudget.NewShare(l.collection.ID)
-	l.releases = receipts.NewReceiver(l.env, l.collection.ID, l.releaseVerifier, l.intake, l.checkpoints)
+	l.releases = receipts.NewReceiver(l.env, l.collection.ID, l.releaseVerifier, releaseObserver{l.intake, l}, l.checkpoints)
 	deliveryConfig := delivery.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Signer: l.signer,
 		Fetcher: l.fetcher, CatchUpThrottle: l.catchUpThrottle,
@@ -164,11 +164,7 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 	case *wire.Message_BlockRateLimit:
 		return l.blockBudget.HandleLimit(from, body.BlockRateLimit)
 	case *wire.Message_BudgetRequest:
-		err := l.budgetShare.HandleRequest(from, body.BudgetRequest)
-		if l.voter != nil && l.getLeader() == l.self {
-			l.voter.replica.Advance() // The interval may have become shorter.
-		}
-		return err
+		return l.handleBudgetRequest(from, body.BudgetRequest)
 	case *wire.Message_SlowOrderers:
 		l.speedReports.HandleReport(from, body.SlowOrderers)
 		return nil
@@ -281,7 +277,6 @@ func (l *collectionLog) deliver(header *ledger.Header, attestations []*wire.Sign
 	l.history.markDelivered(header, attestations)
 	l.firewall.extendWindow()
 	batches := l.history.loadBatches(header.Height, l.self.Cluster().Shard)
-	l.latenessProbe.StartSample()
 	l.intake.NoteDelivered(header, batches)
 	l.mempool.NoteDelivered(header, batches)
 	if l.voter == nil && l.getLeader() != leader {
@@ -289,16 +284,8 @@ func (l *collectionLog) deliver(header *ledger.Header, attestations []*wire.Sign
 	}
 	l.schedule.RequestInterval(l.getLeader(), l.committee.Voters)
 	l.announcer.NoteDelivered(header)
-	if l.hasBlockBudget() {
-		l.budgetShare.CountBlock(int(header.CountTransactions()))
-		l.budgetShare.UpdateRequests(l.committee.Voters)
-	}
+	l.chargeBudgets(header, batches)
 	l.notifyDependents()
-}
-
-// hasBlockBudget is false for a private collection, whose pacer already counts the work of all collections.
-func (l *collectionLog) hasBlockBudget() bool {
-	return len(l.collection.Committee) > 1 && l.history.delivered.GetRules().HasBlockBudget
 }
 
 // notifyDependents runs when this log has gained delivered blocks.

@@ -1,12 +1,10 @@
 package orderer
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -106,7 +104,7 @@ func TestLargeSubmissionIsAdmittedDuringLastingOverload(t *testing.T) {
 
 // For 4 s, one orderer bypasses its admission and offers batches in another's name. Each submission reserves
 // ledger.MaxReservedBytes, whose sessions cost an executor 30 ms. The limit is the one for a burst from clients.
-func TestKnownBugFaultyOrdererOutrunsExecution(t *testing.T) {
+func TestFaultyOrdererCannotOutrunExecution(t *testing.T) {
 	const cost, floodDuration, batchPeriod, maxLag = 30 * time.Millisecond, 4 * time.Second, 10 * time.Millisecond, 5 * time.Second
 	c := startCluster(t)
 	model := &executorModel{cluster: c, cost: cost}
@@ -121,9 +119,10 @@ func TestKnownBugFaultyOrdererOutrunsExecution(t *testing.T) {
 		c.RunFor(batchPeriod)
 		model.scheduleDelivered()
 	}
-	var violation error
 	if lag := model.idleAt - c.GetElapsed(); lag > maxLag {
-		violation = fmt.Errorf("%v of ordered work is unexecuted after %v, expected at most %v", lag, floodDuration, maxLag)
+		t.Errorf("%v of ordered work is unexecuted after %v, expected at most %v", lag, floodDuration, maxLag)
 	}
-	require.ExpectFailure(t, violation, "of ordered work is unexecuted")
+	if term := c.subject.history.committed.Term; term != 1 {
+		t.Errorf("the term is %d, expected no leader change", term)
+	}
 }

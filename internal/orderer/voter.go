@@ -28,8 +28,11 @@ type voter struct {
 	// wasReady is the result of isReady at the end of the previous epoch.
 	wasReady bool
 
-	changes          *changePool
-	pacingTimer      node.Timer
+	changes *changePool
+	// pacingTimer ends the delay of a proposal, of a vote or of an idle checkpoint.
+	pacingTimer node.Timer
+	// idleSince is the time of the last commit, or of the last complaint about a missing idle checkpoint.
+	idleSince        time.Time
 	recoveryTimer    node.Timer
 	hasDeferredBlock bool
 	// proposalClockOffset is how far the last proposal's timestamp was ahead of this orderer's clock.
@@ -39,9 +42,12 @@ type voter struct {
 }
 
 func newVoter(log *collectionLog) *voter {
-	v := &voter{log: log}
+	v := &voter{log: log, idleSince: log.env.Now()}
 	v.changes = newChangePool(v)
-	v.pacingTimer = log.env.NewTimer(func() { v.replica.Advance() })
+	v.pacingTimer = log.env.NewTimer(func() {
+		v.replica.Advance()
+		v.watchIdleCheckpoint()
+	})
 	v.recoveryTimer = log.env.NewTimer(v.submitRecoveryBatch)
 	return v
 }
@@ -135,7 +141,7 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 	if change.IsFormatChange() {
 		return v.assembleBlock(term, parent, mempool.Content{}, change)
 	}
-	isRequired = isRequired || change != nil
+	isRequired = isRequired || change != nil || v.isIdleCheckpointDue(parent) && !v.log.mempool.HasOrderableBatch()
 	if !isRequired {
 		if !v.log.mempool.HasOrderableBatch() {
 			return nil
@@ -183,6 +189,7 @@ func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempoo
 	fields.TimestampLeadMs = ledger.ComputeTimestampLeadMs(parent, now)
 	fields.PeriodMs = v.log.schedule.NoteProposal()
 	content.Block.Header = v.log.directory.NewHeader(parent, fields)
+	v.log.budgetShare.Work.NoteProposal(content.Block.Header.ComputeWork())
 	return &content.Block
 }
 
@@ -210,15 +217,7 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	}
 	err := v.log.frontiers.CheckVector(header, parent, reads, receivedAt)
 	v.hasDeferredBlock = errors.Is(err, consensus.ErrDeferred)
-	return cmp.Or(err, contentErr)
-}
-
-// reportOverload runs for each proposal. The other voters must learn of an overload before it makes them time out.
-func (v *voter) reportOverload() {
-	v.log.latenessProbe.StartSample()
-	if v.log.hasBlockBudget() && !v.log.budgetShare.HasRequest() {
-		v.log.budgetShare.UpdateRequests(v.log.committee.Voters)
-	}
+	return cmp.Or(err, contentErr, v.checkWork(header, receivedAt))
 }
 
 // retryDeferredBlock runs when a dependency has a new block.
@@ -245,7 +244,9 @@ func (v *voter) FindUncheckedBatch(digest ledger.Hash) *ledger.Batch {
 
 func (v *voter) HandleCommit(block *consensus.Block) {
 	v.log.prober.NoteCommit(v.log.collection.ID)
+	v.idleSince = v.log.env.Now()
 	v.log.noteCommitted(block)
+	v.watchIdleCheckpoint()
 	height := block.Header.Height
 	// The commit and its finalization must be durable too: forming them again would need the partners' votes.
 	v.log.store.Sync(func() { v.log.deliverer.AttestThrough(height) })

@@ -629,8 +629,10 @@ type HeaderExtension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log time of the block that changed the format, or zero if the collection started in its format.
 	FormatStartLogSeconds uint64 `protobuf:"varint,28,opt,name=format_start_log_seconds,json=formatStartLogSeconds,proto3" json:"format_start_log_seconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The block is empty and at least 5 s later than its parent, so it causes a checkpoint.
+	IdleCheckpoint bool `protobuf:"varint,35,opt,name=idle_checkpoint,json=idleCheckpoint,proto3" json:"idle_checkpoint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeaderExtension) Reset() {
@@ -668,6 +670,13 @@ func (x *HeaderExtension) GetFormatStartLogSeconds() uint64 {
 		return x.FormatStartLogSeconds
 	}
 	return 0
+}
+
+func (x *HeaderExtension) GetIdleCheckpoint() bool {
+	if x != nil {
+		return x.IdleCheckpoint
+	}
+	return false
 }
 
 // SeatVersion holds the numbers of a Seat.
@@ -1505,9 +1514,10 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
 	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
 	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\x12*\n" +
-	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"J\n" +
+	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"s\n" +
 	"\x0fHeaderExtension\x127\n" +
-	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\"I\n" +
+	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\x12'\n" +
+	"\x0fidle_checkpoint\x18# \x01(\bR\x0eidleCheckpoint\"I\n" +
 	"\vSeatVersion\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x1e\n" +
 	"\n" +

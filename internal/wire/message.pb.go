@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// BudgetKind is what a BudgetRequest limits.
+type BudgetKind int32
+
+const (
+	// The block interval of a shared collection is 250 ms times 2^step.
+	BudgetKind_BUDGET_KIND_UNSPECIFIED BudgetKind = 0
+	// A vote for a block waits for 2 times 2^step times the block's work.
+	BudgetKind_BUDGET_KIND_WORK BudgetKind = 1
+)
+
+// Enum value maps for BudgetKind.
+var (
+	BudgetKind_name = map[int32]string{
+		0: "BUDGET_KIND_UNSPECIFIED",
+		1: "BUDGET_KIND_WORK",
+	}
+	BudgetKind_value = map[string]int32{
+		"BUDGET_KIND_UNSPECIFIED": 0,
+		"BUDGET_KIND_WORK":        1,
+	}
+)
+
+func (x BudgetKind) Enum() *BudgetKind {
+	p := new(BudgetKind)
+	*p = x
+	return p
+}
+
+func (x BudgetKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BudgetKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_cordon_v1_message_proto_enumTypes[0].Descriptor()
+}
+
+func (BudgetKind) Type() protoreflect.EnumType {
+	return &file_cordon_v1_message_proto_enumTypes[0]
+}
+
+func (x BudgetKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BudgetKind.Descriptor instead.
+func (BudgetKind) EnumDescriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{0}
+}
+
 // RejectionReason is an orderer's unverifiable claim about a submission.
 type RejectionReason int32
 
@@ -73,11 +122,11 @@ func (x RejectionReason) String() string {
 }
 
 func (RejectionReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_cordon_v1_message_proto_enumTypes[0].Descriptor()
+	return file_cordon_v1_message_proto_enumTypes[1].Descriptor()
 }
 
 func (RejectionReason) Type() protoreflect.EnumType {
-	return &file_cordon_v1_message_proto_enumTypes[0]
+	return &file_cordon_v1_message_proto_enumTypes[1]
 }
 
 func (x RejectionReason) Number() protoreflect.EnumNumber {
@@ -86,7 +135,7 @@ func (x RejectionReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RejectionReason.Descriptor instead.
 func (RejectionReason) EnumDescriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{0}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{1}
 }
 
 // Message is one frame on a link. Every message belongs to one collection.
@@ -1657,11 +1706,12 @@ func (x *IntervalRequest) GetStepCount() uint32 {
 	return 0
 }
 
-// BudgetRequest states the block interval that an overloaded cluster's budget allows a shared collection.
+// BudgetRequest asks a committee to order less, because the sender's cluster is overloaded.
 type BudgetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The interval is 250 ms times 2^step, for a step of 1 to 4. Zero withdraws the request.
-	Step          uint32 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	// From 1 to 4. Zero withdraws the request of this kind.
+	Step          uint32     `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	Kind          BudgetKind `protobuf:"varint,2,opt,name=kind,proto3,enum=cordon.v1.BudgetKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1701,6 +1751,13 @@ func (x *BudgetRequest) GetStep() uint32 {
 		return x.Step
 	}
 	return 0
+}
+
+func (x *BudgetRequest) GetKind() BudgetKind {
+	if x != nil {
+		return x.Kind
+	}
+	return BudgetKind_BUDGET_KIND_UNSPECIFIED
 }
 
 // BlockRateLimit is the sender's limit on the blocks of all shared collections of its cluster.
@@ -2205,9 +2262,10 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"0\n" +
 	"\x0fIntervalRequest\x12\x1d\n" +
 	"\n" +
-	"step_count\x18\x01 \x01(\rR\tstepCount\"#\n" +
+	"step_count\x18\x01 \x01(\rR\tstepCount\"N\n" +
 	"\rBudgetRequest\x12\x12\n" +
-	"\x04step\x18\x01 \x01(\rR\x04step\"<\n" +
+	"\x04step\x18\x01 \x01(\rR\x04step\x12)\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x15.cordon.v1.BudgetKindR\x04kind\"<\n" +
 	"\x0eBlockRateLimit\x12*\n" +
 	"\x11blocks_per_second\x18\x01 \x01(\rR\x0fblocksPerSecond\"l\n" +
 	"\x05Probe\x12\x14\n" +
@@ -2239,7 +2297,11 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\"d\n" +
 	"\tRejection\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\fR\fsubmissionId\x122\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x1a.cordon.v1.RejectionReasonR\x06reason*\xd3\x02\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x1a.cordon.v1.RejectionReasonR\x06reason*?\n" +
+	"\n" +
+	"BudgetKind\x12\x1b\n" +
+	"\x17BUDGET_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10BUDGET_KIND_WORK\x10\x01*\xd3\x02\n" +
 	"\x0fRejectionReason\x12 \n" +
 	"\x1cREJECTION_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aREJECTION_REASON_MALFORMED\x10\x01\x12\"\n" +
@@ -2263,114 +2325,116 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_message_proto_rawDescData
 }
 
-var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cordon_v1_message_proto_goTypes = []any{
-	(RejectionReason)(0),          // 0: cordon.v1.RejectionReason
-	(*Message)(nil),               // 1: cordon.v1.Message
-	(*KeyCheck)(nil),              // 2: cordon.v1.KeyCheck
-	(*ClockCheck)(nil),            // 3: cordon.v1.ClockCheck
-	(*Ping)(nil),                  // 4: cordon.v1.Ping
-	(*SlowOrderers)(nil),          // 5: cordon.v1.SlowOrderers
-	(*AnnouncementRequest)(nil),   // 6: cordon.v1.AnnouncementRequest
-	(*Announcements)(nil),         // 7: cordon.v1.Announcements
-	(*Announcement)(nil),          // 8: cordon.v1.Announcement
-	(*CatchUpRequest)(nil),        // 9: cordon.v1.CatchUpRequest
-	(*CatchUpAnswer)(nil),         // 10: cordon.v1.CatchUpAnswer
-	(*DeliveryRequest)(nil),       // 11: cordon.v1.DeliveryRequest
-	(*Deliveries)(nil),            // 12: cordon.v1.Deliveries
-	(*WitnessState)(nil),          // 13: cordon.v1.WitnessState
-	(*ChangeApprovals)(nil),       // 14: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),       // 15: cordon.v1.IntervalRequest
-	(*BudgetRequest)(nil),         // 16: cordon.v1.BudgetRequest
-	(*BlockRateLimit)(nil),        // 17: cordon.v1.BlockRateLimit
-	(*Probe)(nil),                 // 18: cordon.v1.Probe
-	(*Ack)(nil),                   // 19: cordon.v1.Ack
-	(*Receipts)(nil),              // 20: cordon.v1.Receipts
-	(*Rejection)(nil),             // 21: cordon.v1.Rejection
-	(*FetchHeader)(nil),           // 22: cordon.v1.FetchHeader
-	(*CertificateRevocation)(nil), // 23: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),              // 24: cordon.v1.Proposal
-	(*Votes)(nil),                 // 25: cordon.v1.Votes
-	(*TermStart)(nil),             // 26: cordon.v1.TermStart
-	(*Status)(nil),                // 27: cordon.v1.Status
-	(*BlockRequest)(nil),          // 28: cordon.v1.BlockRequest
-	(*Blocks)(nil),                // 29: cordon.v1.Blocks
-	(*BatchRequest)(nil),          // 30: cordon.v1.BatchRequest
-	(*Batches)(nil),               // 31: cordon.v1.Batches
-	(*BatchFetch)(nil),            // 32: cordon.v1.BatchFetch
-	(*Availability)(nil),          // 33: cordon.v1.Availability
-	(*Attestations)(nil),          // 34: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),      // 35: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),         // 36: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                // 37: cordon.v1.Anchor
-	(*HistoryRequest)(nil),        // 38: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),           // 39: cordon.v1.HistoryPage
-	(*FetchControl)(nil),          // 40: cordon.v1.FetchControl
-	(*Delivery)(nil),              // 41: cordon.v1.Delivery
-	(*Release)(nil),               // 42: cordon.v1.Release
-	(*StreamedBatch)(nil),         // 43: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),       // 44: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),           // 45: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),        // 46: cordon.v1.ChangeApproval
+	(BudgetKind)(0),               // 0: cordon.v1.BudgetKind
+	(RejectionReason)(0),          // 1: cordon.v1.RejectionReason
+	(*Message)(nil),               // 2: cordon.v1.Message
+	(*KeyCheck)(nil),              // 3: cordon.v1.KeyCheck
+	(*ClockCheck)(nil),            // 4: cordon.v1.ClockCheck
+	(*Ping)(nil),                  // 5: cordon.v1.Ping
+	(*SlowOrderers)(nil),          // 6: cordon.v1.SlowOrderers
+	(*AnnouncementRequest)(nil),   // 7: cordon.v1.AnnouncementRequest
+	(*Announcements)(nil),         // 8: cordon.v1.Announcements
+	(*Announcement)(nil),          // 9: cordon.v1.Announcement
+	(*CatchUpRequest)(nil),        // 10: cordon.v1.CatchUpRequest
+	(*CatchUpAnswer)(nil),         // 11: cordon.v1.CatchUpAnswer
+	(*DeliveryRequest)(nil),       // 12: cordon.v1.DeliveryRequest
+	(*Deliveries)(nil),            // 13: cordon.v1.Deliveries
+	(*WitnessState)(nil),          // 14: cordon.v1.WitnessState
+	(*ChangeApprovals)(nil),       // 15: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),       // 16: cordon.v1.IntervalRequest
+	(*BudgetRequest)(nil),         // 17: cordon.v1.BudgetRequest
+	(*BlockRateLimit)(nil),        // 18: cordon.v1.BlockRateLimit
+	(*Probe)(nil),                 // 19: cordon.v1.Probe
+	(*Ack)(nil),                   // 20: cordon.v1.Ack
+	(*Receipts)(nil),              // 21: cordon.v1.Receipts
+	(*Rejection)(nil),             // 22: cordon.v1.Rejection
+	(*FetchHeader)(nil),           // 23: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil), // 24: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),              // 25: cordon.v1.Proposal
+	(*Votes)(nil),                 // 26: cordon.v1.Votes
+	(*TermStart)(nil),             // 27: cordon.v1.TermStart
+	(*Status)(nil),                // 28: cordon.v1.Status
+	(*BlockRequest)(nil),          // 29: cordon.v1.BlockRequest
+	(*Blocks)(nil),                // 30: cordon.v1.Blocks
+	(*BatchRequest)(nil),          // 31: cordon.v1.BatchRequest
+	(*Batches)(nil),               // 32: cordon.v1.Batches
+	(*BatchFetch)(nil),            // 33: cordon.v1.BatchFetch
+	(*Availability)(nil),          // 34: cordon.v1.Availability
+	(*Attestations)(nil),          // 35: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),      // 36: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),         // 37: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                // 38: cordon.v1.Anchor
+	(*HistoryRequest)(nil),        // 39: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),           // 40: cordon.v1.HistoryPage
+	(*FetchControl)(nil),          // 41: cordon.v1.FetchControl
+	(*Delivery)(nil),              // 42: cordon.v1.Delivery
+	(*Release)(nil),               // 43: cordon.v1.Release
+	(*StreamedBatch)(nil),         // 44: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),       // 45: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),           // 46: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),        // 47: cordon.v1.ChangeApproval
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	22, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
-	20, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	21, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	2,  // 3: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
-	23, // 4: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	24, // 5: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	25, // 6: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	26, // 7: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	27, // 8: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	28, // 9: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	29, // 10: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	30, // 11: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	3,  // 12: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
-	15, // 13: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	16, // 14: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
-	14, // 15: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	5,  // 16: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	6,  // 17: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
-	7,  // 18: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
-	9,  // 19: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	10, // 20: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	11, // 21: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
-	12, // 22: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
-	31, // 23: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	32, // 24: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	33, // 25: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	4,  // 26: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	17, // 27: cordon.v1.Message.block_rate_limit:type_name -> cordon.v1.BlockRateLimit
-	34, // 28: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	35, // 29: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	36, // 30: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	37, // 31: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	38, // 32: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	39, // 33: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	40, // 34: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	41, // 35: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	42, // 36: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	18, // 37: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	19, // 38: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	43, // 39: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	44, // 40: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	8,  // 41: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	45, // 42: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	35, // 43: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	13, // 44: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	41, // 45: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	45, // 46: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	46, // 47: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	35, // 48: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	35, // 49: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	0,  // 50: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	23, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
+	21, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	22, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	3,  // 3: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
+	24, // 4: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	25, // 5: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	26, // 6: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	27, // 7: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	28, // 8: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	29, // 9: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	30, // 10: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	31, // 11: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	4,  // 12: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
+	16, // 13: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	17, // 14: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
+	15, // 15: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	6,  // 16: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	7,  // 17: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
+	8,  // 18: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
+	10, // 19: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	11, // 20: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	12, // 21: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
+	13, // 22: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
+	32, // 23: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	33, // 24: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	34, // 25: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	5,  // 26: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	18, // 27: cordon.v1.Message.block_rate_limit:type_name -> cordon.v1.BlockRateLimit
+	35, // 28: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	36, // 29: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	37, // 30: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	38, // 31: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	39, // 32: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	40, // 33: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	41, // 34: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	42, // 35: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	43, // 36: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	19, // 37: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	20, // 38: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	44, // 39: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	45, // 40: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	9,  // 41: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	46, // 42: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	36, // 43: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	14, // 44: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	42, // 45: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	46, // 46: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	47, // 47: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	0,  // 48: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
+	36, // 49: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	36, // 50: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	1,  // 51: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2434,7 +2498,7 @@ func file_cordon_v1_message_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,

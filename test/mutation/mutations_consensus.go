@@ -52,6 +52,9 @@ func init() {
 		{"Budget: a voter tolerates f+1 requests", "internal/orderer/budget/requests.go", "findStep(t.parameters.OrdererFaults+1", "findStep(1"},
 		{"Budget: a limit takes f+1 orderers", "internal/orderer/budget/budget.go", "limits[b.parameters.OrdererFaults]", "limits[0]"},
 		disable("Budget: a request has at most the longest interval", "internal/orderer/budget/share.go", "step(request.GetStep()) > maxStep"),
+		disable("Budget: an idle checkpoint follows from the parent", "internal/ledger/header.go",
+			"header.IsIdleCheckpoint != deriveIdleCheckpoint(&header.Header, parent)"),
+		{"Budget: a backlog delays votes", "internal/orderer/voter.go", ", v.checkWork(header, receivedAt)", ""},
 		{"Votes: a certificate replaces an unsent vote", "internal/consensus/chain.go",
 			"r.sendCertificateInsteadOfVote(certificate)", ""},
 	}...)

@@ -222,11 +222,16 @@ func (in *Intake) NoteDelivered(header *ledger.Header, batches []*ledger.Batch) 
 		block.usage = block.usage.add(usage{int(summary.TransactionCount), int(summary.ByteCount)})
 	}
 	in.Pacer.countBlock(batchCount, block.usage.transactionCount, block.deliveredAt)
-	if slices.ContainsFunc(batches, func(batch *ledger.Batch) bool {
-		return batch.Origin.Cluster() == in.Self.Cluster() && batch.TransactionCount > 0
-	}) {
+	if HasRepliesFrom(in.Self.Cluster(), batches) {
 		in.backlog.addBlock(block)
 	}
+}
+
+// HasRepliesFrom reports whether cluster releases a bundle for a block with batches.
+func HasRepliesFrom(cluster ledger.ClusterID, batches []*ledger.Batch) bool {
+	return slices.ContainsFunc(batches, func(batch *ledger.Batch) bool {
+		return batch.Origin.Cluster() == cluster && batch.TransactionCount > 0
+	})
 }
 
 // NoteBundle takes a verified bundle of byteCount bytes, whose first copy arrived at receivedAt.

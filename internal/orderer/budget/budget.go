@@ -17,6 +17,8 @@ const (
 	// and executors take for a block, scaled to an empty one, exceeds maxFirewallLatency.
 	maxFirewallLatency  = 200 * time.Millisecond
 	firewallSampleCount = 63
+	// Only this cluster's own submissions yield samples, so they may stop. They count while the last slow one is this recent.
+	firewallSampleLifetime = time.Second
 
 	// updatePeriod is the shortest time between two evaluations of the load, each of which visits every collection.
 	updatePeriod = 20 * time.Millisecond
@@ -44,11 +46,14 @@ type Budget struct {
 	probe      *Probe
 
 	firewallLatencies *timing.MedianWindow
+	slowFirewallAt    time.Time
 	blockRate         decayingValue
 	ownLimit          rateLimit
 	// limits holds the limit of each orderer of the cluster, by index.
 	limits []announcedLimit
 	shares []*Share
+	// isOldPeer is true for the orderers whose last connection had a wire version without the budget's messages.
+	isOldPeer map[ledger.NodeID]bool
 
 	// The results of the evaluation at updatedAt.
 	updatedAt       time.Time
@@ -61,12 +66,17 @@ func New(env node.Env, parameters ledger.Parameters, self ledger.NodeID, probe *
 	return &Budget{
 		env: env, parameters: parameters, self: self, probe: probe,
 		firewallLatencies: timing.NewMedianWindow(firewallSampleCount), blockRate: decayingValue{halfLife: blockRateHalfLife},
-		limits: make([]announcedLimit, parameters.OrdererCount()),
+		limits: make([]announcedLimit, parameters.OrdererCount()), isOldPeer: map[ledger.NodeID]bool{},
 	}
 }
 
 // AddFirewallLatency takes the time from a block's delivery to its bundle, scaled to that of an empty block.
-func (b *Budget) AddFirewallLatency(latency time.Duration) { b.firewallLatencies.AddSample(latency) }
+func (b *Budget) AddFirewallLatency(latency time.Duration) {
+	b.firewallLatencies.AddSample(latency)
+	if latency > maxFirewallLatency {
+		b.slowFirewallAt = b.env.Now()
+	}
+}
 
 // HandleLimit takes the limit of another orderer of this cluster.
 func (b *Budget) HandleLimit(from ledger.NodeID, limit *wire.BlockRateLimit) error {
@@ -112,7 +122,8 @@ func (b *Budget) updateLimit(collection ledger.CollectionID, now time.Time) {
 }
 
 func (b *Budget) isOverloaded() bool {
-	return b.probe.isOverloaded() || b.firewallLatencies.IsFull() && b.firewallLatencies.GetMedian() > maxFirewallLatency
+	return b.probe.isOverloaded() || b.firewallLatencies.IsFull() && b.firewallLatencies.GetMedian() > maxFirewallLatency &&
+		timing.GetRemaining(firewallSampleLifetime, b.slowFirewallAt, b.env.Now()) > 0
 }
 
 // announceLimit sends this orderer's limit to its cluster, in a message of collection.
@@ -123,9 +134,9 @@ func (b *Budget) announceLimit(collection ledger.CollectionID, now time.Time) {
 		return
 	}
 	*announced = announcedLimit{limit, now}
-	peers := slices.DeleteFunc(b.parameters.ListOrderers(b.self.Cluster()), func(id ledger.NodeID) bool { return id == b.self })
+	peers := b.removeSelf(b.parameters.ListOrderers(b.self.Cluster()))
 	body := &wire.Message_BlockRateLimit{BlockRateLimit: &wire.BlockRateLimit{BlocksPerSecond: limit}}
-	b.env.Send(&wire.Message{Collection: uint64(collection), Body: body}, peers...)
+	b.sendMessage(&wire.Message{Collection: uint64(collection), Body: body}, peers...)
 }
 
 // computeInterval returns the block interval of a collection with transactionRate, or zero if there is no limit.
@@ -138,4 +149,9 @@ func (b *Budget) computeInterval(transactionRate float64) time.Duration {
 	}
 	fraction := 1/float64(max(b.activeCount, 1)) + transactionRate/max(b.transactionRate, transactionRate, math.SmallestNonzeroFloat64)
 	return time.Duration(float64(time.Second) / (float64(limit) / 2 * fraction))
+}
+
+// sendMessage omits the recipients that would take message for misbehavior.
+func (b *Budget) sendMessage(message *wire.Message, recipients ...ledger.NodeID) {
+	b.env.Send(message, slices.DeleteFunc(slices.Clone(recipients), func(id ledger.NodeID) bool { return b.isOldPeer[id] })...)
 }

@@ -109,6 +109,9 @@ func TestOnlyLastingDelayIsAnOverload(t *testing.T) {
 	if !b.isOverloaded() {
 		t.Error("slow filters or executors are no overload")
 	}
+	if env.advanceClock(firewallSampleLifetime); b.isOverloaded() {
+		t.Error("old firewall latencies are still an overload")
+	}
 }
 
 func TestRateLimitFollowsMeasuredCapacity(t *testing.T) {

@@ -29,6 +29,7 @@ func isBurst(transactionCount, parentTransactionCount int) bool {
 
 // sentRequest is the last request that an orderer sent to one group of recipients.
 type sentRequest struct {
+	kind       wire.BudgetKind
 	step       step
 	sentAt     time.Time
 	recipients []ledger.NodeID
@@ -44,6 +45,8 @@ func (r *sentRequest) isOutdated(current step, now time.Time) bool {
 
 // Share is one collection's part of the budgets of its members' clusters.
 type Share struct {
+	Work WorkThrottle
+
 	budget          *Budget
 	collection      ledger.CollectionID
 	transactionRate decayingValue
@@ -62,6 +65,10 @@ func (b *Budget) NewShare(collection ledger.CollectionID) *Share {
 		budget: b, collection: collection,
 		transactionRate: decayingValue{halfLife: transactionRateHalfLife}, requests: requestTable{parameters: b.parameters},
 	}
+	share.Work = WorkThrottle{
+		budget: b, collection: collection,
+		requests: requestTable{parameters: b.parameters}, peakWorkSeconds: decayingValue{halfLife: 2 * MaxInterval},
+	}
 	b.shares = append(b.shares, share)
 	return share
 }
@@ -69,7 +76,8 @@ func (b *Budget) NewShare(collection ledger.CollectionID) *Share {
 // GetTimeoutExtension returns the delay of a commit that the members' requests and this orderer's own load explain.
 // It does not depend on missing blocks or votes, which a faulty leader could withhold.
 func (s *Share) GetTimeoutExtension() time.Duration {
-	return s.GetToleratedInterval() + min(eventsPerCommit*s.budget.probe.getPeakLateness(), maxDelayExtension)
+	ownDelay := min(eventsPerCommit*s.budget.probe.getPeakLateness(), maxDelayExtension)
+	return s.GetToleratedInterval() + s.Work.getTimeoutExtension() + ownDelay
 }
 
 // GetObeyedInterval returns the interval that applies to this leader's proposal of transactionCount transactions.
@@ -90,7 +98,11 @@ func (s *Share) HandleRequest(from ledger.NodeID, request *wire.BudgetRequest) e
 	if step(request.GetStep()) > maxStep {
 		return fmt.Errorf("budget request has step %d, which exceeds %d", request.GetStep(), maxStep)
 	}
-	s.requests.addRequest(from, step(request.GetStep()), s.budget.env.Now())
+	requests := &s.requests
+	if request.GetKind() == wire.BudgetKind_BUDGET_KIND_WORK {
+		requests = &s.Work.requests
+	}
+	requests.addRequest(from, step(request.GetStep()), s.budget.env.Now())
 	return nil
 }
 
@@ -118,28 +130,34 @@ func (s *Share) UpdateRequests(voters []ledger.NodeID) {
 	b.updateLimit(s.collection, now)
 	if own := selectStep(b.computeInterval(s.transactionRate.getValue(now)), s.toVoters.step); s.toVoters.isOutdated(own, now) {
 		s.requests.addRequest(b.self, own, now)
-		s.toVoters = sentRequest{own, now, slices.DeleteFunc(slices.Clone(voters), func(id ledger.NodeID) bool { return id == b.self })}
-		s.sendRequest(own, s.toVoters.recipients...)
+		s.toVoters = sentRequest{step: own, sentAt: now, recipients: b.removeSelf(voters)}
+		b.sendRequest(s.collection, &s.toVoters, s.toVoters.recipients...)
 	}
 	if tolerated := s.requests.getToleratedStep(now); s.toFollowers.isOutdated(tolerated, now) && slices.Contains(voters, b.self) {
-		s.toFollowers = sentRequest{tolerated, now, b.listFollowers()}
-		s.sendRequest(tolerated, s.toFollowers.recipients...)
+		s.toFollowers = sentRequest{step: tolerated, sentAt: now, recipients: b.listFollowers()}
+		b.sendRequest(s.collection, &s.toFollowers, s.toFollowers.recipients...)
 	}
 }
 
 // HandleLinkUp repeats a request that peer may have lost with its previous connection or with a restart.
 func (s *Share) HandleLinkUp(peer ledger.NodeID) {
+	s.budget.isOldPeer[peer] = s.budget.env.GetWireVersion(peer) < wire.Version3
 	now := s.budget.env.Now()
-	for _, sent := range [...]*sentRequest{&s.toVoters, &s.toFollowers} {
+	for _, sent := range [...]*sentRequest{&s.toVoters, &s.toFollowers, &s.Work.toVoters} {
 		if timing.GetRemaining(requestTimeout, sent.sentAt, now) > 0 && slices.Contains(sent.recipients, peer) {
-			s.sendRequest(sent.step, peer)
+			s.budget.sendRequest(s.collection, sent, peer)
 		}
 	}
 }
 
-func (s *Share) sendRequest(requested step, recipients ...ledger.NodeID) {
-	body := &wire.Message_BudgetRequest{BudgetRequest: &wire.BudgetRequest{Step: uint32(requested)}}
-	s.budget.env.Send(&wire.Message{Collection: uint64(s.collection), Body: body}, recipients...)
+func (b *Budget) sendRequest(collection ledger.CollectionID, sent *sentRequest, recipients ...ledger.NodeID) {
+	body := &wire.Message_BudgetRequest{BudgetRequest: &wire.BudgetRequest{Step: uint32(sent.step), Kind: sent.kind}}
+	b.sendMessage(&wire.Message{Collection: uint64(collection), Body: body}, recipients...)
+}
+
+// removeSelf returns a copy of orderers without this one.
+func (b *Budget) removeSelf(orderers []ledger.NodeID) []ledger.NodeID {
+	return slices.DeleteFunc(slices.Clone(orderers), func(id ledger.NodeID) bool { return id == b.self })
 }
 
 // listFollowers returns the orderers of this company's other clusters.

@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"time"
+
+	"pinegate.example/cordon/internal/wire"
+)
+
+// The work of a block is the nominal time that one core of an executor needs for what its header declares.
+const (
+	transactionWork = 30 * time.Microsecond
+	// sessionWork is the key exchange for each BytesPerEncapsulation of submissions and of reserved results.
+	sessionWork = 100 * time.Microsecond
+	// checkpointWork is the work that fills a checkpoint interval.
+	checkpointWork = 1500 * time.Millisecond
+
+	// MinIdleCheckpointGap is how long after its parent a block without transactions causes a checkpoint.
+	MinIdleCheckpointGap = 5 * time.Second
+)
+
+func computeSectionWork(section *wire.SectionSummary) time.Duration {
+	reservedBytes := int(section.GetReservedBytes())
+	if reservedBytes >= maxCountedReservedBytes {
+		reservedBytes = MaxSectionReservedBytes // A summary counts no further.
+	}
+	sessionCount := CountRequiredEncapsulations(int(section.GetByteCount()) + reservedBytes)
+	return time.Duration(section.GetTransactionCount())*transactionWork + time.Duration(sessionCount)*sessionWork
+}
+
+// ComputeShardWork returns the work of the block for an executor of shard.
+func (h *Header) ComputeShardWork(shard int) time.Duration {
+	return computeSectionWork(h.Sections[shard]) + computeSectionWork(h.Sections[len(h.Sections)-1])
+}
+
+// ComputeWork returns the work of the block for the shard that has the most.
+func (h *Header) ComputeWork() time.Duration { return computeMaxShardWork(h.Sections) }
+
+func computeMaxShardWork(sections []*wire.SectionSummary) (work time.Duration) {
+	for index, section := range sections {
+		if isCross := index == len(sections)-1; isCross {
+			work += computeSectionWork(section)
+		} else {
+			work = max(work, computeSectionWork(section))
+		}
+	}
+	return work
+}
+
+// countWorkCharges returns how many fixed charges a block's work is worth, so that checkpoints show the executors' progress.
+func countWorkCharges(header *wire.Header) uint64 {
+	if !DecodeFormat(header.FormatVersion).GetRules().ChargesWork {
+		return 0
+	}
+	return uint64(computeMaxShardWork(header.Sections) * MaxBlocksPerCheckpoint / checkpointWork)
+}
+
+// deriveIdleCheckpoint returns Header.IsIdleCheckpoint. The gap bounds the checkpoints that a faulty leader can cause.
+func deriveIdleCheckpoint(header *wire.Header, parent *Header) bool {
+	return DecodeFormat(header.FormatVersion).GetRules().HasIdleCheckpoints && parent.Height > 0 &&
+		countSectionBytes(header) == 0 && header.TimestampNs >= parent.TimestampNs+int64(MinIdleCheckpointGap)
+}

@@ -1,0 +1,73 @@
+package orderer
+
+import (
+	"time"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// hasBlockBudget is false for a private collection, whose pacer already counts the work of all collections.
+func (l *collectionLog) hasBlockBudget() bool {
+	return len(l.collection.Committee) > 1 && l.history.delivered.GetRules().HasBlockBudget
+}
+
+// chargeBudgets takes each delivered block, with the batches that this orderer holds of it.
+func (l *collectionLog) chargeBudgets(header *ledger.Header, batches []*ledger.Batch) {
+	l.latenessProbe.StartSample()
+	if l.hasBlockBudget() {
+		l.budgetShare.CountBlock(int(header.CountTransactions()))
+		l.budgetShare.UpdateRequests(l.committee.Voters)
+	}
+	if header.GetRules().ChargesWork {
+		hasRelease := l.directory.IsCheckpoint(header) || admission.HasRepliesFrom(l.self.Cluster(), batches)
+		l.budgetShare.Work.AddBlock(header.Height, header.ComputeShardWork(l.self.Cluster().Shard), hasRelease, l.committee.Voters)
+	}
+}
+
+// noteAnswered takes the height of a verified release.
+func (l *collectionLog) noteAnswered(height uint64) {
+	if l.budgetShare.Work.NoteAnswered(height, l.committee.Voters) && l.voter != nil {
+		l.voter.replica.Advance()
+	}
+}
+
+func (l *collectionLog) handleBudgetRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
+	err := l.budgetShare.HandleRequest(from, request)
+	if l.voter != nil {
+		l.voter.replica.Advance() // The delay of a proposal or a vote may have become shorter.
+	}
+	return err
+}
+
+// releaseObserver is the intake as receipts.Waiters. It also passes each bundle's height to the log.
+type releaseObserver struct {
+	*admission.Intake
+	log *collectionLog
+}
+
+func (o releaseObserver) NoteBundle(height uint64, byteCount int, receivedAt time.Time) {
+	o.Intake.NoteBundle(height, byteCount, receivedAt)
+	o.log.noteAnswered(height)
+}
+
+// reportOverload runs for each proposal. The other voters must learn of an overload before it makes them time out.
+func (v *voter) reportOverload() {
+	v.log.latenessProbe.StartSample()
+	if v.log.hasBlockBudget() && !v.log.budgetShare.HasRequest() {
+		v.log.budgetShare.UpdateRequests(v.log.committee.Voters)
+	}
+}
+
+// checkWork returns consensus.ErrDeferred while a backlogged cluster needs this voter to delay its vote.
+func (v *voter) checkWork(header *ledger.Header, receivedAt time.Time) error {
+	voteDelay := v.log.budgetShare.Work.NoteProposal(header.ComputeWork())
+	if remaining := timing.GetRemaining(voteDelay, receivedAt, v.log.env.Now()); remaining > 0 {
+		v.pacingTimer.Reset(remaining)
+		return consensus.ErrDeferred
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package budget
+
+import (
+	"math/bits"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	// minSlowdown leaves a backlogged collection a quarter of one core of an executor. Each further step halves that.
+	minSlowdown = 4
+	// A batch may wait for the votes of the current block and of its own. The third delay covers the decay of peakWork.
+	delaysPerCommit = 3
+)
+
+// computeVoteDelay returns how long the vote for a block with the given work waits under a work request of step s.
+func (s step) computeVoteDelay(work time.Duration) time.Duration {
+	if s == 0 {
+		return 0
+	}
+	return min(work*minSlowdown<<(s-1), MaxInterval)
+}
+
+// WorkThrottle keeps the ordering of one collection from outrunning its execution.
+//
+// A faulty origin skips admission, and a faulty leader skips the pool, so only voters can limit the work. While a cluster
+// is backlogged, each of them delays its vote for a block in proportion to that block's work. A small block hardly waits.
+// A cluster whose executors have stopped withdraws its request, so that its outage does not slow the other members.
+type WorkThrottle struct {
+	budget     *Budget
+	collection ledger.CollectionID
+	backlog    backlog
+	requests   requestTable
+	toVoters   sentRequest
+	// peakWorkSeconds is the highest work of the recent proposals.
+	peakWorkSeconds decayingValue
+}
+
+// AddBlock takes a delivered block's work for this cluster. hasRelease means that the cluster will release a bundle or
+// a checkpoint for it.
+func (w *WorkThrottle) AddBlock(height uint64, work time.Duration, hasRelease bool, voters []ledger.NodeID) {
+	w.backlog.addBlock(height, work, hasRelease, w.budget.env.Now())
+	w.updateRequest(voters)
+}
+
+// NoteAnswered takes the height of a verified release, and reports whether this orderer's request has changed.
+func (w *WorkThrottle) NoteAnswered(height uint64, voters []ledger.NodeID) (hasChanged bool) {
+	w.backlog.removeThrough(height, w.budget.env.Now())
+	return w.updateRequest(voters)
+}
+
+func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
+	b, now := w.budget, w.budget.env.Now()
+	var own step
+	if w.backlog.isCompeting(now) {
+		// The backlogged collections share the executors.
+		own = min(1+step(bits.Len(uint(b.countCompetingBacklogs(now)-1))), maxStep)
+	}
+	if !w.toVoters.isOutdated(own, now) {
+		return false
+	}
+	w.requests.addRequest(b.self, own, now)
+	w.toVoters = sentRequest{wire.BudgetKind_BUDGET_KIND_WORK, own, now, b.removeSelf(voters)}
+	b.sendRequest(w.collection, &w.toVoters, w.toVoters.recipients...)
+	return true
+}
+
+func (b *Budget) countCompetingBacklogs(now time.Time) (count int) {
+	for _, share := range b.shares {
+		if share.Work.backlog.isCompeting(now) {
+			count++
+		}
+	}
+	return count
+}
+
+// NoteProposal takes the work of a proposed block, and returns how long after its arrival this voter may vote for it.
+func (w *WorkThrottle) NoteProposal(work time.Duration) (voteDelay time.Duration) {
+	now := w.budget.env.Now()
+	w.peakWorkSeconds.setValue(max(w.peakWorkSeconds.getValue(now), work.Seconds()), now)
+	return w.requests.getObeyedStep(now).computeVoteDelay(work)
+}
+
+// getTimeoutExtension returns the delay of a commit that the other voters' vote delays explain.
+func (w *WorkThrottle) getTimeoutExtension() time.Duration {
+	now := w.budget.env.Now()
+	tolerated := w.requests.getToleratedStep(now)
+	if tolerated == 0 {
+		return 0
+	}
+	return delaysPerCommit * tolerated.computeVoteDelay(time.Duration(w.peakWorkSeconds.getValue(now)*float64(time.Second)))
+}

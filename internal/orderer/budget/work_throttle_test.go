@@ -1,0 +1,58 @@
+package budget
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func TestBacklogCountsOnlyWorkAfterAMissingRelease(t *testing.T) {
+	b, env := newTestBudget()
+	w := &b.NewShare(1).Work
+	requireStep := func(expected step) {
+		t.Helper()
+		if w.toVoters.step != expected {
+			t.Fatalf("the requested step is %d, expected %d", w.toVoters.step, expected)
+		}
+	}
+	w.NoteAnswered(1, nil)
+	w.AddBlock(1, time.Minute, true, nil)
+	w.AddBlock(2, time.Minute, false, nil)
+	w.AddBlock(3, time.Minute, true, nil)
+	requireStep(0)
+	w.AddBlock(4, maxBacklogWork, true, nil)
+	requireStep(1)
+	for index := range 3 {
+		other := &b.NewShare(ledger.CollectionID(2 + index)).Work
+		other.AddBlock(1, 0, true, nil)
+		other.AddBlock(2, maxBacklogWork, true, nil)
+	}
+	w.AddBlock(5, 0, false, nil)
+	requireStep(3)
+	env.advanceClock(stallTimeout - time.Second)
+	w.AddBlock(6, 0, false, nil)
+	requireStep(3)
+	env.advanceClock(time.Second)
+	w.AddBlock(7, 0, false, nil)
+	requireStep(0)
+	w.NoteAnswered(2, nil)
+	requireStep(1)
+	w.NoteAnswered(3, nil)
+	requireStep(0)
+}
+
+func TestVotersTolerateEveryVoteDelay(t *testing.T) {
+	const work = 100 * time.Millisecond
+	b, _ := newTestBudget()
+	share := b.NewShare(1)
+	for index, expected := range [][2]time.Duration{{0, 0}, {0, 12 * work}, {4 * work, 12 * work}} {
+		require.NoError(t, share.HandleRequest(partnerCluster.Orderer(index), &wire.BudgetRequest{Step: 1, Kind: wire.BudgetKind_BUDGET_KIND_WORK}))
+		if actual := [2]time.Duration{share.Work.NoteProposal(work), share.GetTimeoutExtension()}; actual != expected {
+			t.Errorf("with %d requests, the vote delay and the extension are %v, expected %v", index+1, actual, expected)
+		}
+	}
+	requireIntervals(t, share, 0, 0)
+}
