@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -52,7 +53,7 @@ func (w *World) startUpgrade() (stop func()) {
 	if !w.hasUpgrade {
 		return func() {}
 	}
-	isStopped := false
+	isStopped, hasApproved := false, map[*Operator]bool{}
 	var runOnceIdle func(o *Operator, step func())
 	runOnceIdle = func(o *Operator, step func()) {
 		w.Network.Schedule(w.drawDuration(10*time.Millisecond, time.Second), func() {
@@ -68,13 +69,23 @@ func (w *World) startUpgrade() (stop func()) {
 	for _, o := range w.operators {
 		runOnceIdle(o, func() {
 			o.UpgradeNodes()
-			runOnceIdle(o, o.ApproveFormat)
+			runOnceIdle(o, func() {
+				hasApproved[o] = true
+				o.ApproveFormat()
+			})
 		})
 	}
 	return func() {
 		isStopped = true
+		// Orderers offer an approval until every member has approved, and a run without Byzantine nodes must become quiescent.
+		mustAllApprove := len(hasApproved) > 0 && !slices.ContainsFunc(w.Nodes, (*Node).IsByzantine)
 		for _, o := range w.operators {
-			o.completeUpdates()
+			if o.completeUpdates(); mustAllApprove && !hasApproved[o] {
+				o.UpgradeNodes()
+				o.completeUpdates()
+				o.ApproveFormat()
+				o.completeUpdates()
+			}
 		}
 	}
 }
