@@ -416,3 +416,10 @@ An independent model-written review read the four changes, and found each as str
 `TestOneDamagedBlockIsDetectedWhenRead/state_transfer` assumed that an emptied executor copies from executor 0 first. The fetcher uses both peers,
 so in one run the damaged record came from the intact one, and the damage was never read. The test now pauses the intact executor until the
 damage is detected. Its assertions and limits are unchanged.
+
+## Two false alarms of the simulator under format 3
+
+| Seed | Cause | Change |
+|---|---|---|
+| 910347 | A receipt lists dependencies in its credential's order, and a query page in the header's. The check compared them by index; the SDK uses their IDs | It compares every position by its collection's ID |
+| 920018 | The run stopped after one of two members had approved the format. Its orderers repeat the offer every 16 s, so quiescence was impossible | In a run that requires quiescence, the remaining companies then upgrade and approve too |

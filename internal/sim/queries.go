@@ -199,8 +199,9 @@ func (w *World) startOutcomeQuery() {
 		w.queries.checks = append(w.queries.checks, func(*queryModel) error {
 			expected := &wire.Outcome{}
 			if receipt := t.Receipt; c == owner && !t.body.IsReadOnly() && receipt.Position <= page.Horizon {
-				expected = &wire.Outcome{Result: &receipt.Result, Position: receipt.Position, DependencyPositions: receipt.DependencyPositions}
-				expected.AddedDependencies = w.findHeader(w.FindCollection(t.Entry.Collection), receipt.Position).AddedDependencies
+				header := w.findHeader(w.FindCollection(t.Entry.Collection), receipt.Position)
+				expected = &wire.Outcome{Result: &receipt.Result, Position: receipt.Position, AddedDependencies: header.AddedDependencies}
+				expected.DependencyPositions = listPositionsInHeaderOrder(receipt.Vector, header)
 			}
 			if !slices.Equal(page.Outcome, wire.Encode(expected)) {
 				return fmt.Errorf("outcome of %s:%d at %d differs from its receipt", t.Entry.Collection, t.Receipt.Position, page.Horizon)

@@ -49,7 +49,7 @@ func (q *queryModel) getCollection(collection *ledger.Collection) *collectionMod
 		if r := t.Receipt; t.Entry.Collection == collection.Name && r.Result.Verdict == wire.Verdict_VERDICT_APPLIED && !t.body.IsReadOnly() {
 			header := w.findHeader(collection, r.Position)
 			m.changes = append(m.changes, modelChange{
-				r.Position, formatOrigin(t.Entry.Client, header.TimestampNs, r.DependencyPositions), listWrites(t), r.Result.Events,
+				r.Position, formatOrigin(t.Entry.Client, header.TimestampNs, listPositionsInHeaderOrder(r.Vector, header)), listWrites(t), r.Result.Events,
 			})
 		}
 	}
@@ -185,4 +185,17 @@ func (m *collectionModel) expectFeed(after, through uint64, prefix string) (line
 		}
 	}
 	return lines
+}
+
+// listPositionsInHeaderOrder reorders a receipt's vector, which follows its credential, as query pages have it.
+func listPositionsInHeaderOrder(vector ledger.Vector, header *ledger.Header) (positions []uint64) {
+	if len(vector.Dependencies) != len(header.Dependencies) {
+		return vector.DependencyPositions // The comparison with the page then fails.
+	}
+	for _, id := range header.Dependencies {
+		if position, found := vector.FindPosition(id); found {
+			positions = append(positions, position)
+		}
+	}
+	return positions
 }
