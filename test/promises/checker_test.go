@@ -74,6 +74,7 @@ func checkHistory(l layout, h history) []violation {
 	for _, name := range names {
 		slices.SortFunc(c.logs[name], func(a, b execution) int { return cmp.Compare(a.Position, b.Position) })
 		c.checkOrder(c.logs[name])
+		c.mergeHiddenEntries(name, h.Queries)
 		c.replayLog(c.records[name], c.logs[name])
 		for _, dependency := range l.listDependencies(name) {
 			c.checkDependency(c.logs[name], dependency)
@@ -105,11 +106,42 @@ func (c *checker) checkOutcome(each *call) {
 	if revoked := r.Credential.Revocation; revoked != nil && each.hasReceipt() && (each.Position > revoked.Positions[r.Collection] || each.Start > revoked.End) {
 		c.addViolation(promiseRevocation, "%s follows %+v", each, *revoked)
 	}
-	if each.hasReceipt() && (each.Position == 0 || !slices.Equal(slices.Sorted(maps.Keys(each.Dependencies)), c.layout.listDependencies(r.Collection))) {
+	if each.hasReceipt() && (each.Position == 0 || !c.hasExactlyReadableEntries(each.Dependencies, r.Collection, r.Credential)) {
 		c.addViolation(promiseCompleteID, "%s", each)
 	}
 	if each.ProofError != "" {
 		c.addViolation(promiseProof, "%s: %s", each, each.ProofError)
+	}
+}
+
+// hasExactlyReadableEntries reports whether vector has each dependency of collection that reader may read, and no other.
+func (c *checker) hasExactlyReadableEntries(vector map[string]uint64, collection string, reader *credential) bool {
+	expected := slices.DeleteFunc(c.layout.listDependencies(collection), func(name string) bool { return !reader.canRead(name) })
+	return slices.Equal(slices.Sorted(maps.Keys(vector)), expected)
+}
+
+// mergeHiddenEntries adds to each execution in collection the entries that its author may not read, from the
+// first query that shows them. checkQuery compares the other queries with the result. The history is not modified.
+func (c *checker) mergeHiddenEntries(collection string, queries []*query) {
+	log := c.logs[collection]
+	for _, q := range queries {
+		if q.Collection != collection {
+			continue
+		}
+		for _, shown := range q.Items {
+			index, found := sort.Find(len(log), func(index int) int { return cmp.Compare(shown.Position, log[index].Position) })
+			if !found {
+				continue
+			}
+			for name, position := range shown.Dependencies {
+				if _, isKnown := log[index].Dependencies[name]; !isKnown && !log[index].Request.Credential.canRead(name) {
+					merged := *log[index].call
+					merged.Dependencies = map[string]uint64{name: position}
+					maps.Copy(merged.Dependencies, log[index].Dependencies)
+					log[index].call = &merged
+				}
+			}
+		}
 	}
 }
 
@@ -242,17 +274,28 @@ func collectKeyUses(l layout, calls []*call) map[string]map[outcomeKey][]*call {
 	return uses
 }
 
+// checkDependency checks every visible entry for dependency. checkOutcome reports the missing ones.
 func (c *checker) checkDependency(log []execution, dependency string) {
 	source := c.logs[dependency]
 	// latestStarts[index] is the latest earliestStart in source[:index+1].
 	latestStarts := make([]time.Duration, len(source))
+	// lowerBounds[index] has the last visible entry for each dependency in source[:index+1].
+	lowerBounds := make([]map[string]uint64, len(source))
 	for index, each := range source {
 		latestStarts[index] = max(each.earliestStart, latestStarts[max(index-1, 0)])
+		lowerBounds[index] = map[string]uint64{}
+		maps.Copy(lowerBounds[index], lowerBounds[max(index-1, 0)])
+		maps.Copy(lowerBounds[index], each.Dependencies)
 	}
-	for index, each := range log {
-		position := each.Dependencies[dependency]
-		if index > 0 && position < log[index-1].Dependencies[dependency] {
-			c.addViolation(promiseMonotonic, "%s follows %s", each, log[index-1])
+	// position is the entry of lastVisible, and so a lower bound of a hidden entry.
+	var position uint64
+	var lastVisible execution
+	for _, each := range log {
+		if entry, isVisible := each.Dependencies[dependency]; isVisible {
+			if entry < position {
+				c.addViolation(promiseMonotonic, "%s follows %s", each, lastVisible)
+			}
+			position, lastVisible = entry, each
 		}
 		count := sort.Search(len(source), func(index int) bool { return source[index].Position > position })
 		if count == 0 {
@@ -261,9 +304,9 @@ func (c *checker) checkDependency(log []execution, dependency string) {
 		if each.End < latestStarts[count-1] {
 			c.addViolation(promiseCommitted, "%s names a position of %s that includes a transaction sent at %s", each, dependency, latestStarts[count-1])
 		}
-		for name, indirect := range source[count-1].Dependencies {
-			if each.Dependencies[name] < indirect {
-				c.addViolation(promiseClosed, "%s sees %s, which saw more of %s", each, source[count-1], name)
+		for name, indirect := range lowerBounds[count-1] {
+			if entry, isVisible := each.Dependencies[name]; isVisible && entry < indirect {
+				c.addViolation(promiseClosed, "%s sees %s, whose position of %s is at least %d", each, source[count-1], name, indirect)
 			}
 		}
 	}

@@ -76,7 +76,6 @@ func (j jsonItem) convertItem(kind, key string) item {
 			converted.Dependencies[entry[1]] = position
 		}
 	}
-	selectNamedDependencies(converted.Dependencies)
 	var values []value
 	for _, each := range j.Values {
 		values = append(values, each.convertValue())
@@ -155,7 +154,8 @@ func (a *attempt) postTransaction(ctx context.Context) {
 	}
 	a.ProblemCode = problem.Code
 	converted := problem.Outcome.convertItem(queryOutcome, "")
-	a.result, a.Position, a.Dependencies, a.receiptFile = converted.result, converted.Position, converted.Dependencies, problem.Outcome.Receipt
+	a.result, a.Position, a.receiptFile = converted.result, converted.Position, problem.Outcome.Receipt
+	a.Dependencies = a.session.credential.selectCheckedEntries(converted.Dependencies)
 	a.Status = cmp.Or(map[int]client.Status{
 		http.StatusOK: client.StatusApplied, http.StatusConflict: client.StatusRefused, http.StatusGatewayTimeout: client.StatusUnknown,
 	}[response.StatusCode], client.StatusNotSent)

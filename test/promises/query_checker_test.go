@@ -27,6 +27,11 @@ func (c *checker) checkQuery(q *query) {
 	case !slices.Contains([]string{"", failureUnauthorized, failureUnavailable}, q.Failure):
 		c.addViolation(promiseQueryFailure, "%s", q)
 	}
+	for _, each := range q.Items {
+		if q.Kind != queryGet && q.Kind != queryScan && !c.hasExactlyReadableEntries(each.Dependencies, q.Collection, q.Credential) {
+			c.addViolation(promiseCompleteID, "%s has the ID %d%v", q, each.Position, each.Dependencies)
+		}
+	}
 	if len(q.Positions) == 0 {
 		return
 	}
@@ -101,6 +106,10 @@ func (s store) answerQuery(q *query, position uint64) (items []item) {
 				items = append(items, item{Position: each.Position, Dependencies: each.Dependencies, result: each.result})
 			}
 		}
+	}
+	for index := range items {
+		items[index].Dependencies = maps.Clone(items[index].Dependencies)
+		maps.DeleteFunc(items[index].Dependencies, func(name string, _ uint64) bool { return !q.Credential.canRead(name) })
 	}
 	return items
 }

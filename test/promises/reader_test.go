@@ -72,6 +72,9 @@ func (r *recorder) recordQuery(first, continuing *session, q *query, limit int, 
 		err = readPages(ctx, first, continuing, q, limit)
 	}
 	q.End, q.Failure = r.getTime(), classifyFailure(err)
+	for index, each := range q.Items {
+		q.Items[index].Dependencies = q.Credential.selectCheckedEntries(each.Dependencies)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.Queries = append(r.Queries, q)
@@ -188,7 +191,7 @@ func convertRecord(r client.Record) item {
 }
 
 func convertOrigin(id client.ID, author client.Author, at time.Time) item {
-	return item{Position: id.Position, Dependencies: selectNamedDependencies(id.GetDependencyPositions()), Author: author, Time: at}
+	return item{Position: id.Position, Dependencies: id.GetDependencyPositions(), Author: author, Time: at}
 }
 
 func (q *query) convertVersion(version client.Version) item {

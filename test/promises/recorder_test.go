@@ -124,7 +124,7 @@ func (a *attempt) setOutcome(receipt *client.Receipt, err error) {
 		return
 	}
 	a.result = newResult(receipt.Status, receipt.Reason, receipt.OperationIndex, receipt.Message, convertValues(receipt.Values), receipt.Events)
-	a.Position, a.Dependencies = receipt.ID.Position, selectNamedDependencies(receipt.ID.GetDependencyPositions())
+	a.Position, a.Dependencies = receipt.ID.Position, a.session.credential.selectCheckedEntries(receipt.ID.GetDependencyPositions())
 	if a.Request.hasOperation("approve") {
 		var entry wire.ContractEntry
 		a.IsAwaitingMembers = len(receipt.Values) == 1 && entry.UnmarshalVT(receipt.Values[0].Data) == nil && len(entry.Approvals) > 0
@@ -142,9 +142,10 @@ func newResult(status client.Status, reason client.Reason, operationIndex int, m
 	return result{status, reason, operationIndex, values, message[strings.LastIndex(message, " ")+1:], formatEvents(events...)}
 }
 
-// selectNamedDependencies drops the collections that are newer than the profiles, which the model lacks.
-func selectNamedDependencies(positions map[string]uint64) map[string]uint64 {
-	maps.DeleteFunc(positions, func(name string, _ uint64) bool { return strings.HasPrefix(name, "0x") })
+// selectCheckedEntries drops the readable collections that are newer than the profiles, which the model lacks.
+// It keeps an unreadable one, which is a violation.
+func (c *credential) selectCheckedEntries(positions map[string]uint64) map[string]uint64 {
+	maps.DeleteFunc(positions, func(name string, _ uint64) bool { return strings.HasPrefix(name, "0x") && c.canRead(name) })
 	return positions
 }
 
