@@ -30,7 +30,7 @@ block checked that entry's freshness, in the first block of a term too. Heights 
 | Who hears of a delivery | A voter that has a read asks. Frequent reads subscribe to the next 16 blocks | Every orderer tells every voter of every dependent. By count, that is 240 messages per block inside each company of 4 shards, as many as the consensus of 8 members takes in all |
 | A shard that stopped long after the last cross section | Cross sections are also announced unasked, in one message per peer and 250 ms for all collections | Requests alone. A stopped shard answers none, so reads that worked in format 2 would have waited |
 | A shard that is disconnected | It is not awaited for its own section | Awaiting it. It executes nothing, so a read cannot delay it, and a partner's reads on that shard would stop |
-| The height that a read waits for | The one that the voter held one block interval before its arrival | Any fresh one, which needs no round trip. A read could then miss another client's write of half a second earlier, which format 2 showed |
+| The height that a read waits for | The one that the voter held at its arrival | Any fresh one, which needs no round trip. A read could then miss another client's write of half a second earlier, which format 2 showed |
 | Batches whose ranges do not overlap | The highest lower bound, for all of them | Leaving the lagging shard's batch to a later block. Other shards' reads keep raising the parent's entry, so it would starve |
 | Reads of a stalled dependency at their origin | Rejected after 500 ms, and no new batch is formed | Keeping them in batches. Even the 32 reads that were batched before the origin noticed a stall made a simulated orderer reject further submissions as overloaded |
 | Reads in a term's first block | An honest leader omits them | Including them. Without the old exemption, a proposal that takes over 1 s to arrive would keep every term from starting |
@@ -47,6 +47,9 @@ block checked that entry's freshness, in the first block of a term too. Heights 
 The first design lost 14% at the median. The likely cause is that other shards were still delivering the latest block, so a read often missed a block
 of its own collection. The second shows no loss, but that machine became faster with every run, so a loss of a few percent would not show.
 The highest staleness was 112 to 407 ms under the old rules, and 137 to 328 ms under the new ones. Separate machines were not measured.
+
+The second design was withdrawn. An independent model-written review found, by reading, that it could miss a recall that was confirmed 40 ms before
+the read, without any fault: the cached announcements of the earlier height were still valid. The first design's loss therefore remains.
 
 ## A member without its seat of the dependency
 

@@ -12,7 +12,7 @@ type DependencyRead struct {
 	Submitter  CompanyID
 	// Section is a shard, or the shard count for the cross section.
 	Section int
-	// MinHeight was usable at this orderer shortly before the batch arrived. A lower height could hide a confirmed write.
+	// MinHeight was usable at this orderer when the batch arrived. A lower height could hide a confirmed write.
 	MinHeight uint64
 }
 

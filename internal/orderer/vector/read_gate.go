@@ -3,20 +3,14 @@ package vector
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 )
 
-// maxSkippedAge bounds the age of the blocks of a dependency that a read need not wait for.
-const maxSkippedAge = 125 * time.Millisecond
-
 // ReaderLog is the log of the collection that reads.
 type ReaderLog interface {
 	GetCommittee() *consensus.Committee
-	// GetBlockInterval returns the minimum time between blocks.
-	GetBlockInterval() time.Duration
 	// HandleReadProgress reports that a read which was not executable may have become so.
 	HandleReadProgress()
 }
@@ -35,15 +29,10 @@ func NewReadGate(announcer *Announcer, collection *ledger.Collection, log Reader
 	return &ReadGate{Announcer: announcer, collection: collection, log: log}
 }
 
-// NewRead returns the read of a dependency by a batch that arrives now. It does not wait for the blocks of the last
-// block interval, which other clusters are still delivering, because the batch would then often miss the next block.
+// NewRead returns the read of a dependency by a batch that arrives now.
 func (g *ReadGate) NewRead(dependency ledger.CollectionID, batch *ledger.BatchSummary) ledger.DependencyRead {
-	var minHeight uint64
-	if frontier := g.frontiers[dependency]; frontier != nil {
-		minHeight = frontier.getRequiredHeight(g.env.Now().Add(-min(g.log.GetBlockInterval(), maxSkippedAge)))
-	}
 	return ledger.DependencyRead{
-		Dependency: dependency, Submitter: batch.Origin.Cluster().Company, Section: batch.Section, MinHeight: minHeight,
+		Dependency: dependency, Submitter: batch.Origin.Cluster().Company, Section: batch.Section, MinHeight: g.frontiers.getUsable(dependency).Height,
 	}
 }
 
