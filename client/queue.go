@@ -22,11 +22,11 @@ const (
 	waitingPerScan = 1024
 )
 
-// requestHeap orders requests by rank, the lowest first.
+// requestHeap orders requests by age, the oldest first.
 type requestHeap []*request
 
 func (h requestHeap) Len() int           { return len(h) }
-func (h requestHeap) Less(a, b int) bool { return h[a].rank < h[b].rank }
+func (h requestHeap) Less(a, b int) bool { return h[a].sequence < h[b].sequence }
 func (h requestHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
 func (h *requestHeap) Push(r any)        { *h = append(*h, r.(*request)) }
 
@@ -42,7 +42,6 @@ type batchKey struct {
 	owner        *Client
 	isCrossShard bool
 	isKeyProbe   bool
-	sizeClass    int
 	// isKeyClaimed is submission.Draft.IsKeyClaimed. A claim sets it too, to share submissions with claimed transactions.
 	isKeyClaimed bool
 	// A submission has one credential, and orderers reject all of it for one minimum position.
@@ -71,8 +70,8 @@ type sendQueue struct {
 	// delayed holds the requests that rejoin waiting at their retryAt.
 	delayed []*request
 	// renewed holds the requests that are in the window, and need a new signature.
-	renewed []*request
-	ranks   fairRanks
+	renewed      []*request
+	lastSequence uint64
 	// flushCount is the number of flushRequests tasks that are queued or running.
 	flushCount       int
 	skippedScanCount int
@@ -83,10 +82,10 @@ type sendQueue struct {
 }
 
 func (q *sendQueue) addCall(key batchKey, pending *call, now time.Time) {
-	key.sizeClass = classifySize(pending)
-	r, rank := q.unsigned[key], q.ranks.assignRank(key.sizeClass, countTransferBytes(pending))
+	r := q.unsigned[key]
 	if r == nil || !r.hasRoomFor(pending) {
-		r = &request{batchKey: key, route: pending.route, rank: rank}
+		q.lastSequence++
+		r = &request{batchKey: key, route: pending.route, sequence: q.lastSequence}
 		q.unsigned[key] = r
 		heap.Push(&q.waiting, r)
 	}
@@ -100,7 +99,7 @@ func (q *sendQueue) closeBatch(r *request) {
 	}
 }
 
-// addCall queues pending behind every older transaction of its size class.
+// addCall queues pending behind every older transaction of the route.
 func (t *route) addCall(pending *call, key batchKey) {
 	t.mutex.Lock()
 	isClosed := t.isClosed
@@ -247,11 +246,10 @@ func (t *route) takeUnsealed(requests []*request) []*request {
 		if r.isRemoved {
 			continue
 		}
-		t.queue.ranks.servedRank = max(t.queue.ranks.servedRank, r.rank)
-		if t.fitIntoWindow(r, now); len(r.calls) == 0 {
+		if t.delayLateCalls(r, now); len(r.calls) == 0 {
 			continue
 		}
-		if t.enterWindow(r, now); r.sealed == nil {
+		if t.enterWindow(r); r.sealed == nil {
 			requests = append(requests, r)
 		} else {
 			t.resendRequest(r, now)

@@ -19,8 +19,6 @@ const (
 	maxSmallSubmissionBytes = 64 << 10
 	// minOrderedBytesPerSecond also gives a larger one time to reach the other members, since each resend adds a copy.
 	minOrderedBytesPerSecond = 256 << 10
-	// maxTransferTime bounds how long transfers extend the timeout of a request that has timed out before.
-	maxTransferTime = 8 * submissionLifetime
 
 	minBackoff = 10 * time.Millisecond
 	maxBackoff = 2 * time.Second
@@ -78,17 +76,6 @@ func (p *retryPolicy) claimTimeout(r *request, now time.Time) bool {
 	}
 	p.probedAt = now
 	return true
-}
-
-// isInTransit reports whether r or its reply may be the large message that its connection is transferring, or behind it.
-// A faulty orderer can feign a transfer, so one counts only for as long as it takes at minTransferBytesPerSecond.
-// Each timeout of r doubles that time.
-func (r *request) isInTransit(now time.Time) bool {
-	if r.entry.byteCount <= maxSmallSubmissionBytes {
-		return false
-	}
-	transferTime := min(time.Duration(r.entry.bytesAhead+r.entry.byteCount)*time.Second/minTransferBytesPerSecond, submissionLifetime)
-	return now.Sub(r.sentAt) < timing.ComputeBackoff(transferTime, maxTransferTime, r.timeoutCount) && r.link.isTransferring(now)
 }
 
 // computeBackoff returns an exponential delay with jitter.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"container/heap"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,17 +52,17 @@ type windowScan struct {
 	hasOverdue, hasUnsent   bool
 }
 
-func (t *route) enterWindow(r *request, now time.Time) {
+func (t *route) enterWindow(r *request) {
 	r.windowShare = len(r.calls)
-	r.entry = t.window.bytes.addEntry(countTransferBytes(r.calls...), now)
+	t.window.large.addRequest(r)
 	t.window.inFlightCount += r.windowShare
 	t.window.peakCount = max(t.window.peakCount, t.window.inFlightCount)
 }
 
 func (t *route) leaveWindow(r *request) {
 	t.window.inFlightCount -= r.windowShare
-	t.window.bytes.removeEntry(r.entry)
-	r.windowShare, r.entry, r.link, r.failedBy = 0, windowEntry{}, nil, 0
+	t.window.large.removeRequest(r)
+	r.windowShare, r.link, r.failedBy = 0, nil, 0
 }
 
 func (t *route) removeRequest(r *request) {
@@ -96,7 +97,7 @@ func (t *route) resendRequest(r *request, now time.Time) {
 	renewed := r.renew(r.calls)
 	renewed.timeoutCount, renewed.delayCount = r.timeoutCount, r.delayCount
 	// The window may be full of requests that were lost, so the renewed one keeps r's part of it.
-	t.enterWindow(renewed, now)
+	t.enterWindow(renewed)
 	t.queue.renewed = append(t.queue.renewed, renewed)
 }
 
@@ -118,11 +119,12 @@ func (t *route) sendRequest(r *request, now time.Time) {
 	}
 }
 
-// moveToBack gives r, which is in no queue, a rank behind every request of its size class.
-func (t *route) moveToBack(r *request) {
+// takeSequence returns a rank behind every request of the route.
+func (t *route) takeSequence() uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	r.rank = t.queue.ranks.assignRank(r.sizeClass, countTransferBytes(r.calls...))
+	t.queue.lastSequence++
+	return t.queue.lastSequence
 }
 
 func (t *route) findRequest(submissionID []byte) *request {
@@ -159,9 +161,7 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 	}
 	t.selector.recordAnswer(from, sentAt, r.timeoutCount > 0 && r.link != from)
 	t.retries.recordAnswer(sentAt, now)
-	if r.windowShare > 0 {
-		t.window.bytes.recordAnswer(r.entry, now)
-	}
+	t.window.large.recordAnswer(r, now)
 	overBudgetCount := 0
 	for index, pending := range r.calls {
 		result := &replies[index].Result
@@ -223,7 +223,7 @@ func (t *route) handleRejection(from *link, rejection *wire.Rejection) {
 	switch reason {
 	case ReasonMinimumNotReached:
 		// The link has carried the request, and its repetitions must leave room for others.
-		t.window.bytes.recordTransfer(r.entry, now)
+		t.window.large.recordAnswer(r, now)
 	case ReasonOverloaded:
 		if (r.failedBy | from.bit).countMembers() > t.cluster.faultBound {
 			t.returnToQueue(r, now)
@@ -308,12 +308,12 @@ func (t *route) scanWindow(now time.Time) {
 		case r.windowShare == 0:
 		case t.stopCalls(r, now) == len(r.calls):
 			// A connection cannot take back a queued submission, so its bytes occupy the window until they have left.
-			if r.link == nil || !r.isInTransit(now) {
+			if r.link == nil || !t.window.large.isInTransit(r, now) {
 				t.removeAbandoned(r, now)
 			}
 		case r.link == nil:
 			t.resendRequest(r, now)
-		case r.answeredBy&r.link.bit != 0, r.isInTransit(now):
+		case r.answeredBy&r.link.bit != 0, t.window.large.isInTransit(r, now):
 		case r.timeoutCount == 0 && t.selector.hasStopped(r.link):
 			r.timeoutCount++
 			t.failOver(r, now)
@@ -345,6 +345,9 @@ func (t *route) stopCalls(r *request, now time.Time) (stoppedCount int) {
 	for _, pending := range r.calls {
 		if cause := pending.findStopCause(now); cause != nil {
 			stoppedCount++
+			if errors.Is(cause, context.DeadlineExceeded) {
+				t.window.large.recordMissedDeadline(r, now)
+			}
 			if !pending.hasEnded() {
 				t.workers.post(func() { pending.abandon(cause) })
 			}

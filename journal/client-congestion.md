@@ -81,3 +81,6 @@ The simulated link has 2 Mbit/s, and the caller offers four times that for 60 s.
 | 256 KiB, 30 s | 65 | 20 | 76 to 77 | 7 to 8 |
 
 The threshold of 64 KiB remains only in the timeouts, because a connection reports the progress of large messages alone.
+
+**This design (95eaddd) was reverted.** Its result depends on the goroutines' schedule: in 2 of 48 runs of the overloaded uplink with small puts, most sent
+puts still ended as unknown (235 and 254 receipts, against 491 to 816 in the other runs). The cause is not known, and its speed on fast links was not measured.
