@@ -72,7 +72,7 @@ func (c Company) executeStep(ctx context.Context, s step) (result json.RawMessag
 			return nil, err
 		}
 	}
-	operations := []client.Operation{s.call}
+	var operations []client.Operation
 	for _, fields := range s.events {
 		text, err := json.Marshal(fields)
 		if err != nil {
@@ -88,6 +88,8 @@ func (c Company) executeStep(ctx context.Context, s step) (result json.RawMessag
 		}
 		operations = append(operations, capture)
 	}
+	// The receipt of a refusal proves the request only if no call follows the refused one.
+	operations = append(operations, s.call)
 	receipt, err := c.Submit(ctx, client.Transaction{Collection: s.collection, Operations: operations})
 	if err != nil {
 		return nil, err
@@ -95,7 +97,7 @@ func (c Company) executeStep(ctx context.Context, s step) (result json.RawMessag
 	if receipt.Status != client.StatusApplied {
 		return nil, &client.RefusedError{Receipt: receipt}
 	}
-	return receipt.Values[0].Data, nil
+	return receipt.Values[len(s.events)].Data, nil
 }
 
 // newEvent completes fields to an EPCIS 2.0 event.
