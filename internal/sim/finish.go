@@ -55,10 +55,17 @@ func (w *World) readBack() error {
 // committed block. If all nodes are honest, the world must also be quiescent.
 func (w *World) AwaitConvergence() error {
 	if !slices.ContainsFunc(w.Nodes, (*Node).IsByzantine) {
+		if err := w.completeFormatApprovals(); err != nil {
+			return err
+		}
 		if err := w.RunUntil(ConvergenceTimeout, "quiescence", w.Network.IsQuiescent); err != nil {
 			return err
 		}
 	}
+	return w.awaitEqualHeights()
+}
+
+func (w *World) awaitEqualHeights() error {
 	for deadline := w.Network.GetElapsed() + ConvergenceTimeout; ; {
 		err := w.checkHeights()
 		if err == nil {

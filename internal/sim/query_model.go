@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"strconv"
@@ -190,7 +191,7 @@ func (m *collectionModel) expectFeed(after, through uint64, prefix string) (line
 // listPositionsInHeaderOrder reorders a receipt's vector, which follows its credential, as query pages have it.
 func listPositionsInHeaderOrder(vector ledger.Vector, header *ledger.Header) (positions []uint64) {
 	if len(vector.Dependencies) != len(header.Dependencies) {
-		return vector.DependencyPositions // The comparison with the page then fails.
+		return []uint64{math.MaxUint64} // No page has this position, so the comparison fails.
 	}
 	for _, id := range header.Dependencies {
 		if position, found := vector.FindPosition(id); found {

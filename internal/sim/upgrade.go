@@ -2,7 +2,6 @@ package sim
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -77,15 +76,29 @@ func (w *World) startUpgrade() (stop func()) {
 	}
 	return func() {
 		isStopped = true
-		// Orderers offer an approval until every member has approved, and a run without Byzantine nodes must become quiescent.
-		mustAllApprove := len(hasApproved) > 0 && !slices.ContainsFunc(w.Nodes, (*Node).IsByzantine)
 		for _, o := range w.operators {
-			if o.completeUpdates(); mustAllApprove && !hasApproved[o] {
-				o.UpgradeNodes()
-				o.completeUpdates()
-				o.ApproveFormat()
-				o.completeUpdates()
+			if o.completeUpdates(); len(hasApproved) > 0 && !hasApproved[o] {
+				w.lateApprovers = append(w.lateApprovers, o)
 			}
 		}
 	}
+}
+
+// completeFormatApprovals requires convergence with a partial approval, and then makes the other companies approve.
+// Orderers repeat their offer until then, so the world cannot become quiescent earlier.
+func (w *World) completeFormatApprovals() error {
+	if len(w.lateApprovers) == 0 {
+		return nil
+	}
+	if err := w.awaitEqualHeights(); err != nil {
+		return err
+	}
+	for _, o := range w.lateApprovers {
+		o.UpgradeNodes()
+		o.completeUpdates()
+		o.ApproveFormat()
+		o.completeUpdates()
+	}
+	w.lateApprovers = nil
+	return nil
 }

@@ -71,6 +71,8 @@ type World struct {
 	// operators is indexed by company ID minus one.
 	operators                                    []*Operator
 	hasChanges, hasCollectionChanges, hasUpgrade bool
+	// lateApprovers had not approved the format when the faults ended, although another company had.
+	lateApprovers []*Operator
 }
 
 // NewWorld returns a world whose nodes have their initial disks and have not started.
