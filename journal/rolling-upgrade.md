@@ -68,3 +68,6 @@ so the logs now have blocks that exhaust those budgets. They still miss the orde
 `LoadsFairly`, `ExemptsSubmittedBytes`, `PrunesAllContracts`, `CountsContractsPerCompany`, `ReleasesEmptyBundles` and `RefusesUnreachedPositions`,
 and in format 1 also `HasOutcomeCopies` and `PlansOnlyAdmitted`. In an earlier recording one syntax error made nearly every contract call end as
 `contract_not_found`, and it replayed without a difference. The recorder therefore prints a count of each reason and message.
+
+Before the fetcher, declared reads and the block budget, the longest gaps were 396, 584 and 524 ms, and the slowest transactions took 1,050, 1,096 and 788 ms.
+The figures in [the manual](../docs/performance.md) are of 1931243, on a contended host. Its slowest transactions took longer, and the two commits were not alternated.
