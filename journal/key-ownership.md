@@ -81,3 +81,8 @@ A block of format 2 keeps its signed bytes, and so the fault.
 
 The key adds 34 bytes to each outcome record. An 8-byte fingerprint would detect another profile too, but could only withhold
 the proof. A company that has replaced a lost profile needs exactly that proof, so the record has the whole key.
+
+## A fence named the retrying client
+
+Only outcome records got the executing client's key at first, but the fence of a call that an upgrade refused holds a result too. The promise check
+found two proofs of one such refusal with different keys, once in 54,380 calls. The fence now records the key (`TestRetryOfFencedCallNamesTheRefusedClient`).

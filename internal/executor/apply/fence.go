@@ -16,12 +16,15 @@ import (
 func (r *Run) writeFences(s *sectionRun, t *plan.Transaction, result *wire.Result) {
 	fence := &wire.Outcome{IsFence: true, Result: result}
 	r.setDigests(fence, t)
+	if result != nil && r.environment.Rules.RecordsClientKey {
+		fence.ClientKey = t.Opened.ClientKey
+	}
 	for _, slot := range append([]int32{t.RepeatSlot}, t.OutcomeCopySlots...) {
 		if stored := s.values[slot]; stored != nil && (!stored.Exists || isOwnClaim(t, stored)) {
 			data := bytes.Clone(r.encodeExpiringOutcome(t, fence))
 			r.setValue(s, slot, &wire.Value{Exists: true, Data: data, Position: t.Position})
 		}
-		fence.Result = nil
+		fence.Result, fence.ClientKey = nil, nil
 	}
 }
 
@@ -45,6 +48,9 @@ func (r *Run) answerFencedCall(t *plan.Transaction, fences []*wire.Outcome) Answ
 			return reuse
 		}
 		if fence.Result != nil {
+			if r.environment.Rules.RecordsClientKey {
+				fence.Result.ClientKey = findExecutingKey(fence, t)
+			}
 			answer = Answer{t, fence.Result, fence.Position}
 		}
 	}
