@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"os"
 	"time"
 
@@ -18,6 +19,8 @@ type stageUsage struct {
 	stage    string
 	roles    []usage.Role
 	duration time.Duration
+
+	startHeights, endHeights *heightSample
 }
 
 // resourceLog measures the local nodes and this process, by stage.
@@ -26,10 +29,14 @@ type resourceLog struct {
 	stage     string
 	startTime time.Time
 	stages    []stageUsage
+
+	sampleHeights func() *heightSample
+	startHeights  *heightSample
 }
 
-func newResourceLog(deployment *local.Deployment) *resourceLog {
-	return &resourceLog{meter: usage.NewMeter(func() map[int]string {
+func newResourceLog(ctx context.Context, deployment *local.Deployment) *resourceLog {
+	sampleHeights := func() *heightSample { return startHeightSample(ctx, deployment.Nodes) }
+	return &resourceLog{sampleHeights: sampleHeights, meter: usage.NewMeter(func() map[int]string {
 		roleByPID := listNodeProcesses(deployment)
 		roleByPID[os.Getpid()] = generatorRole
 		return roleByPID
@@ -57,17 +64,18 @@ func (l *resourceLog) recordProgress(progress load.Progress) {
 }
 
 func (l *resourceLog) endStage() {
-	roles, now := l.meter.EndInterval(), time.Now()
+	heights, roles, now := l.sampleHeights(), l.meter.EndInterval(), time.Now()
 	if l.stage != "" {
-		l.stages = append(l.stages, stageUsage{l.stage, roles, now.Sub(l.startTime)})
+		l.stages = append(l.stages, stageUsage{l.stage, roles, now.Sub(l.startTime), l.startHeights, heights})
 	}
-	l.startTime = now
+	l.startTime, l.startHeights = now, heights
 }
 
 func (l *resourceLog) addToSummary(summary *report.Summary) {
 	for _, stage := range l.stages {
 		if phase := summary.FindPhase(stage.stage); phase != nil {
 			phase.AddResources(stage.roles, stage.duration)
+			phase.SetClusterBlockCount(stage.endHeights.countBlocksSince(stage.startHeights))
 		}
 	}
 }

@@ -122,7 +122,7 @@ func recordHistory(ctx context.Context, w *workload.Workload, deployment *local.
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, stopProfile()) }()
-	resources, display := newResourceLog(deployment), newDisplay(options.ProgressOutput)
+	resources, display := newResourceLog(ctx, deployment), newDisplay(options.ProgressOutput)
 	defer display.finishBars()
 	err = load.Run(ctx, w, clients, file, load.Options{
 		MaxOpenCount:    int(min(options.MaxOpenCount, math.MaxInt32)),

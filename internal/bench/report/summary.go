@@ -52,6 +52,8 @@ type Phase struct {
 	Windows []Window `json:"windows,omitempty"`
 	// Resources is known only to the run itself.
 	Resources []Resource `json:"resources,omitempty"`
+	// ClusterBlockCount counts each block once per local cluster that executed it. It is known only to the run itself.
+	ClusterBlockCount uint64 `json:"cluster_blocks,omitempty"`
 }
 
 // Window describes the receipts in a part of a phase, and the arrivals scheduled in it.
@@ -67,6 +69,8 @@ type Resource struct {
 	usage.Role
 	CoreCount                     float64 `json:"cores"`
 	CPUMicrosecondsPerTransaction float64 `json:"cpu_us_per_transaction"`
+	// CPUMicrosecondsPerBlock is what one block costs all of the role's nodes in one cluster.
+	CPUMicrosecondsPerBlock float64 `json:"cpu_us_per_block,omitempty"`
 }
 
 // Percentiles are nearest-rank percentiles of Count durations, or zero without any.
@@ -118,7 +122,19 @@ func (s *Summary) FindPhase(name string) *Phase {
 // AddResources records what roles used over a measured interval of the phase.
 func (p *Phase) AddResources(roles []usage.Role, interval time.Duration) {
 	for _, role := range roles {
-		p.Resources = append(p.Resources, Resource{role, computeRatio(role.CPUSeconds, interval.Seconds()), computeRatio(role.CPUSeconds*1e6, float64(p.ReceiptCount))})
+		p.Resources = append(p.Resources, Resource{
+			Role:                          role,
+			CoreCount:                     computeRatio(role.CPUSeconds, interval.Seconds()),
+			CPUMicrosecondsPerTransaction: computeRatio(role.CPUSeconds*1e6, float64(p.ReceiptCount)),
+		})
+	}
+}
+
+// SetClusterBlockCount divides the CPU time that AddResources has recorded by blockCount.
+func (p *Phase) SetClusterBlockCount(blockCount uint64) {
+	p.ClusterBlockCount = blockCount
+	for index := range p.Resources {
+		p.Resources[index].CPUMicrosecondsPerBlock = computeRatio(p.Resources[index].CPUSeconds*1e6, float64(blockCount))
 	}
 }
 

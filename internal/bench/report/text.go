@@ -42,12 +42,21 @@ func (p *Phase) writeText(text *strings.Builder, windowSeconds float64) {
 		}
 	}
 	p.writeWindows(text, windowSeconds)
+	p.writeResources(text)
+}
+
+func (p *Phase) writeResources(text *strings.Builder) {
+	const rowFormat = "  %-22s %10v %10v %10v %12v %12v\n"
 	if len(p.Resources) > 0 {
-		fmt.Fprintf(text, rowFormat, "", "processes", "cores", "CPU us/tx", "resident MiB")
+		fmt.Fprintf(text, rowFormat, "", "processes", "cores", "CPU us/tx", "resident MiB", "CPU us/block")
 	}
 	for _, resource := range p.Resources {
+		blockCost := "-"
+		if p.ClusterBlockCount > 0 {
+			blockCost = fmt.Sprintf("%.0f", resource.CPUMicrosecondsPerBlock)
+		}
 		fmt.Fprintf(text, rowFormat, resource.Name, resource.ProcessCount, fmt.Sprintf("%.2f", resource.CoreCount),
-			fmt.Sprintf("%.1f", resource.CPUMicrosecondsPerTransaction), resource.ResidentBytes>>20)
+			fmt.Sprintf("%.1f", resource.CPUMicrosecondsPerTransaction), resource.ResidentBytes>>20, blockCost)
 	}
 }
 
