@@ -48,11 +48,13 @@ func (d *Directory) checkAttesters(attestations []*wire.Signature) (ClusterID, e
 // verifyAttestations checks that f+1 orderers of one cluster signed message, so that
 // at least one signer is honest. It returns their signatures, and ignores any others.
 func (d *Directory) verifyAttestations(generation uint32, message []byte, attestations []*wire.Signature) ([]*wire.Signature, error) {
-	if _, err := d.checkAttesters(attestations); err != nil {
+	cluster, err := d.checkAttesters(attestations)
+	if err != nil {
 		return nil, err
 	}
+	generation = d.GetAttestingGeneration(cluster.Company, generation)
 	first := attestations[:min(d.OrdererFaults+1, len(attestations))]
-	err := d.VerifyOrdererSignatures(generation, message, first)
+	err = d.VerifyOrdererSignatures(generation, message, first)
 	if err == nil {
 		return first, nil
 	}

@@ -21,6 +21,8 @@ type Directory struct {
 
 	// verifierByKey holds the lazyVerifier of each orderer key.
 	verifierByKey *sync.Map
+	// trustsRetiredKeys is set in the result of TrustRetiredKeys.
+	trustsRetiredKeys bool
 }
 
 // Company is a member's manifest.
@@ -32,6 +34,8 @@ type Company struct {
 	clusters     []clusterKeys
 	// retiredKeys has, at index n, the key that attests only generations through n.
 	retiredKeys []retiredKey
+	// refusedKeyCount is the length of the prefix of retiredKeys that attests no block or checkpoint of any generation.
+	refusedKeyCount uint32
 	// CertificateGenerations has an entry for each node that was replaced.
 	CertificateGenerations []*wire.CertificateGeneration
 }
@@ -64,6 +68,7 @@ func (c *Company) GetKeyGeneration(orderer NodeID) uint32 {
 
 type retiredKey struct {
 	orderer     NodeID
+	publicKey   []byte
 	getVerifier lazyVerifier
 }
 
@@ -85,6 +90,7 @@ func NewDirectory(encoded *wire.Directory, suite crypto.Suite) (*Directory, erro
 			return nil, fmt.Errorf("manifest of company %q: %w", manifest.GetName(), err)
 		}
 	}
+	d.RefuseKeys(encoded.LastRefusedKey)
 	for _, signed := range encoded.Collections {
 		collection, err := d.verifyDescriptor(signed)
 		if err != nil {
@@ -136,7 +142,7 @@ func (d *Directory) addCompany(manifest *wire.Company) error {
 		company.clusters = append(company.clusters, keys)
 	}
 	for _, retired := range manifest.RetiredKeys {
-		company.retiredKeys = append(company.retiredKeys, retiredKey{NodeID(retired.GetOrderer()), d.getLazyVerifier(retired.GetKey())})
+		company.retiredKeys = append(company.retiredKeys, retiredKey{NodeID(retired.GetOrderer()), retired.GetKey(), d.getLazyVerifier(retired.GetKey())})
 	}
 	d.Companies = slices.Insert(d.Companies, index, company)
 	return nil

@@ -89,8 +89,12 @@ func (d *Directory) AdvanceCheckpoint(collection CollectionID, cluster ClusterID
 	if statement.Generation < max(current.Generation, d.getFirstGeneration(collection, cluster.Company)) {
 		return current, fmt.Errorf("checkpoint at block %d has the outdated generation %d", statement.Height, statement.Generation)
 	}
-	attestations, err := d.verifyAttestations(statement.Generation, FrameCheckpointAttestation(statement.Encoded), encoded.Attestations)
+	signed := FrameCheckpointAttestation(statement.Encoded)
+	attestations, err := d.verifyAttestations(statement.Generation, signed, encoded.Attestations)
 	if err != nil {
+		if _, err := d.TrustRetiredKeys().verifyAttestations(statement.Generation, signed, encoded.Attestations); err == nil {
+			return current, nil // An honest sender repeats it once it is renewed.
+		}
 		return current, fmt.Errorf("checkpoint at block %d: %w", statement.Height, err)
 	}
 	if attester := NodeID(attestations[0].Signer).Cluster(); attester != cluster {

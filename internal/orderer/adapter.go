@@ -75,6 +75,11 @@ func (a logAdapter) HandleReadProgress() {
 	a.log.mempool.RetryReads()
 }
 
+func (a logAdapter) ResumeStreams() {
+	a.log.firewall.extendWindow()
+	a.log.deliverer.ResumeSenders()
+}
+
 func (a logAdapter) DemandNextBlock() { a.log.deliverer.DemandNextBlock() }
 
 func (a logAdapter) GetBlockInterval() time.Duration { return a.log.schedule.GetInterval() }

@@ -40,7 +40,7 @@ func (f *firewall) loadBlock(height uint64) *stream.Block {
 	if block == nil {
 		block = f.stored.loadBlock(height)
 	}
-	if block == nil {
+	if block = f.log.history.renewBlock(block); block == nil {
 		return nil
 	}
 	return stream.NewBlock(f.log.history.selectDelivery(block, f.log.self.Cluster().Shard))

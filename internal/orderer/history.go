@@ -5,6 +5,7 @@ import (
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/renewal"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -37,6 +38,7 @@ func (b *committedBlock) countHeldBytes() (byteCount int) {
 // A failed read stops the node; the getters then return a placeholder.
 type history struct {
 	store                *logStore
+	renewer              *renewal.Renewer
 	committed, delivered *ledger.Header
 	// cache holds the blocks that end at committed.
 	cache       []*committedBlock
@@ -145,6 +147,18 @@ func (h *history) loadBatches(height uint64, shard int) []*ledger.Batch {
 	return nil
 }
 
+// renewBlock returns block, which may be nil, with attestations that peers accept. It returns nil while they are being renewed.
+func (h *history) renewBlock(block *committedBlock) *committedBlock {
+	if block == nil || len(block.attestations) == 0 {
+		return block
+	}
+	renewed := *block
+	if renewed.attestations = h.renewer.FindAttestations(block.Header, block.attestations); renewed.attestations == nil {
+		return nil
+	}
+	return &renewed
+}
+
 func (h *history) selectDelivery(block *committedBlock, shard int) *ledger.Delivery {
 	return &ledger.Delivery{
 		Header:       block.Header,
@@ -154,9 +168,9 @@ func (h *history) selectDelivery(block *committedBlock, shard int) *ledger.Deliv
 	}
 }
 
-// buildDelivery returns the message that carries block to the orderers of the given shard, or nil if block is nil.
+// buildDelivery returns the message that carries block to the orderers of the given shard, or nil if renewBlock does.
 func (h *history) buildDelivery(block *committedBlock, shard int) *wire.Message {
-	if block == nil {
+	if block = h.renewBlock(block); block == nil {
 		return nil
 	}
 	message := h.selectDelivery(block, shard).BuildMessage()
@@ -169,7 +183,11 @@ func (h *history) readDeliveries(heights []uint64, shard, maxBytes int, done fun
 	encodeBlocks := func(blocks []*committedBlock) {
 		var deliveries []*wire.Delivery
 		for index, byteCount := 0, 0; index < len(blocks) && byteCount < maxBytes; index++ {
-			deliveries = append(deliveries, h.buildDelivery(blocks[index], shard).GetDelivery())
+			message := h.buildDelivery(blocks[index], shard)
+			if message == nil {
+				break
+			}
+			deliveries = append(deliveries, message.GetDelivery())
 			byteCount += deliveries[index].SizeVT()
 		}
 		done(deliveries)

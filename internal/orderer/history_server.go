@@ -63,7 +63,40 @@ func (l *collectionLog) readAnchor(done func(*wire.Anchor)) {
 	anchor.Tip = &wire.AttestedBlock{Block: &wire.Block{Header: tip.Encoded}, Attestations: attestations}
 	l.store.readBlocks(blockSelection{heights: []uint64{height}, shard: allSections, isFull: rejoin.IsPageFull}, func(blocks []*committedBlock) {
 		anchor.Block = blocks[0].encodeAttested()
+		proofs := []attestedHeader{{tip, &anchor.Tip.Attestations}, {blocks[0].Header, &anchor.Block.Attestations}}
+		for epoch, end := range anchor.EpochEnds {
+			proofs = append(proofs, attestedHeader{l.findCommittee(l.pastEpochs[epoch].endHeight + 1).Genesis, &end.Attestations})
+		}
+		l.renewAnchor(anchor, proofs, done)
+	})
+}
+
+// attestedHeader is a header of an anchor, and the field that has its attestations.
+type attestedHeader struct {
+	header       *ledger.Header
+	attestations *[]*wire.Signature
+}
+
+// renewAnchor calls done with anchor once no refused key has attested any of proofs, or with an empty anchor if a renewal fails.
+func (l *collectionLog) renewAnchor(anchor *wire.Anchor, proofs []attestedHeader, done func(*wire.Anchor)) {
+	var refusedHeights []uint64
+	for _, proof := range proofs {
+		if accepted := l.history.renewer.SelectAttestations(proof.header, *proof.attestations); accepted != nil {
+			*proof.attestations = accepted
+		} else {
+			refusedHeights = append(refusedHeights, proof.header.Height)
+		}
+	}
+	if len(refusedHeights) == 0 {
 		done(anchor)
+		return
+	}
+	l.history.renewer.RenewBlocks(refusedHeights, func(isRenewed bool) {
+		if isRenewed {
+			l.renewAnchor(anchor, proofs, done)
+		} else {
+			done(&wire.Anchor{})
+		}
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/orderer/receipts"
 	"pinegate.example/cordon/internal/orderer/rejoin"
+	"pinegate.example/cordon/internal/orderer/renewal"
 	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -117,6 +118,10 @@ func (l *collectionLog) connectParts() error {
 		Fetcher: l.fetcher, CatchUpThrottle: l.catchUpThrottle,
 	}
 	l.deliverer = delivery.New(l.env, deliveryConfig, adapter)
+	l.history.renewer = renewal.New(renewal.Config{
+		Self: l.self, Directory: l.directory, Collection: l.collection.ID, Signer: l.signer,
+		ClusterPeers: l.clusterPeers, Fetcher: l.fetcher, Checkpoints: l.checkpoints,
+	}, adapter)
 	l.backfill = rejoin.NewBackfill(l.env, l.buildRejoinConfig(), l.collection, adapter, l.backfillThrottle)
 	l.repair = rejoin.NewBackfill(l.env, l.buildRejoinConfig(), l.collection, damagedLog{adapter}, l.backfillThrottle)
 	snapshot, err := l.store.readMempoolSnapshot(l.history.committed.Height)
@@ -134,6 +139,7 @@ func (l *collectionLog) connectParts() error {
 func (l *collectionLog) start() {
 	l.catchUp.saveCheckpointRecovery()
 	l.startCheckpoints()
+	l.history.renewer.RenewCheckpoint()
 	for _, epoch := range l.pastEpochs {
 		if epoch.archive != nil {
 			epoch.archive.Start()
@@ -177,6 +183,8 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 		return l.catchUp.handleAnswer(from, body.CatchUpAnswer)
 	case *wire.Message_HistoryRequest:
 		return l.handleHistoryRequest(from, message)
+	case *wire.Message_Renewal:
+		return l.history.renewer.HandleQuery(from, message)
 	case *wire.Message_Anchor, *wire.Message_HistoryPage:
 		return nil // A peer of version 0.2.0 has answered after another one.
 	case *wire.Message_Attestations, *wire.Message_Ack, *wire.Message_Probe, *wire.Message_Delivery, *wire.Message_DeliveryRequest:

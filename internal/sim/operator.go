@@ -93,6 +93,12 @@ func (o *Operator) ReplaceOrderer(replaced *Node) bool {
 	return true
 }
 
+// RefuseRetiredKeys starts the update that completes the replacements of orderers.
+func (o *Operator) RefuseRetiredKeys() {
+	o.setMember(o.Member.RefuseRetiredKeys(o.Environment))
+	o.UpdateNodes(func(*Node) bool { return true })
+}
+
 // UpdateNodes starts to give Member's configuration to the company's nodes for which isSelected holds.
 func (o *Operator) UpdateNodes(isSelected func(*Node) bool) {
 	w, member := o.world, o.Member

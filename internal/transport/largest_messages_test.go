@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/executor/apply"
 	"pinegate.example/cordon/internal/executor/plan"
@@ -101,6 +102,7 @@ func listLargestBetweenOrderers() []proto.Message {
 		&wire.BudgetRequest{}, &wire.BlockRateLimit{},
 		&wire.FetchControl{ChunkIndexes: repeatElement[uint32](4095, 4096)}, &wire.DeliveryRequest{},
 		&wire.Deliveries{Deliveries: repeatElement(&wire.Delivery{CrossBatches: splitBytes(ledger.MaxBlockBytes/8, ledger.MaxBatchesPerBlock)}, 16)},
+		&wire.Renewal{Signatures: slices.Repeat([][]byte{make([]byte, crypto.SignatureSize)}, 32)},
 		&wire.AnchorRequest{}, &wire.HistoryRequest{}, &wire.KeyCheck{}, &wire.ClockCheck{},
 	}
 }

@@ -849,8 +849,10 @@ type Directory struct {
 	Delegations []*KeyDelegation `protobuf:"bytes,5,rep,name=delegations,proto3" json:"delegations,omitempty"`
 	// Orderers only. The names of the collections that this company's consortium file lists as abandoned.
 	AbandonedCollections []string `protobuf:"bytes,6,rep,name=abandoned_collections,json=abandonedCollections,proto3" json:"abandoned_collections,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The latest of this company's retired keys whose attestations no peer may present. That includes the earlier ones. Since format 3.
+	LastRefusedKey []byte `protobuf:"bytes,20,opt,name=last_refused_key,json=lastRefusedKey,proto3" json:"last_refused_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -921,6 +923,13 @@ func (x *Directory) GetDelegations() []*KeyDelegation {
 func (x *Directory) GetAbandonedCollections() []string {
 	if x != nil {
 		return x.AbandonedCollections
+	}
+	return nil
+}
+
+func (x *Directory) GetLastRefusedKey() []byte {
+	if x != nil {
+		return x.LastRefusedKey
 	}
 	return nil
 }
@@ -2352,7 +2361,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0eChangeApproval\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xdd\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x87\x03\n" +
 	"\tDirectory\x125\n" +
 	"\n" +
 	"parameters\x18\x01 \x01(\v2\x15.cordon.v1.ParametersR\n" +
@@ -2361,7 +2370,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\vcollections\x18\x03 \x03(\v2\x1b.cordon.v1.SignedDescriptorR\vcollections\x127\n" +
 	"\tapprovals\x18\x04 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\x12:\n" +
 	"\vdelegations\x18\x05 \x03(\v2\x18.cordon.v1.KeyDelegationR\vdelegations\x123\n" +
-	"\x15abandoned_collections\x18\x06 \x03(\tR\x14abandonedCollections\"8\n" +
+	"\x15abandoned_collections\x18\x06 \x03(\tR\x14abandonedCollections\x12(\n" +
+	"\x10last_refused_key\x18\x14 \x01(\fR\x0elastRefusedKey\"8\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"P\n" +

@@ -182,6 +182,7 @@ type Message struct {
 	//	*Message_Anchor
 	//	*Message_HistoryRequest
 	//	*Message_HistoryPage
+	//	*Message_Renewal
 	//	*Message_FetchControl
 	//	*Message_Delivery
 	//	*Message_Release
@@ -558,6 +559,15 @@ func (x *Message) GetHistoryPage() *HistoryPage {
 	return nil
 }
 
+func (x *Message) GetRenewal() *Renewal {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Renewal); ok {
+			return x.Renewal
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetFetchControl() *FetchControl {
 	if x != nil {
 		if x, ok := x.Body.(*Message_FetchControl); ok {
@@ -775,6 +785,11 @@ type Message_HistoryPage struct {
 	HistoryPage *HistoryPage `protobuf:"bytes,57,opt,name=history_page,json=historyPage,proto3,oneof"`
 }
 
+type Message_Renewal struct {
+	// Since format 3.
+	Renewal *Renewal `protobuf:"bytes,59,opt,name=renewal,proto3,oneof"`
+}
+
 type Message_FetchControl struct {
 	// Between two orderers, or two executors.
 	FetchControl *FetchControl `protobuf:"bytes,58,opt,name=fetch_control,json=fetchControl,proto3,oneof"`
@@ -872,6 +887,8 @@ func (*Message_Anchor) isMessage_Body() {}
 func (*Message_HistoryRequest) isMessage_Body() {}
 
 func (*Message_HistoryPage) isMessage_Body() {}
+
+func (*Message_Renewal) isMessage_Body() {}
 
 func (*Message_FetchControl) isMessage_Body() {}
 
@@ -2140,7 +2157,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xd9\x13\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\x89\x14\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2189,7 +2206,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x0eanchor_request\x186 \x01(\v2\x18.cordon.v1.AnchorRequestH\x00R\ranchorRequest\x12+\n" +
 	"\x06anchor\x187 \x01(\v2\x11.cordon.v1.AnchorH\x00R\x06anchor\x12D\n" +
 	"\x0fhistory_request\x188 \x01(\v2\x19.cordon.v1.HistoryRequestH\x00R\x0ehistoryRequest\x12;\n" +
-	"\fhistory_page\x189 \x01(\v2\x16.cordon.v1.HistoryPageH\x00R\vhistoryPage\x12>\n" +
+	"\fhistory_page\x189 \x01(\v2\x16.cordon.v1.HistoryPageH\x00R\vhistoryPage\x12.\n" +
+	"\arenewal\x18; \x01(\v2\x12.cordon.v1.RenewalH\x00R\arenewal\x12>\n" +
 	"\rfetch_control\x18: \x01(\v2\x17.cordon.v1.FetchControlH\x00R\ffetchControl\x121\n" +
 	"\bdelivery\x18\n" +
 	" \x01(\v2\x13.cordon.v1.DeliveryH\x00R\bdelivery\x12.\n" +
@@ -2369,13 +2387,14 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*Anchor)(nil),                // 38: cordon.v1.Anchor
 	(*HistoryRequest)(nil),        // 39: cordon.v1.HistoryRequest
 	(*HistoryPage)(nil),           // 40: cordon.v1.HistoryPage
-	(*FetchControl)(nil),          // 41: cordon.v1.FetchControl
-	(*Delivery)(nil),              // 42: cordon.v1.Delivery
-	(*Release)(nil),               // 43: cordon.v1.Release
-	(*StreamedBatch)(nil),         // 44: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),       // 45: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),           // 46: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),        // 47: cordon.v1.ChangeApproval
+	(*Renewal)(nil),               // 41: cordon.v1.Renewal
+	(*FetchControl)(nil),          // 42: cordon.v1.FetchControl
+	(*Delivery)(nil),              // 43: cordon.v1.Delivery
+	(*Release)(nil),               // 44: cordon.v1.Release
+	(*StreamedBatch)(nil),         // 45: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),       // 46: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),           // 47: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),        // 48: cordon.v1.ChangeApproval
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
 	23, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
@@ -2412,29 +2431,30 @@ var file_cordon_v1_message_proto_depIdxs = []int32{
 	38, // 31: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
 	39, // 32: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
 	40, // 33: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	41, // 34: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	42, // 35: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	43, // 36: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	19, // 37: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	20, // 38: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	44, // 39: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	45, // 40: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	9,  // 41: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	46, // 42: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	36, // 43: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	14, // 44: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	42, // 45: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	46, // 46: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	47, // 47: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	0,  // 48: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
-	36, // 49: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	36, // 50: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	1,  // 51: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	41, // 34: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
+	42, // 35: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	43, // 36: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	44, // 37: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	19, // 38: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	20, // 39: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	45, // 40: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	46, // 41: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	9,  // 42: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	47, // 43: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	36, // 44: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	14, // 45: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	43, // 46: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	47, // 47: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	48, // 48: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	0,  // 49: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
+	36, // 50: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	36, // 51: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	1,  // 52: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2485,6 +2505,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Anchor)(nil),
 		(*Message_HistoryRequest)(nil),
 		(*Message_HistoryPage)(nil),
+		(*Message_Renewal)(nil),
 		(*Message_FetchControl)(nil),
 		(*Message_Delivery)(nil),
 		(*Message_Release)(nil),

@@ -328,6 +328,69 @@ func (x *HistoryPage) GetLastHeight() uint64 {
 	return 0
 }
 
+// Renewal asks an orderer of the same cluster to attest again, with its current key, what a refused key has attested.
+type Renewal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A query has the statement of a stable checkpoint, or else the heights of delivered blocks.
+	CheckpointStatement []byte   `protobuf:"bytes,1,opt,name=checkpoint_statement,json=checkpointStatement,proto3" json:"checkpoint_statement,omitempty"`
+	Heights             []uint64 `protobuf:"varint,2,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	// The response has one for each queried item, or none.
+	Signatures    [][]byte `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewal) Reset() {
+	*x = Renewal{}
+	mi := &file_cordon_v1_rejoin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewal) ProtoMessage() {}
+
+func (x *Renewal) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_rejoin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
+func (*Renewal) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_rejoin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Renewal) GetCheckpointStatement() []byte {
+	if x != nil {
+		return x.CheckpointStatement
+	}
+	return nil
+}
+
+func (x *Renewal) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+func (x *Renewal) GetSignatures() [][]byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 var File_cordon_v1_rejoin_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_rejoin_proto_rawDesc = "" +
@@ -351,7 +414,13 @@ const file_cordon_v1_rejoin_proto_rawDesc = "" +
 	"\vHistoryPage\x120\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x18.cordon.v1.AttestedBlockR\x06blocks\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +
-	"lastHeightB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"lastHeight\"v\n" +
+	"\aRenewal\x121\n" +
+	"\x14checkpoint_statement\x18\x01 \x01(\fR\x13checkpointStatement\x12\x18\n" +
+	"\aheights\x18\x02 \x03(\x04R\aheights\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x03 \x03(\fR\n" +
+	"signaturesB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_rejoin_proto_rawDescOnce sync.Once
@@ -365,7 +434,7 @@ func file_cordon_v1_rejoin_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_rejoin_proto_rawDescData
 }
 
-var file_cordon_v1_rejoin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cordon_v1_rejoin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cordon_v1_rejoin_proto_goTypes = []any{
 	(*AttestedBlock)(nil),  // 0: cordon.v1.AttestedBlock
 	(*AnchorRequest)(nil),  // 1: cordon.v1.AnchorRequest
@@ -373,18 +442,19 @@ var file_cordon_v1_rejoin_proto_goTypes = []any{
 	(*EpochEnd)(nil),       // 3: cordon.v1.EpochEnd
 	(*HistoryRequest)(nil), // 4: cordon.v1.HistoryRequest
 	(*HistoryPage)(nil),    // 5: cordon.v1.HistoryPage
-	(*Block)(nil),          // 6: cordon.v1.Block
-	(*Signature)(nil),      // 7: cordon.v1.Signature
-	(*Blocks)(nil),         // 8: cordon.v1.Blocks
+	(*Renewal)(nil),        // 6: cordon.v1.Renewal
+	(*Block)(nil),          // 7: cordon.v1.Block
+	(*Signature)(nil),      // 8: cordon.v1.Signature
+	(*Blocks)(nil),         // 9: cordon.v1.Blocks
 }
 var file_cordon_v1_rejoin_proto_depIdxs = []int32{
-	6, // 0: cordon.v1.AttestedBlock.block:type_name -> cordon.v1.Block
-	7, // 1: cordon.v1.AttestedBlock.attestations:type_name -> cordon.v1.Signature
+	7, // 0: cordon.v1.AttestedBlock.block:type_name -> cordon.v1.Block
+	8, // 1: cordon.v1.AttestedBlock.attestations:type_name -> cordon.v1.Signature
 	0, // 2: cordon.v1.Anchor.block:type_name -> cordon.v1.AttestedBlock
 	0, // 3: cordon.v1.Anchor.tip:type_name -> cordon.v1.AttestedBlock
 	3, // 4: cordon.v1.Anchor.epoch_ends:type_name -> cordon.v1.EpochEnd
-	8, // 5: cordon.v1.EpochEnd.proof:type_name -> cordon.v1.Blocks
-	7, // 6: cordon.v1.EpochEnd.attestations:type_name -> cordon.v1.Signature
+	9, // 5: cordon.v1.EpochEnd.proof:type_name -> cordon.v1.Blocks
+	8, // 6: cordon.v1.EpochEnd.attestations:type_name -> cordon.v1.Signature
 	0, // 7: cordon.v1.HistoryPage.blocks:type_name -> cordon.v1.AttestedBlock
 	8, // [8:8] is the sub-list for method output_type
 	8, // [8:8] is the sub-list for method input_type
@@ -406,7 +476,7 @@ func file_cordon_v1_rejoin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_rejoin_proto_rawDesc), len(file_cordon_v1_rejoin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

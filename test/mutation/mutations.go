@@ -69,6 +69,7 @@ var mutations = []mutation{
 	{"Epoch: only its own batch recovers a follower", "internal/orderer/follower_recovery.go", "slices.ContainsFunc(block.Batches, r.batches.Contains)", "!slices.Contains(block.Batches, nil)"},
 	disable("Change: needed for a new seat version", "internal/ledger/change.go", "!slices.EqualFunc(header.SeatVersions, expected.SeatVersions, isSameVersion)"),
 	{"Retired key: only earlier generations", "internal/ledger/directory.go", "company.retiredKeys[min(generation, company.GetGeneration()):]", "company.retiredKeys"},
+	{"Refused key: attests no generation", "internal/ledger/refused_keys.go", "max(generation, found.refusedKeyCount)", "generation"},
 	{"Retired key: still attests earlier generations", "internal/ledger/directory.go", "!isValid && !d.verifyWithRetiredKey(generation, items[index].Message, signatures[index])", "!isValid && index >= 0"},
 	disable("Generation: of checkpoints", "internal/ledger/release.go", "statement.Generation < max(current.Generation, d.getFirstGeneration(collection, cluster.Company))"),
 	disable("Generation: at a follower", "internal/orderer/delivery/follower.go", "generation < f.getGeneration(last)"),

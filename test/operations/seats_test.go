@@ -138,7 +138,14 @@ func TestOperationsReplaceOrdererAndFilter(t *testing.T) {
 	c.installReplacement(peer, c.getPath("failed"))
 	c.waitForEpoch("maker+supplier", 2)
 
-	// The emptied nodes verify what the retired keys signed.
+	harness.RunCommand(t, "node", "state", "--config", peer.GetConfigPath(), "--output", c.getPath("state.json"))
+	c.runAs("maker", "company confirm %s", c.getPath("state.json"))
+	harness.RunCommand(t, "dev", "apply", "--dir", c.Directory, c.writeUpdates("maker"))
+	if len(require.Value(config.ReadNodeConfig(filter.GetConfigPath())).Directory.LastRefusedKey) == 0 {
+		t.Error("the update after the confirmation refuses no key")
+	}
+
+	// The emptied nodes need renewed attestations of what the retired keys signed.
 	emptied := []local.Node{findNode("orderer2"), c.FindNode(fmt.Sprintf("maker-s%d-orderer1", 1-shard)), findNode("executor0")}
 	c.eraseAndRestart(emptied...)
 	c.checkAudits()

@@ -74,6 +74,8 @@ type state struct {
 	ExecutorKeys map[uint32]executorKeys `json:"executor_keys,omitempty"`
 	// NodeStates is by node ID.
 	NodeStates map[uint32]confirmedState `json:"node_states,omitempty"`
+	// RefusedKeyCount is provision.Company.RefusedKeyCount.
+	RefusedKeyCount uint32 `json:"refused_key_count,omitempty"`
 	// ReshareSerial is that of the last request, and the certificate generation of that request's replacements.
 	ReshareSerial uint32 `json:"reshare_serial,omitempty"`
 	// Inventory is the last one that nodes were configured from, and ReshareInventory that of ReshareRequest. Either may be nil.
@@ -248,7 +250,10 @@ func (d *Directory) loadState() error {
 		return fmt.Errorf("%s is damaged: its keys do not match its parameters", path)
 	}
 	tlsAuthority.Lifetime = s.CertificateLifetime
-	d.company = &provision.Company{Parameters: parameters, Manifest: s.Manifest.Company, TLSAuthority: tlsAuthority, AuthoritySeed: s.AuthoritySeed, Clusters: s.Clusters}
+	d.company = &provision.Company{
+		Parameters: parameters, Manifest: s.Manifest.Company, TLSAuthority: tlsAuthority, AuthoritySeed: s.AuthoritySeed, Clusters: s.Clusters,
+		RefusedKeyCount: s.RefusedKeyCount,
+	}
 	return nil
 }
 

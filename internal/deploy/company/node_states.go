@@ -52,9 +52,19 @@ func (d *Directory) ConfirmStates(paths []string) (nodeCount int, _ error) {
 			return 0, fmt.Errorf("%s: %w", path, err)
 		}
 		d.storeNodeState(state, member.Directory)
+		// A replacement starts only after the other nodes know its key, so its retired one attests nothing new.
+		if state.IsRunning {
+			d.refuseKeys(member.Directory.FindCompany(member.GetID()).GetKeyGeneration(state.Node))
+		}
 		isStored[state.Node] = true
 	}
 	return len(isStored), d.saveState()
+}
+
+// refuseKeys makes later updates refuse at least the first keyCount retired orderer keys.
+func (d *Directory) refuseKeys(keyCount uint32) {
+	d.state.RefusedKeyCount = max(d.state.RefusedKeyCount, keyCount)
+	d.company.RefusedKeyCount = d.state.RefusedKeyCount
 }
 
 // storeNodeState keeps only the company's collections and its withheld keys, so that no node can enlarge the directory's state.

@@ -2,13 +2,16 @@ package company
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/nodestate"
+	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/transport"
@@ -124,4 +127,21 @@ func TestStateReplacesNoUpdateKey(t *testing.T) {
 	c.requireNoError(c.writeUpdates("lost"))
 	c.updateNodes("later", firstExecutor)
 	c.requireKeysOf("lost")
+}
+
+func TestStateOfRunningReplacementRefusesRetiredKey(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.replaceMachine(firstOrderer, &wiring.Inventory{})
+	state := c.buildState(firstOrderer)
+	for _, state.IsRunning = range []bool{false, true} {
+		output := fmt.Sprintf("running-%t", state.IsRunning)
+		c.requireNoError(c.confirmSignedState(state, c.readConfig(firstOrderer).Tls))
+		c.requireNoError(c.writeUpdates(output))
+		c.requireNoError(c.applyUpdate(output, firstExecutor))
+		directory := require.Value(ledger.NewDirectory(c.readConfig(firstExecutor).Directory, crypto.NewSuite()))
+		if count := directory.FindCompany(1).GetRefusedKeyCount(); (count == 1) != state.IsRunning {
+			t.Errorf("update %s refuses %d keys", output, count)
+		}
+	}
 }

@@ -28,6 +28,8 @@ type Company struct {
 	AuthoritySeed []byte
 	// Clusters has one entry per shard.
 	Clusters []ClusterSecrets
+	// RefusedKeyCount is the number of the manifest's first retired keys whose attestations the nodes refuse, from format 3 on.
+	RefusedKeyCount uint32
 }
 
 // ClusterSecrets are the private counterparts of a wire.ClusterKeys.

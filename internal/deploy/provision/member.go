@@ -38,8 +38,9 @@ type Member struct {
 	// Directory holds the company's collections and their members, and nothing else.
 	Directory *ledger.Directory
 
-	manifests  map[ledger.CompanyID]*wire.Company
-	agreements map[ledger.CollectionID]Agreement
+	manifests      map[ledger.CompanyID]*wire.Company
+	agreements     map[ledger.CollectionID]Agreement
+	lastRefusedKey []byte
 }
 
 // Join verifies the company's agreements. Of manifests it keeps only those of
@@ -79,6 +80,10 @@ func (c *Company) Join(env Environment, manifests []*wire.Company, agreements []
 	if m.Directory, err = ledger.NewDirectory(encoded, env.Suite); err != nil {
 		return nil, fmt.Errorf("verify the collections of %q: %w", c.Manifest.Name, err)
 	}
+	if c.RefusedKeyCount > 0 && m.GetApprovedFormat() >= ledger.Format3 {
+		m.lastRefusedKey = c.Manifest.RetiredKeys[c.RefusedKeyCount-1].Key
+		m.Directory.RefuseKeys(m.lastRefusedKey)
+	}
 	for _, collection := range m.Directory.Collections {
 		if !collection.HasMember(c.GetID()) {
 			return nil, fmt.Errorf("company %q is not a member of collection %q", c.Manifest.Name, collection.Name)
@@ -97,7 +102,7 @@ func (m *Member) EncodeOrdererDirectory() *wire.Directory {
 
 // encodeDirectory returns a directory of collections and their members.
 func (m *Member) encodeDirectory(collections []*ledger.Collection, isForOrderer bool) *wire.Directory {
-	directory := &wire.Directory{Parameters: EncodeParameters(m.Parameters)}
+	directory := &wire.Directory{Parameters: EncodeParameters(m.Parameters), LastRefusedKey: m.lastRefusedKey}
 	for _, collection := range collections {
 		directory.Collections = append(directory.Collections, m.agreements[collection.ID].Descriptor)
 		if isForOrderer {

@@ -59,6 +59,18 @@ func (m *Member) ReplaceOrdererKey(env Environment, orderer ledger.NodeID) (*Mem
 	company.Manifest.RetiredKeys = append(company.Manifest.RetiredKeys, &wire.RetiredKey{Orderer: uint32(orderer), Key: keys[orderer.Index()]})
 	secrets.OrdererSeeds = slices.Clone(secrets.OrdererSeeds)
 	keys[orderer.Index()], secrets.OrdererSeeds[orderer.Index()] = publicKey, seed
+	return m.replaceCompany(env, &company)
+}
+
+// RefuseRetiredKeys returns the member whose nodes refuse every key that it has retired.
+func (m *Member) RefuseRetiredKeys(env Environment) (*Member, error) {
+	company := *m.Company
+	company.RefusedKeyCount = uint32(len(m.Manifest.RetiredKeys))
+	return m.replaceCompany(env, &company)
+}
+
+// replaceCompany returns company with the collections of m.
+func (m *Member) replaceCompany(env Environment, company *Company) (*Member, error) {
 	var agreements []Agreement
 	for _, collection := range m.Directory.Collections {
 		agreements = append(agreements, m.agreements[collection.ID])

@@ -83,7 +83,7 @@ func NewVoter(env node.Env, config Config, log Log, stored *wire.StableCheckpoin
 	ordererCount := config.Directory.OrdererCount()
 	v = &Voter{Config: config, env: env, log: log, votes: make([][]vote, ordererCount), isVerifying: make([]bool, ordererCount)}
 	v.timer = env.NewTimer(v.repeatVote)
-	v.stable, err = v.Directory.AdvanceCheckpoint(v.Collection, v.Self.Cluster(), v.stable, stored)
+	v.stable, err = v.Directory.TrustRetiredKeys().AdvanceCheckpoint(v.Collection, v.Self.Cluster(), v.stable, stored)
 	return v, err
 }
 
@@ -146,6 +146,21 @@ func (v *Voter) AdoptCheckpoint(proof *wire.StableCheckpoint) error {
 	}
 	v.log.HandleStableCheckpoint(stable)
 	return nil
+}
+
+// ReplaceProof takes renewed attestations of a checkpoint, and ignores them unless that is the stable one.
+func (v *Voter) ReplaceProof(proof *wire.StableCheckpoint) {
+	if bytes.Equal(proof.Statement, v.stable.Proof.GetStatement()) {
+		v.stable.Proof = proof
+		v.log.SaveStableCheckpoint(proof)
+		v.sendCheckpoint(proof, v.ClusterPeers...)
+		v.log.HandleStableCheckpoint(v.stable)
+	}
+}
+
+// HoldsStatement reports whether encoded is the stable checkpoint, or one with this orderer's durable vote.
+func (v *Voter) HoldsStatement(encoded []byte) bool {
+	return bytes.Equal(encoded, v.stable.Proof.GetStatement()) || v.findVote(v.Self.Index(), &ledger.Statement{Encoded: encoded}) != nil
 }
 
 // failIfReplayDiverged stops the node if a certified state contradicts the discarded checkpoint.
@@ -269,7 +284,8 @@ func (v *Voter) HandleCheckpoint(from ledger.NodeID, message *wire.StableCheckpo
 		return nil
 	}
 	signed := ledger.FrameCheckpointAttestation(statement.Encoded)
-	if err := v.Directory.VerifyOrdererSignatures(statement.Generation, signed, message.Attestations); err != nil {
+	generation := v.Directory.GetAttestingGeneration(from.Cluster().Company, statement.Generation)
+	if err := v.Directory.VerifyOrdererSignatures(generation, signed, message.Attestations); err != nil {
 		return err
 	}
 	if len(message.ReleaseSignature) > 0 && v.NeedsVote(statement) && !v.isVerifying[from.Index()] {

@@ -162,6 +162,9 @@ func (d *Deliverer) extendSenders() {
 	d.senders.SetRange(1, d.offeredEnd)
 }
 
+// ResumeSenders runs when a block that Log could not encode may have become available.
+func (d *Deliverer) ResumeSenders() { d.extendSenders() }
+
 // AttestThrough runs at a voter once the committed block at height, and so each earlier one, is durable.
 func (d *Deliverer) AttestThrough(height uint64) {
 	d.attester.attestThrough(height)

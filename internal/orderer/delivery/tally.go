@@ -71,7 +71,8 @@ func (r receivedAttestations) completeTally(t *tally, cluster ledger.ClusterID, 
 		}
 		attestation := &wire.Signature{Signer: uint32(signer), Signature: signature}
 		message := ledger.FrameBlockAttestation(t.header.Hash)
-		err := r.Directory.VerifyOrdererSignatures(r.getGeneration(t.header), message, []*wire.Signature{attestation})
+		generation := r.Directory.GetAttestingGeneration(cluster.Company, r.getGeneration(t.header))
+		err := r.Directory.VerifyOrdererSignatures(generation, message, []*wire.Signature{attestation})
 		if err == nil {
 			t.valid = slices.Insert(t.valid, position, attestation)
 			continue

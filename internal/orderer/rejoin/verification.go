@@ -170,6 +170,7 @@ func (v verifier) verifyAnchor(encoded *wire.Anchor) (*Anchor, error) {
 // verifyPage checks that page holds the ancestors of child, from its parent downward. committees is aligned with the page.
 func (v verifier) verifyPage(child *ledger.Header, committees []*consensus.Committee, page *wire.HistoryPage) ([]*Block, error) {
 	blocks := make([]*Block, len(page.Blocks))
+	v.Directory = v.Directory.TrustRetiredKeys()
 	for index, encoded := range page.Blocks {
 		block, err := v.verifyHeader(encoded.GetBlock().GetHeader(), encoded.GetAttestations())
 		if err != nil {

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"testing"
 
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
@@ -10,8 +9,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// A node without later blocks cannot tell when an attestation was signed.
-func TestKnownBugRetiredOrdererKeysForgeEarlierBlocks(t *testing.T) {
+// The first check is the boundary of the long-range assumption: a node without the update cannot tell when an attestation was signed.
+func TestRetiredKeysAttestEarlierBlocksUntilTheyAreRefused(t *testing.T) {
 	f, cluster := getFixture(), ledger.ClusterID{Company: 1}
 	member, forged := f.consortium.GetMember(1), f.buildEmptyChild(ledger.NewGenesisHeader(f.shared), 0, nil)
 	var attestations []*wire.Signature
@@ -21,9 +20,12 @@ func TestKnownBugRetiredOrdererKeysForgeEarlierBlocks(t *testing.T) {
 		signature := signer.Sign(ledger.FrameBlockAttestation(forged.Hash))
 		attestations = append(attestations, &wire.Signature{Signer: uint32(cluster.Orderer(index)), Signature: signature})
 	}
-	var violation error
-	if _, err := member.Directory.VerifyBlockAttestations(cluster, forged, attestations); err == nil {
-		violation = errors.New("f+1 retired keys attest a block that never committed")
+	if _, err := member.Directory.VerifyBlockAttestations(cluster, forged, attestations); err != nil {
+		t.Errorf("before the refusal: %v", err)
 	}
-	require.ExpectFailure(t, violation, `f\+1 retired keys attest a block that never committed`)
+	member = require.Value(member.RefuseRetiredKeys(provisiontest.NewEnvironment(f.Suite)))
+	directory := require.Value(ledger.NewDirectory(member.EncodeOrdererDirectory(), f.Suite))
+	if _, err := directory.VerifyBlockAttestations(cluster, forged, attestations); err == nil {
+		t.Error("f+1 refused keys attest a block that never committed")
+	}
 }
