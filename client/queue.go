@@ -44,6 +44,8 @@ type batchKey struct {
 	isKeyProbe   bool
 	// isKeyClaimed is submission.Draft.IsKeyClaimed. A claim sets it too, to share submissions with claimed transactions.
 	isKeyClaimed bool
+	// extraSteps is submission.Draft.ExtraSteps.
+	extraSteps int
 	// A submission has one credential, and orderers reject all of it for one minimum position.
 	credentialIndex, firstCredentialIndex int
 	dependencyIDs                         string
@@ -106,6 +108,7 @@ func (t *route) addCall(pending *call, key batchKey) {
 	if !isClosed {
 		now := time.Now()
 		pending.reservedBytes = t.sizer.chooseReservation(pending.shape)
+		key.extraSteps = t.sizer.steps.takeExtraSteps(pending.transaction)
 		t.queue.addCall(key, pending, now)
 		t.scheduleFlush(now)
 	}

@@ -62,7 +62,7 @@ const (
 	ReasonNotReady          Reason = "not_ready"
 	// ReasonCertificateRevoked is one orderer's claim. Once f+1 have made it, the reason is ReasonUnauthorized.
 	ReasonCertificateRevoked Reason = "certificate_revoked"
-	// ReasonBlockStepsExhausted means that a call repeatedly lacked steps, of its block or of its client's rate.
+	// ReasonBlockStepsExhausted means that a call needed more steps than its last submission had.
 	ReasonBlockStepsExhausted Reason = "block_steps_exhausted"
 	// ReasonDependencyPending means a read of a new collection before all members have updated their nodes.
 	ReasonDependencyPending Reason = "dependency_pending"

@@ -73,7 +73,7 @@ func (r *request) renew(calls []*call) *request {
 }
 
 func (r *request) hasRoomFor(pending *call) bool {
-	return len(r.calls) < ledger.MaxTransactionsPerSubmission &&
+	return len(r.calls) < computeMaxCallCount(r.extraSteps) &&
 		r.byteCount+len(pending.transaction.Encoded) <= submission.MaxPayloadBytes &&
 		r.reservedBytes+pending.reservedBytes <= ledger.MaxReservedBytes
 }
@@ -122,6 +122,7 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 		Cluster:      r.route.cluster.id,
 		IsCrossShard: r.isCrossShard,
 		IsExpensive:  r.isExpensive,
+		ExtraSteps:   r.extraSteps,
 		IsKeyClaimed: r.isKeyClaimed,
 		Now:          now,
 		Expiry:       now.Add(submissionLifetime),
@@ -180,7 +181,7 @@ func (r *request) verifyReceipts(from *link, message *wire.Receipts) {
 // were not executed for a reason that a new submission can remove.
 func (r *request) completeCalls(replies []submission.Receipt) {
 	var retries, immediateRetries []*call
-	counts := r.retryCounts
+	counts, extraSteps := r.retryCounts, r.extraSteps
 	for index, pending := range r.calls {
 		result := &replies[index].Result
 		if result.Verdict != wire.Verdict_VERDICT_NOT_EXECUTED {
@@ -204,6 +205,9 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 			continue
 		}
 		pending.setReason(convertReason(result.Reason))
+		if result.Reason == wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED {
+			extraSteps = computeRetrySteps(r.extraSteps)
+		}
 		lacksBudget := result.Reason == wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED || result.Reason == wire.Reason_REASON_RESULT_TOO_LARGE
 		if lacksBudget && pending.transaction.Query != nil {
 			r.route.queryShortageAt.Store(new(time.Now()))
@@ -221,8 +225,9 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 	}
 	r.retryImmediately(immediateRetries)
 	// Halving gets under a size budget, and the delay moves the retry to a later block.
-	for calls := range slices.Chunk(retries, (len(r.calls)+1)/2) {
+	for calls := range slices.Chunk(retries, min((len(r.calls)+1)/2, computeMaxCallCount(extraSteps))) {
 		retry := r.renew(calls)
+		retry.extraSteps = extraSteps
 		retry.retryAt = time.Now().Add(computeBackoff(r.notExecutedCount + r.budgetShortageCount))
 		retry.retryCounts, retry.isExpensive = counts, counts.budgetShortageCount > 0
 		if retry.isExpensive && !slices.ContainsFunc(calls, func(pending *call) bool { return pending.transaction.Query == nil }) {

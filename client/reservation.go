@@ -147,6 +147,7 @@ func addMargin(byteCount int) int { return seal.ComputePaddedSize(byteCount + by
 type resultSizer struct {
 	histograms [resultKindCount]sizeHistogram
 	hints      sizeHints
+	steps      stepHints
 }
 
 func (s *resultSizer) chooseReservation(shape resultShape) int {

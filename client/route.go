@@ -169,6 +169,9 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 			overBudgetCount++
 		}
 		t.sizer.recordResult(pending.shape, result)
+		if result.Reason == wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED {
+			t.sizer.steps.recordShortage(pending.transaction, r.extraSteps)
+		}
 		// A faulty orderer could order every read twice, and return only the second reply.
 		if result.Reason == wire.Reason_REASON_REPLAYED {
 			t.selector.recordRejection(from, now)

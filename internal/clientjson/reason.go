@@ -22,7 +22,7 @@ var explanations = map[client.Reason]string{
 	client.ReasonKeyNotClaimed:        "the reservation of the idempotency key was lost repeatedly; try again",
 	client.ReasonReplayed:             "the orderers returned only replies to repeated copies, which have no data; try again",
 	client.ReasonDependencyPending:    "it reads a new collection, for which a member has not updated its nodes yet; try again later",
-	client.ReasonBlockStepsExhausted:  "the blocks, or this client's rate limit, left too few steps for its calls; try again later, or split it",
+	client.ReasonBlockStepsExhausted:  "its calls needed more steps than they had got when the time ran out; try again with a longer timeout, or split it",
 	client.ReasonNoReply:              "no receipt arrived in time; check the nodes, or raise the timeout",
 	client.ReasonExpired:              "it expired before it was ordered; check this machine's clock",
 	client.ReasonUnauthorized:         "the profile's credential is expired, revoked, read-only or out of scope; ask the company for another",

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -177,4 +178,14 @@ func (t *Transaction) Inspect(env *Environment, load LoadFunc) (_ *wire.Result, 
 		value.Data = wire.AppendEncoded(slices.Clip(value.Data), &wire.ContractManifest{LogTimeNs: env.TimestampNs + env.LogTimeOffsetNs})
 	}
 	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{value}}, err
+}
+
+// EstimateSourceSteps returns the steps that an approval or an inspection usually needs for a source, and otherwise zero.
+func (t *Transaction) EstimateSourceSteps() int {
+	const approvalStepsPerByte = 12
+	if t.Approval == nil && len(t.Inspection.GetSourceDigest()) == 0 {
+		return 0
+	}
+	// Orderers see the estimate, so it must not show the exact size.
+	return 1 << bits.Len(uint(sourceReadSteps+approvalStepsPerByte*len(t.Approval.GetSource())-1))
 }

@@ -89,6 +89,16 @@ func (t *Transaction) ConcernsAllShards() bool { return t.Approval != nil || t.R
 // HasCall reports whether an operation calls a contract.
 func (t *Transaction) HasCall() bool { return t.hasCall }
 
+// FindFirstCall returns the first call of a contract, or nil.
+func (t *Transaction) FindFirstCall() *wire.Call {
+	for _, operation := range t.operations {
+		if call := operation.GetCall(); call != nil {
+			return call
+		}
+	}
+	return nil
+}
+
 // HasUnboundCall reports whether a call names no version.
 func (t *Transaction) HasUnboundCall() bool { return t.hasUnboundCall }
 

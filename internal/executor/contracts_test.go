@@ -100,7 +100,7 @@ func TestStateTransferInstallsAMissedUpgrade(t *testing.T) {
 func TestBlockStepsAreBounded(t *testing.T) {
 	require.SkipIfShort(t)
 	const callCount = 64
-	w := newWorld(t, getFixture(), 1, maker)
+	w := newWorld(t, getFormat2Fixture(), 1, maker)
 	w.commitBlock(w.private, w.private.newApproval(maker, 1))
 	issueClient := w.newClientIssuer()
 	// commitCalls returns the reasons of calls that loop loopCounts times, among cheap ones. Each has a client without debt.

@@ -39,6 +39,8 @@ type fixture struct {
 var (
 	// getFixture has no checkpoint in a test of ordinary size.
 	getFixture = sync.OnceValue(func() *fixture { return newFixture(fastcrypto.NewSuite(), 4, 1<<30, 0) })
+	// getFormat2Fixture is the same in format 2.
+	getFormat2Fixture = sync.OnceValue(func() *fixture { return newFixtureInFormat(ledger.Format2, fastcrypto.NewSuite(), 4, 1<<30, 0) })
 	// getCheckpointFixture has a checkpoint every few blocks, and several genesis chunks per shard.
 	getCheckpointFixture = sync.OnceValue(func() *fixture { return newFixture(fastcrypto.NewSuite(), 2, 16<<10, 24) })
 	// getLargeFixture has enough large documents to exceed the load budget.
@@ -49,6 +51,12 @@ func formatBalanceKey(index int) []byte  { return fmt.Appendf(nil, "balance/{%d}
 func formatDocumentKey(index int) []byte { return fmt.Appendf(nil, "document/{%d}", index) }
 
 func newFixture(suite crypto.Suite, shardCount int, checkpointBytes uint64, documentCount int, lateCollections ...string) *fixture {
+	return newFixtureInFormat(ledger.CurrentFormat, suite, shardCount, checkpointBytes, documentCount, lateCollections...)
+}
+
+func newFixtureInFormat(
+	format ledger.Format, suite crypto.Suite, shardCount int, checkpointBytes uint64, documentCount int, lateCollections ...string,
+) *fixture {
 	f := &fixture{suite: suite, identities: map[ledger.CompanyID]*submission.Identity{}, clientKeys: map[ledger.CompanyID][]byte{}, genesis: make([][]records.GenesisRecord, shardCount)}
 	addRecord := func(key, value []byte) {
 		shard := ledger.ComputeShard(key, shardCount)
@@ -67,6 +75,7 @@ func newFixture(suite crypto.Suite, shardCount int, checkpointBytes uint64, docu
 	env, spec := provisiontest.NewEnvironment(suite), provisiontest.NewPairSpec(shardCount, checkpointBytes)
 	f.Consortium = require.Value(provision.ProvisionConsortium(env, spec, provision.Options{
 		GenesisRoots: map[string][]ledger.Hash{"all": roots}, GetAddress: provisiontest.GetUnusedAddress, LateCollections: lateCollections,
+		Format: format,
 	}))
 	for _, member := range f.Members {
 		profile := require.Value(member.BuildClientProfile(env, provision.ClientSpec{Name: "client", AdministersContracts: true}, provisiontest.GetUnusedAddress))

@@ -18,7 +18,7 @@ func (l *testLog) setLeaderClock(now time.Time) {
 
 func TestFutureTimestampDoesNotPauseRepayment(t *testing.T) {
 	require.SkipIfShort(t)
-	runInBothSections(t, getFixture(), func(_ *testing.T, w *debtWorld) {
+	runInBothSections(t, getFormat2Fixture(), func(_ *testing.T, w *debtWorld) {
 		const repaymentDuration = 2 * apply.MaxDebtSteps * apply.StepDuration
 		for _, clockError := range []time.Duration{0, ledger.MaxClockError - time.Second} {
 			client, now := w.issueClient(), simnet.StartTime.Add(w.private.elapsedTime)
@@ -39,7 +39,7 @@ func TestFutureTimestampDoesNotPauseRepayment(t *testing.T) {
 // The leader time alternates between two values, so that each block repays the whole debt in it.
 func TestForgedLeaderTimeGrantsBoundedSteps(t *testing.T) {
 	require.SkipIfShort(t)
-	w := &debtWorld{world: newWorld(t, getFixture(), 1, maker), secondKeys: map[*request][]byte{}}
+	w := &debtWorld{world: newWorld(t, getFormat2Fixture(), 1, maker), secondKeys: map[*request][]byte{}}
 	w.commitBlock(w.private, w.private.newApproval(maker, 1))
 	const maxCallCount = (apply.MaxDebtSteps + int(ledger.MaxClockError/apply.StepDuration) + endlessCharge - 1) / endlessCharge
 	client := w.newClientIssuer()()

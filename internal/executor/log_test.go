@@ -22,6 +22,8 @@ type request struct {
 	*submission.Sealed
 	draft    *submission.Draft
 	expected []*wire.Outcome
+	// omitsStepsPrefix puts the submission in a batch that does not count declared steps.
+	omitsStepsPrefix bool
 }
 
 // testLog orders one collection, and executes it serially in one unsharded map.
@@ -39,6 +41,8 @@ type testLog struct {
 	timestampLeadMs uint32
 	// change goes into the next block.
 	change *wire.Change
+	// editHeader, if set, modifies the following blocks.
+	editHeader func(*wire.Header)
 
 	requests []*request
 	state    map[string]*wire.Value
@@ -129,9 +133,9 @@ func (l *testLog) getSection(r *request) int {
 }
 
 func (l *testLog) buildBatch(r *request) *ledger.Batch {
-	return require.Value(l.Parameters.ParseBatch(l.collection, wire.Encode(&wire.Batch{
+	return require.Value(l.Parameters.ParseBatch(l.collection, ledger.EncodeBatch(&wire.Batch{
 		Origin: uint32(r.Cluster.Orderer(0)), CrossShard: r.draft.IsCrossShard, Submissions: [][]byte{r.Encoded},
-	})))
+	}, l.header.GetRules().DeclaresSteps && !r.omitsStepsPrefix)))
 }
 
 // appendBlock orders requests, and returns the batches of the new l.header.
@@ -144,6 +148,9 @@ func (l *testLog) appendBlock(requests []*request) (batches []*ledger.Batch) {
 	fields := &wire.Header{TimestampNs: simnet.StartTime.Add(l.elapsedTime).UnixNano() + int64(l.header.Height), TimestampLeadMs: l.timestampLeadMs}
 	for section := range l.Parameters.ShardCount + 1 {
 		fields.Sections = append(fields.Sections, ledger.SummarizeSection(ledger.SelectSection(batches, section)))
+	}
+	if l.editHeader != nil {
+		l.editHeader(fields)
 	}
 	if l.dependency != nil && (len(l.header.Dependencies) > 0 || l.change.GetAddedDependency() != 0) {
 		fields.DependencyHeights = []uint64{l.dependency.header.Height}

@@ -13,6 +13,7 @@ import (
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
@@ -101,7 +102,7 @@ func (w *debtWorld) exhaustSteps(client *submission.Identity) {
 // A call that fails has used script.MaxSteps, so the failures count the client's steps.
 func TestClientStepsAreBoundedOverTime(t *testing.T) {
 	require.SkipIfShort(t)
-	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
+	runInBothSections(t, getFormat2Fixture(), func(t *testing.T, w *debtWorld) {
 		const blockCount, blockInterval = 9, 250 * time.Millisecond
 		heavy, light, failedCount := w.issueClient(), w.issueClient(), 0
 		for range blockCount {
@@ -127,7 +128,7 @@ func TestClientStepsAreBoundedOverTime(t *testing.T) {
 // Idle time earns no credit, and a call sees the debt of earlier ones in its block, in every slice.
 func TestClientStepsAreBoundedWithinABlock(t *testing.T) {
 	require.SkipIfShort(t)
-	runInBothSections(t, getFixture(), func(_ *testing.T, w *debtWorld) {
+	runInBothSections(t, getFormat2Fixture(), func(_ *testing.T, w *debtWorld) {
 		client := w.issueClient()
 		w.requireReasons(w.commitCalls(w.newCall(client, mediumLoopCount, false)), reasonApplied)
 		w.private.elapsedTime += time.Minute
@@ -142,7 +143,7 @@ func TestClientStepsAreBoundedWithinABlock(t *testing.T) {
 }
 
 func TestLargeSectionChargesOnlyExpensiveCalls(t *testing.T) {
-	runInBothSections(t, getFixture(), func(_ *testing.T, w *debtWorld) {
+	runInBothSections(t, getFormat2Fixture(), func(_ *testing.T, w *debtWorld) {
 		heavy, light := w.issueClient(), w.issueClient()
 		w.exhaustSteps(heavy)
 		requests := []*request{w.newCall(heavy, mediumLoopCount, false), w.newCall(heavy, mediumLoopCount, true), w.newCall(light, mediumLoopCount, true)}
@@ -154,7 +155,7 @@ func TestLargeSectionChargesOnlyExpensiveCalls(t *testing.T) {
 }
 
 func TestForgedCallsAddNoDebt(t *testing.T) {
-	runInBothSections(t, getFixture(), func(_ *testing.T, w *debtWorld) {
+	runInBothSections(t, getFormat2Fixture(), func(_ *testing.T, w *debtWorld) {
 		profile := require.Value(w.GetMember(maker).BuildClientProfile(provisiontest.NewEnvironment(w.suite), provision.ClientSpec{Name: "victim"}, provisiontest.GetUnusedAddress))
 		victim := require.Value(submission.NewIdentity(w.suite, profile.SigningSeed, profile.Credentials))
 		forger := require.Value(submission.NewIdentity(w.suite, make([]byte, len(profile.SigningSeed)), profile.Credentials))
@@ -167,7 +168,7 @@ func TestForgedCallsAddNoDebt(t *testing.T) {
 
 func TestStepDebtSurvivesRestartAndStateTransfer(t *testing.T) {
 	require.SkipIfShort(t)
-	runInBothSections(t, getCheckpointFixture(), func(_ *testing.T, w *debtWorld) {
+	runInBothSections(t, newFixtureInFormat(ledger.Format2, fastcrypto.NewSuite(), 2, 16<<10, 24), func(_ *testing.T, w *debtWorld) {
 		client := w.issueClient()
 		w.exhaustSteps(client)
 		w.commitRandomBlocks(100)
@@ -187,7 +188,7 @@ func TestStepDebtSurvivesRestartAndStateTransfer(t *testing.T) {
 
 // The calls conflict with each other and with built-in transactions.
 func TestChargedCallsMatchSerialExecution(t *testing.T) {
-	w, random := newWorld(t, getFixture(), 1, maker, supplier), rand.New(rand.NewPCG(3, 4))
+	w, random := newWorld(t, getFormat2Fixture(), 1, maker, supplier), rand.New(rand.NewPCG(3, 4))
 	w.commitBlock(w.all, w.all.newApproval(maker, 1), w.all.newApproval(supplier, 1))
 	for _, callCount := range []int{8, 8, 8, 2 * plan.MaxSmallSectionCount} {
 		var requests []*request

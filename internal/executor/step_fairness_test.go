@@ -33,7 +33,7 @@ func (w *debtWorld) commitAfterFlood(flooder *submission.Identity, last *request
 }
 
 func TestForgedRetriesTakeNoShareOfTheSteps(t *testing.T) {
-	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
+	runInBothSections(t, getFormat2Fixture(), func(t *testing.T, w *debtWorld) {
 		env, spec := provisiontest.NewEnvironment(w.suite), provision.ClientSpec{Name: "victim"}
 		profile := require.Value(w.GetMember(maker).BuildClientProfile(env, spec, provisiontest.GetUnusedAddress))
 		forger := require.Value(submission.NewIdentity(w.suite, make([]byte, len(profile.SigningSeed)), profile.Credentials))
@@ -45,7 +45,7 @@ func TestForgedRetriesTakeNoShareOfTheSteps(t *testing.T) {
 
 func TestRetriesOfOneClientDoNotStarveAnother(t *testing.T) {
 	require.SkipIfShort(t)
-	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
+	runInBothSections(t, getFormat2Fixture(), func(t *testing.T, w *debtWorld) {
 		flooder, other := w.issueClient(), w.issueClient()
 		w.exhaustSteps(flooder)
 		for range 2 {
@@ -57,24 +57,9 @@ func TestRetriesOfOneClientDoNotStarveAnother(t *testing.T) {
 	})
 }
 
-// The rate limit is per key, so a company that issues more keys gets more of its partners' executors.
-func TestKnownBugSeveralKeysExceedTheStepRate(t *testing.T) {
-	require.SkipIfShort(t)
-	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
-		const keyCount = 3 * burstCallCount
-		violation := fmt.Errorf("%d keys of one client name each reached the step limit at the same log time", keyCount)
-		for range keyCount {
-			if w.commitCalls(w.newCall(w.issueClient(), endlessLoopCount, true))[0] == reasonExhausted {
-				violation = nil
-			}
-		}
-		require.ExpectFailure(t, violation, "12 keys of one client name each reached the step limit at the same log time")
-	})
-}
-
 func TestReplaysOfAnExecutedCallAddNoDebt(t *testing.T) {
 	require.SkipIfShort(t)
-	w := newWorld(t, getFixture(), 1, maker)
+	w := newWorld(t, getFormat2Fixture(), 1, maker)
 	w.commitBlock(w.private, w.private.newApproval(maker, 1))
 	readOnly := newSumCall(1, endlessLoopCount, nil, nil)
 	call := readOnly.GetCall()
@@ -91,7 +76,7 @@ func TestReplaysOfAnExecutedCallAddNoDebt(t *testing.T) {
 // The copies divide a cross section's steps, so none completes or leaves an outcome.
 func TestReplaysOfAnUnexecutedCallAddNoDebt(t *testing.T) {
 	require.SkipIfShort(t)
-	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
+	runInBothSections(t, getFormat2Fixture(), func(t *testing.T, w *debtWorld) {
 		victim := w.issueClient()
 		w.commitBlock(w.private, slices.Repeat([]*request{w.newCall(victim, largeLoopCount, false)}, 32)...)
 		var violation error
@@ -105,7 +90,7 @@ func TestReplaysOfAnUnexecutedCallAddNoDebt(t *testing.T) {
 // Other clients take the steps of each block, so no copy completes.
 func TestReplaysInLaterBlocksAddNoDebt(t *testing.T) {
 	require.SkipIfShort(t)
-	runInBothSections(t, getFixture(), func(t *testing.T, w *debtWorld) {
+	runInBothSections(t, getFormat2Fixture(), func(t *testing.T, w *debtWorld) {
 		replayed := w.newCall(w.issueClient(), endlessLoopCount, false)
 		for blockIndex := range 2 {
 			var requests []*request
@@ -130,7 +115,7 @@ func TestReplaysInLaterBlocksAddNoDebt(t *testing.T) {
 }
 
 func TestLargeProposalsAreChargedForTheirCompilation(t *testing.T) {
-	w := newWorld(t, getFixture(), 1, maker)
+	w := newWorld(t, getFormat2Fixture(), 1, maker)
 	var reasons []wire.Reason
 	for index := range byte(3) {
 		approval := &wire.Approval{Contract: "large", Source: slices.Repeat([]byte{'#'}, script.MaxSourceBytes)}

@@ -85,6 +85,9 @@ func (p Parameters) ParseHashedBatch(collection *Collection, encoded []byte, dig
 		if submission.GetReplyingCluster() != cluster || submission.Envelope.CrossShard != body.CrossShard {
 			return nil, errors.New("submission belongs in another cluster's batch or another section")
 		}
+		if hasStepsPrefix(encoded) {
+			submission.decodeExtraSteps()
+		}
 		if batch.addSubmission(submission); len(batch.Minimums) > collection.getMaxVectorLength() {
 			return nil, fmt.Errorf("batch has minimum positions for over %d collections", collection.getMaxVectorLength())
 		}
@@ -99,6 +102,7 @@ func (b *Batch) addSubmission(submission *Submission) {
 	b.Submissions = append(b.Submissions, submission)
 	b.TransactionCount += int(submission.Envelope.TransactionCount)
 	b.ReservedBytes = addReservedBytes(b.ReservedBytes, submission.Envelope.ResultBytes)
+	b.StepBytes = addReservedBytes(b.StepBytes, submission.computeStepBytes())
 	for _, minimum := range submission.Envelope.Minimums {
 		id := CollectionID(minimum.Collection)
 		index, found := slices.BinarySearchFunc(b.Minimums, id, func(m Minimum, id CollectionID) int { return cmp.Compare(m.Collection, id) })
@@ -134,22 +138,26 @@ func EncodeBatches(batches []*Batch) [][]byte {
 	return encoded
 }
 
-// SummarizeSection returns the header's commitment to a section's batches.
+// SummarizeSection returns the header's commitment to a section's batches, in the current format.
 func SummarizeSection(batches []*Batch) *wire.SectionSummary {
+	return summarizeSection(batches, CurrentFormat.GetRules())
+}
+
+func summarizeSection(batches []*Batch, rules *Rules) *wire.SectionSummary {
 	var builder sectionBuilder
 	for _, batch := range batches {
-		builder.addBatch(&batch.BatchSummary)
+		builder.addBatch(&batch.BatchSummary, rules)
 	}
 	return builder.buildSummary()
 }
 
 // SummarizeSections returns the header's commitment to each section, and each section's
 // concatenated digests, for a block with the given batches in position order.
-func (p Parameters) SummarizeSections(batches []*BatchSummary) (sections []*wire.SectionSummary, digests [][]byte) {
+func (p Parameters) SummarizeSections(batches []*BatchSummary, rules *Rules) (sections []*wire.SectionSummary, digests [][]byte) {
 	sections, digests = make([]*wire.SectionSummary, p.ShardCount+1), make([][]byte, p.ShardCount+1)
 	builders := make([]sectionBuilder, len(sections))
 	for _, batch := range batches {
-		builders[batch.Section].addBatch(batch)
+		builders[batch.Section].addBatch(batch, rules)
 	}
 	for section := range sections {
 		sections[section], digests[section] = builders[section].buildSummary(), builders[section].digests
@@ -163,10 +171,10 @@ type sectionBuilder struct {
 	digests                     []byte
 }
 
-func (b *sectionBuilder) addBatch(batch *BatchSummary) {
+func (b *sectionBuilder) addBatch(batch *BatchSummary, rules *Rules) {
 	b.transactionCount += batch.TransactionCount
 	b.byteCount += batch.ByteCount
-	b.reservedBytes = addReservedBytes(b.reservedBytes, batch.ReservedBytes)
+	b.reservedBytes = addReservedBytes(b.reservedBytes, batch.ComputeReservation(rules))
 	b.digests = append(b.digests, batch.Digest[:]...)
 }
 

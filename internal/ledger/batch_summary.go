@@ -23,6 +23,8 @@ type BatchSummary struct {
 	TransactionCount, ByteCount int
 	// ReservedBytes is the size that the submissions reserve for results, up to maxCountedReservedBytes.
 	ReservedBytes uint32
+	// StepBytes is the same for their declared steps.
+	StepBytes uint32
 	// Minimums holds the submissions' highest minimum for each collection, in ascending order of ID.
 	Minimums []Minimum
 }
@@ -32,6 +34,7 @@ func (s *BatchSummary) EncodeSummary() []byte {
 	fields := &wire.BatchSummary{
 		Digest: s.Digest[:], Origin: uint32(s.Origin), BaseHeight: s.BaseHeight,
 		TransactionCount: uint32(s.TransactionCount), ByteCount: uint32(s.ByteCount), ReservedBytes: s.ReservedBytes,
+		StepBytes: s.StepBytes,
 	}
 	for _, minimum := range s.Minimums {
 		fields.Minimums = append(fields.Minimums,
@@ -57,7 +60,7 @@ func (p Parameters) ParseBatchSummary(collection *Collection, encoded []byte) (*
 	summary := &BatchSummary{
 		Digest: digest, Origin: NodeID(fields.Origin), Section: NodeID(fields.Origin).Cluster().Shard,
 		BaseHeight: fields.BaseHeight, TransactionCount: int(fields.TransactionCount), ByteCount: int(fields.ByteCount),
-		ReservedBytes: fields.ReservedBytes,
+		ReservedBytes: fields.ReservedBytes, StepBytes: fields.StepBytes,
 	}
 	for _, minimum := range fields.Minimums {
 		summary.Minimums = append(summary.Minimums, Minimum{CollectionID(minimum.Collection), minimum.Position})

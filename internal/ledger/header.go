@@ -220,7 +220,7 @@ func (h *Header) HasSectionDigests(section int, digests []byte) bool {
 
 // CheckSection verifies that batches are exactly the given section of the block.
 func (h *Header) CheckSection(section int, batches []*Batch) error {
-	if !h.HasSection(section, SummarizeSection(batches)) ||
+	if !h.HasSection(section, h.summarizeCommittedSection(section, batches)) ||
 		slices.ContainsFunc(batches, func(batch *Batch) bool { return batch.Section != section }) {
 		return fmt.Errorf("section %d of block %d does not match its header", section, h.Height)
 	}

@@ -70,6 +70,8 @@ type Rules struct {
 	HasChargeMarkers bool
 	// InterleavesQueries: the queries of a block share its query budget by client.
 	InterleavesQueries bool
+	// DeclaresSteps: a transaction gets the steps that its envelope declares, instead of a share of the block and a debt.
+	DeclaresSteps bool
 
 	// Contracts.
 

@@ -22,6 +22,7 @@ func buildFormat3Rules() Rules {
 	rules.ComparesCanonicalCalls = true
 
 	// Budgets.
+	rules.DeclaresSteps = true
 
 	// Contracts.
 	rules.RefusesUnreachedPositions = true

@@ -40,6 +40,8 @@ type Submission struct {
 	Encoded  []byte
 	Body     wire.Submission
 	Envelope wire.Envelope
+	// ExtraSteps is what each transaction may use beyond FreeSteps.
+	ExtraSteps uint32
 }
 
 // GetReplyingCluster returns the cluster that answers the submission.
@@ -57,10 +59,13 @@ func (s *Submission) DecodeClientFormat() Format {
 }
 
 // EncodeEnvelope returns the encoding of envelope in a submission for format.
-func EncodeEnvelope(envelope *wire.Envelope, format Format) ([]byte, error) {
+func EncodeEnvelope(envelope *wire.Envelope, format Format, extraSteps int) ([]byte, error) {
 	var extension wire.EnvelopeExtension
 	if format.GetRules().RequiresClientFormat {
 		extension.FormatVersion = format.Encode()
+	}
+	if format.GetRules().DeclaresSteps {
+		extension.ExtraSteps = uint32(extraSteps)
 	}
 	size := envelope.SizeVT()
 	encoded := make([]byte, size+extension.SizeVT())
@@ -93,6 +98,7 @@ func ParseSubmission(collection *Collection, encoded []byte) (*Submission, error
 	if err := submission.decodeFields(collection, encoded); err != nil {
 		return nil, err
 	}
+	submission.decodeExtraSteps()
 	return submission, nil
 }
 

@@ -10,6 +10,7 @@ import (
 const (
 	transactionWork = 30 * time.Microsecond
 	// sessionWork is the key exchange for each BytesPerEncapsulation of submissions and of reserved results.
+	// Declared steps count as reserved bytes, which makes each about 12 ns.
 	sessionWork = 100 * time.Microsecond
 	// checkpointWork is the work that fills a checkpoint interval.
 	checkpointWork = 1500 * time.Millisecond
@@ -18,12 +19,15 @@ const (
 	MinIdleCheckpointGap = 5 * time.Second
 )
 
-func computeSectionWork(section *wire.SectionSummary) time.Duration {
-	reservedBytes := int(section.GetReservedBytes())
-	if reservedBytes >= maxCountedReservedBytes {
-		reservedBytes = MaxSectionReservedBytes // A summary counts no further.
+func getMaxReservedBytes(section *wire.SectionSummary) int {
+	if section.GetReservedBytes() >= maxCountedReservedBytes {
+		return MaxSectionReservedBytes // A summary counts no further.
 	}
-	sessionCount := CountRequiredEncapsulations(int(section.GetByteCount()) + reservedBytes)
+	return int(section.GetReservedBytes())
+}
+
+func computeSectionWork(section *wire.SectionSummary) time.Duration {
+	sessionCount := CountRequiredEncapsulations(int(section.GetByteCount()) + getMaxReservedBytes(section))
 	return time.Duration(section.GetTransactionCount())*transactionWork + time.Duration(sessionCount)*sessionWork
 }
 

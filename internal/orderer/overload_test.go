@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/ledger/ledgertest"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -124,5 +125,61 @@ func TestFaultyOrdererCannotOutrunExecution(t *testing.T) {
 	}
 	if term := c.subject.history.committed.Term; term != 1 {
 		t.Errorf("the term is %d, expected no leader change", term)
+	}
+}
+
+func (c *testCluster) encodeCalls(transactionCount uint32, extraSteps int) []byte {
+	envelope := &wire.Envelope{Collection: uint64(c.subject.collection.ID), Company: 1, TransactionCount: transactionCount, Expiry: c.Now().Unix() + 60}
+	c.submissionCount++
+	return ledgertest.BuildSubmissionWithSteps(c.Suite, envelope, extraSteps, c.submissionCount, make([]byte, 32))
+}
+
+// slowestStepCost is the time of the most expensive kind of contract step.
+const slowestStepCost = 50 * time.Nanosecond
+
+// One orderer bypasses its admission, and offers calls that use all their steps, at ten times the executors' capacity.
+func TestFaultyOrdererCannotOutrunExecutionWithSteps(t *testing.T) {
+	const floodDuration, submissionsPerBatch = 150 * time.Second, 3
+	for name, flood := range map[string]struct {
+		transactionCount uint32
+		extraSteps       int
+		maxLag           time.Duration
+	}{"declared steps": {1, ledger.MaxDeclaredSteps, 25 * time.Second}, "free steps": {256, 0, 45 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			model := &executorModel{cluster: c, cost: time.Duration(int(flood.transactionCount)*(ledger.FreeSteps+flood.extraSteps)) * slowestStepCost}
+			faulty := c.FindHost(ownCluster.Orderer((c.subject.self.Index() + 1) % len(c.orderers)))
+			var maxLag time.Duration
+			for c.GetElapsed() < floodDuration {
+				batch := &wire.Batch{Origin: uint32(c.subject.self), BaseHeight: c.subject.history.committed.Height}
+				for range submissionsPerBatch {
+					batch.Submissions = append(batch.Submissions, c.encodeCalls(flood.transactionCount, flood.extraSteps))
+				}
+				body := &wire.Message_Batches{Batches: &wire.Batches{Batches: [][]byte{ledger.EncodeBatch(batch, true)}}}
+				faulty.GetEnv().Send(&wire.Message{Collection: uint64(c.subject.collection.ID), Body: body}, c.subject.getLeader())
+				c.RunFor(submissionsPerBatch * model.cost / 10)
+				model.scheduleDelivered()
+				maxLag = max(maxLag, model.idleAt-c.GetElapsed())
+			}
+			if t.Logf("at most %v of ordered work was unexecuted", maxLag); maxLag > flood.maxLag || maxLag < time.Second {
+				t.Errorf("expected between 1 s and %v", flood.maxLag)
+			}
+		})
+	}
+}
+
+// Each of 100 keys offers a call at the step limit.
+func TestDeclaredStepsOfSeveralKeysShareOneQuota(t *testing.T) {
+	c, admittedCount := startCluster(t), 0
+	for index := range uint32(100) {
+		if c.submit(ledger.NewClientID(1, 100+index), privateName, c.encodeCalls(1, ledger.MaxDeclaredSteps)) == 0 {
+			admittedCount++
+		}
+	}
+	if admittedCount != 3 {
+		t.Errorf("%d calls were admitted, expected 3", admittedCount)
+	}
+	if reason := c.submit(firstClient, privateName, c.encodeCalls(1, 16384)); reason != 0 {
+		t.Errorf("another client's call of 16,384 steps was rejected with %v", reason)
 	}
 }

@@ -164,6 +164,9 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 // selectContent omits dependency reads from a required block. A refused vector then cannot keep a term from
 // starting, and a change cannot alter the rules or the vector for which the reads were checked.
 func (v *voter) selectContent(parent *ledger.Header, uncommitted []*consensus.Block, change *ledger.Change, isRequired bool) mempool.Content {
+	if change != nil && change.FormatVersion > parent.FormatVersion && parent.GetRules().AcceptsSubmissions {
+		return mempool.Content{} // The pool summarizes its batches under the rules of parent.
+	}
 	if vector.AdvancesOnlyReads(parent, change) && isRequired {
 		return v.log.mempool.SelectContentWithoutReads(parent, uncommitted)
 	}
@@ -180,7 +183,7 @@ func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempoo
 	v.reportOverload()
 	fields := &wire.Header{Term: term, TimestampNs: ledger.ChooseTimestampNs(parent, now), Sections: content.Sections}
 	if fields.Sections == nil {
-		fields.Sections, _ = v.log.directory.SummarizeSections(nil)
+		fields.Sections, _ = v.log.directory.SummarizeSections(nil, parent.GetRules())
 	}
 	if change != nil {
 		fields.SignedChange = v.changes.buildSignedChange(change)

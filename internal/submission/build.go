@@ -34,8 +34,10 @@ type Draft struct {
 	// Format is the latest that the collection is known to have. Zero means the descriptor's.
 	Format   ledger.Format
 	Minimums []*wire.MinimumPosition
-	// IsExpensive asks for more steps and writes, for transactions that an earlier block had too few for.
+	// IsExpensive asks for more writes, and in format 2 more steps, for transactions that an earlier block had too few for.
 	IsExpensive bool
+	// ExtraSteps is what each transaction may use beyond ledger.FreeSteps. Seal raises it for approvals and inspections.
+	ExtraSteps int
 	// IsKeyClaimed states that the shard of each transaction's idempotency key has granted a claim for it.
 	IsKeyClaimed bool
 	// Only Encoded and Digest reach the submission.
@@ -83,8 +85,9 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 		Certification: key.certification, Transactions: make([][]byte, count),
 		ResultBytes: reservations.sizes, Expensive: draft.IsExpensive,
 	}
+	extraSteps := draft.ExtraSteps
 	for index, transaction := range draft.Transactions {
-		request.Transactions[index] = transaction.Encoded
+		request.Transactions[index], extraSteps = transaction.Encoded, max(extraSteps, transaction.EstimateSourceSteps())
 	}
 	buffers, size := sealingBufferPool.Get().(*sealingBuffers), request.SizeVT()
 	defer sealingBufferPool.Put(buffers)
@@ -97,7 +100,7 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 	if _, err := request.MarshalToSizedBufferVT(buffers.plaintext[len(prefix):]); err != nil {
 		return nil, err
 	}
-	sealed, err := session.sealRequest(key.signer, buffers, draft.Format, &wire.Envelope{
+	sealed, err := session.sealRequest(key.signer, buffers, draft.Format, extraSteps, &wire.Envelope{
 		Collection:       uint64(session.collection.ID),
 		Company:          uint32(draft.Cluster.Company),
 		Shard:            uint32(draft.Cluster.Shard),
@@ -127,7 +130,9 @@ type sealingBuffers struct {
 var sealingBufferPool = sync.Pool{New: func() any { return new(sealingBuffers) }}
 
 // sealRequest encrypts buffers.plaintext under envelope, and signs the submission.
-func (s *Session) sealRequest(signer crypto.Signer, buffers *sealingBuffers, format ledger.Format, envelope *wire.Envelope) (*Sealed, error) {
+func (s *Session) sealRequest(
+	signer crypto.Signer, buffers *sealingBuffers, format ledger.Format, extraSteps int, envelope *wire.Envelope,
+) (*Sealed, error) {
 	reservations := reservationTable{ciphertextBytes: seal.ComputeRequestSize(len(buffers.plaintext)), totalBytes: int(envelope.ResultBytes)}
 	if reservations.ciphertextBytes > ledger.MaxSubmissionBytes {
 		return nil, fmt.Errorf("request of %d bytes exceeds %d", reservations.ciphertextBytes, ledger.MaxSubmissionBytes)
@@ -136,7 +141,7 @@ func (s *Session) sealRequest(signer crypto.Signer, buffers *sealingBuffers, for
 	if err != nil {
 		return nil, err
 	}
-	encodedEnvelope, err := ledger.EncodeEnvelope(envelope, max(format, s.collection.Format))
+	encodedEnvelope, err := ledger.EncodeEnvelope(envelope, max(format, s.collection.Format), extraSteps)
 	if err != nil {
 		return nil, err
 	}

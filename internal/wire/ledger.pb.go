@@ -158,6 +158,8 @@ type EnvelopeExtension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The format whose rules the client expects. A block of a later format does not execute the submission.
 	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The contract steps that each transaction may use beyond the free ones.
+	ExtraSteps    uint32 `protobuf:"varint,21,opt,name=extra_steps,json=extraSteps,proto3" json:"extra_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (*EnvelopeExtension) Descriptor() ([]byte, []int) {
 func (x *EnvelopeExtension) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *EnvelopeExtension) GetExtraSteps() uint32 {
+	if x != nil {
+		return x.ExtraSteps
 	}
 	return 0
 }
@@ -1465,9 +1474,11 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"signingKey\x12!\n" +
 	"\fresult_bytes\x18\n" +
 	" \x01(\rR\vresultBytes\x12\x1b\n" +
-	"\tclock_era\x18\x0e \x01(\rR\bclockEraJ\x04\b\x0f\x10\x18\":\n" +
+	"\tclock_era\x18\x0e \x01(\rR\bclockEraJ\x04\b\x0f\x10\x18\"[\n" +
 	"\x11EnvelopeExtension\x12%\n" +
-	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\"M\n" +
+	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x12\x1f\n" +
+	"\vextra_steps\x18\x15 \x01(\rR\n" +
+	"extraSteps\"M\n" +
 	"\x0fMinimumPosition\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1481,7 +1492,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"ciphertext\x18\x04 \x01(\fR\n" +
 	"ciphertext\x12\x1c\n" +
-	"\tsignature\x18\x0f \x01(\fR\tsignature\"\xd9\x01\n" +
+	"\tsignature\x18\x0f \x01(\fR\tsignature\"\xdf\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x1f\n" +
 	"\vcross_shard\x18\x02 \x01(\bR\n" +
@@ -1490,7 +1501,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x04 \x01(\fR\rrecoveryNonce\x12\x1f\n" +
 	"\vbase_height\x18\x05 \x01(\x04R\n" +
 	"baseHeight\x12-\n" +
-	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignature\"\xfc\x05\n" +
+	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignatureJ\x04\b\x0f\x10\x10\"\xfc\x05\n" +
 	"\x06Header\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +

@@ -152,6 +152,13 @@ func (m *EnvelopeExtension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExtraSteps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtraSteps))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
@@ -1293,6 +1300,9 @@ func (m *EnvelopeExtension) SizeVT() (n int) {
 	if m.FormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
 	}
+	if m.ExtraSteps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtraSteps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2075,6 +2085,25 @@ func (m *EnvelopeExtension) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraSteps", wireType)
+			}
+			m.ExtraSteps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraSteps |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5340,6 +5369,25 @@ func (m *EnvelopeExtension) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraSteps", wireType)
+			}
+			m.ExtraSteps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraSteps |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -315,6 +315,8 @@ type BatchSummary struct {
 	Minimums         []*MinimumPosition     `protobuf:"bytes,6,rep,name=minimums,proto3" json:"minimums,omitempty"`
 	// The sum of its submissions' Envelope.result_bytes, up to 16 MiB.
 	ReservedBytes uint32 `protobuf:"varint,12,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// What its submissions' declared steps add to reserved_bytes since format 3, up to 16 MiB.
+	StepBytes     uint32 `protobuf:"varint,21,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *BatchSummary) GetMinimums() []*MinimumPosition {
 func (x *BatchSummary) GetReservedBytes() uint32 {
 	if x != nil {
 		return x.ReservedBytes
+	}
+	return 0
+}
+
+func (x *BatchSummary) GetStepBytes() uint32 {
+	if x != nil {
+		return x.StepBytes
 	}
 	return 0
 }
@@ -685,7 +694,7 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\x12-\n" +
 	"\x12recovered_orderers\x18\x03 \x03(\rR\x11recoveredOrderers\x12#\n" +
-	"\rbatch_indexes\x18\x04 \x03(\rR\fbatchIndexes\"\x8a\x02\n" +
+	"\rbatch_indexes\x18\x04 \x03(\rR\fbatchIndexes\"\xa9\x02\n" +
 	"\fBatchSummary\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x1f\n" +
@@ -695,7 +704,9 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\rR\tbyteCount\x126\n" +
 	"\bminimums\x18\x06 \x03(\v2\x1a.cordon.v1.MinimumPositionR\bminimums\x12%\n" +
-	"\x0ereserved_bytes\x18\f \x01(\rR\rreservedBytes\"\x85\x01\n" +
+	"\x0ereserved_bytes\x18\f \x01(\rR\rreservedBytes\x12\x1d\n" +
+	"\n" +
+	"step_bytes\x18\x15 \x01(\rR\tstepBytes\"\x85\x01\n" +
 	"\x10AvailabilityVote\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
 	"\x0esummary_hashes\x18\x02 \x01(\fR\rsummaryHashes\x122\n" +

@@ -276,6 +276,13 @@ func (m *BatchSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StepBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StepBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.ReservedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBytes))
 		i--
@@ -682,6 +689,9 @@ func (m *BatchSummary) SizeVT() (n int) {
 	}
 	if m.ReservedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedBytes))
+	}
+	if m.StepBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StepBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1580,6 +1590,25 @@ func (m *BatchSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReservedBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepBytes", wireType)
+			}
+			m.StepBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StepBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2970,6 +2999,25 @@ func (m *BatchSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReservedBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepBytes", wireType)
+			}
+			m.StepBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StepBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -14,7 +14,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// The rate limit of a client's steps, a leaky bucket over log time. A client has one
+// The rate limit of a client's steps in formats 1 and 2, a leaky bucket over log time. A client has one
 // debt for each shard's sections, and one for the cross sections. See journal/contracts.md.
 const (
 	// FreeSteps is what a transaction may use whatever the debt. Only further steps add to it.

@@ -83,7 +83,12 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
 	default:
 		var err error
-		if effect, err = r.executeWithinRate(s, t); err != nil {
+		if r.environment.Rules.DeclaresSteps {
+			effect, err = r.executeBody(s, t, int(t.Steps))
+		} else {
+			effect, err = r.executeWithinRate(s, t)
+		}
+		if err != nil {
 			return Answer{}, err
 		}
 	}
@@ -123,10 +128,10 @@ func (r *Run) collectArguments(s *sectionRun, t *plan.Transaction) (loadedBytes 
 // executeBody runs an admitted transaction on r.arguments with at most maxSteps, and changes no record.
 func (r *Run) executeBody(s *sectionRun, t *plan.Transaction, maxSteps int) (effect contract.Effect, err error) {
 	env := &r.environment
-	env.Position, env.Caller, env.Steps, env.UsedSteps = t.Position, t.Opened.GetCredential(), min(
-		maxSteps,
-		s.getBlockSteps(t),
-	), 0
+	env.Position, env.Caller, env.Steps, env.UsedSteps = t.Position, t.Opened.GetCredential(), min(maxSteps, script.MaxSteps), 0
+	if !env.Rules.DeclaresSteps {
+		env.Steps = min(maxSteps, s.getBlockSteps(t))
+	}
 	switch {
 	case t.Body.Query != nil:
 		effect.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED} // The page is computed when the block is signed.

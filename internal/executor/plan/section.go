@@ -45,7 +45,12 @@ func (b *Block) planSection(submissions []Submission, isCross bool, isRevoked Re
 		sectionIndex = b.ShardCount
 	}
 	s.Transactions = admitTransactions(b.Header, submissions, b.Header.GetSectionStart(sectionIndex), isRevoked)
-	meteredCount := s.assignSteps(b.Header.Height)
+	meteredCount := 0
+	if s.rules.DeclaresSteps {
+		s.assignDeclaredSteps(b.Header, sectionIndex)
+	} else {
+		meteredCount = s.assignSteps(b.Header.Height)
+	}
 	s.declareKeys(b, meteredCount)
 	if isCross {
 		s.assignWriteAllowances(b.Header.Height, int(b.Header.Sections[sectionIndex].TransactionCount))
@@ -104,7 +109,7 @@ func (s *Section) declareSystemKeys(b *Block, t *Transaction, meteredCount int) 
 		})
 		s.declareOutcomeCopies(t)
 	}
-	if s.IsCross && declaresDebt(t, meteredCount) {
+	if s.IsCross && !s.rules.DeclaresSteps && declaresDebt(t, meteredCount) {
 		t.DebtSlot = s.declareSystemKey(locateCrossDebt(t.Opened, b.ShardCount))
 		if s.rules.HasChargeMarkers {
 			t.ChargeMarkerSlot = s.declareKey(t.BuildChargeMarkerKey(int(s.Keys[t.DebtSlot].Shard)))

@@ -10,7 +10,7 @@ import (
 // No shard executes a whole cross section, so no shard can keep a running total of what its transactions use. Each
 // transaction instead gets shares that depend only on the section's encoding. See journal/fair-budgets.md.
 
-// The steps of a block's contracts. A transaction that needs more than it is given, but
+// The steps of a block's contracts in formats 1 and 2. A transaction that needs more than it is given, but
 // perhaps no more than script.MaxSteps, is not executed. See journal/contracts.md.
 const (
 	// SectionSteps is divided equally among the metered transactions of a section. In a
@@ -33,6 +33,21 @@ const (
 	// MaxWriteBytes exceeds the records and the outcome of any transaction. One of those retries gets it.
 	MaxWriteBytes = 5 << 20
 )
+
+// assignDeclaredSteps gives each transaction its free steps and, if header counts them, its declared ones.
+func (s *Section) assignDeclaredSteps(header *ledger.Header, sectionIndex int) {
+	extraSteps := 0
+	for _, entry := range s.submissions {
+		extraSteps += int(entry.Source.ExtraSteps * entry.Source.Envelope.TransactionCount)
+	}
+	areCounted := header.CountsSteps(sectionIndex, extraSteps)
+	for index := range s.Transactions {
+		t := &s.Transactions[index]
+		if t.Steps = ledger.FreeSteps; areCounted && extraSteps > 0 {
+			t.Steps += int32(t.Opened.Submission.ExtraSteps)
+		}
+	}
+}
 
 // assignSteps gives each metered transaction its share of the steps, and returns their number.
 func (s *Section) assignSteps(height uint64) (meteredCount int) {

@@ -95,7 +95,7 @@ func (in *Intake) HandleSubmission(client ledger.NodeID, encoded []byte) {
 		return
 	}
 	admitted := &waiter{
-		client: client, id: id, usage: getUsage(submission), reservedBytes: int(submission.Envelope.ResultBytes),
+		client: client, id: id, usage: getUsage(submission), reservedBytes: submission.ComputeReservation(),
 	}
 	in.waiters.add(admitted)
 	if isOversized || in.isProbeDue() {

@@ -42,7 +42,7 @@ const (
 func (in *Intake) isWithinLimits(client ledger.NodeID, submission *ledger.Submission) bool {
 	held := in.waiters.usageByClient[client.GetClient()]
 	return in.log.GetCongestion() != CongestionFull && held.add(getUsage(submission)).isWithin(clientQuota) &&
-		in.waiters.reservations.hasRoom(client.GetClient(), int(submission.Envelope.ResultBytes), in.env.Now())
+		in.waiters.reservations.hasRoom(client.GetClient(), submission.ComputeReservation(), in.env.Now())
 }
 
 // canAdmitOversized admits one submission at a time that exceeds every share, so that a lasting overload does not starve it.
@@ -83,7 +83,7 @@ func (in *Intake) isProbeDue() bool {
 // would raise the limit for the next one, and the backlog would keep growing.
 func (in *Intake) isLight(held usage, submission *ledger.Submission) bool {
 	added := getUsage(submission)
-	isSmall := added.isWithin(smallSubmission) && submission.Envelope.ResultBytes <= maxSmallResultBytes
+	isSmall := added.isWithin(smallSubmission) && submission.ComputeReservation() <= maxSmallResultBytes
 	if held.transactionCount == 0 && (isSmall || in.isProbeDue()) {
 		return true
 	}

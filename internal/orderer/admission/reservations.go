@@ -11,7 +11,7 @@ import (
 // At f=1, the quotas of a cluster add up to what one block's bundle can return. See journal/large-value-overload.md.
 const reservedBytesQuota = 4 << 20
 
-// reservations counts the result bytes that the unanswered submissions have reserved. A read of a large value
+// reservations counts the bytes that the unanswered submissions have reserved for results and steps. A read of a large value
 // is small and quickly ordered, so the other limits would admit many times what the executors can return.
 type reservations struct {
 	bytesByClient map[ledger.NodeID]int

@@ -12,6 +12,8 @@ const (
 	maxBacklogWork    = 3 * time.Second
 	resumeBacklogWork = 2 * time.Second
 
+	// Each escalationWork that a backlog grows under a work request shows that its work is underestimated.
+	escalationWork = 500 * time.Millisecond
 	// minMarkerWork and maxMarkerCount bound the memory of a backlog while the executors are stopped.
 	minMarkerWork  = 50 * time.Millisecond
 	maxMarkerCount = 4096
@@ -36,6 +38,8 @@ type backlog struct {
 	// progressAt is the time of the last release, or from which one has been owed.
 	progressAt  time.Time
 	isExcessive bool
+	// workAtRelease is the backlog after the last release. It does not grow while the executors are stopped.
+	workAtRelease time.Duration
 }
 
 func (b *backlog) addBlock(height uint64, work time.Duration, hasRelease bool, now time.Time) {
@@ -59,6 +63,7 @@ func (b *backlog) removeThrough(height uint64, now time.Time) {
 	for len(b.markers) > 0 && b.markers[0].height <= height {
 		b.markers = b.markers[1:]
 	}
+	b.workAtRelease = b.getWork()
 	b.isExcessive = b.isExcessive && b.getWork() > resumeBacklogWork
 }
 

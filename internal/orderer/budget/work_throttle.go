@@ -34,6 +34,8 @@ type WorkThrottle struct {
 	backlog    backlog
 	requests   requestTable
 	toVoters   sentRequest
+	// initialWork is the backlog from when this orderer began to request a delay.
+	initialWork time.Duration
 	// peakWorkSeconds is the highest work of the recent proposals.
 	peakWorkSeconds decayingValue
 }
@@ -55,8 +57,12 @@ func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	b, now := w.budget, w.budget.env.Now()
 	var own step
 	if w.backlog.isCompeting(now) {
+		if w.toVoters.step == 0 {
+			w.initialWork = w.backlog.getWork()
+		}
+		growthSteps := int(max(w.backlog.workAtRelease-w.initialWork, 0) / escalationWork)
 		// The backlogged collections share the executors.
-		own = min(1+step(bits.Len(uint(b.countCompetingBacklogs(now)-1))), maxStep)
+		own = step(min(1+bits.Len(uint(b.countCompetingBacklogs(now)-1))+growthSteps, int(maxStep)))
 	}
 	if !w.toVoters.isOutdated(own, now) {
 		return false

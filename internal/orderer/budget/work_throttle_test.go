@@ -56,3 +56,15 @@ func TestVotersTolerateEveryVoteDelay(t *testing.T) {
 	}
 	requireIntervals(t, share, 0, 0)
 }
+
+func TestSlowdownGrowsOnlyWhileExecutorsRelease(t *testing.T) {
+	b, _ := newTestBudget()
+	w := &b.NewShare(1).Work
+	for index, work := range []time.Duration{0, minMarkerWork, maxBacklogWork, 2*escalationWork + minMarkerWork} {
+		w.AddBlock(uint64(index+1), work, true, nil)
+	}
+	stepBeforeRelease := w.toVoters.step
+	if w.NoteAnswered(1, nil); stepBeforeRelease != 1 || w.toVoters.step != 3 {
+		t.Errorf("the steps before and after the release are %d and %d, expected 1 and 3", stepBeforeRelease, w.toVoters.step)
+	}
+}

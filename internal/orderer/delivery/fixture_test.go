@@ -76,7 +76,7 @@ func startCompany(t *testing.T) *testCompany {
 // commitBlock commits an empty block at every voter.
 func (c *testCompany) commitBlock() {
 	parent := c.headers[len(c.headers)-1]
-	sections, _ := c.directory.SummarizeSections(nil)
+	sections, _ := c.directory.SummarizeSections(nil, ledger.CurrentFormat.GetRules())
 	c.headers = append(c.headers, c.directory.NewHeader(parent, &wire.Header{Term: 1, TimestampNs: parent.TimestampNs + 1, Sections: sections}))
 	for _, o := range c.orderers {
 		if o.isVoter {

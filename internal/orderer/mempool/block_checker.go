@@ -90,7 +90,8 @@ func (c *blockChecker) checkContent(block *consensus.Block, ancestors chain) err
 	isInBlock := make(map[ledger.Hash]bool, len(summaries))
 	reservedBytes := make([]int, c.Directory.ShardCount+1)
 	for _, summary := range summaries {
-		if reservedBytes[summary.Section] += int(summary.ReservedBytes); reservedBytes[summary.Section] > ledger.MaxSectionReservedBytes {
+		reservedBytes[summary.Section] += int(summary.ComputeReservation(header.GetRules()))
+		if reservedBytes[summary.Section] > ledger.MaxSectionReservedBytes {
 			return fmt.Errorf("section %d of block %d reserves over %d bytes", summary.Section, header.Height, ledger.MaxSectionReservedBytes)
 		}
 		if isInBlock[summary.Digest] || !ancestors.canHold(summary) {
@@ -100,6 +101,9 @@ func (c *blockChecker) checkContent(block *consensus.Block, ancestors chain) err
 			return fmt.Errorf("vector of block %d is lower than a submission's minimum", header.Height)
 		}
 		isInBlock[summary.Digest] = true
+	}
+	if !header.HasReservations(reservedBytes) {
+		return fmt.Errorf("block %d does not count all of its declared steps", header.Height)
 	}
 	c.reads = listReads(summaries)
 	return nil
@@ -123,7 +127,7 @@ func (c *blockChecker) checkRemoteSections(block *consensus.Block, ancestors cha
 		}
 		summaries = append(summaries, received.BatchSummary)
 	}
-	sections, _ := c.Directory.SummarizeSections(summaries)
+	sections, _ := c.Directory.SummarizeSections(summaries, block.Header.GetRules())
 	for section, certified := range sections {
 		isRemote := block.Header.IsRemoteSection(section, c.Self.Cluster().Shard, c.Directory.ShardCount)
 		if isRemote && !block.Header.HasSection(section, certified) {

@@ -149,7 +149,7 @@ func (v *testVoter) buildBlock(parent *ledger.Header, certificate *wire.Availabi
 			block.Batches = append(block.Batches, batch)
 		}
 	}
-	sections, digests := v.Directory.SummarizeSections(summaries)
+	sections, digests := v.Directory.SummarizeSections(summaries, ledger.CurrentFormat.GetRules())
 	if certificate != nil {
 		block.RemoteDigests, block.Availability = make(ledger.RemoteDigests, 2), wire.Encode(certificate)
 		block.RemoteDigests[v.remote.Shard] = digests[v.remote.Shard]

@@ -103,10 +103,12 @@ func (o *outbox) formBatch(submissions []*ledger.Submission) *ledger.Batch {
 		Origin: uint32(o.Self), CrossShard: submissions[0].Envelope.CrossShard, BaseHeight: o.log.GetDelivered().Height,
 		Submissions: make([][]byte, len(submissions)),
 	}
+	hasExtraSteps := false
 	for index, submission := range submissions {
-		fields.Submissions[index] = submission.Encoded
+		fields.Submissions[index], hasExtraSteps = submission.Encoded, hasExtraSteps || submission.ExtraSteps > 0
 	}
-	batch, err := o.Directory.ParseBatch(o.Collection, wire.Encode(fields))
+	encoded := ledger.EncodeBatch(fields, hasExtraSteps && o.log.GetDelivered().GetRules().DeclaresSteps)
+	batch, err := o.Directory.ParseBatch(o.Collection, encoded)
 	if err != nil {
 		o.env.Fail(fmt.Errorf("form a batch of admitted submissions: %w", err))
 		return nil

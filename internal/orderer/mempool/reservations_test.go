@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/ledger/ledgertest"
 	"pinegate.example/cordon/internal/orderer/mempool"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -57,4 +58,21 @@ func TestLeaderSelectsValidReservationsAndOtherOriginsBatches(t *testing.T) {
 		t.Errorf("the block has %d batches, expected four of each origin", len(selected))
 	}
 	v.checkVerdict(t, v.buildBlock(v.tip, nil, selected...), "")
+}
+
+func TestHeaderMustCountDeclaredSteps(t *testing.T) {
+	v := newTestVoter("maker")
+	envelope := &v.buildReservingBatch(1).Submissions[0].Envelope
+	encoded := ledgertest.BuildSubmissionWithSteps(v.Directory.Suite, envelope, 1000, 1, make([]byte, 32))
+	fields := &wire.Batch{
+		Origin:     uint32(ledger.ClusterID{Company: ledger.CompanyID(envelope.Company), Shard: int(envelope.Shard)}.Orderer(0)),
+		CrossShard: envelope.CrossShard, Submissions: [][]byte{encoded},
+	}
+	batch := require.Value(v.Directory.ParseBatch(v.Collection, ledger.EncodeBatch(fields, true)))
+	v.checkVerdict(t, v.buildBlock(v.tip, nil, batch), "")
+	stepBytes := batch.StepBytes
+	batch.StepBytes = 0
+	block := v.buildBlock(v.tip, nil, batch)
+	batch.StepBytes = stepBytes
+	v.checkVerdict(t, block, "does not count")
 }

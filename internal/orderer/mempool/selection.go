@@ -36,11 +36,16 @@ func (m *member) isBlockFull(header *ledger.Header, batchCount int) bool {
 		header.CountTransactions() >= ledger.MaxTransactionsPerBlock/2 || batchCount >= m.getMaxBatchCount()/2
 }
 
+// computeMaxReservation returns the most bytes that a batch reserves in a block of any format.
+func computeMaxReservation(summary *ledger.BatchSummary) int {
+	return int(summary.ComputeReservation(ledger.CurrentFormat.GetRules()))
+}
+
 // computeBlockShare returns the largest part of a block's limits that a batch uses, scaled to bytes.
 func computeBlockShare(summary *ledger.BatchSummary) int {
 	return max(summary.ByteCount, ledger.MaxBlockBytes/ledger.MaxBatchesPerBlock,
 		summary.TransactionCount*(ledger.MaxBlockBytes/ledger.MaxTransactionsPerBlock),
-		int(summary.ReservedBytes)/(ledger.MaxSectionReservedBytes/ledger.MaxBlockBytes))
+		computeMaxReservation(summary)/(ledger.MaxSectionReservedBytes/ledger.MaxBlockBytes))
 }
 
 // selectEntries returns what fits in the next block, in position order. Accounts take
@@ -64,7 +69,7 @@ func (p *pool) selectEntries(ancestors chain, allowsReads bool) (selected []*ent
 	var byteCount, transactionCount, inlineBytes int
 	reservedBytes := make([]int, p.Directory.ShardCount+1)
 	for _, c := range candidates[:min(len(candidates), p.getMaxBatchCount())] {
-		if reservedBytes[c.Section] += int(c.ReservedBytes); reservedBytes[c.Section] > ledger.MaxSectionReservedBytes {
+		if reservedBytes[c.Section] += computeMaxReservation(c.BatchSummary); reservedBytes[c.Section] > ledger.MaxSectionReservedBytes {
 			continue
 		}
 		if p.isShared() && !p.isAtEveryVoter(c.entry) {
@@ -92,7 +97,7 @@ func (p *pool) selectContent(ancestors chain, allowsReads bool) Content {
 	for index, e := range selected {
 		summaries[index] = e.BatchSummary
 	}
-	sections, digests := p.Directory.SummarizeSections(summaries)
+	sections, digests := p.Directory.SummarizeSections(summaries, ancestors.tip.GetRules())
 	bodies, certificates := splitEntries(selected)
 	block := consensus.Block{Batches: bodies}
 	if len(certificates) > 0 {

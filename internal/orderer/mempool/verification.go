@@ -17,7 +17,7 @@ const (
 	maxSignatureTime = 100 * time.Microsecond
 )
 
-var errForgedSubmission = errors.New("batch holds a submission with an invalid signature, or reserves too many result bytes")
+var errForgedSubmission = errors.New("batch holds a submission with an invalid signature, or reserves too many result bytes and steps")
 
 // verifyBatches checks the clients' signatures off the event loop, and calls done with a verdict for each batch.
 func (m *member) verifyBatches(batches []*ledger.Batch, done func(verdicts []bool)) {
@@ -29,7 +29,7 @@ func (m *member) verifyBatches(batches []*ledger.Batch, done func(verdicts []boo
 		verdicts := make([]bool, len(batches))
 		for index, batch := range batches {
 			verdicts[index] = !slices.Contains(remaining[:len(batch.Submissions)], false) &&
-				batch.ReservedBytes <= ledger.MaxBatchReservedBytes
+				batch.ComputeReservation(m.log.GetDelivered().GetRules()) <= ledger.MaxBatchReservedBytes
 			remaining = remaining[len(batch.Submissions):]
 		}
 		done(verdicts)

@@ -29,7 +29,7 @@ func TestRetiredKeysDoNotDisplaceAnchorOfLaterGeneration(t *testing.T) {
 	directory := current.Directory
 	buildHeader := func(height uint64, parent *ledger.Header, fields *wire.Header) *ledger.Header {
 		parent.Height, fields.TimestampNs = height-1, int64(height)
-		fields.Sections, _ = directory.SummarizeSections(nil)
+		fields.Sections, _ = directory.SummarizeSections(nil, ledger.CurrentFormat.GetRules())
 		return directory.NewHeader(parent, fields)
 	}
 	attestHeader := func(member *provision.Member, header *ledger.Header) *wire.AttestedBlock {

@@ -147,7 +147,7 @@ func installRepeatedBatches(n *Node) {
 
 // BuildRemoteContent returns, for NewContentForgery, a proposal of one remote batch with the given certificate.
 func (n *Node) BuildRemoteContent(summary *ledger.BatchSummary, certificate *wire.Availability) *wire.Proposal {
-	sections, digests := n.Directory.SummarizeSections([]*ledger.BatchSummary{summary})
+	sections, digests := n.Directory.SummarizeSections([]*ledger.BatchSummary{summary}, ledger.CurrentFormat.GetRules())
 	return &wire.Proposal{
 		Header: wire.Encode(&wire.Header{Sections: sections}), RemoteDigests: digests[:n.Directory.ShardCount],
 		Availability: wire.Encode(certificate),

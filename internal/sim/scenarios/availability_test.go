@@ -239,7 +239,7 @@ func TestBatchWithForgedClientSignatureIsNotOrdered(t *testing.T) {
 		}
 		batch, err := s.Parameters.ParseBatch(collection, wire.Encode(buildForgedBatch(leader, collection)))
 		s.requireNoError(err)
-		sections, _ := s.Parameters.SummarizeSections([]*ledger.BatchSummary{&batch.BatchSummary})
+		sections, _ := s.Parameters.SummarizeSections([]*ledger.BatchSummary{&batch.BatchSummary}, ledger.CurrentFormat.GetRules())
 		exempt := slices.DeleteFunc(leader.ListOtherVoters(collection), func(id ledger.NodeID) bool {
 			return !mempool.IsExempt(s.Parameters, id, &batch.BatchSummary)
 		})

@@ -1,0 +1,51 @@
+# Contract steps are declared
+
+**Problem.** Format 2 limits steps at the executors, with a debt for each client key that log time repays. A model-written review found three gaps:
+several keys add up, free steps add no debt, and a leader that holds its timestamps back pauses repayment. Orderers also cannot see steps, so
+one faulty orderer could order minutes of them.
+
+**Decision.** In format 3 an envelope declares its steps, and an executor grants exactly those. Orderers count a step as two reserved bytes. Admission, the limits
+of a batch and a section, the leader's fair selection, the checkpoint window, the voters' delay and the filters' deadline model already count
+those bytes, so none of them needed a second dimension. A cross-shard call no longer declares a debt record, which joined the slices of one client's calls.
+
+**Safety.** A transaction's steps depend only on its batch's bytes and its block's format. Format 2 must not count them, since the previous release
+computes a batch's summary without them. A declaration therefore counts only in a batch with a prefix, which honest origins add from format 3, and
+a header of format 2 omits steps even for such a batch. The block that changes the format has no batches. An origin that omits the prefix only makes calls retry.
+
+An independent model-written review found that a faulty origin could have the previous release certify a batch with the prefix, and offer that certificate
+in format 3. The header would then omit the steps, and the batch's shard would reject the committed block forever. Nodes now accept such a block, and executors grant
+it no declared steps. The review also found that a batch's limit counted steps in format 2, so that new voters could blame an honest old leader.
+
+**The nominal cost is too low for the slowest steps:** 12 ns against 50, and free steps are not counted. Counting all at 50 ns would throttle
+honest small calls to about 1,100 per second during any backlog. Instead, the slowdown doubles while a backlog still grows. In
+`TestFaultyOrdererCannotOutrunExecutionWithSteps`, which simulates 150 s of a flood at ten times the capacity, the lag reaches:
+
+| Flood | Fixed slowdown | Growing slowdown |
+|---|---|---|
+| Calls at the step limit | 13 s | 13 s |
+| Calls that use all free steps | 117 s, and growing | 30 s |
+
+**Costs.** Orderers learn that a submission has an expensive call. A new client's first call of over 4,000 steps takes one to three retries.
+One key can now occupy a core, where it got 0.4 before; any company could issue more keys.
+
+**Rejected on paper.** Buying steps with reserved result bytes needs no new field and hides them, but each 16 KiB cost a real key exchange, which would double
+the cost of a call. The two sections below describe the attempts to repair the debt. Each caused a worse bug.
+
+## The rates of several keys add up
+
+A company issues names as freely as keys, so only a debt per company bounds the sum.
+
+- **Attempt:** One debt per company in place of the keys', with three times their rate and burst.
+- **Result:** Four keys sent an endless call in each of 20 blocks, 100 ms apart. Of a fifth key's calls of 15,000 steps, 2 of 20 applied
+  in either kind of section, against 20 of 20 before. Flooding keys would starve their company's other clients, where they now slow them.
+- **Not tried:** Dividing a company's rate among its active keys.
+
+## Free steps add no debt
+
+Any bound on them contradicts the promise that every transaction gets 4,000 steps.
+
+- **Attempt:** Charge all steps, load the debt for every call of a shard section, and stop every call of a client in debt.
+- **Result:** Of 3,400 small valid calls of one key at one log time, 2,015 applied in shard sections. All 3,400 applied in cross sections, whose
+  calls declare no debt above 64, so the limit bound only honest clients. `TestClientStepsAreBoundedOverTime` failed, since it requires the promise.
+- **Not tried:** A second debt that the replying shard charges after each cross section. It needs a charge marker for every call, or an orderer's
+  replays would stop all calls of a client.
