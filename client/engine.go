@@ -81,7 +81,7 @@ type cluster struct {
 	id         ledger.ClusterID
 	faultBound int
 	links      []*link
-	verifier   *bundleVerifier
+	verifier   atomic.Pointer[bundleVerifier]
 	pings      pingState
 	handshakes handshakeQuorum
 }
@@ -139,7 +139,8 @@ func (e *engine) newCluster(id ledger.ClusterID) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{id: id, faultBound: e.directory.OrdererFaults, verifier: newBundleVerifier(key, e.workers)}
+	c := &cluster{id: id, faultBound: e.directory.OrdererFaults}
+	c.verifier.Store(newBundleVerifier(key, e.workers))
 	for index := range e.directory.OrdererCount() {
 		c.links = append(c.links, &link{engine: e, cluster: c, index: index, bit: 1 << index})
 	}

@@ -62,6 +62,8 @@ func (t *route) requestKeyReports(now time.Time) {
 }
 
 func (t *route) handleKeyReport(from *link, answer *wire.KeyCheck) {
+	// Every orderer is asked, so the one that sends the receipts cannot hide a later release key.
+	_, _ = t.cluster.selectVerifier(from.engine.directory, answer.GetKeyCertificate())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	check := t.getKeyCheck()

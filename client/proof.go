@@ -26,6 +26,11 @@ type Evidence struct {
 	Events              []Event
 	Position            uint64
 	DependencyPositions map[string]uint64
+	// KeyGeneration is that of the release key that signed. The replacement of an executor retires its cluster's key.
+	KeyGeneration uint32
+	// IsKeyRetired is set if the client knows a later key. A proof is then only as reliable as the erasure of
+	// the retired shares, unless the verifier already had it before the replacement.
+	IsKeyRetired bool
 
 	transaction []byte
 }
@@ -45,6 +50,10 @@ func (c *Client) VerifyProof(proof []byte) (*Evidence, error) {
 		Position:            disclosed.Position,
 		DependencyPositions: make(map[string]uint64),
 		transaction:         disclosed.Transaction,
+		KeyGeneration:       disclosed.KeyGeneration,
+	}
+	if signer := disclosed.Cluster; signer.Company == c.engine.company.ID {
+		evidence.IsKeyRetired = disclosed.KeyGeneration < c.engine.clusters[signer.Shard].verifier.Load().key.Generation
 	}
 	if result := disclosed.Result; result != nil {
 		evidence.Status, evidence.Reason, evidence.Values = convertVerdict(result.Verdict), convertReason(result.Reason), convertValues(result.Values)

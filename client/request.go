@@ -160,7 +160,12 @@ func (r *request) listMinimums() (minimums []*wire.MinimumPosition) {
 // The signature comes first, so that only replies which honest executors produced are decoded.
 func (r *request) verifyReceipts(from *link, message *wire.Receipts) {
 	route := r.route
-	route.cluster.verifier.verifyBundle(message.Statement, message.Signature, func(isValid bool) {
+	verifier, err := route.cluster.selectVerifier(from.engine.directory, message.KeyCertificate)
+	if err != nil {
+		route.handleInvalidReceipts(r, from, err)
+		return
+	}
+	verifier.verifyBundle(message.Statement, message.Signature, func(isValid bool) {
 		if !isValid {
 			route.handleInvalidReceipts(r, from, errInvalidSignature)
 			return

@@ -185,8 +185,10 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 
 func (t *route) handleInvalidReceipts(r *request, from *link, cause error) {
 	now := time.Now()
-	from.engine.invalidReceiptCount.Add(1)
-	from.recordMisbehavior(fmt.Errorf("invalid receipt: %w", cause), now)
+	if !errors.Is(cause, errRetiredKey) {
+		from.engine.invalidReceiptCount.Add(1)
+		from.recordMisbehavior(fmt.Errorf("invalid receipt: %w", cause), now)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	r.answeredBy &^= from.bit

@@ -35,6 +35,8 @@ type simulatedCluster struct {
 	pingCount        int
 	// The first staleOrdererCount orderers report key epoch 0.
 	staleOrdererCount int
+	// editAnswer, if set, may modify each answer, which may be nil.
+	editAnswer func(*wire.Message)
 }
 
 type simulatedConnection struct {
@@ -112,6 +114,9 @@ func (c *simulatedConnection) SendPaced(message *wire.Message, _ time.Duration) 
 		if answer.GetReceipts() != nil {
 			latency = simulatedLatency
 		}
+	}
+	if cluster.editAnswer != nil {
+		cluster.editAnswer(answer)
 	}
 	if answer != nil {
 		time.AfterFunc(latency+cluster.getDelay(c.index), func() { c.outbound <- answer })

@@ -25,7 +25,7 @@ type bundleCheck struct {
 // bundleVerifier verifies each threshold signature of one cluster once. The
 // signatures that arrive during a verification form the next batch.
 type bundleVerifier struct {
-	key     crypto.ThresholdVerifier
+	key     *ledger.ReleaseKey
 	workers *workerPool
 
 	mutex sync.Mutex
@@ -37,7 +37,7 @@ type bundleVerifier struct {
 	isRunning bool
 }
 
-func newBundleVerifier(key crypto.ThresholdVerifier, workers *workerPool) *bundleVerifier {
+func newBundleVerifier(key *ledger.ReleaseKey, workers *workerPool) *bundleVerifier {
 	return &bundleVerifier{key: key, workers: workers, verified: make(map[string]struct{}), checks: make(map[string]*bundleCheck)}
 }
 

@@ -44,5 +44,5 @@ simulator none took a second at any step, over 150 seeds at g=1 and g=2.
 
 ## What remains
 
-Filters refuse an old generation, but clients cannot: the signature is the same. g+1 old shares, such as a stolen one and a
-survivor's backup, forge receipts forever. Erasing replaces `config.json` and does not scrub the disk.
+Filters refuse an old generation, but clients cannot: the signature is the same. From format 3, a resharing therefore
+[replaces the release key](release-key-replacement.md). Erasing replaces `config.json` and does not scrub the disk.

@@ -41,8 +41,9 @@ func ExportKeys(stdout, stderr io.Writer, options Options) error {
 	}
 	company := companies[index]
 	keys := &wire.Directory{
-		Parameters: profile.Directory.Parameters,
-		Companies:  []*wire.Company{{Id: company.Id, Name: company.Name, AuthorityKey: company.AuthorityKey, Clusters: company.Clusters}},
+		Parameters:  profile.Directory.Parameters,
+		Companies:   []*wire.Company{{Id: company.Id, Name: company.Name, AuthorityKey: company.AuthorityKey, Clusters: company.Clusters}},
+		ReleaseKeys: profile.Directory.ReleaseKeys,
 	}
 	content, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(keys)
 	if err != nil {
@@ -54,9 +55,10 @@ func ExportKeys(stdout, stderr io.Writer, options Options) error {
 }
 
 // computeFingerprint covers the key file, however it is formatted. It omits the keys of single nodes, which
-// verify no receipt and change when a node is replaced.
+// verify no receipt and change when a node is replaced, and the later release keys, which the authority key certifies.
 func computeFingerprint(keys *wire.Directory) string {
 	keys = proto.CloneOf(keys)
+	keys.ReleaseKeys = nil
 	for shard, cluster := range keys.Companies[0].Clusters {
 		keys.Companies[0].Clusters[shard] = &wire.ClusterKeys{ReleaseKey: cluster.GetReleaseKey()}
 	}

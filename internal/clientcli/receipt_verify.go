@@ -30,6 +30,8 @@ type verifiedReceipt struct {
 	Company           string            `json:"company"`
 	Shard             int               `json:"shard"`
 	KeyFingerprint    string            `json:"key_fingerprint"`
+	KeyGeneration     uint32            `json:"key_generation"`
+	IsKeyRetired      bool              `json:"key_retired,omitempty"`
 	Collection        string            `json:"collection"`
 	Position          uint64            `json:"position,omitempty"`
 	Dependencies      map[string]uint64 `json:"dependencies,omitempty"`
@@ -75,6 +77,10 @@ func verifyReceiptFile(directory *ledger.Directory, file *submission.ReceiptFile
 	if directory.ComputeCollectionID(file.Collection) != disclosed.Collection {
 		return nil, fmt.Errorf("the proof is not for collection %q", file.Collection)
 	}
+	currentKey, err := directory.GetReleaseVerifier(disclosed.Cluster)
+	if err != nil {
+		return nil, err
+	}
 	// In an operation, zero stands for the transaction's own collection.
 	names := collectionNames{0: file.Collection}
 	for _, name := range file.DependencyNames {
@@ -84,6 +90,7 @@ func verifyReceiptFile(directory *ledger.Directory, file *submission.ReceiptFile
 		Company: directory.Companies[0].Name, Shard: disclosed.Cluster.Shard, Collection: file.Collection,
 		Position: disclosed.Position, Dependencies: map[string]uint64{}, ClientKey: hex.EncodeToString(disclosed.ClientKey),
 		IsRequestWithheld: disclosed.IsRequestWithheld,
+		KeyGeneration:     disclosed.KeyGeneration, IsKeyRetired: disclosed.KeyGeneration < currentKey.Generation,
 	}
 	for id, position := range disclosed.Dependencies {
 		verified.Dependencies[names.formatName(id)] = position
@@ -122,6 +129,11 @@ func (v *verifiedReceipt) printText(stdout io.Writer) error {
 	}
 	fmt.Fprintf(&output, "valid receipt, signed by shard %d of %s\n", v.Shard, formatText(v.Company))
 	printLine("key_fingerprint", v.KeyFingerprint)
+	if v.IsKeyRetired {
+		printLine("key_generation", fmt.Sprintf("%d (retired: whoever has kept enough of its shares can still sign with it)", v.KeyGeneration))
+	} else if v.KeyGeneration > 0 {
+		printLine("key_generation", v.KeyGeneration)
+	}
 	printLine("collection", formatText(v.Collection))
 	if v.Position == 0 {
 		printLine("position", undisclosed)

@@ -23,17 +23,20 @@ type Dealing struct {
 }
 
 // DealShare returns the commitments to a new sharing of share, and the secret sub-share of each recipient.
+// If share is nil, it shares a random secret, and the dealings combine to a new key.
 func DealShare(random io.Reader, share []byte, threshold, shareCount int) (commitments, subShares [][]byte, err error) {
-	if _, err := decodeSecretShare(share); err != nil {
-		return nil, nil, err
-	}
 	polynomial, err := generatePolynomial(random, threshold, shareCount)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer clear(polynomial)
-	if err := polynomial[0].UnmarshalBinary(share); err != nil {
-		return nil, nil, err
+	if share != nil {
+		if _, err := decodeSecretShare(share); err != nil {
+			return nil, nil, err
+		}
+		if err := polynomial[0].UnmarshalBinary(share); err != nil {
+			return nil, nil, err
+		}
 	}
 	for degree := range polynomial {
 		var commitment circl.G2
@@ -50,11 +53,12 @@ func DealShare(random io.Reader, share []byte, threshold, shareCount int) (commi
 }
 
 // CheckCommitments returns an error unless d is a sharing, with threshold, of the secret of shareKey.
+// If shareKey is nil, the secret may be any.
 func (d Dealing) CheckCommitments(shareKey []byte, threshold int) error {
 	if len(d.Commitments) != threshold || threshold < 1 {
 		return fmt.Errorf("%d commitments, expected %d", len(d.Commitments), threshold)
 	}
-	if !bytes.Equal(d.Commitments[0], shareKey) {
+	if shareKey != nil && !bytes.Equal(d.Commitments[0], shareKey) {
 		return errors.New("the first commitment is not the dealer's share key")
 	}
 	_, err := d.decodeCommitments()

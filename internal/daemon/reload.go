@@ -83,6 +83,13 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 		}, host.WithAdminHandlers(adminHandlers), host.WithOperatorHandlers(operatorHandlers), host.WithMissingReserveBytes(&d.missingReserveBytes))
 		stopMachine()
 		d.configuration = <-next
+		if restart, isRequested := errors.AsType[*node.RestartError](err); isRequested {
+			d.logger.Info("restarting", "reason", restart.Reason)
+			// A configuration that was loaded meanwhile takes precedence.
+			if err = nil; d.configuration == current {
+				d.configuration = configuration{restart.Config, restart.Directory}
+			}
+		}
 		if isOrderer {
 			d.renewStoreIdentity()
 		} else if store != nil {

@@ -126,7 +126,8 @@ func (c *releaseCache) startRequest() {
 func (c *releaseCache) finishRequest(fetched []fetchedBody) {
 	for _, each := range fetched {
 		if release := c.Find(each.statement.Sequence); each.body != nil {
-			restored := certifiedRelease{each.statement, each.body, release.withoutBody.GetRelease().Signature}
+			signed := release.withoutBody.GetRelease()
+			restored := certifiedRelease{each.statement, each.body, signed.Signature, signed.ShareGeneration}
 			c.storeBody(release, restored.buildMessage())
 			c.anomalies.expected.addMessage(len(each.body))
 		}

@@ -15,21 +15,23 @@ import (
 type certifiedRelease struct {
 	statement       *ledger.Statement
 	body, signature []byte
+	keyGeneration   uint32
 }
 
 func (c *certifiedRelease) lacksBody() bool { return isBodyMissing(c.statement, c.body) }
 
 func (c *certifiedRelease) buildMessage() *wire.Message {
 	return &wire.Message{Collection: c.statement.Collection, Body: &wire.Message_Release{
-		Release: &wire.Release{Statement: c.statement.Encoded, Body: c.body, Signature: c.signature},
+		Release: &wire.Release{Statement: c.statement.Encoded, Body: c.body, Signature: c.signature, ShareGeneration: c.keyGeneration},
 	}}
 }
 
 // certifier does the cryptography of the outward path. It is immutable and runs off the event loop.
 type certifier struct {
-	key crypto.ThresholdVerifier
+	key           crypto.ThresholdVerifier
+	keyGeneration uint32
 	// shareGeneration is that of key's shares. previousKey has the share keys of the
-	// generation before, and is nil unless the executors are switching.
+	// generation before, and is nil unless the executors are switching between two sharings of that key.
 	shareGeneration uint32
 	previousKey     crypto.ThresholdVerifier
 	// isCombining is true in the last row, whose inner neighbors send shares.
@@ -100,7 +102,7 @@ func (c certifier) certifyUnanimous(copies []*releaseCopy) *certifiedRelease {
 	if signature == nil {
 		return nil
 	}
-	return &certifiedRelease{copies[0].statement, copies[0].body, signature}
+	return &certifiedRelease{copies[0].statement, copies[0].body, signature, c.keyGeneration}
 }
 
 // selectBody returns the first body in copies that matches their statement, or nil if all
@@ -127,7 +129,7 @@ func (c certifier) assembleRelease(copies []*releaseCopy, faults map[int]error) 
 		return nil
 	}
 	copies = copies[:c.quorum]
-	release := &certifiedRelease{copies[0].statement, body, copies[0].signature}
+	release := &certifiedRelease{copies[0].statement, body, copies[0].signature, c.keyGeneration}
 	if !c.isCombining {
 		return release
 	}

@@ -74,6 +74,9 @@ func (c *collection) handleInnerMessage(from ledger.NodeID, message *wire.Messag
 }
 
 func (c *collection) handleOuterProbe(from ledger.NodeID, probe *wire.Probe) error {
+	if err := c.filter.adoptReleaseKey(probe.GetReleaseKey()); err != nil {
+		return err
+	}
 	checkpoint, err := c.filter.directory.AdvanceCheckpoint(c.descriptor.ID, c.filter.cluster, c.checkpoint, probe.GetCheckpoint())
 	if err != nil {
 		return err

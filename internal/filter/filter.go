@@ -9,12 +9,15 @@ import (
 	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/stream"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // Filter is the node.Machine of one filter.
 type Filter struct {
 	env          node.Env
+	config       *wire.NodeConfig
+	releaseKey   *ledger.ReleaseKey
 	directory    *ledger.Directory
 	id           ledger.NodeID
 	cluster      ledger.ClusterID
@@ -47,12 +50,13 @@ func NewWithPolicy(
 	if err != nil {
 		return nil, fmt.Errorf("release key of %s: %w", id, err)
 	}
+	env = stream.AnnounceReleaseKey(env, func() *ledger.ReleaseKey { return key })
 	f := &Filter{
-		env: env, directory: directory, id: id, cluster: id.Cluster(),
+		env: env, config: config, releaseKey: key, directory: directory, id: id, cluster: id.Cluster(),
 		outer: directory.ListOuterNeighbors(id), inner: directory.ListInnerNeighbors(id),
 		collectionsByID: map[ledger.CollectionID]*collection{},
 	}
-	certifier := certifier{key: key, quorum: 1, neighborCount: len(f.inner)}
+	certifier := certifier{key: key, keyGeneration: key.Generation, shareGeneration: key.Generation, quorum: 1, neighborCount: len(f.inner)}
 	if id.Row() == directory.FilterFaults {
 		certifier.isCombining, certifier.quorum = true, directory.ExecutorFaults+1
 		if err := certifier.loadGenerations(directory.Suite, ledger.FindEncodedClusterKeys(config.Directory, id.Cluster())); err != nil {

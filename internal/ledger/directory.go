@@ -75,7 +75,8 @@ type retiredKey struct {
 // clusterKeys parses each key on first use, since a node uses few of them.
 type clusterKeys struct {
 	orderers []lazyVerifier
-	release  func() (crypto.ThresholdVerifier, error)
+	// release is the current key, which is firstRelease unless the directory has a certificate.
+	release, firstRelease func() (*ReleaseKey, error)
 }
 
 // NewDirectory verifies encoded, including every member's signature on every descriptor.
@@ -108,7 +109,7 @@ func NewDirectory(encoded *wire.Directory, suite crypto.Suite) (*Directory, erro
 			return nil, err
 		}
 	}
-	if err := cmp.Or(d.addApprovals(encoded.Approvals), d.addDelegations(encoded.Delegations)); err != nil {
+	if err := cmp.Or(d.addApprovals(encoded.Approvals), d.addDelegations(encoded.Delegations), d.addReleaseKeys(encoded)); err != nil {
 		return nil, err
 	}
 	return d, nil
@@ -133,9 +134,11 @@ func (d *Directory) addCompany(manifest *wire.Company) error {
 		if len(cluster.OrdererKeys) != d.OrdererCount() {
 			return fmt.Errorf("shard %d has %d orderer keys, expected %d", shard, len(cluster.OrdererKeys), d.OrdererCount())
 		}
-		keys := clusterKeys{release: sync.OnceValues(func() (crypto.ThresholdVerifier, error) {
-			return d.Suite.NewThresholdVerifier(cluster.ReleaseKey, cluster.ShareKeys)
+		keys := clusterKeys{release: sync.OnceValues(func() (*ReleaseKey, error) {
+			verifier, err := d.Suite.NewThresholdVerifier(cluster.ReleaseKey, cluster.ShareKeys)
+			return &ReleaseKey{ThresholdVerifier: verifier}, err
 		})}
+		keys.firstRelease = keys.release
 		for _, key := range cluster.OrdererKeys {
 			keys.orderers = append(keys.orderers, d.getLazyVerifier(key))
 		}
@@ -198,8 +201,8 @@ func (d *Directory) GetOrdererVerifier(orderer NodeID) (crypto.Verifier, error) 
 	return keys.orderers[orderer.Index()]()
 }
 
-// GetReleaseVerifier returns the verifier of a cluster's threshold signatures.
-func (d *Directory) GetReleaseVerifier(cluster ClusterID) (crypto.ThresholdVerifier, error) {
+// GetReleaseVerifier returns the latest release key of cluster that the directory has.
+func (d *Directory) GetReleaseVerifier(cluster ClusterID) (*ReleaseKey, error) {
 	keys, err := d.findClusterKeys(cluster)
 	if err != nil {
 		return nil, err

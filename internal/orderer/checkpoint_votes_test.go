@@ -25,11 +25,11 @@ func TestCheckpointVoteCountsOnlyDuringItsConnection(t *testing.T) {
 			peer, collection := c.orderers[c.subject.clusterPeers[0].Index()].findLog(privateName), c.subject.collection.ID
 			encoded := wire.Encode(&wire.Statement{Collection: uint64(collection), Company: 1, Sequence: 1, Height: 1})
 			statement := requireValue(ledger.ParseStatement(collection, ownCluster, encoded))
-			peer.checkpoints.AttestCheckpoint(statement, nil)
+			peer.checkpoints.AttestCheckpoint(statement, nil, 0)
 			c.RunFor(100 * time.Millisecond)
 			test.changeLink(c.subject.Orderer, peer.self)
 			c.OnDeliver = func(from, _ *simnet.Host, _ *wire.Message) bool { return from.GetID() != c.subject.self }
-			c.subject.checkpoints.AttestCheckpoint(statement, nil)
+			c.subject.checkpoints.AttestCheckpoint(statement, nil, 0)
 			c.RunFor(100 * time.Millisecond)
 			if height := c.subject.checkpoints.GetStable().Height; height != test.expectedHeight {
 				t.Fatalf("the stable height is %d, expected %d", height, test.expectedHeight)
@@ -64,7 +64,7 @@ func TestOrdererStopsIfReplayGivesAnotherCheckpoint(t *testing.T) {
 			collection := c.subject.collection.ID
 			encoded := wire.Encode(&wire.Statement{Collection: uint64(collection), Company: 1, Sequence: 1, Height: 1, StateMac: []byte(stateMAC)})
 			for _, o := range c.orderers {
-				o.findLog(privateName).checkpoints.AttestCheckpoint(requireValue(ledger.ParseStatement(collection, ownCluster, encoded)), nil)
+				o.findLog(privateName).checkpoints.AttestCheckpoint(requireValue(ledger.ParseStatement(collection, ownCluster, encoded)), nil, 0)
 			}
 			c.RunFor(time.Second)
 		}

@@ -24,7 +24,8 @@ func newFirewall(log *collectionLog) *firewall {
 	f := &firewall{log: log, window: checkpoint.NewWindow(log.directory.Parameters, logAdapter{log})}
 	f.stored = newReadAhead(log.history, log.self.Cluster().Shard, f.extendWindow)
 	filters := log.directory.ListInnerNeighbors(log.self)
-	f.senders = stream.NewBlockSenders(log.env, log.directory.Parameters, log.collection.ID, filters, log.streamQuotas, f.loadBlock)
+	env := stream.AnnounceReleaseKey(log.env, log.getReleaseKey)
+	f.senders = stream.NewBlockSenders(env, log.directory.Parameters, log.collection.ID, filters, log.streamQuotas, f.loadBlock)
 	return f
 }
 
@@ -76,7 +77,7 @@ func (l *collectionLog) loadCheckpoints() error {
 	}
 	config := checkpoint.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection.ID,
-		Signer: l.signer, ReleaseKey: l.releaseKey, ClusterPeers: l.clusterPeers,
+		Signer: l.signer, GetReleaseKey: l.getReleaseKey, ClusterPeers: l.clusterPeers,
 		Discarded: ledger.Checkpoint{Height: discarded.Version, StateMAC: discarded.Value},
 	}
 	// The record has passed its checksum, so a failure shows no damage.

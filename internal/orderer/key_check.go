@@ -19,5 +19,8 @@ func (o *Orderer) answerKeyCheck(client ledger.NodeID, request *wire.Message) {
 			answer.FormatVersion = log.history.committed.FormatVersion
 		}
 	}
+	if o.env.GetWireVersion(client) >= wire.Version3 {
+		answer.KeyCertificate = o.releaseKey.Certificate
+	}
 	o.env.Send(&wire.Message{Collection: request.Collection, Body: &wire.Message_KeyCheck{KeyCheck: answer}}, client)
 }

@@ -210,7 +210,7 @@ func (l *collectionLog) handleFilterMessage(from ledger.NodeID, message *wire.Me
 		return l.releases.HandleRelease(from, body.Release)
 	case *wire.Message_Probe:
 		l.releases.HandleProbe(from, body.Probe)
-		return nil
+		return l.adoptReleaseKey(body.Probe.GetReleaseKey())
 	case *wire.Message_Ack:
 		return l.firewall.handleAck(from, body.Ack)
 	default:

@@ -43,7 +43,7 @@ type Orderer struct {
 	uplinks            mempool.Uplinks
 	prober             *speed.Prober
 	speedReports       *speed.Reports
-	releaseKey         crypto.ThresholdVerifier
+	releaseKey         *ledger.ReleaseKey
 	releaseVerifier    *receipts.Verifier
 	logs               []*collectionLog
 	// streamQuotas bounds, for each filter of row 0, the uncommitted batches that are streamed to it.
@@ -82,7 +82,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	if o.releaseKey, err = directory.GetReleaseVerifier(o.self.Cluster()); err != nil {
 		return nil, fmt.Errorf("release key: %w", err)
 	}
-	o.releaseVerifier = receipts.NewVerifier(env, o.releaseKey, directory.ListInnerNeighbors(o.self), o.pacer.GetGracePeriod)
+	o.releaseVerifier = receipts.NewVerifier(env, o.getReleaseKey, directory.ListInnerNeighbors(o.self), o.pacer.GetGracePeriod)
 	for _, peer := range directory.ListOrderers(o.self.Cluster()) {
 		if peer != o.self {
 			o.clusterPeers = append(o.clusterPeers, peer)
@@ -203,6 +203,9 @@ func (o *Orderer) handleClientMessage(client ledger.NodeID, log *collectionLog, 
 			reason = wire.RejectionReason_REJECTION_REASON_UNKNOWN_COLLECTION
 		}
 		admission.SendRejection(o.env, client, collection, ledger.ComputeSubmissionID(body.Submission), reason)
+	case o.releaseKey.Generation > 0 && o.env.GetWireVersion(client) < wire.Version3:
+		// The client could not verify the receipt.
+		admission.SendRejection(o.env, client, log.collection.ID, ledger.ComputeSubmissionID(body.Submission), wire.RejectionReason_REJECTION_REASON_MALFORMED)
 	default:
 		log.intake.HandleSubmission(client, body.Submission)
 	}

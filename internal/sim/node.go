@@ -66,7 +66,11 @@ func (n *Node) buildMachine(env node.Env) (node.Machine, error) {
 	} else if n.Store != nil {
 		store = n.Store
 	}
-	machine, err := n.Factory(env, n.Config, n.Directory, store)
+	config, directory := n.Config, n.Directory
+	if restart := w.Network.FindHost(n.ID).RequestedRestart; restart != nil {
+		config, directory = restart.Config, restart.Directory
+	}
+	machine, err := n.Factory(env, config, directory, store)
 	if err == nil {
 		w.monitor.readiness.observeStart(n, machine.GetStatus())
 	}

@@ -34,6 +34,8 @@ func (r *Receipt) BuildProof(disclosure Disclosure) []byte {
 		Reply:      r.message.Replies[r.index],
 		ReplyIndex: r.message.FirstIndex + uint32(r.index),
 		Path:       r.message.Paths[r.index],
+
+		KeyCertificate: r.message.KeyCertificate,
 	}
 	if disclosure.Request {
 		proof.ClientKey, proof.Transaction = r.input.clientKey, r.transaction.Encoded
@@ -73,6 +75,8 @@ type Disclosed struct {
 	Dependencies map[ledger.CollectionID]uint64
 	// IsRequestWithheld is set if the proof opens a request that it does not prove.
 	IsRequestWithheld bool
+	// KeyGeneration is that of the release key that signed, which may be retired.
+	KeyGeneration uint32
 }
 
 // VerifyProof checks an encoded ReceiptProof. directory must hold the signing cluster's keys.
@@ -96,11 +100,9 @@ func VerifyProof(directory *ledger.Directory, encoded []byte) (*Disclosed, error
 		return nil, fmt.Errorf("signer is not a member of collection %q", collection.Name)
 	}
 	kind, partsErr := checkParts(proof.Parts, reply.Commitment)
-	err := errors.Join(
-		verifyStatementSignature(directory, disclosed.Cluster, proof.Statement, proof.Signature),
-		checkInclusion(&statement, proof.Reply, uint64(proof.ReplyIndex), proof.Path),
-		partsErr,
-	)
+	var err error
+	disclosed.KeyGeneration, err = verifyStatementSignature(directory, disclosed.Cluster, &proof)
+	err = errors.Join(err, checkInclusion(&statement, proof.Reply, uint64(proof.ReplyIndex), proof.Path), partsErr)
 	if err == nil {
 		err = disclosed.readParts(&proof)
 	}

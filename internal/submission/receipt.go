@@ -35,23 +35,31 @@ type Receipt struct {
 func (r *Receipt) GetIdempotencyKey() []byte { return r.transaction.IdempotencyKey }
 
 // VerifyReceipts returns one receipt per transaction if message proves the
-// replies to this submission. The receipts alias message.
+// replies to this submission, under a current or a retired release key. The receipts alias message.
 func (s *Sealed) VerifyReceipts(directory *ledger.Directory, message *wire.Receipts) ([]Receipt, error) {
-	if err := verifyStatementSignature(directory, s.Cluster, message.GetStatement(), message.GetSignature()); err != nil {
+	if _, err := verifyStatementSignature(directory, s.Cluster, message); err != nil {
 		return nil, err
 	}
 	return s.OpenReceipts(message)
 }
 
-func verifyStatementSignature(directory *ledger.Directory, cluster ledger.ClusterID, statement, signature []byte) error {
-	verifier, err := directory.GetReleaseVerifier(cluster)
+// signedStatement is a wire.Receipts or a wire.ReceiptProof.
+type signedStatement interface {
+	GetStatement() []byte
+	GetSignature() []byte
+	GetKeyCertificate() []byte
+}
+
+// verifyStatementSignature accepts every key that cluster has had, and returns that key's generation.
+func verifyStatementSignature(directory *ledger.Directory, cluster ledger.ClusterID, signed signedStatement) (keyGeneration uint32, _ error) {
+	key, err := directory.ResolveReleaseKey(cluster, signed.GetKeyCertificate())
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if !verifier.Verify(ledger.FrameStatement(statement), signature) {
-		return errors.New("invalid threshold signature on the reply bundle")
+	if !key.Verify(ledger.FrameStatement(signed.GetStatement()), signed.GetSignature()) {
+		return 0, errors.New("invalid threshold signature on the reply bundle")
 	}
-	return nil
+	return key.Generation, nil
 }
 
 // OpenReceipts is VerifyReceipts without the signature check, for callers that

@@ -317,11 +317,11 @@ type ClusterKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ed25519 keys, by orderer index.
 	OrdererKeys [][]byte `protobuf:"bytes,1,rep,name=orderer_keys,json=ordererKeys,proto3" json:"orderer_keys,omitempty"`
-	// The threshold BLS key that signs releases.
+	// The cluster's first threshold BLS key. It signs releases until a ReleaseKeyCertificate replaces it.
 	ReleaseKey []byte `protobuf:"bytes,2,opt,name=release_key,json=releaseKey,proto3" json:"release_key,omitempty"`
-	// The public keys of its shares, by executor index.
+	// The public keys of the current key's shares, by executor index.
 	ShareKeys [][]byte `protobuf:"bytes,3,rep,name=share_keys,json=shareKeys,proto3" json:"share_keys,omitempty"`
-	// The number of times that release_key was reshared.
+	// The number of resharings.
 	ShareGeneration uint32 `protobuf:"varint,14,opt,name=share_generation,json=shareGeneration,proto3" json:"share_generation,omitempty"`
 	// The share keys of the generation before, which a filter accepts while the executors switch.
 	PreviousShareKeys [][]byte `protobuf:"bytes,15,rep,name=previous_share_keys,json=previousShareKeys,proto3" json:"previous_share_keys,omitempty"`
@@ -394,6 +394,148 @@ func (x *ClusterKeys) GetPreviousShareKeys() [][]byte {
 	return nil
 }
 
+// ReleaseKeyCertificate replaces all of a cluster's release keys of lower generations. The first key has generation 0.
+type ReleaseKeyCertificate struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Company uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`
+	Shard   uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The ClusterKeys.share_generation that created release_key.
+	Generation uint32 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	ReleaseKey []byte `protobuf:"bytes,4,opt,name=release_key,json=releaseKey,proto3" json:"release_key,omitempty"`
+	// The hash of that generation's ClusterKeys.share_keys.
+	ShareKeysDigest []byte `protobuf:"bytes,5,opt,name=share_keys_digest,json=shareKeysDigest,proto3" json:"share_keys_digest,omitempty"`
+	// By the company's authority key, of the other fields.
+	Signature     []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseKeyCertificate) Reset() {
+	*x = ReleaseKeyCertificate{}
+	mi := &file_cordon_v1_config_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseKeyCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseKeyCertificate) ProtoMessage() {}
+
+func (x *ReleaseKeyCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseKeyCertificate.ProtoReflect.Descriptor instead.
+func (*ReleaseKeyCertificate) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReleaseKeyCertificate) GetCompany() uint32 {
+	if x != nil {
+		return x.Company
+	}
+	return 0
+}
+
+func (x *ReleaseKeyCertificate) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReleaseKeyCertificate) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReleaseKeyCertificate) GetReleaseKey() []byte {
+	if x != nil {
+		return x.ReleaseKey
+	}
+	return nil
+}
+
+func (x *ReleaseKeyCertificate) GetShareKeysDigest() []byte {
+	if x != nil {
+		return x.ShareKeysDigest
+	}
+	return nil
+}
+
+func (x *ReleaseKeyCertificate) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// ReleaseKeyAnnouncement tells an orderer or a filter its cluster's current release key.
+type ReleaseKeyAnnouncement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded ReleaseKeyCertificate.
+	Certificate   []byte   `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	ShareKeys     [][]byte `protobuf:"bytes,2,rep,name=share_keys,json=shareKeys,proto3" json:"share_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseKeyAnnouncement) Reset() {
+	*x = ReleaseKeyAnnouncement{}
+	mi := &file_cordon_v1_config_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseKeyAnnouncement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseKeyAnnouncement) ProtoMessage() {}
+
+func (x *ReleaseKeyAnnouncement) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseKeyAnnouncement.ProtoReflect.Descriptor instead.
+func (*ReleaseKeyAnnouncement) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReleaseKeyAnnouncement) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *ReleaseKeyAnnouncement) GetShareKeys() [][]byte {
+	if x != nil {
+		return x.ShareKeys
+	}
+	return nil
+}
+
 // Descriptor defines a collection. Only members receive it.
 type Descriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +556,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_cordon_v1_config_proto_msgTypes[5]
+	mi := &file_cordon_v1_config_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +568,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[5]
+	mi := &file_cordon_v1_config_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +581,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Descriptor) GetName() string {
@@ -503,7 +645,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_cordon_v1_config_proto_msgTypes[6]
+	mi := &file_cordon_v1_config_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +657,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[6]
+	mi := &file_cordon_v1_config_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +670,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seat) GetCompany() uint32 {
@@ -586,7 +728,7 @@ type KeyDelegation struct {
 
 func (x *KeyDelegation) Reset() {
 	*x = KeyDelegation{}
-	mi := &file_cordon_v1_config_proto_msgTypes[7]
+	mi := &file_cordon_v1_config_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +740,7 @@ func (x *KeyDelegation) String() string {
 func (*KeyDelegation) ProtoMessage() {}
 
 func (x *KeyDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[7]
+	mi := &file_cordon_v1_config_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +753,7 @@ func (x *KeyDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDelegation.ProtoReflect.Descriptor instead.
 func (*KeyDelegation) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyDelegation) GetCollection() uint64 {
@@ -646,7 +788,7 @@ type SignedDescriptor struct {
 
 func (x *SignedDescriptor) Reset() {
 	*x = SignedDescriptor{}
-	mi := &file_cordon_v1_config_proto_msgTypes[8]
+	mi := &file_cordon_v1_config_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +800,7 @@ func (x *SignedDescriptor) String() string {
 func (*SignedDescriptor) ProtoMessage() {}
 
 func (x *SignedDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[8]
+	mi := &file_cordon_v1_config_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +813,7 @@ func (x *SignedDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedDescriptor.ProtoReflect.Descriptor instead.
 func (*SignedDescriptor) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SignedDescriptor) GetEncodedDescriptor() []byte {
@@ -706,7 +848,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_cordon_v1_config_proto_msgTypes[9]
+	mi := &file_cordon_v1_config_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +860,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[9]
+	mi := &file_cordon_v1_config_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +873,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Change) GetCollection() uint64 {
@@ -788,7 +930,7 @@ type ChangeApproval struct {
 
 func (x *ChangeApproval) Reset() {
 	*x = ChangeApproval{}
-	mi := &file_cordon_v1_config_proto_msgTypes[10]
+	mi := &file_cordon_v1_config_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +942,7 @@ func (x *ChangeApproval) String() string {
 func (*ChangeApproval) ProtoMessage() {}
 
 func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[10]
+	mi := &file_cordon_v1_config_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +955,7 @@ func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApproval.ProtoReflect.Descriptor instead.
 func (*ChangeApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeApproval) GetChange() []byte {
@@ -851,13 +993,15 @@ type Directory struct {
 	AbandonedCollections []string `protobuf:"bytes,6,rep,name=abandoned_collections,json=abandonedCollections,proto3" json:"abandoned_collections,omitempty"`
 	// The latest of this company's retired keys whose attestations no peer may present. That includes the earlier ones. Since format 3.
 	LastRefusedKey []byte `protobuf:"bytes,20,opt,name=last_refused_key,json=lastRefusedKey,proto3" json:"last_refused_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest of each of this company's clusters that has one. Manifests omit them, since a partner may run v0.2.0.
+	ReleaseKeys   []*ReleaseKeyCertificate `protobuf:"bytes,10,rep,name=release_keys,json=releaseKeys,proto3" json:"release_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cordon_v1_config_proto_msgTypes[11]
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1013,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[11]
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1026,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Directory) GetParameters() *Parameters {
@@ -934,6 +1078,13 @@ func (x *Directory) GetLastRefusedKey() []byte {
 	return nil
 }
 
+func (x *Directory) GetReleaseKeys() []*ReleaseKeyCertificate {
+	if x != nil {
+		return x.ReleaseKeys
+	}
+	return nil
+}
+
 // Endpoint is the address at which a node is dialed.
 type Endpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -946,7 +1097,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1109,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1122,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Endpoint) GetNode() uint32 {
@@ -999,7 +1150,7 @@ type TlsIdentity struct {
 
 func (x *TlsIdentity) Reset() {
 	*x = TlsIdentity{}
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1162,7 @@ func (x *TlsIdentity) String() string {
 func (*TlsIdentity) ProtoMessage() {}
 
 func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1175,7 @@ func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TlsIdentity.ProtoReflect.Descriptor instead.
 func (*TlsIdentity) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TlsIdentity) GetCertificate() []byte {
@@ -1058,7 +1209,7 @@ type CollectionSecret struct {
 
 func (x *CollectionSecret) Reset() {
 	*x = CollectionSecret{}
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1221,7 @@ func (x *CollectionSecret) String() string {
 func (*CollectionSecret) ProtoMessage() {}
 
 func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1234,7 @@ func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSecret.ProtoReflect.Descriptor instead.
 func (*CollectionSecret) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CollectionSecret) GetCollection() uint64 {
@@ -1139,7 +1290,7 @@ type KeyShare struct {
 
 func (x *KeyShare) Reset() {
 	*x = KeyShare{}
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1302,7 @@ func (x *KeyShare) String() string {
 func (*KeyShare) ProtoMessage() {}
 
 func (x *KeyShare) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1315,7 @@ func (x *KeyShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyShare.ProtoReflect.Descriptor instead.
 func (*KeyShare) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyShare) GetPublicKey() []byte {
@@ -1249,7 +1400,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1412,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1425,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeConfig) GetFormatVersion() uint32 {
@@ -1453,7 +1604,7 @@ type ReshareState struct {
 
 func (x *ReshareState) Reset() {
 	*x = ReshareState{}
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1616,7 @@ func (x *ReshareState) String() string {
 func (*ReshareState) ProtoMessage() {}
 
 func (x *ReshareState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1629,7 @@ func (x *ReshareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareState.ProtoReflect.Descriptor instead.
 func (*ReshareState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReshareState) GetRequestDigest() []byte {
@@ -1556,7 +1707,7 @@ type NodeUpdate struct {
 
 func (x *NodeUpdate) Reset() {
 	*x = NodeUpdate{}
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1719,7 @@ func (x *NodeUpdate) String() string {
 func (*NodeUpdate) ProtoMessage() {}
 
 func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1732,7 @@ func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUpdate.ProtoReflect.Descriptor instead.
 func (*NodeUpdate) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeUpdate) GetFormatVersion() uint32 {
@@ -1652,7 +1803,7 @@ type IssuedKeys struct {
 
 func (x *IssuedKeys) Reset() {
 	*x = IssuedKeys{}
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1815,7 @@ func (x *IssuedKeys) String() string {
 func (*IssuedKeys) ProtoMessage() {}
 
 func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1828,7 @@ func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedKeys.ProtoReflect.Descriptor instead.
 func (*IssuedKeys) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IssuedKeys) GetSecrets() []*CollectionSecret {
@@ -1711,7 +1862,7 @@ type MachineWiring struct {
 
 func (x *MachineWiring) Reset() {
 	*x = MachineWiring{}
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1874,7 @@ func (x *MachineWiring) String() string {
 func (*MachineWiring) ProtoMessage() {}
 
 func (x *MachineWiring) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1887,7 @@ func (x *MachineWiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineWiring.ProtoReflect.Descriptor instead.
 func (*MachineWiring) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MachineWiring) GetMachine() string {
@@ -1789,7 +1940,7 @@ type PlannedInterface struct {
 
 func (x *PlannedInterface) Reset() {
 	*x = PlannedInterface{}
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1952,7 @@ func (x *PlannedInterface) String() string {
 func (*PlannedInterface) ProtoMessage() {}
 
 func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1965,7 @@ func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedInterface.ProtoReflect.Descriptor instead.
 func (*PlannedInterface) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PlannedInterface) GetName() string {
@@ -1860,7 +2011,7 @@ type ForbiddenEndpoint struct {
 
 func (x *ForbiddenEndpoint) Reset() {
 	*x = ForbiddenEndpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2023,7 @@ func (x *ForbiddenEndpoint) String() string {
 func (*ForbiddenEndpoint) ProtoMessage() {}
 
 func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2036,7 @@ func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForbiddenEndpoint.ProtoReflect.Descriptor instead.
 func (*ForbiddenEndpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForbiddenEndpoint) GetNode() uint32 {
@@ -1940,7 +2091,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2103,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2116,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Credential) GetCompany() uint32 {
@@ -2070,7 +2221,7 @@ type SignedCredential struct {
 
 func (x *SignedCredential) Reset() {
 	*x = SignedCredential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2233,7 @@ func (x *SignedCredential) String() string {
 func (*SignedCredential) ProtoMessage() {}
 
 func (x *SignedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2246,7 @@ func (x *SignedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCredential.ProtoReflect.Descriptor instead.
 func (*SignedCredential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignedCredential) GetCredential() []byte {
@@ -2125,7 +2276,7 @@ type CredentialExtension struct {
 
 func (x *CredentialExtension) Reset() {
 	*x = CredentialExtension{}
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2288,7 @@ func (x *CredentialExtension) String() string {
 func (*CredentialExtension) ProtoMessage() {}
 
 func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2301,7 @@ func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialExtension.ProtoReflect.Descriptor instead.
 func (*CredentialExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CredentialExtension) GetDependencyProofs() []byte {
@@ -2182,7 +2333,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2345,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2358,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -2318,7 +2469,21 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"share_keys\x18\x03 \x03(\fR\tshareKeys\x12)\n" +
 	"\x10share_generation\x18\x0e \x01(\rR\x0fshareGeneration\x12.\n" +
-	"\x13previous_share_keys\x18\x0f \x03(\fR\x11previousShareKeys\"\xdc\x01\n" +
+	"\x13previous_share_keys\x18\x0f \x03(\fR\x11previousShareKeys\"\xd2\x01\n" +
+	"\x15ReleaseKeyCertificate\x12\x18\n" +
+	"\acompany\x18\x01 \x01(\rR\acompany\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\rR\n" +
+	"generation\x12\x1f\n" +
+	"\vrelease_key\x18\x04 \x01(\fR\n" +
+	"releaseKey\x12*\n" +
+	"\x11share_keys_digest\x18\x05 \x01(\fR\x0fshareKeysDigest\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"Y\n" +
+	"\x16ReleaseKeyAnnouncement\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1d\n" +
+	"\n" +
+	"share_keys\x18\x02 \x03(\fR\tshareKeys\"\xdc\x01\n" +
 	"\n" +
 	"Descriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
@@ -2361,7 +2526,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0eChangeApproval\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x87\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xcc\x03\n" +
 	"\tDirectory\x125\n" +
 	"\n" +
 	"parameters\x18\x01 \x01(\v2\x15.cordon.v1.ParametersR\n" +
@@ -2371,7 +2536,9 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\tapprovals\x18\x04 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\x12:\n" +
 	"\vdelegations\x18\x05 \x03(\v2\x18.cordon.v1.KeyDelegationR\vdelegations\x123\n" +
 	"\x15abandoned_collections\x18\x06 \x03(\tR\x14abandonedCollections\x12(\n" +
-	"\x10last_refused_key\x18\x14 \x01(\fR\x0elastRefusedKey\"8\n" +
+	"\x10last_refused_key\x18\x14 \x01(\fR\x0elastRefusedKey\x12C\n" +
+	"\frelease_keys\x18\n" +
+	" \x03(\v2 .cordon.v1.ReleaseKeyCertificateR\vreleaseKeys\"8\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"P\n" +
@@ -2512,70 +2679,73 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_cordon_v1_config_proto_goTypes = []any{
-	(*Parameters)(nil),            // 0: cordon.v1.Parameters
-	(*Company)(nil),               // 1: cordon.v1.Company
-	(*CertificateGeneration)(nil), // 2: cordon.v1.CertificateGeneration
-	(*RetiredKey)(nil),            // 3: cordon.v1.RetiredKey
-	(*ClusterKeys)(nil),           // 4: cordon.v1.ClusterKeys
-	(*Descriptor)(nil),            // 5: cordon.v1.Descriptor
-	(*Seat)(nil),                  // 6: cordon.v1.Seat
-	(*KeyDelegation)(nil),         // 7: cordon.v1.KeyDelegation
-	(*SignedDescriptor)(nil),      // 8: cordon.v1.SignedDescriptor
-	(*Change)(nil),                // 9: cordon.v1.Change
-	(*ChangeApproval)(nil),        // 10: cordon.v1.ChangeApproval
-	(*Directory)(nil),             // 11: cordon.v1.Directory
-	(*Endpoint)(nil),              // 12: cordon.v1.Endpoint
-	(*TlsIdentity)(nil),           // 13: cordon.v1.TlsIdentity
-	(*CollectionSecret)(nil),      // 14: cordon.v1.CollectionSecret
-	(*KeyShare)(nil),              // 15: cordon.v1.KeyShare
-	(*NodeConfig)(nil),            // 16: cordon.v1.NodeConfig
-	(*ReshareState)(nil),          // 17: cordon.v1.ReshareState
-	(*NodeUpdate)(nil),            // 18: cordon.v1.NodeUpdate
-	(*IssuedKeys)(nil),            // 19: cordon.v1.IssuedKeys
-	(*MachineWiring)(nil),         // 20: cordon.v1.MachineWiring
-	(*PlannedInterface)(nil),      // 21: cordon.v1.PlannedInterface
-	(*ForbiddenEndpoint)(nil),     // 22: cordon.v1.ForbiddenEndpoint
-	(*Credential)(nil),            // 23: cordon.v1.Credential
-	(*SignedCredential)(nil),      // 24: cordon.v1.SignedCredential
-	(*CredentialExtension)(nil),   // 25: cordon.v1.CredentialExtension
-	(*ClientProfile)(nil),         // 26: cordon.v1.ClientProfile
+	(*Parameters)(nil),             // 0: cordon.v1.Parameters
+	(*Company)(nil),                // 1: cordon.v1.Company
+	(*CertificateGeneration)(nil),  // 2: cordon.v1.CertificateGeneration
+	(*RetiredKey)(nil),             // 3: cordon.v1.RetiredKey
+	(*ClusterKeys)(nil),            // 4: cordon.v1.ClusterKeys
+	(*ReleaseKeyCertificate)(nil),  // 5: cordon.v1.ReleaseKeyCertificate
+	(*ReleaseKeyAnnouncement)(nil), // 6: cordon.v1.ReleaseKeyAnnouncement
+	(*Descriptor)(nil),             // 7: cordon.v1.Descriptor
+	(*Seat)(nil),                   // 8: cordon.v1.Seat
+	(*KeyDelegation)(nil),          // 9: cordon.v1.KeyDelegation
+	(*SignedDescriptor)(nil),       // 10: cordon.v1.SignedDescriptor
+	(*Change)(nil),                 // 11: cordon.v1.Change
+	(*ChangeApproval)(nil),         // 12: cordon.v1.ChangeApproval
+	(*Directory)(nil),              // 13: cordon.v1.Directory
+	(*Endpoint)(nil),               // 14: cordon.v1.Endpoint
+	(*TlsIdentity)(nil),            // 15: cordon.v1.TlsIdentity
+	(*CollectionSecret)(nil),       // 16: cordon.v1.CollectionSecret
+	(*KeyShare)(nil),               // 17: cordon.v1.KeyShare
+	(*NodeConfig)(nil),             // 18: cordon.v1.NodeConfig
+	(*ReshareState)(nil),           // 19: cordon.v1.ReshareState
+	(*NodeUpdate)(nil),             // 20: cordon.v1.NodeUpdate
+	(*IssuedKeys)(nil),             // 21: cordon.v1.IssuedKeys
+	(*MachineWiring)(nil),          // 22: cordon.v1.MachineWiring
+	(*PlannedInterface)(nil),       // 23: cordon.v1.PlannedInterface
+	(*ForbiddenEndpoint)(nil),      // 24: cordon.v1.ForbiddenEndpoint
+	(*Credential)(nil),             // 25: cordon.v1.Credential
+	(*SignedCredential)(nil),       // 26: cordon.v1.SignedCredential
+	(*CredentialExtension)(nil),    // 27: cordon.v1.CredentialExtension
+	(*ClientProfile)(nil),          // 28: cordon.v1.ClientProfile
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
 	3,  // 1: cordon.v1.Company.retired_keys:type_name -> cordon.v1.RetiredKey
 	2,  // 2: cordon.v1.Company.certificate_generations:type_name -> cordon.v1.CertificateGeneration
-	6,  // 3: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
-	6,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
+	8,  // 3: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
+	8,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
 	0,  // 5: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
 	1,  // 6: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
-	8,  // 7: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
-	10, // 8: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
-	7,  // 9: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
-	15, // 10: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
-	11, // 11: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	13, // 12: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	12, // 13: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	14, // 14: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	17, // 15: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	20, // 16: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	14, // 17: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	16, // 18: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	14, // 19: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	21, // 20: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	12, // 21: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	22, // 22: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	11, // 23: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	13, // 24: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	12, // 25: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	24, // 26: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	9,  // 27: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	10, // 7: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
+	12, // 8: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
+	9,  // 9: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
+	5,  // 10: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
+	17, // 11: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	13, // 12: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	15, // 13: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	14, // 14: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	16, // 15: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	19, // 16: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	22, // 17: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	16, // 18: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	18, // 19: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	16, // 20: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	23, // 21: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	14, // 22: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	24, // 23: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	13, // 24: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	15, // 25: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	14, // 26: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	26, // 27: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	11, // 28: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -2589,7 +2759,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1218,7 +1218,7 @@ type Release struct {
 	// An encoded Bundle. It is empty for a checkpoint, and before Ack.first_body_height.
 	Body      []byte `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	// From an executor, the ClusterKeys.share_generation of its share.
+	// From an executor, the ClusterKeys.share_generation of its share. From a filter, the generation of the release key.
 	ShareGeneration uint32 `protobuf:"varint,4,opt,name=share_generation,json=shareGeneration,proto3" json:"share_generation,omitempty"`
 	// From an executor that has confirmed a resharing and not switched yet, its share of the next generation.
 	NextSignature []byte `protobuf:"bytes,5,opt,name=next_signature,json=nextSignature,proto3" json:"next_signature,omitempty"`
@@ -1398,8 +1398,10 @@ type StableCheckpoint struct {
 	Attestations []*Signature           `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// The threshold signature, only in an orderer's stored or repeated vote.
 	ReleaseSignature []byte `protobuf:"bytes,3,opt,name=release_signature,json=releaseSignature,proto3" json:"release_signature,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The generation of that signature's release key.
+	ReleaseKeyGeneration uint32 `protobuf:"varint,10,opt,name=release_key_generation,json=releaseKeyGeneration,proto3" json:"release_key_generation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StableCheckpoint) Reset() {
@@ -1451,6 +1453,13 @@ func (x *StableCheckpoint) GetReleaseSignature() []byte {
 		return x.ReleaseSignature
 	}
 	return nil
+}
+
+func (x *StableCheckpoint) GetReleaseKeyGeneration() uint32 {
+	if x != nil {
+		return x.ReleaseKeyGeneration
+	}
+	return 0
 }
 
 var File_cordon_v1_ledger_proto protoreflect.FileDescriptor
@@ -1590,11 +1599,13 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\vsubmissions\x18\x01 \x03(\v2\x1c.cordon.v1.SubmissionRepliesR\vsubmissions\"R\n" +
 	"\x11SubmissionReplies\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\fR\fsubmissionId\x12\x18\n" +
-	"\areplies\x18\x02 \x03(\fR\areplies\"\x97\x01\n" +
+	"\areplies\x18\x02 \x03(\fR\areplies\"\xcd\x01\n" +
 	"\x10StableCheckpoint\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x128\n" +
 	"\fattestations\x18\x02 \x03(\v2\x14.cordon.v1.SignatureR\fattestations\x12+\n" +
-	"\x11release_signature\x18\x03 \x01(\fR\x10releaseSignatureB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x11release_signature\x18\x03 \x01(\fR\x10releaseSignature\x124\n" +
+	"\x16release_key_generation\x18\n" +
+	" \x01(\rR\x14releaseKeyGenerationB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_ledger_proto_rawDescOnce sync.Once

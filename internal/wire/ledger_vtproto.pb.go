@@ -1215,6 +1215,11 @@ func (m *StableCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleaseKeyGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseKeyGeneration))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.ReleaseSignature) > 0 {
 		i -= len(m.ReleaseSignature)
 		copy(dAtA[i:], m.ReleaseSignature)
@@ -1754,6 +1759,9 @@ func (m *StableCheckpoint) SizeVT() (n int) {
 	l = len(m.ReleaseSignature)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReleaseKeyGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleaseKeyGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5024,6 +5032,25 @@ func (m *StableCheckpoint) UnmarshalVT(dAtA []byte) error {
 				m.ReleaseSignature = []byte{}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseKeyGeneration", wireType)
+			}
+			m.ReleaseKeyGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseKeyGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8228,6 +8255,25 @@ func (m *StableCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReleaseSignature = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseKeyGeneration", wireType)
+			}
+			m.ReleaseKeyGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseKeyGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

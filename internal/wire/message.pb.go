@@ -913,8 +913,10 @@ type KeyCheck struct {
 	KeyEpoch uint32 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// In an answer of wire version 3, the format of the last block that the orderer has seen committed.
 	FormatVersion uint32 `protobuf:"varint,3,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In an answer, as in Receipts.
+	KeyCertificate []byte `protobuf:"bytes,10,opt,name=key_certificate,json=keyCertificate,proto3" json:"key_certificate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyCheck) Reset() {
@@ -966,6 +968,13 @@ func (x *KeyCheck) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *KeyCheck) GetKeyCertificate() []byte {
+	if x != nil {
+		return x.KeyCertificate
+	}
+	return nil
 }
 
 // ClockCheck asks a leader for its clock, in format 2. Only the asker's status depends on the answer.
@@ -1830,7 +1839,9 @@ type Probe struct {
 	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	End   uint64 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
 	// Only in a stream of deliveries into the firewall.
-	Checkpoint    *StableCheckpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *StableCheckpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Between an orderer and a filter, and from a filter, unless the cluster has its first release key.
+	ReleaseKey    *ReleaseKeyAnnouncement `protobuf:"bytes,10,opt,name=release_key,json=releaseKey,proto3" json:"release_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1882,6 +1893,13 @@ func (x *Probe) GetEnd() uint64 {
 func (x *Probe) GetCheckpoint() *StableCheckpoint {
 	if x != nil {
 		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *Probe) GetReleaseKey() *ReleaseKeyAnnouncement {
+	if x != nil {
+		return x.ReleaseKey
 	}
 	return nil
 }
@@ -2022,10 +2040,12 @@ type Receipts struct {
 	// The leaf index of the first reply.
 	FirstIndex uint32 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// One encoded Reply and one Merkle path per transaction.
-	Replies       [][]byte `protobuf:"bytes,5,rep,name=replies,proto3" json:"replies,omitempty"`
-	Paths         [][]byte `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replies [][]byte `protobuf:"bytes,5,rep,name=replies,proto3" json:"replies,omitempty"`
+	Paths   [][]byte `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
+	// The encoded ReleaseKeyCertificate of the cluster's release key. Empty for its first key.
+	KeyCertificate []byte `protobuf:"bytes,10,opt,name=key_certificate,json=keyCertificate,proto3" json:"key_certificate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Receipts) Reset() {
@@ -2096,6 +2116,13 @@ func (x *Receipts) GetReplies() [][]byte {
 func (x *Receipts) GetPaths() [][]byte {
 	if x != nil {
 		return x.Paths
+	}
+	return nil
+}
+
+func (x *Receipts) GetKeyCertificate() []byte {
+	if x != nil {
+		return x.KeyCertificate
 	}
 	return nil
 }
@@ -2216,11 +2243,13 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x03ack\x18\r \x01(\v2\x0e.cordon.v1.AckH\x00R\x03ack\x12A\n" +
 	"\x0estreamed_batch\x18< \x01(\v2\x18.cordon.v1.StreamedBatchH\x00R\rstreamedBatch\x128\n" +
 	"\bexecutor\x18\x0e \x01(\v2\x1a.cordon.v1.ExecutorMessageH\x00R\bexecutorB\x06\n" +
-	"\x04body\"n\n" +
+	"\x04body\"\x97\x01\n" +
 	"\bKeyCheck\x12\x1e\n" +
 	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12%\n" +
-	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\"j\n" +
+	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\x12'\n" +
+	"\x0fkey_certificate\x18\n" +
+	" \x01(\fR\x0ekeyCertificate\"j\n" +
 	"\n" +
 	"ClockCheck\x12\x1e\n" +
 	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x16\n" +
@@ -2285,13 +2314,16 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.cordon.v1.BudgetKindR\x04kind\"<\n" +
 	"\x0eBlockRateLimit\x12*\n" +
-	"\x11blocks_per_second\x18\x01 \x01(\rR\x0fblocksPerSecond\"l\n" +
+	"\x11blocks_per_second\x18\x01 \x01(\rR\x0fblocksPerSecond\"\xb0\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1b.cordon.v1.StableCheckpointR\n" +
-	"checkpoint\"\xf2\x02\n" +
+	"checkpoint\x12B\n" +
+	"\vrelease_key\x18\n" +
+	" \x01(\v2!.cordon.v1.ReleaseKeyAnnouncementR\n" +
+	"releaseKey\"\xf2\x02\n" +
 	"\x03Ack\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06rewind\x18\x02 \x01(\bR\x06rewind\x12\x16\n" +
@@ -2304,7 +2336,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x12requested_sequence\x18\f \x01(\x04R\x11requestedSequence\x12'\n" +
 	"\x0frequested_count\x18\x0f \x01(\rR\x0erequestedCount\x12!\n" +
 	"\fomit_batches\x18\r \x01(\bR\vomitBatches\x12\x16\n" +
-	"\x06repeat\x18\x0e \x01(\bR\x06repeat\"\xbc\x01\n" +
+	"\x06repeat\x18\x0e \x01(\bR\x06repeat\"\xe5\x01\n" +
 	"\bReceipts\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\fR\fsubmissionId\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x1c\n" +
@@ -2312,7 +2344,9 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\vfirst_index\x18\x04 \x01(\rR\n" +
 	"firstIndex\x12\x18\n" +
 	"\areplies\x18\x05 \x03(\fR\areplies\x12\x14\n" +
-	"\x05paths\x18\x06 \x03(\fR\x05paths\"d\n" +
+	"\x05paths\x18\x06 \x03(\fR\x05paths\x12'\n" +
+	"\x0fkey_certificate\x18\n" +
+	" \x01(\fR\x0ekeyCertificate\"d\n" +
 	"\tRejection\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\fR\fsubmissionId\x122\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1a.cordon.v1.RejectionReasonR\x06reason*?\n" +
@@ -2346,55 +2380,56 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cordon_v1_message_proto_goTypes = []any{
-	(BudgetKind)(0),               // 0: cordon.v1.BudgetKind
-	(RejectionReason)(0),          // 1: cordon.v1.RejectionReason
-	(*Message)(nil),               // 2: cordon.v1.Message
-	(*KeyCheck)(nil),              // 3: cordon.v1.KeyCheck
-	(*ClockCheck)(nil),            // 4: cordon.v1.ClockCheck
-	(*Ping)(nil),                  // 5: cordon.v1.Ping
-	(*SlowOrderers)(nil),          // 6: cordon.v1.SlowOrderers
-	(*AnnouncementRequest)(nil),   // 7: cordon.v1.AnnouncementRequest
-	(*Announcements)(nil),         // 8: cordon.v1.Announcements
-	(*Announcement)(nil),          // 9: cordon.v1.Announcement
-	(*CatchUpRequest)(nil),        // 10: cordon.v1.CatchUpRequest
-	(*CatchUpAnswer)(nil),         // 11: cordon.v1.CatchUpAnswer
-	(*DeliveryRequest)(nil),       // 12: cordon.v1.DeliveryRequest
-	(*Deliveries)(nil),            // 13: cordon.v1.Deliveries
-	(*WitnessState)(nil),          // 14: cordon.v1.WitnessState
-	(*ChangeApprovals)(nil),       // 15: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),       // 16: cordon.v1.IntervalRequest
-	(*BudgetRequest)(nil),         // 17: cordon.v1.BudgetRequest
-	(*BlockRateLimit)(nil),        // 18: cordon.v1.BlockRateLimit
-	(*Probe)(nil),                 // 19: cordon.v1.Probe
-	(*Ack)(nil),                   // 20: cordon.v1.Ack
-	(*Receipts)(nil),              // 21: cordon.v1.Receipts
-	(*Rejection)(nil),             // 22: cordon.v1.Rejection
-	(*FetchHeader)(nil),           // 23: cordon.v1.FetchHeader
-	(*CertificateRevocation)(nil), // 24: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),              // 25: cordon.v1.Proposal
-	(*Votes)(nil),                 // 26: cordon.v1.Votes
-	(*TermStart)(nil),             // 27: cordon.v1.TermStart
-	(*Status)(nil),                // 28: cordon.v1.Status
-	(*BlockRequest)(nil),          // 29: cordon.v1.BlockRequest
-	(*Blocks)(nil),                // 30: cordon.v1.Blocks
-	(*BatchRequest)(nil),          // 31: cordon.v1.BatchRequest
-	(*Batches)(nil),               // 32: cordon.v1.Batches
-	(*BatchFetch)(nil),            // 33: cordon.v1.BatchFetch
-	(*Availability)(nil),          // 34: cordon.v1.Availability
-	(*Attestations)(nil),          // 35: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),      // 36: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),         // 37: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                // 38: cordon.v1.Anchor
-	(*HistoryRequest)(nil),        // 39: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),           // 40: cordon.v1.HistoryPage
-	(*Renewal)(nil),               // 41: cordon.v1.Renewal
-	(*FetchControl)(nil),          // 42: cordon.v1.FetchControl
-	(*Delivery)(nil),              // 43: cordon.v1.Delivery
-	(*Release)(nil),               // 44: cordon.v1.Release
-	(*StreamedBatch)(nil),         // 45: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),       // 46: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),           // 47: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),        // 48: cordon.v1.ChangeApproval
+	(BudgetKind)(0),                // 0: cordon.v1.BudgetKind
+	(RejectionReason)(0),           // 1: cordon.v1.RejectionReason
+	(*Message)(nil),                // 2: cordon.v1.Message
+	(*KeyCheck)(nil),               // 3: cordon.v1.KeyCheck
+	(*ClockCheck)(nil),             // 4: cordon.v1.ClockCheck
+	(*Ping)(nil),                   // 5: cordon.v1.Ping
+	(*SlowOrderers)(nil),           // 6: cordon.v1.SlowOrderers
+	(*AnnouncementRequest)(nil),    // 7: cordon.v1.AnnouncementRequest
+	(*Announcements)(nil),          // 8: cordon.v1.Announcements
+	(*Announcement)(nil),           // 9: cordon.v1.Announcement
+	(*CatchUpRequest)(nil),         // 10: cordon.v1.CatchUpRequest
+	(*CatchUpAnswer)(nil),          // 11: cordon.v1.CatchUpAnswer
+	(*DeliveryRequest)(nil),        // 12: cordon.v1.DeliveryRequest
+	(*Deliveries)(nil),             // 13: cordon.v1.Deliveries
+	(*WitnessState)(nil),           // 14: cordon.v1.WitnessState
+	(*ChangeApprovals)(nil),        // 15: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),        // 16: cordon.v1.IntervalRequest
+	(*BudgetRequest)(nil),          // 17: cordon.v1.BudgetRequest
+	(*BlockRateLimit)(nil),         // 18: cordon.v1.BlockRateLimit
+	(*Probe)(nil),                  // 19: cordon.v1.Probe
+	(*Ack)(nil),                    // 20: cordon.v1.Ack
+	(*Receipts)(nil),               // 21: cordon.v1.Receipts
+	(*Rejection)(nil),              // 22: cordon.v1.Rejection
+	(*FetchHeader)(nil),            // 23: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil),  // 24: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),               // 25: cordon.v1.Proposal
+	(*Votes)(nil),                  // 26: cordon.v1.Votes
+	(*TermStart)(nil),              // 27: cordon.v1.TermStart
+	(*Status)(nil),                 // 28: cordon.v1.Status
+	(*BlockRequest)(nil),           // 29: cordon.v1.BlockRequest
+	(*Blocks)(nil),                 // 30: cordon.v1.Blocks
+	(*BatchRequest)(nil),           // 31: cordon.v1.BatchRequest
+	(*Batches)(nil),                // 32: cordon.v1.Batches
+	(*BatchFetch)(nil),             // 33: cordon.v1.BatchFetch
+	(*Availability)(nil),           // 34: cordon.v1.Availability
+	(*Attestations)(nil),           // 35: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),       // 36: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),          // 37: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                 // 38: cordon.v1.Anchor
+	(*HistoryRequest)(nil),         // 39: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),            // 40: cordon.v1.HistoryPage
+	(*Renewal)(nil),                // 41: cordon.v1.Renewal
+	(*FetchControl)(nil),           // 42: cordon.v1.FetchControl
+	(*Delivery)(nil),               // 43: cordon.v1.Delivery
+	(*Release)(nil),                // 44: cordon.v1.Release
+	(*StreamedBatch)(nil),          // 45: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),        // 46: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),            // 47: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),         // 48: cordon.v1.ChangeApproval
+	(*ReleaseKeyAnnouncement)(nil), // 49: cordon.v1.ReleaseKeyAnnouncement
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
 	23, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
@@ -2448,13 +2483,14 @@ var file_cordon_v1_message_proto_depIdxs = []int32{
 	48, // 48: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
 	0,  // 49: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
 	36, // 50: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	36, // 51: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	1,  // 52: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	49, // 51: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
+	36, // 52: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	1,  // 53: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }

@@ -802,11 +802,13 @@ type ReceiptProof struct {
 	// The request, the result, the position and the dependency root, in this order.
 	Parts []*CommittedPart `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The client's public key and the encoded Transaction, if the request is opened.
-	ClientKey     []byte               `protobuf:"bytes,7,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
-	Transaction   []byte               `protobuf:"bytes,8,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Dependencies  []*DependencyOpening `protobuf:"bytes,9,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClientKey    []byte               `protobuf:"bytes,7,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
+	Transaction  []byte               `protobuf:"bytes,8,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Dependencies []*DependencyOpening `protobuf:"bytes,9,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
+	// As in Receipts.
+	KeyCertificate []byte `protobuf:"bytes,10,opt,name=key_certificate,json=keyCertificate,proto3" json:"key_certificate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReceiptProof) Reset() {
@@ -898,6 +900,13 @@ func (x *ReceiptProof) GetTransaction() []byte {
 func (x *ReceiptProof) GetDependencies() []*DependencyOpening {
 	if x != nil {
 		return x.Dependencies
+	}
+	return nil
+}
+
+func (x *ReceiptProof) GetKeyCertificate() []byte {
+	if x != nil {
+		return x.KeyCertificate
 	}
 	return nil
 }
@@ -1108,7 +1117,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\fScopedVector\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12%\n" +
-	"\x0eabsent_indexes\x18\x03 \x03(\rR\rabsentIndexes\"\xc8\x02\n" +
+	"\x0eabsent_indexes\x18\x03 \x03(\rR\rabsentIndexes\"\xf1\x02\n" +
 	"\fReceiptProof\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
@@ -1120,7 +1129,9 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\n" +
 	"client_key\x18\a \x01(\fR\tclientKey\x12 \n" +
 	"\vtransaction\x18\b \x01(\fR\vtransaction\x12@\n" +
-	"\fdependencies\x18\t \x03(\v2\x1c.cordon.v1.DependencyOpeningR\fdependencies\"K\n" +
+	"\fdependencies\x18\t \x03(\v2\x1c.cordon.v1.DependencyOpeningR\fdependencies\x12'\n" +
+	"\x0fkey_certificate\x18\n" +
+	" \x01(\fR\x0ekeyCertificate\"K\n" +
 	"\rCommittedPart\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\x12\x12\n" +

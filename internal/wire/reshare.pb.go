@@ -107,9 +107,11 @@ type ReshareRequest struct {
 	// Counts the company's requests. Each one abandons those before it.
 	Serial uint32 `protobuf:"varint,6,opt,name=serial,proto3" json:"serial,omitempty"`
 	// An HPKE key of the company directory that serves only this resharing.
-	RecoveryKey   []byte `protobuf:"bytes,7,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoveryKey []byte `protobuf:"bytes,7,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
+	// Each dealer shares a random secret instead of its release share. Set once the company has approved format 3.
+	ReplacesReleaseKey bool `protobuf:"varint,8,opt,name=replaces_release_key,json=replacesReleaseKey,proto3" json:"replaces_release_key,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReshareRequest) Reset() {
@@ -189,6 +191,13 @@ func (x *ReshareRequest) GetRecoveryKey() []byte {
 		return x.RecoveryKey
 	}
 	return nil
+}
+
+func (x *ReshareRequest) GetReplacesReleaseKey() bool {
+	if x != nil {
+		return x.ReplacesReleaseKey
+	}
+	return false
 }
 
 // ReshareEntry is what one executor has contributed. A survivor signs its key
@@ -480,7 +489,7 @@ const file_cordon_v1_reshare_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x121\n" +
-	"\aentries\x18\x04 \x03(\v2\x17.cordon.v1.ReshareEntryR\aentries\"\xee\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x17.cordon.v1.ReshareEntryR\aentries\"\xa0\x02\n" +
 	"\x0eReshareRequest\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -488,7 +497,8 @@ const file_cordon_v1_reshare_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x01(\v2\x16.cordon.v1.ClusterKeysR\x04keys\x12)\n" +
 	"\x10replacement_keys\x18\x05 \x03(\fR\x0freplacementKeys\x12\x16\n" +
 	"\x06serial\x18\x06 \x01(\rR\x06serial\x12!\n" +
-	"\frecovery_key\x18\a \x01(\fR\vrecoveryKey\"\xa0\x02\n" +
+	"\frecovery_key\x18\a \x01(\fR\vrecoveryKey\x120\n" +
+	"\x14replaces_release_key\x18\b \x01(\bR\x12replacesReleaseKey\"\xa0\x02\n" +
 	"\fReshareEntry\x12%\n" +
 	"\x0eencryption_key\x18\x01 \x01(\fR\rencryptionKey\x128\n" +
 	"\x18encryption_key_signature\x18\x02 \x01(\fR\x16encryptionKeySignature\x12\x18\n" +

@@ -175,6 +175,11 @@ var mutations = []mutation{
 
 	// Resharing.
 	disable("Reshare: commitments to the dealer's share", "internal/crypto/threshold_reshare.go", "!bytes.Equal(d.Commitments[0], shareKey)"),
+	disable("Release key: a resharing replaces it", "internal/deploy/company/reshare.go", "member.GetApprovedFormat() >= ledger.Format3"),
+	disable("Release key: the authority's certificate", "internal/ledger/release_key.go", "!authority.Verify(frameReleaseKeyCertificate(certificate), certificate.Signature)"),
+	disable("Release key: certified share keys", "internal/ledger/release_key.go", "!bytes.Equal(computeShareKeysDigest(shareKeys), certificate.ShareKeysDigest)"),
+	disable("Release key: a node never returns to an earlier one", "internal/ledger/release_key.go", "certificate.Generation <= current.Generation"),
+	disable("Release key: a client never returns to an earlier one", "client/release_key.go", "decoded.Generation <= current.key.Generation"),
 	disable("Reshare: degree of a dealing", "internal/crypto/threshold_reshare.go", "len(d.Commitments) != threshold"),
 	disable("Reshare: sub-share matches the commitments", "internal/crypto/threshold_reshare.go", "!bytes.Equal(publicKey, evaluateCommitments(commitments, getEvaluationPoint(recipientIndex)))"),
 	disable("Reshare: the authority's request", "internal/deploy/reshare/transcript.go", "!issuer.Authority.Verify(ledger.FrameMessage(requestDomain, encoded.Request), encoded.Signature)"),

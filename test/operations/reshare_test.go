@@ -53,14 +53,17 @@ func TestOperationsReplaceExecutor(t *testing.T) {
 	c.PauseNodes(executors[0])
 	c.expectOutput("released", "get", "maker", "lot", profile, "--receipt", c.getPath("after.json"))
 	c.ResumeNodes(executors[0])
-	for _, name := range []string{"before.json", "after.json"} {
-		harness.RunCommand(t, "receipt", "verify", c.getPath(name), "--keys", keysPath)
+	laterKeysPath := c.writeFile("later-keys.json", harness.RunCommand(t, "receipt", "keys", c.issueClient("maker", "late")))
+	c.expectOutput(`"key_generation":0,"collection"`, "receipt", "verify", c.getPath("before.json"), "--json", "--keys", keysPath)
+	c.expectOutput(`"key_generation":0,"key_retired":true`, "receipt", "verify", c.getPath("before.json"), "--json", "--keys", laterKeysPath)
+	for _, path := range []string{keysPath, laterKeysPath} {
+		c.expectOutput(`"key_generation":1,"collection"`, "receipt", "verify", c.getPath("after.json"), "--json", "--keys", path)
 	}
 	waitForReport(t, c.Deployment, "no problem", func(report monitor.Report) bool { return len(report.Problems) == 0 })
 	c.finishAndCheck(replaced)
 
 	newConfigs := readConfigs(executors)
-	checkOldShareIsUseless(t, oldConfigs[1], newConfigs)
+	checkOldSharesAreUseless(t, oldConfigs, newConfigs)
 	for index := range executors {
 		c.expectNoFileHolds(c.getPath(), oldConfigs[index].ReleaseShare)
 		for _, carried := range []string{c.GetCompanyDirectory("maker"), c.getPath("replacement")} {
@@ -86,17 +89,18 @@ func readConfigs(nodes []local.Node) (configs []*wire.NodeConfig) {
 	return configs
 }
 
-// checkOldShareIsUseless requires that the old share of executor 1, unlike its new one, completes no signature with executor 0's.
-func checkOldShareIsUseless(t *testing.T, old *wire.NodeConfig, current []*wire.NodeConfig) {
+// checkOldSharesAreUseless requires that executors 0 and 1 sign for the current key only if both use their new shares.
+func checkOldSharesAreUseless(t *testing.T, old, current []*wire.NodeConfig) {
 	suite, message := crypto.NewSuite(), []byte("a statement")
-	key := require.Value(suite.NewThresholdVerifier(ledger.FindEncodedClusterKeys(old.Directory, ledger.NodeID(old.Node).Cluster()).ReleaseKey, nil))
-	for second, isExpectedValid := range map[*wire.NodeConfig]bool{old: false, current[1]: true} {
+	directory := require.Value(ledger.NewDirectory(current[0].Directory, suite))
+	key := require.Value(directory.GetReleaseVerifier(ledger.NodeID(current[0].Node).Cluster()))
+	for oldShareCount, holders := range [][]*wire.NodeConfig{current[:2], {current[0], old[1]}, old[:2]} {
 		var shares []crypto.Share
-		for index, holder := range []*wire.NodeConfig{current[0], second} {
+		for index, holder := range holders {
 			shares = append(shares, crypto.Share{Index: index, Signature: require.Value(suite.NewShareSigner(holder.ReleaseShare)).Sign(message)})
 		}
-		if isValid := key.Verify(message, require.Value(key.Combine(shares))); isValid != isExpectedValid {
-			t.Errorf("a signature with the share of revision %d is valid: %v", second.Revision, isValid)
+		if isValid := key.Verify(message, require.Value(key.Combine(shares))); isValid != (oldShareCount == 0) {
+			t.Errorf("a signature with %d old shares is valid: %v", oldShareCount, isValid)
 		}
 	}
 }

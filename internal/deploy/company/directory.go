@@ -70,6 +70,8 @@ type state struct {
 	ReshareRequest []byte `json:"reshare_request,omitempty"`
 	// ReshareSecret is the secret of that request's recovery key.
 	ReshareSecret []byte `json:"reshare_secret,omitempty"`
+	// ReleaseKeys certifies the current key of each cluster that has replaced its first.
+	ReleaseKeys []*wire.ReleaseKeyCertificate `json:"release_keys,omitempty"`
 	// ExecutorKeys is by node ID. It lacks the executors of v0.1.0 until their states are confirmed.
 	ExecutorKeys map[uint32]executorKeys `json:"executor_keys,omitempty"`
 	// NodeStates is by node ID.
@@ -252,7 +254,7 @@ func (d *Directory) loadState() error {
 	tlsAuthority.Lifetime = s.CertificateLifetime
 	d.company = &provision.Company{
 		Parameters: parameters, Manifest: s.Manifest.Company, TLSAuthority: tlsAuthority, AuthoritySeed: s.AuthoritySeed, Clusters: s.Clusters,
-		RefusedKeyCount: s.RefusedKeyCount,
+		RefusedKeyCount: s.RefusedKeyCount, ReleaseKeys: s.ReleaseKeys,
 	}
 	return nil
 }

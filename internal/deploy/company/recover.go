@@ -60,6 +60,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 		return 0, err
 	}
 	d.adoptManifest(source.Directory.Companies[index])
+	d.setReleaseKeys(source.Directory.ReleaseKeys)
 	d.state.Revision, d.state.RevisionGap = source.Revision, skippedRevisionCount
 	// Survivors may have seen the serial of an unfinished resharing. Each recovery from one backup skips more serials.
 	d.state.ReshareSerial = max(d.state.ReshareSerial, uint32(d.env.Now.Unix())) + uint32(d.state.Revision)

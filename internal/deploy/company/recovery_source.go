@@ -122,7 +122,7 @@ func selectLatestAgreedConfig(orderers []configFile, faultBound int) (*wire.Node
 }
 
 // selectAgreedSource returns the configuration on which the orderers in files agree. If files also has filters with a
-// later revision, as after FinishReshare, which writes no update for orderers, the result has their revision and manifest.
+// later revision, as after a FinishReshare that has not reached the orderers, the result has their revision and manifest.
 func (d *Directory) selectAgreedSource(files []configFile) (*wire.NodeConfig, error) {
 	filters := selectRole(files, ledger.RoleFilter)
 	source, err := selectLatestAgreedConfig(selectRole(files, ledger.RoleOrderer), d.company.Parameters.OrdererFaults)
@@ -168,6 +168,7 @@ func (d *Directory) copyOwnManifest(nodeConfig *wire.NodeConfig) *wire.Company {
 func (d *Directory) replaceOwnManifest(source, later *wire.NodeConfig) {
 	index := slices.IndexFunc(source.Directory.Companies, d.isOwnManifest)
 	source.Revision, source.Directory.Companies[index] = later.Revision, d.copyOwnManifest(later)
+	source.Directory.ReleaseKeys = later.Directory.ReleaseKeys
 }
 
 func (d *Directory) isOwnManifest(manifest *wire.Company) bool {

@@ -52,7 +52,8 @@ func (d *Directory) ReplaceExecutors(options BundleOptions) error {
 	if d.state.ReshareSecret, recoveryKey, err = seal.GenerateMessageKey(d.env.Random); err != nil {
 		return err
 	}
-	transcript, err := reshare.Start(d.env.Random, member.Directory, authority, d.state.Revision, d.state.ReshareSerial, recoveryKey, configs)
+	replacesReleaseKey := member.GetApprovedFormat() >= ledger.Format3
+	transcript, err := reshare.Start(d.env.Random, member.Directory, authority, d.state.Revision, d.state.ReshareSerial, recoveryKey, replacesReleaseKey, configs)
 	if err != nil {
 		return err
 	}
@@ -116,8 +117,8 @@ func (d *Directory) joinForReshare() (*provision.Member, error) {
 }
 
 // FinishReshare adopts the share keys of a complete transcript, and writes to outputDirectory the updates
-// with which the cluster's last row of filters accepts both generations, and every peer of a replaced executor refuses
-// its certificate. The next ordinary update switches the executors and then makes the filters refuse the old generation.
+// with which the cluster accepts them, and every peer of a replaced executor refuses its certificate.
+// The next ordinary update makes the executors erase their old shares.
 func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error {
 	if _, err := d.resolveOutputPath(outputDirectory); err != nil {
 		return err
@@ -159,11 +160,33 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 		}
 		// member shares these keys with the manifest.
 		keys := d.state.Manifest.Company.Clusters[transcript.Cluster.Shard]
-		keys.PreviousShareKeys, keys.ShareKeys, keys.ShareGeneration = keys.ShareKeys, transcript.NextKeys.ShareKeys, transcript.NextKeys.ShareGeneration
-		err := d.writeReshareUpdates(stagingDirectory, member, plan, transcript, member.Parameters.ListOuterNeighbors(replaced[0]))
+		recipients := member.Parameters.ListOuterNeighbors(replaced[0])
+		if transcript.Request.ReplacesReleaseKey {
+			// The filters learn a new key from the orderers, so that all of them switch together.
+			if err := errors.Join(d.writeReshareUpdates(stagingDirectory, member, plan, transcript, recipients), d.certifyReleaseKey(transcript)); err != nil {
+				return err
+			}
+			recipients = member.Parameters.ListOrderers(transcript.Cluster)
+		} else {
+			keys.PreviousShareKeys = keys.ShareKeys
+		}
+		keys.ShareKeys, keys.ShareGeneration = transcript.NextKeys.ShareKeys, transcript.NextKeys.ShareGeneration
+		err := d.writeReshareUpdates(stagingDirectory, member, plan, transcript, recipients)
 		keys.PreviousShareKeys = nil
 		return errors.Join(err, d.signManifest())
 	})
+}
+
+func (d *Directory) certifyReleaseKey(transcript *reshare.Transcript) error {
+	authority, err := d.env.Suite.NewSigner(d.state.AuthoritySeed)
+	if err == nil {
+		d.setReleaseKeys(ledger.ReplaceReleaseKey(d.state.ReleaseKeys, ledger.CertifyReleaseKey(authority, transcript.Cluster, transcript.NextKeys)))
+	}
+	return err
+}
+
+func (d *Directory) setReleaseKeys(certificates []*wire.ReleaseKeyCertificate) {
+	d.state.ReleaseKeys, d.company.ReleaseKeys = certificates, certificates
 }
 
 // writeReshareUpdates writes updates without a TLS identity, since a survivor needs its own to recover its new share.

@@ -20,7 +20,7 @@ type Environment struct {
 	Suite crypto.Suite
 }
 
-// Company is one company's key material. All of it but Manifest and Parameters is secret.
+// Company is one company's key material. All of it but Manifest, Parameters and ReleaseKeys is secret.
 type Company struct {
 	Parameters    ledger.Parameters
 	Manifest      *wire.Company
@@ -30,6 +30,8 @@ type Company struct {
 	Clusters []ClusterSecrets
 	// RefusedKeyCount is the number of the manifest's first retired keys whose attestations the nodes refuse, from format 3 on.
 	RefusedKeyCount uint32
+	// ReleaseKeys is wire.Directory.ReleaseKeys.
+	ReleaseKeys []*wire.ReleaseKeyCertificate
 }
 
 // ClusterSecrets are the private counterparts of a wire.ClusterKeys.

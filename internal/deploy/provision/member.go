@@ -51,7 +51,7 @@ func (c *Company) Join(env Environment, manifests []*wire.Company, agreements []
 		manifests:  map[ledger.CompanyID]*wire.Company{c.GetID(): c.Manifest},
 		agreements: make(map[ledger.CollectionID]Agreement, len(agreements)),
 	}
-	encoded := &wire.Directory{Parameters: EncodeParameters(c.Parameters), Companies: []*wire.Company{c.Manifest}}
+	encoded := &wire.Directory{Parameters: EncodeParameters(c.Parameters), Companies: []*wire.Company{c.Manifest}, ReleaseKeys: c.ReleaseKeys}
 	for _, agreement := range agreements {
 		var descriptor wire.Descriptor
 		if err := descriptor.UnmarshalVT(agreement.Descriptor.GetEncodedDescriptor()); err != nil {
@@ -102,7 +102,7 @@ func (m *Member) EncodeOrdererDirectory() *wire.Directory {
 
 // encodeDirectory returns a directory of collections and their members.
 func (m *Member) encodeDirectory(collections []*ledger.Collection, isForOrderer bool) *wire.Directory {
-	directory := &wire.Directory{Parameters: EncodeParameters(m.Parameters), LastRefusedKey: m.lastRefusedKey}
+	directory := &wire.Directory{Parameters: EncodeParameters(m.Parameters), LastRefusedKey: m.lastRefusedKey, ReleaseKeys: m.ReleaseKeys}
 	for _, collection := range collections {
 		directory.Collections = append(directory.Collections, m.agreements[collection.ID].Descriptor)
 		if isForOrderer {

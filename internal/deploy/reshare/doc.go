@@ -1,5 +1,6 @@
-// Package reshare gives a cluster's executors a new generation of shares of the same release key and
-// of the same collection keys. The replacements among them also get the MAC keys, and the whole
+// Package reshare gives a cluster's executors a new generation of shares of the same collection keys, and of a new
+// release key. Until the company has approved format 3, the release key stays the same too.
+// The replacements among them also get the MAC keys, and the whole
 // secrets of format-1 key epochs. It does no I/O.
 //
 // One transcript travels between the executors. Each adds an encryption key, then g+1 survivors

@@ -151,7 +151,11 @@ func (p *participant) publishEncryptionKey() (*seal.CollectionKey, error) {
 }
 
 func (p *participant) dealShare() error {
-	commitments, subShares, err := crypto.DealShare(p.random, p.config.ReleaseShare, p.getThreshold(), len(p.entries))
+	share := p.config.ReleaseShare
+	if p.Request.ReplacesReleaseKey {
+		share = nil
+	}
+	commitments, subShares, err := crypto.DealShare(p.random, share, p.getThreshold(), len(p.entries))
 	if err != nil {
 		return err
 	}

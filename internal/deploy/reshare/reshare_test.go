@@ -30,6 +30,10 @@ type ceremony struct {
 }
 
 func startCeremony(t *testing.T, executorFaults int, replacedIndexes ...int) *ceremony {
+	return startCeremonyWithKey(t, false, executorFaults, replacedIndexes...)
+}
+
+func startCeremonyWithKey(t *testing.T, replacesReleaseKey bool, executorFaults int, replacedIndexes ...int) *ceremony {
 	spec := provisiontest.NewPairSpec(2, 0)
 	spec.ExecutorFaults = executorFaults
 	consortium := provisiontest.NewConsortium(crypto.NewSuite(), spec)
@@ -46,7 +50,7 @@ func startCeremony(t *testing.T, executorFaults int, replacedIndexes ...int) *ce
 	}
 	_, recoveryKey, err := seal.GenerateMessageKey(rand.Reader)
 	require.NoError(t, err)
-	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, 1, recoveryKey, replacements))
+	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, 1, recoveryKey, replacesReleaseKey, replacements))
 	return c
 }
 
@@ -129,7 +133,7 @@ func TestAbandonedTranscriptErasesNoConfirmedShare(t *testing.T) {
 	c := startCeremony(t, 1, 2)
 	c.advance(2)
 	abandoned := c.encoded
-	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, 2, c.verify().Request.RecoveryKey, c.configs[2:]))
+	c.encoded = require.Value(Start(rand.Reader, c.directory, c.authority, 0, 2, c.verify().Request.RecoveryKey, false, c.configs[2:]))
 	c.advance(2, 0, 1, 0, 1, 2)
 	nextKeys := c.verify().NextKeys
 	c.encoded = abandoned
@@ -233,7 +237,7 @@ func TestAlteredTranscriptIsRefused(t *testing.T) {
 func TestStartRequiresEnoughSurvivorsOfOneCluster(t *testing.T) {
 	c := startCeremony(t, 1, 2)
 	for _, replacements := range [][]*wire.NodeConfig{nil, c.configs[:2], {{Node: uint32(testCluster.Orderer(0))}}} {
-		if _, err := Start(rand.Reader, c.directory, nil, 0, 1, nil, replacements); err == nil {
+		if _, err := Start(rand.Reader, c.directory, nil, 0, 1, nil, false, replacements); err == nil {
 			t.Errorf("%d invalid replacements are accepted", len(replacements))
 		}
 	}

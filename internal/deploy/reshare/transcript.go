@@ -30,7 +30,7 @@ const (
 // serial must exceed that of the company's earlier requests. DecryptRecoverySalt needs the secret of recoveryKey.
 func Start(
 	random io.Reader, directory *ledger.Directory, authority crypto.Signer, revision uint64, serial uint32,
-	recoveryKey []byte, replacements []*wire.NodeConfig,
+	recoveryKey []byte, replacesReleaseKey bool, replacements []*wire.NodeConfig,
 ) (*wire.ReshareTranscript, error) {
 	if len(replacements) < 1 || len(replacements) > directory.ExecutorFaults {
 		return nil, fmt.Errorf("%d executors to replace, but a resharing needs %d survivors of %d", len(replacements), directory.ExecutorFaults+1, directory.ExecutorCount())
@@ -40,6 +40,7 @@ func Start(
 	request := &wire.ReshareRequest{
 		Company: uint32(cluster.Company), Shard: uint32(cluster.Shard), Revision: revision, Serial: serial, RecoveryKey: recoveryKey,
 		Keys: ledger.FindEncodedClusterKeys(first.Directory, cluster), ReplacementKeys: make([][]byte, directory.ExecutorCount()),
+		ReplacesReleaseKey: replacesReleaseKey,
 	}
 	for _, replacement := range replacements {
 		node := ledger.NodeID(replacement.Node)
@@ -160,7 +161,11 @@ func (t *Transcript) verifyDealings() error {
 			return t.blameDealer(index, errors.New("it is malformed"))
 		}
 		dealing := crypto.Dealing{DealerIndex: index, Commitments: encoded.Commitments}
-		if err := dealing.CheckCommitments(t.Request.Keys.ShareKeys[index], t.getThreshold()); err != nil {
+		dealtKey := t.Request.Keys.ShareKeys[index]
+		if t.Request.ReplacesReleaseKey {
+			dealtKey = nil
+		}
+		if err := dealing.CheckCommitments(dealtKey, t.getThreshold()); err != nil {
 			return t.blameDealer(index, err)
 		}
 		t.dealings, t.encodedDealings = append(t.dealings, dealing), append(t.encodedDealings, encoded)
@@ -172,7 +177,7 @@ func (t *Transcript) verifyDealings() error {
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(groupKey, t.Request.Keys.ReleaseKey) {
+	if !t.Request.ReplacesReleaseKey && !bytes.Equal(groupKey, t.Request.Keys.ReleaseKey) {
 		return errors.New("the share keys of the request do not match its release key")
 	}
 	t.NextKeys = &wire.ClusterKeys{ReleaseKey: groupKey, ShareKeys: shareKeys, ShareGeneration: t.Request.Keys.ShareGeneration + 1}

@@ -81,8 +81,8 @@ func checkShareSwitch(stored, merged *wire.NodeConfig, dataDirectory string) err
 		return err
 	}
 	return errors.New("it erases the old share, which the filters may still need, and this executor lacks the update of " +
-		"\"cordon company finish-reshare\"; apply those updates first or, if they are lost, update the last row of " +
-		"this cluster's filters now, and then repeat this command with --after-loss")
+		"\"cordon company finish-reshare\"; apply those updates first or, if they are lost, update " +
+		"this cluster's filters now, from row 0 inward, and then repeat this command with --after-loss")
 }
 
 // retiresReplacedExecutor reports whether merged, unlike stored, has the certificate generation of stored's resharing.

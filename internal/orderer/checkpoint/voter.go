@@ -44,7 +44,8 @@ type Config struct {
 	Directory  *ledger.Directory
 	Collection ledger.CollectionID
 	Signer     crypto.Signer
-	ReleaseKey crypto.ThresholdVerifier
+	// GetReleaseKey returns the current key.
+	GetReleaseKey func() *ledger.ReleaseKey
 	// ClusterPeers are the other orderers of this cluster.
 	ClusterPeers []ledger.NodeID
 	// Discarded has the height and the state MAC of the stable checkpoint from before "cordon node replay".
@@ -74,8 +75,9 @@ type vote struct {
 	statement *ledger.Statement
 	// attestation is nil while a peer withholds it.
 	attestation *wire.Signature
-	// releaseSignature is set in this orderer's own votes.
+	// releaseSignature and the generation of its key are set in this orderer's own votes.
 	releaseSignature []byte
+	keyGeneration    uint32
 }
 
 // NewVoter returns a voter with the stored stable checkpoint, which may be nil, or an error if that is invalid.
@@ -91,7 +93,7 @@ func NewVoter(env node.Env, config Config, log Log, stored *wire.StableCheckpoin
 func (v *Voter) RestoreVote(stored *wire.StableCheckpoint) error {
 	statement, err := ledger.ParseStatement(v.Collection, v.Self.Cluster(), stored.Statement)
 	if err == nil {
-		v.AttestCheckpoint(statement, stored.ReleaseSignature)
+		v.AttestCheckpoint(statement, stored.ReleaseSignature, stored.ReleaseKeyGeneration)
 	}
 	return err
 }
@@ -178,14 +180,14 @@ func (v *Voter) NeedsVote(statement *ledger.Statement) bool {
 }
 
 // AttestCheckpoint votes for a checkpoint whose threshold signature is valid.
-func (v *Voter) AttestCheckpoint(statement *ledger.Statement, releaseSignature []byte) {
+func (v *Voter) AttestCheckpoint(statement *ledger.Statement, releaseSignature []byte, keyGeneration uint32) {
 	if !v.NeedsVote(statement) || v.failIfReplayDiverged(statement.Height, statement.StateMac) {
 		return
 	}
 	v.votedHeight = statement.Height
 	signature := v.Signer.Sign(ledger.FrameCheckpointAttestation(statement.Encoded))
-	own := vote{statement, &wire.Signature{Signer: uint32(v.Self), Signature: signature}, bytes.Clone(releaseSignature)}
-	v.log.SaveCheckpointVote(&wire.StableCheckpoint{Statement: statement.Encoded, ReleaseSignature: releaseSignature})
+	own := vote{statement, &wire.Signature{Signer: uint32(v.Self), Signature: signature}, bytes.Clone(releaseSignature), keyGeneration}
+	v.log.SaveCheckpointVote(&wire.StableCheckpoint{Statement: statement.Encoded, ReleaseSignature: releaseSignature, ReleaseKeyGeneration: keyGeneration})
 	v.log.Sync(func() {
 		if statement.Height <= v.stable.Height {
 			return
@@ -199,7 +201,7 @@ func (v *Voter) AttestCheckpoint(statement *ledger.Statement, releaseSignature [
 }
 
 func (v *Voter) sendVote(own vote, releaseSignature []byte) {
-	message := &wire.StableCheckpoint{Statement: own.statement.Encoded, ReleaseSignature: releaseSignature}
+	message := &wire.StableCheckpoint{Statement: own.statement.Encoded, ReleaseSignature: releaseSignature, ReleaseKeyGeneration: own.keyGeneration}
 	if v.canUseAttestation(own.statement) {
 		message.Attestations = []*wire.Signature{own.attestation}
 	}
@@ -288,22 +290,23 @@ func (v *Voter) HandleCheckpoint(from ledger.NodeID, message *wire.StableCheckpo
 	if err := v.Directory.VerifyOrdererSignatures(generation, signed, message.Attestations); err != nil {
 		return err
 	}
-	if len(message.ReleaseSignature) > 0 && v.NeedsVote(statement) && !v.isVerifying[from.Index()] {
-		v.verifyRelayedCheckpoint(from, statement, message.ReleaseSignature)
+	key := v.GetReleaseKey()
+	if len(message.ReleaseSignature) > 0 && message.ReleaseKeyGeneration == key.Generation && v.NeedsVote(statement) && !v.isVerifying[from.Index()] {
+		v.verifyRelayedCheckpoint(from, statement, key, message.ReleaseSignature)
 	}
 	return v.addVote(from, received)
 }
 
 // verifyRelayedCheckpoint votes for a checkpoint that reached peer and not this orderer.
-func (v *Voter) verifyRelayedCheckpoint(peer ledger.NodeID, statement *ledger.Statement, signature []byte) {
+func (v *Voter) verifyRelayedCheckpoint(peer ledger.NodeID, statement *ledger.Statement, key *ledger.ReleaseKey, signature []byte) {
 	v.isVerifying[peer.Index()] = true
 	isValid := false
 	v.env.RunAsync(func() {
-		isValid = statement.IsCheckpoint() && v.ReleaseKey.Verify(ledger.FrameStatement(statement.Encoded), signature)
+		isValid = statement.IsCheckpoint() && key.Verify(ledger.FrameStatement(statement.Encoded), signature)
 	}, func() {
 		v.isVerifying[peer.Index()] = false
 		if isValid {
-			v.AttestCheckpoint(statement, signature)
+			v.AttestCheckpoint(statement, signature, key.Generation)
 		} else {
 			v.env.ReportMisbehavior(peer, errors.New("checkpoint vote has an invalid threshold signature"))
 		}

@@ -41,7 +41,7 @@ type Waiters interface {
 type Checkpoints interface {
 	NeedsVote(statement *ledger.Statement) bool
 	// AttestCheckpoint takes a checkpoint whose threshold signature is valid.
-	AttestCheckpoint(statement *ledger.Statement, signature []byte)
+	AttestCheckpoint(statement *ledger.Statement, signature []byte, keyGeneration uint32)
 }
 
 // Receiver takes one collection's releases from the filters of row 0.
@@ -106,13 +106,18 @@ func (r *Receiver) HandleRelease(filter ledger.NodeID, message *wire.Release) er
 	if err != nil || statement.Sequence != state.nextSequence || !r.verifier.canAccept(filter) {
 		return err
 	}
+	// A filter with another key repeats the release once either side has learned the later key from a probe.
+	key := r.verifier.getKey()
+	if message.ShareGeneration != key.Generation {
+		return nil
+	}
 	state.nextSequence++
 	r.stream.NoteProgress(len(message.Body))
 	if len(message.Signature) > maxSignatureBytes {
 		return fmt.Errorf("release has a signature of %d bytes; the limit is %d", len(message.Signature), maxSignatureBytes)
 	}
 	received := &release{
-		statement: statement, signature: bytes.Clone(message.Signature), byteCount: len(message.Body),
+		statement: statement, key: key, signature: bytes.Clone(message.Signature), byteCount: len(message.Body),
 		sender: filter, receivedAt: r.env.Now(),
 	}
 	if !statement.IsCheckpoint() {
@@ -193,7 +198,7 @@ func (r *Receiver) verifyUnawaited() {
 
 func (r *Receiver) handleVerified(verified *release) {
 	if verified.statement.IsCheckpoint() {
-		r.checkpoints.AttestCheckpoint(verified.statement, verified.signature)
+		r.checkpoints.AttestCheckpoint(verified.statement, verified.signature, verified.key.Generation)
 		return
 	}
 	if verified.bundle != nil {
@@ -215,6 +220,7 @@ func (r *Receiver) sendReceipts(verified *release) {
 			receipts := &wire.Receipts{
 				SubmissionId: submission.SubmissionId, Statement: verified.statement.Encoded, Signature: verified.signature,
 				FirstIndex: uint32(firstIndex), Replies: submission.Replies, Paths: make([][]byte, len(submission.Replies)),
+				KeyCertificate: verified.key.Certificate,
 			}
 			for offset := range submission.Replies {
 				receipts.Paths[offset] = tree.BuildPath(firstIndex + offset)

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/timing"
@@ -27,6 +26,7 @@ const (
 // release is one filter's copy of a release.
 type release struct {
 	statement  *ledger.Statement
+	key        *ledger.ReleaseKey
 	signature  []byte
 	byteCount  int
 	sender     ledger.NodeID
@@ -36,7 +36,7 @@ type release struct {
 }
 
 func (r *release) isCopyOf(other *release) bool {
-	return bytes.Equal(r.signature, other.signature) && bytes.Equal(r.statement.Encoded, other.statement.Encoded)
+	return r.key == other.key && bytes.Equal(r.signature, other.signature) && bytes.Equal(r.statement.Encoded, other.statement.Encoded)
 }
 
 type unverifiedRelease struct {
@@ -52,7 +52,7 @@ type unverifiedRelease struct {
 // them is honest. The verifier waits a grace period for those copies, and then checks the first one.
 type Verifier struct {
 	env            node.Env
-	key            crypto.ThresholdVerifier
+	getKey         func() *ledger.ReleaseKey
 	filters        []ledger.NodeID
 	getGracePeriod func() time.Duration
 
@@ -62,12 +62,12 @@ type Verifier struct {
 	suspendedAt []time.Time
 }
 
-// NewVerifier returns a verifier of the releases that filters, the nodes of row 0, send under key.
+// NewVerifier returns a verifier of the releases that filters, the nodes of row 0, send under the current key.
 func NewVerifier(
-	env node.Env, key crypto.ThresholdVerifier, filters []ledger.NodeID, getGracePeriod func() time.Duration,
+	env node.Env, getKey func() *ledger.ReleaseKey, filters []ledger.NodeID, getGracePeriod func() time.Duration,
 ) *Verifier {
 	v := &Verifier{
-		env: env, key: key, filters: filters, getGracePeriod: getGracePeriod, suspendedAt: make([]time.Time, len(filters)),
+		env: env, getKey: getKey, filters: filters, getGracePeriod: getGracePeriod, suspendedAt: make([]time.Time, len(filters)),
 	}
 	v.timer = env.NewTimer(v.verifyOverdue)
 	return v
@@ -127,13 +127,14 @@ func (v *Verifier) verifyOverdue() {
 		return
 	}
 	v.isRunning = true
-	batch := slices.Clone(v.pending)
+	key := v.pending[0].key
+	batch := slices.DeleteFunc(slices.Clone(v.pending), func(pending *unverifiedRelease) bool { return pending.key != key })
 	messages, signatures := make([][]byte, len(batch)), make([][]byte, len(batch))
 	for index, pending := range batch {
 		messages[index], signatures[index] = ledger.FrameStatement(pending.statement.Encoded), pending.signature
 	}
 	var verdicts []bool
-	v.env.RunAsync(func() { verdicts = v.key.VerifyBatch(messages, signatures) }, func() {
+	v.env.RunAsync(func() { verdicts = key.VerifyBatch(messages, signatures) }, func() {
 		for index, pending := range batch {
 			v.applyVerdict(pending, verdicts[index])
 		}

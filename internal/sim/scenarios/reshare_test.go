@@ -25,9 +25,16 @@ type resharing struct {
 	// oldConfigs and confirmedConfigs are by executor index.
 	oldConfigs, confirmedConfigs []*wire.NodeConfig
 	oldKeys, nextKeys            *wire.ClusterKeys
+	// releaseKeys is empty if the release key stays the same.
+	releaseKeys []*wire.ReleaseKeyCertificate
 }
 
+// reshareKey keeps the release key, as a company does until it has approved format 3.
 func (s *scenario) reshareKey(replacedIndex int) *resharing {
+	return s.runResharing(replacedIndex, false)
+}
+
+func (s *scenario) runResharing(replacedIndex int, replacesReleaseKey bool) *resharing {
 	member, random := s.Consortium.GetMember(firstCluster.Company), rand.NewChaCha8([32]byte{1})
 	r := &resharing{scenario: s, oldKeys: member.Manifest.Clusters[0]}
 	for index := range s.Parameters.ExecutorCount() {
@@ -39,14 +46,16 @@ func (s *scenario) reshareKey(replacedIndex int) *resharing {
 	}
 	authority, err := member.Directory.Suite.NewSigner(member.AuthoritySeed)
 	s.requireNoError(err)
-	encoded, err := reshare.Start(random, member.Directory, authority, 0, 1, nil, r.confirmedConfigs[replacedIndex:replacedIndex+1])
+	encoded, err := reshare.Start(random, member.Directory, authority, 0, 1, nil, replacesReleaseKey, r.confirmedConfigs[replacedIndex:replacedIndex+1])
 	s.requireNoError(err)
 	transcript, err := reshare.Verify(member.Directory, firstCluster.Company, encoded)
 	s.requireNoError(err)
 	for len(transcript.ListAwaited()) > 0 {
 		s.requireNoError(transcript.Advance(random, r.confirmedConfigs[transcript.ListAwaited()[0]]))
 	}
-	r.nextKeys = transcript.NextKeys
+	if r.nextKeys = transcript.NextKeys; replacesReleaseKey {
+		r.releaseKeys = append(r.releaseKeys, ledger.CertifyReleaseKey(authority, firstCluster, r.nextKeys))
+	}
 	return r
 }
 
@@ -68,7 +77,7 @@ func (r *resharing) loadConfig(n *sim.Node, nodeConfig *wire.NodeConfig) {
 	}
 }
 
-// applyNextKeys updates a filter or an executor to the new generation.
+// applyNextKeys updates a node to the new generation.
 func (r *resharing) applyNextKeys(n *sim.Node, previousShareKeys [][]byte) {
 	nodeConfig := proto.CloneOf(n.Config)
 	if n.ID.Role() == ledger.RoleExecutor {
@@ -76,6 +85,7 @@ func (r *resharing) applyNextKeys(n *sim.Node, previousShareKeys [][]byte) {
 	}
 	keys := ledger.FindEncodedClusterKeys(nodeConfig.Directory, firstCluster)
 	keys.ShareKeys, keys.ShareGeneration, keys.PreviousShareKeys = r.nextKeys.ShareKeys, r.nextKeys.ShareGeneration, previousShareKeys
+	nodeConfig.Directory.ReleaseKeys = r.releaseKeys
 	r.requireNoError(reshare.SwitchShare(nodeConfig))
 	r.loadConfig(n, nodeConfig)
 }

@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -96,7 +97,11 @@ func (e *hostEnv) ReportMisbehavior(peer ledger.NodeID, cause error) {
 }
 
 func (e *hostEnv) Fail(cause error) {
-	if !e.isStopped() {
+	if restart, isRequested := errors.AsType[*node.RestartError](cause); isRequested && !e.isStopped() {
+		e.host.RequestedRestart = restart
+		e.host.Restart()
+		e.host.RequestedRestart = nil
+	} else if !e.isStopped() {
 		e.network.Failures = append(e.network.Failures, Failure{e.host, cause})
 		e.host.Crash()
 	}

@@ -16,6 +16,9 @@ type BuildFunc func(env node.Env) (node.Machine, error)
 
 // Host is one simulated computer.
 type Host struct {
+	// RequestedRestart is set while the machine that it asks for is built.
+	RequestedRestart *node.RestartError
+
 	network     *Network
 	id          ledger.NodeID
 	build       BuildFunc
