@@ -84,6 +84,8 @@ type cluster struct {
 	verifier   atomic.Pointer[bundleVerifier]
 	pings      pingState
 	handshakes handshakeQuorum
+	// keyReporters is the ordererSet that has answered a key check.
+	keyReporters atomic.Uint32
 }
 
 func newEngine(profile *wire.ClientProfile, settings options) (*engine, error) {

@@ -64,6 +64,7 @@ func (t *route) requestKeyReports(now time.Time) {
 func (t *route) handleKeyReport(from *link, answer *wire.KeyCheck) {
 	// Every orderer is asked, so the one that sends the receipts cannot hide a later release key.
 	_, _ = t.cluster.selectVerifier(from.engine.directory, answer.GetKeyCertificate())
+	t.cluster.keyReporters.Or(uint32(from.bit))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	check := t.getKeyCheck()
@@ -97,6 +98,10 @@ func (t *route) handleKeyReport(from *link, answer *wire.KeyCheck) {
 func (t *route) isAwaitingKey(r *request, now time.Time) bool {
 	if !r.needsKeyProbe() {
 		return false
+	}
+	// Before an honest orderer has reported, a retired release key could sign the answer to a probe.
+	if ordererSet(t.cluster.keyReporters.Load()).countMembers() <= t.cluster.faultBound {
+		return true
 	}
 	expectedCount := 0
 	for index, report := range t.getKeyCheck().reports {

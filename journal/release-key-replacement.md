@@ -38,5 +38,8 @@ position. It would also show every receipt's holder the collections of the compa
 
 Both are assumptions in [keys.md](../docs/keys.md#release-keys). `TestProofUnderRetiredReleaseKeyVerifiesAndIsMarked` tests that boundary.
 
+An independent model-written review confirmed both arguments by reading. It found that a newly started client could accept a receipt before any honest
+orderer had reported the new key. The client now waits for f+1 reports (`TestClientAwaitsKeyReportOfHonestOrderer`).
+
 **Tests.** `TestRetiredSharesDoNotSignForNewReleaseKey`, `TestFiltersRefuseRetiredReleaseKey`, `TestOrderersRefuseRetiredReleaseKey`,
 `TestClientRefusesNewReceiptUnderRetiredReleaseKey`, `TestFilterIgnoresReleaseKeyOfInnerNeighbor`, `TestOperationsReplaceExecutor`.

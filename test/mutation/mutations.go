@@ -196,7 +196,7 @@ var mutations = []mutation{
 	{"SDK: threshold signature", "client/request.go", "if !isValid {", "if false {"},
 	{"SDK: cache of verified signatures", "client/verifier.go", "append(append(buffer[:0], signature...), statement...)", "append(buffer[:0], signature...)"},
 	{"SDK: caches only valid signatures", "client/verifier.go", "if verdicts[index] {", "if index >= 0 {"},
-	disable("Receipt: threshold signature", "internal/submission/receipt.go", "!verifier.Verify(ledger.FrameStatement(statement), signature)"),
+	disable("Receipt: threshold signature", "internal/submission/receipt.go", "!key.Verify(ledger.FrameStatement(signed.GetStatement()), signed.GetSignature())"),
 	disable("Receipt: Merkle path", "internal/submission/receipt.go", "!bytes.Equal(root[:], statement.ReplyRoot)"),
 	disable("Receipt: commitment", "internal/submission/receipt.go", "!bytes.Equal(commitment[:], reply.Commitment)"),
 

@@ -5,6 +5,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+
 	"pinegate.example/cordon/internal/deploy/wiring"
 )
 
@@ -80,7 +84,7 @@ func TestRecoveredDirectorySuppliesImportedRecordsAgain(t *testing.T) {
 
 func TestOldCompanyDirectoryRecoversResharingFromFilters(t *testing.T) {
 	t.Parallel()
-	c := startBundledCeremony(t)
+	c := startFormat2Ceremony(t)
 	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
 	filters := []string{"a-s0-row1-filter0", "a-s0-row1-filter1"}
 	recoverFrom := func(filters ...string) error {
@@ -108,6 +112,31 @@ func TestOldCompanyDirectoryRecoversResharingFromFilters(t *testing.T) {
 		c.requireNoError(c.applyUpdate("recovered", node))
 		if keys := c.readConfig(node).Directory.Companies[0].Clusters[0]; keys.ShareGeneration != 1 || len(keys.PreviousShareKeys) > 0 {
 			t.Errorf("%s has not finished the resharing", node)
+		}
+	}
+}
+
+func TestOldCompanyDirectoryRecoversReleaseKeyFromOrderers(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	c.replaceMachine("a-s0-executor1", &wiring.Inventory{})
+	updated := []string{firstExecutor, "a-s0-executor2", "a-s0-row1-filter0", firstOrderer, "a-s0-orderer1"}
+	for _, node := range updated {
+		c.requireNoError(c.applyUpdate("replacement", node))
+	}
+	c.replaceTree(companyPath, backupPath)
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.RecoverState([]string{c.getConfigPath(firstOrderer), c.getConfigPath("a-s0-orderer1")})
+		return err
+	})
+	c.requireNoError(c.writeUpdates("recovered"))
+	for _, node := range append(updated, "a-s0-executor1") {
+		c.requireNoError(c.applyUpdate("recovered", node))
+		directory := require.Value(ledger.NewDirectory(c.readConfig(node).Directory, crypto.NewSuite()))
+		if key := require.Value(directory.GetReleaseVerifier(ledger.ClusterID{Company: 1})); key.Generation != 1 {
+			t.Errorf("%s has release key generation %d, expected 1", node, key.Generation)
 		}
 	}
 }

@@ -42,9 +42,9 @@ func TestExecutorsAreReplacedInTurn(t *testing.T) {
 		_, err := d.WriteBundles(BundleOptions{Inventory: &wiring.Inventory{}, OutputDirectory: getPath("unused"), ReusedConfigPath: configPaths[index]})
 		c.requireError(err, "replacement is not finished")
 		c.requireNoError(d.FinishReshare(transcriptPath, getPath("filters%d", index)))
-		announced := require.Value(config.LoadNodeUpdate(getPath("filters%d/%s", index, ledger.ClusterID{Company: 1}.Filter(1, 0).FormatName("a")))).Config
-		if keys := ledger.FindEncodedClusterKeys(announced.Directory, ledger.ClusterID{Company: 1}); int(keys.ShareGeneration) != index+1 || len(keys.PreviousShareKeys) != 3 {
-			t.Errorf("the filters' update has generation %d and %d previous share keys", keys.ShareGeneration, len(keys.PreviousShareKeys))
+		announced := require.Value(config.LoadNodeUpdate(getPath("filters%d/%s", index, ledger.ClusterID{Company: 1}.Orderer(0).FormatName("a")))).Config
+		if keys := announced.Directory.ReleaseKeys; len(keys) != 1 || int(keys[0].Generation) != index+1 {
+			t.Errorf("the orderers' update has the release keys %v, expected generation %d", keys, index+1)
 		}
 
 		require.Value(d.WriteUpdates(UpdateOptions{OutputDirectory: getPath("updates%d", index)}))
