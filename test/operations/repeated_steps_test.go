@@ -48,9 +48,9 @@ func TestOperationsReplaceExecutorAfterLostUpdates(t *testing.T) {
 	buildArguments := func(node local.Node, flags ...string) []string {
 		return append([]string{"node", "apply", "--config", node.GetConfigPath(), filepath.Join(output, node.Name)}, flags...)
 	}
-	expectFailure(t, "update the last row", buildArguments(survivors[0])...)
+	expectFailure(t, "update this cluster's filters", buildArguments(survivors[0])...)
 	c.expectOutput("applied", "put", "maker", "lot", "refused", profile)
-	for _, filter := range c.SelectNodes(func(node local.Node) bool { return strings.HasPrefix(node.Name, "maker-s0-row1-") }) {
+	for _, filter := range c.SelectNodes(func(node local.Node) bool { return strings.HasPrefix(node.Name, "maker-s0-row") }) {
 		harness.RunCommand(t, buildArguments(filter)...)
 		c.expectOutput("applied", "put", "maker", "lot", filter.Name, profile)
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/config"
@@ -54,10 +55,15 @@ func TestOperationsReplaceExecutor(t *testing.T) {
 	c.expectOutput("released", "get", "maker", "lot", profile, "--receipt", c.getPath("after.json"))
 	c.ResumeNodes(executors[0])
 	laterKeysPath := c.writeFile("later-keys.json", harness.RunCommand(t, "receipt", "keys", c.issueClient("maker", "late")))
-	c.expectOutput(`"key_generation":0,"collection"`, "receipt", "verify", c.getPath("before.json"), "--json", "--keys", keysPath)
-	c.expectOutput(`"key_generation":0,"key_retired":true`, "receipt", "verify", c.getPath("before.json"), "--json", "--keys", laterKeysPath)
-	for _, path := range []string{keysPath, laterKeysPath} {
-		c.expectOutput(`"key_generation":1,"collection"`, "receipt", "verify", c.getPath("after.json"), "--json", "--keys", path)
+	for _, test := range []struct{ receipt, keysPath, expected string }{
+		{"before.json", keysPath, `"key_generation":0,"collection"`},
+		{"before.json", laterKeysPath, `"key_generation":0,"key_retired":true`},
+		{"after.json", keysPath, `"key_generation":1,"collection"`},
+		{"after.json", laterKeysPath, `"key_generation":1,"collection"`},
+	} {
+		if output := harness.RunCommand(t, "receipt", "verify", c.getPath(test.receipt), "--json", "--keys", test.keysPath); !strings.Contains(output, test.expected) {
+			t.Errorf("%s with %s: %s, expected %s", test.receipt, test.keysPath, output, test.expected)
+		}
 	}
 	waitForReport(t, c.Deployment, "no problem", func(report monitor.Report) bool { return len(report.Problems) == 0 })
 	c.finishAndCheck(replaced)
