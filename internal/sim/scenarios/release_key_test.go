@@ -90,11 +90,14 @@ func TestReleaseKeyReplacementKeepsReceiptsFlowing(t *testing.T) {
 					inFlight := s.submitAdd(1, collection, 0)
 					s.runFor(time.Duration(s.Random.IntN(20)) * time.Millisecond)
 					step()
-					inFlightLatency, latency := s.awaitReceipt(inFlight), s.awaitReceipt(s.submitAdd(1, collection, 0))
-					// An orderer's restart loses the submissions that it holds, and their clients wait for a timeout.
-					if ordererIndex := index - (len(r.executors) - 1); ordererIndex < 0 || ordererIndex >= s.Parameters.OrdererCount() {
-						latency = max(latency, inFlightLatency)
+					latency := s.awaitReceipt(inFlight)
+					// A submission to a restarting orderer is lost, and the simulated client then waits for up to 2 s.
+					if ordererIndex := index - (len(r.executors) - 1); ordererIndex >= 0 && ordererIndex < s.Parameters.OrdererCount() {
+						latency = 300 * time.Millisecond
+						s.runFor(latency)
+						latency += s.awaitReceipt(s.submitAdd(1, collection, 0))
 					}
+					latency = max(latency, s.awaitReceipt(s.submitAdd(1, collection, 0)))
 					s.requireTrue(latency < time.Second, "a transaction took %v at step %d", latency, index)
 					s.runFor(2 * time.Second)
 					// The first orderer's update switches every filter.
