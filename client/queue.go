@@ -22,11 +22,11 @@ const (
 	waitingPerScan = 1024
 )
 
-// requestHeap orders requests by age, the oldest first.
+// requestHeap orders requests by rank, the lowest first.
 type requestHeap []*request
 
 func (h requestHeap) Len() int           { return len(h) }
-func (h requestHeap) Less(a, b int) bool { return h[a].sequence < h[b].sequence }
+func (h requestHeap) Less(a, b int) bool { return h[a].rank < h[b].rank }
 func (h requestHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
 func (h *requestHeap) Push(r any)        { *h = append(*h, r.(*request)) }
 
@@ -42,6 +42,7 @@ type batchKey struct {
 	owner        *Client
 	isCrossShard bool
 	isKeyProbe   bool
+	sizeClass    int
 	// isKeyClaimed is submission.Draft.IsKeyClaimed. A claim sets it too, to share submissions with claimed transactions.
 	isKeyClaimed bool
 	// extraSteps is submission.Draft.ExtraSteps.
@@ -72,8 +73,8 @@ type sendQueue struct {
 	// delayed holds the requests that rejoin waiting at their retryAt.
 	delayed []*request
 	// renewed holds the requests that are in the window, and need a new signature.
-	renewed      []*request
-	lastSequence uint64
+	renewed []*request
+	ranks   fairRanks
 	// flushCount is the number of flushRequests tasks that are queued or running.
 	flushCount       int
 	skippedScanCount int
@@ -84,10 +85,10 @@ type sendQueue struct {
 }
 
 func (q *sendQueue) addCall(key batchKey, pending *call, now time.Time) {
-	r := q.unsigned[key]
+	key.sizeClass = classifySize(pending)
+	r, rank := q.unsigned[key], q.ranks.assignRank(key.sizeClass, countTransferBytes(pending))
 	if r == nil || !r.hasRoomFor(pending) {
-		q.lastSequence++
-		r = &request{batchKey: key, route: pending.route, sequence: q.lastSequence}
+		r = &request{batchKey: key, route: pending.route, rank: rank}
 		q.unsigned[key] = r
 		heap.Push(&q.waiting, r)
 	}
@@ -101,7 +102,7 @@ func (q *sendQueue) closeBatch(r *request) {
 	}
 }
 
-// addCall queues pending behind every older transaction of the route.
+// addCall queues pending behind every older transaction of its size class.
 func (t *route) addCall(pending *call, key batchKey) {
 	t.mutex.Lock()
 	isClosed := t.isClosed
@@ -249,10 +250,11 @@ func (t *route) takeUnsealed(requests []*request) []*request {
 		if r.isRemoved {
 			continue
 		}
-		if t.delayLateCalls(r, now); len(r.calls) == 0 {
+		t.queue.ranks.servedRank = max(t.queue.ranks.servedRank, r.rank)
+		if t.fitIntoWindow(r, now); len(r.calls) == 0 {
 			continue
 		}
-		if t.enterWindow(r); r.sealed == nil {
+		if t.enterWindow(r, now); r.sealed == nil {
 			requests = append(requests, r)
 		} else {
 			t.resendRequest(r, now)

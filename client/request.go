@@ -25,9 +25,9 @@ const (
 type request struct {
 	batchKey
 	route *route
-	// sequence is the rank by age in the route. A renewed request keeps it, and a key probe has 0.
-	sequence uint64
-	calls    []*call
+	// rank orders the sendQueue. A renewed request keeps it, and a key probe has 0.
+	rank  uint64
+	calls []*call
 	// byteCount and reservedBytes are the totals of calls, while calls are added.
 	byteCount, reservedBytes int
 	// lastCallAt is when the newest of calls was submitted.
@@ -45,6 +45,7 @@ type request struct {
 
 	// windowShare is the request's part of inFlightCount, or zero while it is in the sendQueue.
 	windowShare int
+	entry       windowEntry
 	// isRemoved makes the sendQueue discard a request that ended or was renewed.
 	isRemoved bool
 	// link has the request, or is nil while it waits.
@@ -67,7 +68,7 @@ type retryCounts struct{ notExecutedCount, budgetShortageCount, immediateRetryCo
 // renew returns an unsealed request for some of r's calls.
 func (r *request) renew(calls []*call) *request {
 	return &request{
-		batchKey: r.batchKey, route: r.route, sequence: r.sequence, calls: slices.Clone(calls), lastCallAt: r.lastCallAt,
+		batchKey: r.batchKey, route: r.route, rank: r.rank, calls: slices.Clone(calls), lastCallAt: r.lastCallAt,
 		retryCounts: r.retryCounts, isExpensive: r.isExpensive,
 	}
 }
@@ -237,7 +238,7 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 		retry.retryCounts, retry.isExpensive = counts, counts.budgetShortageCount > 0
 		if retry.isExpensive && !slices.ContainsFunc(calls, func(pending *call) bool { return pending.transaction.Query == nil }) {
 			// Otherwise a backlog of large pages would fill the window until its last page is answered.
-			retry.sequence = r.route.takeSequence()
+			r.route.moveToBack(retry)
 		}
 		r.route.addRetry(retry)
 	}
@@ -251,6 +252,9 @@ func (r *request) retryImmediately(calls []*call) {
 		for len(calls) > 0 && (len(retry.calls) == 0 || retry.hasRoomFor(calls[0])) {
 			retry.appendCall(calls[0])
 			calls = calls[1:]
+		}
+		if retry.sizeClass = classifySize(retry.calls[0]); retry.sizeClass != r.sizeClass {
+			r.route.moveToBack(retry) // Its reservation has grown.
 		}
 		r.route.addRetry(retry)
 	}

@@ -19,6 +19,8 @@ const (
 	maxSmallSubmissionBytes = 64 << 10
 	// minOrderedBytesPerSecond also gives a larger one time to reach the other members, since each resend adds a copy.
 	minOrderedBytesPerSecond = 256 << 10
+	// maxTransferTime bounds how long transfers extend the timeout of a request that has timed out before.
+	maxTransferTime = 8 * submissionLifetime
 
 	minBackoff = 10 * time.Millisecond
 	maxBackoff = 2 * time.Second
@@ -70,12 +72,29 @@ func (p *retryPolicy) claimTimeout(r *request, now time.Time) bool {
 	if r.sentAt.Before(p.overtakenBefore) {
 		return true
 	}
-	isDraining := now.Sub(p.answeredAt) < timeout && age < maxTimeout
-	if isDraining || now.Sub(p.probedAt) < timeout/4 {
+	if p.isDraining(now) && age < maxTimeout || now.Sub(p.probedAt) < timeout/4 {
 		return false
 	}
 	p.probedAt = now
 	return true
+}
+
+// isDraining reports whether the route has had an answer within its timeout.
+func (p *retryPolicy) isDraining(now time.Time) bool { return now.Sub(p.answeredAt) < p.getTimeout() }
+
+// computeMaxTransferTime returns how long r and the bytes ahead of it take at minTransferBytesPerSecond.
+func (r *request) computeMaxTransferTime() time.Duration {
+	return min(time.Duration(r.entry.bytesAhead+r.entry.byteCount)*time.Second/minTransferBytesPerSecond, submissionLifetime)
+}
+
+// isInTransit reports whether r or its reply may be the large message that its connection is transferring, or behind it.
+// A faulty orderer can feign a transfer, so one counts only for as long as it takes at minTransferBytesPerSecond.
+// Each timeout of r doubles that time.
+func (r *request) isInTransit(now time.Time) bool {
+	if r.entry.byteCount <= maxSmallSubmissionBytes {
+		return false
+	}
+	return now.Sub(r.sentAt) < timing.ComputeBackoff(r.computeMaxTransferTime(), maxTransferTime, r.timeoutCount) && r.link.isTransferring(now)
 }
 
 // computeBackoff returns an exponential delay with jitter.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"container/heap"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,17 +51,17 @@ type windowScan struct {
 	hasOverdue, hasUnsent   bool
 }
 
-func (t *route) enterWindow(r *request) {
+func (t *route) enterWindow(r *request, now time.Time) {
 	r.windowShare = len(r.calls)
-	t.window.large.addRequest(r)
+	r.entry = t.window.bytes.addEntry(countTransferBytes(r.calls...), now)
 	t.window.inFlightCount += r.windowShare
 	t.window.peakCount = max(t.window.peakCount, t.window.inFlightCount)
 }
 
 func (t *route) leaveWindow(r *request) {
 	t.window.inFlightCount -= r.windowShare
-	t.window.large.removeRequest(r)
-	r.windowShare, r.link, r.failedBy = 0, nil, 0
+	t.window.bytes.removeEntry(r.entry)
+	r.windowShare, r.entry, r.link, r.failedBy = 0, windowEntry{}, nil, 0
 }
 
 func (t *route) removeRequest(r *request) {
@@ -97,7 +96,7 @@ func (t *route) resendRequest(r *request, now time.Time) {
 	renewed := r.renew(r.calls)
 	renewed.timeoutCount, renewed.delayCount = r.timeoutCount, r.delayCount
 	// The window may be full of requests that were lost, so the renewed one keeps r's part of it.
-	t.enterWindow(renewed)
+	t.enterWindow(renewed, now)
 	t.queue.renewed = append(t.queue.renewed, renewed)
 }
 
@@ -119,12 +118,11 @@ func (t *route) sendRequest(r *request, now time.Time) {
 	}
 }
 
-// takeSequence returns a rank behind every request of the route.
-func (t *route) takeSequence() uint64 {
+// moveToBack gives r, which is in no queue, a rank behind every request of its size class.
+func (t *route) moveToBack(r *request) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.queue.lastSequence++
-	return t.queue.lastSequence
+	r.rank = t.queue.ranks.assignRank(r.sizeClass, countTransferBytes(r.calls...))
 }
 
 func (t *route) findRequest(submissionID []byte) *request {
@@ -161,7 +159,9 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 	}
 	t.selector.recordAnswer(from, sentAt, r.timeoutCount > 0 && r.link != from)
 	t.retries.recordAnswer(sentAt, now)
-	t.window.large.recordAnswer(r, now)
+	if r.windowShare > 0 {
+		t.window.bytes.recordAnswer(r.entry, now)
+	}
 	overBudgetCount := 0
 	for index, pending := range r.calls {
 		result := &replies[index].Result
@@ -228,7 +228,7 @@ func (t *route) handleRejection(from *link, rejection *wire.Rejection) {
 	switch reason {
 	case ReasonMinimumNotReached:
 		// The link has carried the request, and its repetitions must leave room for others.
-		t.window.large.recordAnswer(r, now)
+		t.window.bytes.recordTransfer(r.entry, now)
 	case ReasonOverloaded:
 		if (r.failedBy | from.bit).countMembers() > t.cluster.faultBound {
 			t.returnToQueue(r, now)
@@ -312,13 +312,12 @@ func (t *route) scanWindow(now time.Time) {
 		switch {
 		case r.windowShare == 0:
 		case t.stopCalls(r, now) == len(r.calls):
-			// A connection cannot take back a queued submission, so its bytes occupy the window until they have left.
-			if r.link == nil || !t.window.large.isInTransit(r, now) {
+			if !t.mayStillBeAnswered(r, now) {
 				t.removeAbandoned(r, now)
 			}
 		case r.link == nil:
 			t.resendRequest(r, now)
-		case r.answeredBy&r.link.bit != 0, t.window.large.isInTransit(r, now):
+		case r.answeredBy&r.link.bit != 0, r.isInTransit(now):
 		case r.timeoutCount == 0 && t.selector.hasStopped(r.link):
 			r.timeoutCount++
 			t.failOver(r, now)
@@ -331,6 +330,13 @@ func (t *route) scanWindow(now time.Time) {
 	}
 	t.lastScan = scan
 	t.retries.finishScan()
+}
+
+// mayStillBeAnswered reports whether r, whose calls have all ended, is probably still in the queue of a working link.
+// A connection cannot take back a submission, so r then stays in the window. Its answer also measures the queueing
+// delay, which the requests that meet their deadlines underestimate.
+func (t *route) mayStillBeAnswered(r *request, now time.Time) bool {
+	return r.link != nil && (r.isInTransit(now) || t.retries.isDraining(now) && now.Sub(r.sentAt) < r.computeMaxTransferTime())
 }
 
 // removeAbandoned removes a request whose callers' deadlines preceded its timeout. Their next requests must avoid a silent orderer.
@@ -350,9 +356,6 @@ func (t *route) stopCalls(r *request, now time.Time) (stoppedCount int) {
 	for _, pending := range r.calls {
 		if cause := pending.findStopCause(now); cause != nil {
 			stoppedCount++
-			if errors.Is(cause, context.DeadlineExceeded) {
-				t.window.large.recordMissedDeadline(r, now)
-			}
 			if !pending.hasEnded() {
 				t.workers.post(func() { pending.abandon(cause) })
 			}

@@ -227,7 +227,7 @@ func TestAbandonedUploadsDoNotAccumulateOnSlowLink(t *testing.T) {
 		}
 		byteCountAtLastDeadline := getByteCount()
 		time.Sleep(5 * time.Minute)
-		if lateBytes := getByteCount() - byteCountAtLastDeadline; lateBytes > minLargeWindowBytes+submission.MaxPayloadBytes {
+		if lateBytes := getByteCount() - byteCountAtLastDeadline; lateBytes > minWindowBytes+submission.MaxPayloadBytes {
 			t.Errorf("the link carried %d bytes after the last deadline, expected at most the window and one submission", lateBytes)
 		}
 		requireStatus(t, submitAsync(newTimeoutContext(t, putTimeout), slowClient, increment), StatusApplied)
@@ -245,10 +245,9 @@ func TestOverloadedUplinkAnswersMostSentPuts(t *testing.T) {
 	}
 }
 
-// Submissions of up to maxSmallSubmissionBytes are outside the window of large requests.
-func TestKnownBugOverloadedUplinkLeavesMostSmallPutsUnknown(t *testing.T) {
+func TestOverloadedUplinkAnswersMostSentSmallPuts(t *testing.T) {
 	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
-		require.ExpectFailure(t, overloadUplink(t, cluster, 2*time.Second, 16), `puts, \d+ are unknown`)
+		require.NoError(t, overloadUplink(t, cluster, 2*time.Second, 16))
 	})
 }
 
@@ -272,6 +271,7 @@ func overloadUplink(t *testing.T, cluster *simulatedCluster, putTimeout time.Dur
 		}
 	}
 	requireStatus(t, withoutDeadline, StatusApplied)
+	t.Logf("%d puts have receipts, and %d are unknown", receiptCount, unknownCount)
 	if unknownCount > receiptCount || receiptCount == 0 {
 		return fmt.Errorf("of %d puts, %d are unknown and %d have receipts", len(pending), unknownCount, receiptCount)
 	}
@@ -324,21 +324,15 @@ func TestLargeTransactionIsSentAfterOneMissedDeadline(t *testing.T) {
 	}
 }
 
-func TestKnownBugShortDeadlineIsNotSentAfterMissedDeadline(t *testing.T) {
+func TestShortDeadlineIsSentAfterMissedDeadline(t *testing.T) {
 	const timeout = 400 * time.Millisecond
 	runAfterMissedDeadline(t, func(t *testing.T, client *Client, large Transaction) {
 		time.Sleep(20 * time.Second)
-		_, violation := client.Submit(newTimeoutContext(t, timeout), large)
-		require.ExpectFailure(t, violation, "transaction not sent: context deadline exceeded")
-		if !errors.As(violation, new(*NotSentError)) {
-			t.Errorf("the error is %v, expected a NotSentError", violation)
-		}
-		time.Sleep(maxOverloadTime)
 		requireStatus(t, submitAsync(newTimeoutContext(t, timeout), client, large), StatusApplied)
 	})
 }
 
-func TestKnownBugLargeReadsOnSlowLinkTimeOutSmallPut(t *testing.T) {
+func TestSmallPutPassesLargeReadsOnSlowLink(t *testing.T) {
 	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
 		buildTransaction := func(operation Operation) Transaction {
 			return Transaction{Collection: "maker", Operations: []Operation{operation}}
@@ -352,6 +346,6 @@ func TestKnownBugLargeReadsOnSlowLinkTimeOutSmallPut(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		result := <-submitAsync(newTimeoutContext(t, 15*time.Second), slowClient, buildTransaction(Put("{counter}small", []byte("1"))))
-		require.ExpectFailure(t, result.Err, "transaction not sent: context deadline exceeded")
+		require.NoError(t, result.Err)
 	})
 }

@@ -31,11 +31,11 @@ type congestionWindow struct {
 	// With nothing in flight no answer can reopen the window, so a pause ends instead.
 	pausedUntil time.Time
 	pauseCount  int
-	large       largeRequests
+	bytes       byteWindow
 }
 
 func (w *congestionWindow) isOpen(now time.Time) bool {
-	return float64(w.inFlightCount) < w.limit && !now.Before(w.pausedUntil) && w.large.hasRoom()
+	return float64(w.inFlightCount) < w.limit && !now.Before(w.pausedUntil) && w.bytes.hasRoomAfter(0)
 }
 
 // recordAnswer takes the replies to one submission, of which overBudgetCount lacked a budget of their block.

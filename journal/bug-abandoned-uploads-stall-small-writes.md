@@ -21,8 +21,8 @@ same simulation, 44 or 45 puts got receipts and 19 to 21 were unknown. With dead
 before the first missed deadline are not protected.
 
 **Not covered.** Submissions of up to 64 KiB are outside that window. With the same load in puts of 32 KiB, typically 30% of those
-sent were unknown, and more than half in 2 of 80 runs. With 16 KiB and deadlines of 2 s it is about 85%
-(`TestKnownBugOverloadedUplinkLeavesMostSmallPutsUnknown`). No fix was tried.
+sent were unknown, and more than half in 2 of 80 runs. With 16 KiB and deadlines of 2 s it is about 85%.
+[One byte window](client-congestion.md#one-byte-window) later fixed that.
 
 **Failed attempts.** Ending that mode whenever the window emptied, and estimating from the last request's latency alone, both left
 most puts unknown in some runs. A request on an idle connection overtakes the others, so its latency is too low.

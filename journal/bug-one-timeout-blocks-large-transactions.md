@@ -8,6 +8,6 @@
 - **Fix:** A call counts as no larger than the last answered request, and an overload ends a minute after the last missed deadline.
 - **Cost:** On a link that is really overloaded, an unusually large call may be sent too late and end as unknown. So may one
   window of calls each time that minute ends.
-- **Still open:** Within the minute, a deadline below about three times the latency can still end as not sent
-  (`TestKnownBugShortDeadlineIsNotSentAfterMissedDeadline`).
+- **Later:** Within the minute, a deadline below about three times the latency could still end as not sent.
+  [One byte window](client-congestion.md#one-byte-window) replaced the mode.
 - **Test:** `TestLargeTransactionIsSentAfterOneMissedDeadline`.

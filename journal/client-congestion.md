@@ -82,5 +82,9 @@ The simulated link has 2 Mbit/s, and the caller offers four times that for 60 s.
 
 The threshold of 64 KiB remains only in the timeouts, because a connection reports the progress of large messages alone.
 
-**This design (95eaddd) was reverted.** Its result depends on the goroutines' schedule: in 2 of 48 runs of the overloaded uplink with small puts, most sent
-puts still ended as unknown (235 and 254 receipts, against 491 to 816 in the other runs). The cause is not known, and its speed on fast links was not measured.
+### The samples were censored
+
+In 30 more runs with 16 KiB, that version left 72 to 615 puts unknown, and three runs had more unknown puts than receipts. A small request left the window
+at its deadline, although its bytes were still in the connection, and its answer was then discarded. Only requests that met their deadlines were sampled, so the longer the
+queue grew, the less the window saw of it. An abandoned request now stays in the window while the route receives answers, and its answer is a sample.
+In 24 runs, 819 to 843 puts had receipts and 40 to 65 were unknown.

@@ -36,7 +36,7 @@ Slots use the same mechanism, so each set of shards can have 64 while their tota
 
 **Wrong guess.** We expected preemption to end [the live feed's delay](bug-slow-readers-delay-live-feed.md). It does not, and no slow reader saw a disconnection in those runs.
 With [the SDK's size classes](client-congestion.md) as well, three later runs had medians of 0.9, 0.8 and 0.5 s, and longest delays of 2.2, 3.6 and 0.9 s.
-Those did not alternate with a baseline, and the size classes were later reverted.
+Those did not alternate with a baseline.
 
 **Cost.** A body that finds the budget full can wait 1 s, where a reserve admitted it at once. A full gateway can break off a slowly read result, and
 can end a transaction of a stalled collection as unknown before its timeout. Results that fill the overdraft give 429 to large queries of

@@ -24,7 +24,7 @@ var submissionMutations = []mutation{
 	{"Session: ends after 16 KiB", "internal/submission/session.go", "s.remainingBytes -= byteCount", ""},
 	{"Decoding: packed elements count", "internal/wire/field_count.go", "count += elementCount - 1", "count += 0 * elementCount"},
 	disable("Decoding: no unterminated element", "internal/wire/field_count.go", "!isTerminated"),
-	{"SDK: a renewed request stays in the window", "client/route.go", "t.enterWindow(renewed)\n\tt.queue.renewed = append(t.queue.renewed, renewed)", "heap.Push(&t.queue.waiting, renewed)"},
+	{"SDK: a renewed request stays in the window", "client/route.go", "t.enterWindow(renewed, now)\n\tt.queue.renewed = append(t.queue.renewed, renewed)", "heap.Push(&t.queue.waiting, renewed)"},
 	{"SDK: f+1 orderers set the reference delay", "client/ping.go", "measured[c.faultBound]+slowMargin", "measured[0]+slowMargin"},
 }
 
