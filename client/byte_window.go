@@ -112,7 +112,7 @@ func (t *route) fitIntoWindow(r *request, now time.Time) {
 	}
 	if len(lateCalls) > 0 {
 		late := r.renew(lateCalls)
-		late.retryAt = now.Add(lateCallInterval)
+		late.readyAt = now.Add(lateCallInterval)
 		t.queue.delayed = append(t.queue.delayed, late)
 	}
 }

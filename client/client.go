@@ -184,7 +184,7 @@ func (c *Client) Submit(ctx context.Context, transaction Transaction) (*Receipt,
 // SubmitAsync is Submit without waiting. It does not retain transaction, and calls
 // done exactly once, possibly before it returns. done runs on a shared goroutine and
 // must not block. The end of ctx is noticed within about 100 ms, or 25 ms per
-// thousand submissions that wait for an overloaded shard.
+// thousand transactions that are pending in the same shard of the collection.
 func (c *Client) SubmitAsync(ctx context.Context, transaction Transaction, done func(Result)) {
 	pending, err := c.newCall(ctx, transaction)
 	if err != nil {

@@ -168,13 +168,14 @@ func (e *engine) addCollections(keyLease time.Duration) {
 				cluster:  c,
 				workers:  e.workers,
 				requests: make(map[ledger.SubmissionID]*request),
-				queue:    sendQueue{unsigned: make(map[batchKey]*request)},
-				window:   congestionWindow{limit: maxWindow},
+				queue:    sendQueue{packer: packer{senders: make(map[batchKey]*sender)}},
+				window:   congestionWindow{limit: ordererQuota, maxLimit: float64(ordererQuota * (len(c.links) - c.faultBound))},
 				selector: ordererSelector{
 					links:          c.links,
 					pings:          &c.pings,
 					preferredIndex: (offset + index) % len(c.links),
 					suspicions:     make([]suspicion, len(c.links)),
+					heldCounts:     make([]int, len(c.links)),
 				},
 			})
 		}

@@ -102,7 +102,7 @@ func (r *request) hasRetiredKey() bool {
 
 // startKeyProbe queues a probe ahead of blocked, the oldest waiting request.
 func (t *route) startKeyProbe(blocked *request) {
-	t.queue.closeBatch(blocked)
+	blocked.closeBatch()
 	t.isProbingKey = true
 	probe := &call{
 		ctx: blocked.owner.engine.ctx, owner: blocked.owner, target: t.target, route: t,
@@ -125,7 +125,7 @@ func (t *route) finishKeyProbe(result Result) {
 	if !isUnknown || unknown.Reason != ReasonWrongKeyEpoch {
 		for _, r := range t.queue.waiting {
 			if !r.isRemoved && r.needsKeyProbe() {
-				t.queue.closeBatch(r)
+				r.closeBatch()
 				t.removeRequest(r)
 				failed = append(failed, r.calls...)
 			}

@@ -89,7 +89,7 @@ func (t *route) handleKeyReport(from *link, answer *wire.KeyCheck) {
 	}
 	// Further calls would keep the oldest request ahead of reports that take longer than keyCheckValidity.
 	if waiting := t.queue.waiting; len(waiting) > 0 && waiting[0].needsKeyProbe() {
-		t.queue.closeBatch(waiting[0])
+		waiting[0].closeBatch()
 	}
 	t.scheduleFlush(time.Now())
 }

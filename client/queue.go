@@ -68,9 +68,8 @@ func (c *call) buildBatchKey(isCrossShard bool) batchKey {
 // takes whatever its identity added before it was signed.
 type sendQueue struct {
 	waiting requestHeap
-	// unsigned holds the waiting request of each key that still takes calls.
-	unsigned map[batchKey]*request
-	// delayed holds the requests that rejoin waiting at their retryAt.
+	packer  packer
+	// delayed holds the requests that rejoin waiting at their readyAt.
 	delayed []*request
 	// renewed holds the requests that are in the window, and need a new signature.
 	renewed []*request
@@ -78,39 +77,46 @@ type sendQueue struct {
 	// flushCount is the number of flushRequests tasks that are queued or running.
 	flushCount       int
 	skippedScanCount int
-	// A flush that is not full starts no earlier than nextFlushAt, which flushTimer awaits if isFlushDelayed is set.
-	nextFlushAt    time.Time
-	flushTimer     *time.Timer
-	isFlushDelayed bool
+	// A flush that is not full starts no earlier than nextFlushAt.
+	nextFlushAt time.Time
+	// flushTimer awaits wakeAt, unless that is zero.
+	flushTimer *time.Timer
+	wakeAt     time.Time
 }
 
-func (q *sendQueue) addCall(key batchKey, pending *call, now time.Time) {
+func (q *sendQueue) addCall(key batchKey, pending *call, latency time.Duration, now time.Time) {
 	key.sizeClass = classifySize(pending)
-	r, rank := q.unsigned[key], q.ranks.assignRank(key.sizeClass, countTransferBytes(pending))
+	source, packingInterval := q.packer.recordCall(key, latency, now)
+	r, rank := source.open, q.ranks.assignRank(key.sizeClass, countTransferBytes(pending))
 	if r == nil || !r.hasRoomFor(pending) {
-		r = &request{batchKey: key, route: pending.route, rank: rank}
-		q.unsigned[key] = r
-		heap.Push(&q.waiting, r)
+		r = &request{batchKey: key, route: pending.route, rank: rank, sender: source, checkedAt: now}
+		if source.open = r; packingInterval > 0 {
+			r.readyAt, q.packer.collecting = now.Add(packingInterval), append(q.packer.collecting, r)
+		} else {
+			heap.Push(&q.waiting, r)
+		}
 	}
 	r.appendCall(pending)
 	r.lastCallAt = now
 }
 
-func (q *sendQueue) closeBatch(r *request) {
-	if q.unsigned[r.batchKey] == r {
-		delete(q.unsigned, r.batchKey)
+func (r *request) isOpen() bool { return r.sender != nil && r.sender.open == r }
+
+func (r *request) closeBatch() {
+	if r.isOpen() {
+		r.sender.open = nil
 	}
 }
 
 // addCall queues pending behind every older transaction of its size class.
 func (t *route) addCall(pending *call, key batchKey) {
+	now := time.Now()
 	t.mutex.Lock()
 	isClosed := t.isClosed
 	if !isClosed {
-		now := time.Now()
 		pending.reservedBytes = t.sizer.chooseReservation(pending.shape)
 		key.extraSteps = t.sizer.steps.takeExtraSteps(pending.transaction)
-		t.queue.addCall(key, pending, now)
+		t.queue.addCall(key, pending, t.retries.latency.GetSmoothed(), now)
 		t.scheduleFlush(now)
 	}
 	t.mutex.Unlock()
@@ -119,13 +125,13 @@ func (t *route) addCall(pending *call, key batchKey) {
 	}
 }
 
-// addRetry queues an unsealed request at its retryAt, or now if that is zero.
+// addRetry queues an unsealed request at its readyAt, or now if that is zero.
 func (t *route) addRetry(r *request) {
 	t.mutex.Lock()
 	isClosed := t.isClosed
 	switch {
 	case isClosed:
-	case r.retryAt.IsZero():
+	case r.readyAt.IsZero():
 		heap.Push(&t.queue.waiting, r)
 		t.scheduleFlush(time.Now())
 	default:
@@ -146,6 +152,9 @@ func (t *route) canSend(now time.Time) bool {
 // scheduleFlush starts a task if there is none, or if those that exist are behind.
 func (t *route) scheduleFlush(now time.Time) {
 	q := &t.queue
+	if q.packer.releaseCollected(&q.waiting, now); len(q.packer.collecting) > 0 {
+		t.delayFlush(q.packer.collecting[0].readyAt, now)
+	}
 	if len(q.waiting) > 0 {
 		t.requestKeyReports(now)
 	}
@@ -153,7 +162,7 @@ func (t *route) scheduleFlush(now time.Time) {
 	switch {
 	case unassignedCount <= 0 || q.flushCount >= t.workers.size:
 	case unassignedCount < requestsPerFlush && now.Before(q.nextFlushAt):
-		t.delayFlush(q.nextFlushAt.Sub(now))
+		t.delayFlush(q.nextFlushAt, now)
 	case len(q.renewed) > 0 || t.canSend(now):
 		q.flushCount++
 		q.nextFlushAt = now.Add(t.computeFlushInterval())
@@ -169,20 +178,24 @@ func (t *route) computeFlushInterval() time.Duration {
 	return 0
 }
 
-func (t *route) delayFlush(delay time.Duration) {
+// delayFlush has scheduleFlush run again no later than wakeAt.
+func (t *route) delayFlush(wakeAt, now time.Time) {
 	q := &t.queue
-	if q.flushTimer == nil {
-		q.flushTimer = time.AfterFunc(delay, t.resumeFlush)
-	} else if !q.isFlushDelayed {
-		q.flushTimer.Reset(delay)
+	switch {
+	case q.flushTimer == nil:
+		q.flushTimer = time.AfterFunc(wakeAt.Sub(now), t.resumeFlush)
+	case q.wakeAt.IsZero() || wakeAt.Before(q.wakeAt):
+		q.flushTimer.Reset(wakeAt.Sub(now))
+	default:
+		return
 	}
-	q.isFlushDelayed = true
+	q.wakeAt = wakeAt
 }
 
 func (t *route) resumeFlush() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.queue.isFlushDelayed = false
+	t.queue.wakeAt = time.Time{}
 	t.scheduleFlush(time.Now())
 }
 
@@ -239,14 +252,14 @@ func (t *route) takeUnsealed(requests []*request) []*request {
 	t.queue.renewed = slices.Delete(t.queue.renewed, 0, renewedCount)
 	for takenCount := len(requests); takenCount < cap(requests) && t.canSend(now); takenCount++ {
 		oldest := t.queue.waiting[0]
-		if len(requests) > 0 && requests[len(requests)-1].batchKey == oldest.batchKey && t.queue.unsigned[oldest.batchKey] == oldest {
+		if len(requests) > 0 && requests[len(requests)-1].batchKey == oldest.batchKey && oldest.isOpen() {
 			break
 		}
 		if !oldest.isRemoved && oldest.needsKeyProbe() {
 			t.startKeyProbe(oldest)
 		}
 		r := heap.Pop(&t.queue.waiting).(*request)
-		t.queue.closeBatch(r)
+		r.closeBatch()
 		if r.isRemoved {
 			continue
 		}
@@ -267,14 +280,15 @@ func (t *route) takeUnsealed(requests []*request) []*request {
 func (t *route) scanQueue(now time.Time) {
 	q := &t.queue
 	removeIfStopped := func(r *request) bool {
-		if !r.isRemoved && t.stopCalls(r, now) == len(r.calls) {
-			q.closeBatch(r)
+		if !r.isRemoved && t.checkAbandoned(r, now) {
+			r.closeBatch()
 			t.removeRequest(r)
 		}
 		return r.isRemoved
 	}
+	q.packer.pruneSenders(now)
 	q.delayed = slices.DeleteFunc(q.delayed, func(r *request) bool {
-		isDue := !now.Before(r.retryAt)
+		isDue := !now.Before(r.readyAt)
 		if isDue {
 			heap.Push(&q.waiting, r)
 		}

@@ -46,12 +46,16 @@ type request struct {
 	// windowShare is the request's part of inFlightCount, or zero while it is in the sendQueue.
 	windowShare int
 	entry       windowEntry
+	// sender is nil in a renewed request, which takes no further calls.
+	sender *sender
+	// checkedAt is when the request was last known to have a call that is not cancelled.
+	checkedAt time.Time
 	// isRemoved makes the sendQueue discard a request that ended or was renewed.
 	isRemoved bool
 	// link has the request, or is nil while it waits.
 	link                *link
 	firstSentAt, sentAt time.Time
-	retryAt             time.Time
+	readyAt             time.Time
 	timeoutCount        int
 	// failedBy is reset by each return to the sendQueue; the other two never are.
 	failedBy, permanentlyRejectedBy, rejectedAsRevokedBy ordererSet
@@ -234,7 +238,7 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 	for calls := range slices.Chunk(retries, min((len(r.calls)+1)/2, computeMaxCallCount(extraSteps))) {
 		retry := r.renew(calls)
 		retry.extraSteps = extraSteps
-		retry.retryAt = time.Now().Add(computeBackoff(r.notExecutedCount + r.budgetShortageCount))
+		retry.readyAt = time.Now().Add(computeBackoff(r.notExecutedCount + r.budgetShortageCount))
 		retry.retryCounts, retry.isExpensive = counts, counts.budgetShortageCount > 0
 		if retry.isExpensive && !slices.ContainsFunc(calls, func(pending *call) bool { return pending.transaction.Query == nil }) {
 			// Otherwise a backlog of large pages would fill the window until its last page is answered.

@@ -19,6 +19,9 @@ var errInvalidSignature = errors.New("invalid threshold signature")
 // maxDependencyDelayDoublings limits the delay between two attempts of a read that awaits a dependency to 640 ms.
 const maxDependencyDelayDoublings = 6
 
+// callsPerScan bounds the calls whose contexts a scan checks, on average.
+const callsPerScan = 1024
+
 // route carries the requests of all identities for one shard of one collection.
 // Callbacks never run under its mutex.
 type route struct {
@@ -61,7 +64,18 @@ func (t *route) enterWindow(r *request, now time.Time) {
 func (t *route) leaveWindow(r *request) {
 	t.window.inFlightCount -= r.windowShare
 	t.window.bytes.removeEntry(r.entry)
-	r.windowShare, r.entry, r.link, r.failedBy = 0, windowEntry{}, nil, 0
+	t.assignLink(r, nil)
+	r.windowShare, r.entry, r.failedBy = 0, windowEntry{}, 0
+}
+
+// assignLink sets the link of r, which is in the window. next may be nil.
+func (t *route) assignLink(r *request, next *link) {
+	if r.link != nil {
+		t.selector.heldCounts[r.link.index] -= r.windowShare
+	}
+	if r.link = next; next != nil {
+		t.selector.heldCounts[next.index] += r.windowShare
+	}
 }
 
 func (t *route) removeRequest(r *request) {
@@ -76,7 +90,7 @@ func (t *route) removeRequest(r *request) {
 func (t *route) returnToQueue(r *request, now time.Time) {
 	t.leaveWindow(r)
 	if r.isAwaitingMinimum {
-		r.isAwaitingMinimum, r.retryAt = false, now.Add(computeBackoff(min(r.delayCount, maxDependencyDelayDoublings)))
+		r.isAwaitingMinimum, r.readyAt = false, now.Add(computeBackoff(min(r.delayCount, maxDependencyDelayDoublings)))
 		r.delayCount++
 		t.queue.delayed = append(t.queue.delayed, r)
 		return
@@ -103,7 +117,7 @@ func (t *route) resendRequest(r *request, now time.Time) {
 // sendRequest sends r to the best orderer outside r.failedBy. If there is none, r
 // waits for a connection that is being opened, or else returns to the queue.
 func (t *route) sendRequest(r *request, now time.Time) {
-	if r.link = t.selector.selectLink(now, r.failedBy); r.link == nil {
+	if t.assignLink(r, t.selector.selectLink(now, r.failedBy)); r.link == nil {
 		if r.failedBy != 0 && t.selector.isExhausted(r.failedBy) {
 			t.returnToQueue(r, now)
 		}
@@ -311,7 +325,7 @@ func (t *route) scanWindow(now time.Time) {
 		}
 		switch {
 		case r.windowShare == 0:
-		case t.stopCalls(r, now) == len(r.calls):
+		case t.checkAbandoned(r, now):
 			if !t.mayStillBeAnswered(r, now) {
 				t.removeAbandoned(r, now)
 			}
@@ -351,6 +365,19 @@ func (t *route) removeAbandoned(r *request, now time.Time) {
 	t.removeRequest(r)
 }
 
+// checkAbandoned applies cancellations to r, and reports whether all of its calls have ended. It runs under the route's
+// mutex, so the more calls are pending, the less often it visits each of them.
+func (t *route) checkAbandoned(r *request, now time.Time) bool {
+	if now.Sub(r.checkedAt) < scanInterval*time.Duration(t.size.pendingCount.Load()/callsPerScan) {
+		return false
+	}
+	if t.stopCalls(r, now) == len(r.calls) {
+		return true
+	}
+	r.checkedAt = now
+	return false
+}
+
 // stopCalls abandons the calls of r that must not be sent again, and returns their count.
 func (t *route) stopCalls(r *request, now time.Time) (stoppedCount int) {
 	for _, pending := range r.calls {
@@ -366,7 +393,8 @@ func (t *route) stopCalls(r *request, now time.Time) (stoppedCount int) {
 
 func (t *route) close() {
 	t.mutex.Lock()
-	requests := slices.DeleteFunc(slices.Concat(t.queue.waiting, t.queue.delayed, t.queue.renewed), func(r *request) bool { return r.isRemoved })
+	requests := slices.Concat(t.queue.waiting, t.queue.packer.collecting, t.queue.delayed, t.queue.renewed)
+	requests = slices.DeleteFunc(requests, func(r *request) bool { return r.isRemoved })
 	for _, r := range t.requests {
 		requests = append(requests, r)
 	}

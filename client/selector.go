@@ -17,6 +17,10 @@ const (
 	recoveryPenalty = 10 * time.Second
 )
 
+// spreadCount is how many transactions of a route an orderer gets before the next one shares the load. Below it, the
+// cost of a further connection and of further batches would exceed that of admitting the transactions.
+const spreadCount = 2048
+
 // ordererSet holds one bit per orderer index.
 type ordererSet uint32
 
@@ -37,12 +41,14 @@ type ordererSelector struct {
 	links          []*link
 	pings          *pingState
 	preferredIndex int
-	suspicions     []suspicion
+	// suspicions and heldCounts are indexed like links. heldCounts has the transactions in flight at each orderer.
+	suspicions []suspicion
+	heldCounts []int
 }
 
-// selectLink returns the connected orderer outside excluded with the lowest penalty. Among equals it
-// takes the one whose suspicion ends first, and then the first in order of preference. It returns nil
-// if there is none, or if a better one is about to connect.
+// selectLink returns the connected orderer outside excluded with the lowest penalty. Among equals it takes the one whose
+// suspicion ends first, or that holds the fewest multiples of spreadCount, and then the first in order of preference.
+// It returns nil if there is none, or if a better one is about to connect.
 func (s *ordererSelector) selectLink(now time.Time, excluded ordererSet) *link {
 	var best *link
 	var bestPenalty int
@@ -52,22 +58,29 @@ func (s *ordererSelector) selectLink(now time.Time, excluded ordererSet) *link {
 			continue
 		}
 		state := candidate.requestConnection(now)
-		if state.isDialing(now) {
+		if state.isDialing(now) && (best == nil || bestPenalty > 0) {
 			return nil
 		}
 		if state.connection == nil {
 			continue
 		}
 		penalty := s.computePenalty(candidate, state, now)
-		if penalty == 0 {
+		if penalty == 0 && s.heldCounts[candidate.index] < spreadCount {
 			return candidate
 		}
-		if best == nil || penalty < bestPenalty ||
-			penalty == bestPenalty && s.suspicions[candidate.index].until.Before(s.suspicions[best.index].until) {
+		if best == nil || penalty < bestPenalty || penalty == bestPenalty && s.isPreferable(candidate, best, penalty) {
 			best, bestPenalty = candidate, penalty
 		}
 	}
 	return best
+}
+
+// isPreferable compares two orderers that both have the given penalty.
+func (s *ordererSelector) isPreferable(candidate, best *link, penalty int) bool {
+	if penalty == 0 {
+		return s.heldCounts[candidate.index]/spreadCount < s.heldCounts[best.index]/spreadCount
+	}
+	return s.suspicions[candidate.index].until.Before(s.suspicions[best.index].until)
 }
 
 // computePenalty has one bit for each reason to avoid candidate. A reason outweighs all later ones.

@@ -3,8 +3,8 @@ package client
 import "time"
 
 const (
-	// maxWindow is an orderer's quota of unanswered transactions per client and collection.
-	maxWindow = 16384
+	// ordererQuota is an orderer's limit of unanswered transactions per client and collection. A window starts there.
+	ordererQuota = 16384
 	// minAnsweredWindow is what an orderer admits from each client even under overload.
 	minAnsweredWindow = 16
 	// windowGrowth is added per answered transaction, so the window grows by half per round trip.
@@ -22,8 +22,9 @@ const (
 // congestionWindow bounds the transactions of one route that are being signed or
 // that orderers hold. See journal/client-congestion.md.
 type congestionWindow struct {
-	limit         float64
-	inFlightCount int
+	// maxLimit is the quota of 2f+1 orderers.
+	limit, maxLimit float64
+	inFlightCount   int
 	// peakCount is the highest inFlightCount so far.
 	peakCount int
 	// slowGrowthCount is how many more answers add slowWindowGrowth.
@@ -49,7 +50,7 @@ func (w *congestionWindow) recordAnswer(transactionCount, overBudgetCount int) {
 		growth = slowWindowGrowth
 		w.slowGrowthCount -= transactionCount
 	}
-	w.limit = min(max(w.limit+growth*float64(transactionCount-overBudgetCount), minAnsweredWindow), maxWindow)
+	w.limit = min(max(w.limit+growth*float64(transactionCount-overBudgetCount), minAnsweredWindow), w.maxLimit)
 	w.pausedUntil, w.pauseCount = time.Time{}, 0
 }
 

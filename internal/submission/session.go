@@ -65,9 +65,11 @@ func NewSessionWithKey(random io.Reader, directory *ledger.Directory, collection
 		Roots: new(DependencyRoots), Key: key,
 		collection: collection, context: buildSessionContext(directory, collection), random: random,
 	}
-	if err := s.replaceCurrent(); err != nil {
+	keys, err := s.encapsulateKeys(random)
+	if err != nil {
 		return nil, err
 	}
+	s.setCurrent(keys)
 	return s, nil
 }
 
@@ -78,24 +80,29 @@ func (s *Session) allocateKeys(byteCount int) (_ encapsulatedKeys, counter uint6
 		return keys, 0, err
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if byteCount > s.remainingBytes {
-		if err := s.replaceCurrent(); err != nil {
+	if byteCount > s.remainingBytes && len(s.spareKeys) == 0 {
+		// A key exchange takes as long as sealing several submissions, so it must not hold the mutex.
+		s.mutex.Unlock()
+		keys, err := s.deriveKeys(1, 1)
+		if err != nil {
 			return encapsulatedKeys{}, 0, err
 		}
+		s.mutex.Lock()
+		s.spareKeys = append(s.spareKeys[:min(len(s.spareKeys), maxSpareKeyCount-1)], keys[0])
+	}
+	defer s.mutex.Unlock()
+	if lastIndex := len(s.spareKeys) - 1; byteCount > s.remainingBytes {
+		s.setCurrent(s.spareKeys[lastIndex])
+		s.spareKeys = slices.Delete(s.spareKeys, lastIndex, lastIndex+1)
 	}
 	s.remainingBytes -= byteCount
 	s.counter++
 	return s.current, s.counter, nil
 }
 
-func (s *Session) replaceCurrent() error {
-	keys, err := s.encapsulateKeys(s.random)
-	if err == nil {
-		s.current = encapsulatedKeys{seal.SessionList{keys}, keys.GetEncapsulation()}
-		s.remainingBytes, s.counter = ledger.BytesPerEncapsulation, 0
-	}
-	return err
+func (s *Session) setCurrent(keys *seal.Session) {
+	s.current = encapsulatedKeys{seal.SessionList{keys}, keys.GetEncapsulation()}
+	s.remainingBytes, s.counter = ledger.BytesPerEncapsulation, 0
 }
 
 // allocateExclusiveKeys returns count keys that no other submission uses.
@@ -144,6 +151,10 @@ func (s *Session) deriveKeys(count, goroutineCount int) (seal.SessionList, error
 		return nil, fmt.Errorf("read the seeds of %d encapsulations: %w", count, err)
 	}
 	keys := make(seal.SessionList, count)
+	if count == 1 {
+		keys[0], err = s.encapsulateKeys(bytes.NewReader(seeds))
+		return keys, err
+	}
 	var group errgroup.Group
 	group.SetLimit(goroutineCount)
 	for index := range count {
