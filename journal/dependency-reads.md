@@ -58,6 +58,10 @@ position, and a's other clusters got `all` only from that seat. Letting a's vote
 because a's executors would then stall in `a+b`. Its followers now fetch and attest the blocks themselves, and only for a read, so an outage
 adds no traffic for collections that nobody reads. Filters already accepted the attestations of any one cluster of their company.
 
+A simulated read got no receipt during a silent partition of the seat. The simulated network has no heartbeats, so its links never timed out. A test
+that adds the timeout found a real fault: a read whose *minimum* the follower lacked was rejected before any orderer requested announcements, so no standby
+started, however often the client retried. The origin now reports that demand (`TestReadCompletesOnceConnectionsToSilentSeatTimeOut`).
+
 ## Independent model-written review
 
 It found no fault in the validity rules, and these:

@@ -57,7 +57,14 @@ func (a logAdapter) ReadBatches(requested []*wire.BlockDigests, maxBytes int, do
 func (a logAdapter) KnowsGeneration(generation uint32) bool { return a.log.knowsGeneration(generation) }
 
 func (a logAdapter) HoldsMinimum(id ledger.CollectionID, position uint64) bool {
-	return a.log.collection.HasSuperset(id) && a.log.frontiers.HoldsPosition(id, position)
+	if !a.log.collection.HasSuperset(id) {
+		return false
+	}
+	isHeld := a.log.frontiers.HoldsPosition(id, position)
+	if !isHeld && a.log.logByID[id].standby.isNeeded() {
+		a.log.readGate.ReportReadDemand(id)
+	}
+	return isHeld
 }
 
 func (a logAdapter) GetReadGate() mempool.ReadGate { return a.log.readGate }

@@ -43,6 +43,11 @@ func (g *ReadGate) FindExecutableRange(read ledger.DependencyRead) (executable l
 	return executable, blocker == nil
 }
 
+// ReportReadDemand tells this company's orderers that a read waits for a minimum in a known dependency, so that its standbys fetch blocks.
+func (g *ReadGate) ReportReadDemand(dependency ledger.CollectionID) {
+	g.requestAnnouncements(g.collection, g.findTable(dependency), g.self.Cluster().Company, 0, false)
+}
+
 func (g *ReadGate) handleProgress() {
 	g.updateProbes()
 	g.log.HandleReadProgress()

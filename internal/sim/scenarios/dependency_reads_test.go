@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/byzantine"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -286,5 +287,49 @@ func TestStandbyResumesAfterResetDuringFetch(t *testing.T) {
 		s.awaitReceipt(s.submitShardRead(1, private, all, standby.Shard))
 		s.runFor(time.Second)
 		s.requireReadSeesWrite(s.submitShardRead(1, private, all, standby.Shard), write)
+	})
+}
+
+// The leader has just delivered the write, which may therefore have its receipt. The other member is still delivering it.
+func TestReadDoesNotSkipTheLatestBlockOfADependency(t *testing.T) {
+	runScenario(t, sim.NewTopology(1, 1, 0, 0, "a+b+c+d", "a+b"), func(s *scenario) {
+		all, pair := s.FindCollection("a+b+c+d"), s.FindCollection("a+b")
+		leader := s.getLeader(pair, 1)
+		company := leader.Cluster().Company
+		s.startNodes()
+		s.awaitReceipt(s.submitCopy(company, pair, all))
+		s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+			return to.Cluster().Company == 3-company && message.Collection == uint64(all.ID) &&
+				message.GetAnnouncements() == nil && message.GetAnnouncementRequest() == nil
+		}
+		write := s.submitAdd(3, all, 0)
+		s.runUntil("the write at the leader", func() bool { return s.getStatus(leader, all).Position > 0 })
+		read := s.submitCopy(company, pair, all)
+		s.runFor(100 * time.Millisecond)
+		s.isDropped = nil
+		s.awaitReceipt(write)
+		s.requireReadSeesWrite(read, write)
+	})
+}
+
+// The simulated network has no heartbeats, so the second partition stands for the transport's timeout.
+func TestReadCompletesOnceConnectionsToSilentSeatTimeOut(t *testing.T) {
+	runScenario(t, sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a+b+c", "a+b", "b+c", "c+d", "a", "b"), func(s *scenario) {
+		all, private := s.FindCollection("a+b+c+d"), s.FindCollection("a")
+		shard, seat := private.Committee[0].Shard, s.ListNodes(func(n *sim.Node) bool { return n.ID.Cluster() == all.Committee[0] })
+		s.startNodes()
+		s.Isolate(seat, simnet.PartitionSilent)
+		write := s.submitAdd(2, all, shard)
+		s.awaitReceipt(write)
+		c := s.newRawClient(1, 0)
+		draft := c.newDraft("read", newRead(all.ID, c.findKey(shard)))
+		draft.Minimums = []*wire.MinimumPosition{{Collection: uint64(all.ID), Position: write.Receipt.Position}}
+		c.sendDraft(private, draft)
+		s.runFor(5 * time.Second)
+		s.requireTrue(len(c.rejections) == 1, "the read during the silent partition has the rejections %v", c.rejections)
+
+		s.Isolate(seat, simnet.PartitionNoticed)
+		s.runFor(100 * time.Millisecond)
+		c.awaitApplied(c.sendDraft(private, draft), 0)
 	})
 }
