@@ -38,11 +38,13 @@ type deliveryRelay struct {
 	hasRefusedBlock bool
 	// searchedHeight is the last block that findBlockWithReplies has passed, whose argument never decreases.
 	searchedHeight uint64
+	admissionState
 }
 
 type cachedBlock struct {
 	*stream.Block
-	deadline deadline.Deadline
+	deadline     deadline.Deadline
+	chargedBytes int
 }
 
 func newDeliveryRelay(f *Filter, descriptor *ledger.Collection, outbox *outbox, onAccepted func(height uint64)) *deliveryRelay {
@@ -51,6 +53,7 @@ func newDeliveryRelay(f *Filter, descriptor *ledger.Collection, outbox *outbox, 
 		cache: stream.NewCache[cachedBlock](1), account: f.quotas.blocks.NewAccount(nil),
 		streamed: stream.NewBatchReceiver(f.env, f.directory.Parameters, descriptor, f.quotas.receivedBatches),
 	}
+	r.slot = &slotClient{scheduler: f.slots, handleGrant: r.handleSlotGrant, handlePreemption: r.handleSlotPreemption}
 	r.senders = stream.NewBlockSenders(f.env, f.directory.Parameters, descriptor.ID, f.inner, f.quotas.sentBatches,
 		func(height uint64) *stream.Block { return r.cache.Find(height).Block })
 	r.receiver = stream.NewReceiver(outbox, descriptor.ID, f.outer, func(sender ledger.NodeID) *wire.Ack {
@@ -84,8 +87,7 @@ func (r *deliveryRelay) handleDelivery(from ledger.NodeID, encoded *wire.Deliver
 	if header.Height < r.cache.GetEnd() {
 		return nil
 	}
-	byteCount := int(header.Sections[r.cluster.Shard].ByteCount + header.Sections[r.directory.ShardCount].ByteCount)
-	if !r.directory.IsInWindow(header, r.checkpointLogBytes) || !r.account.HasRoomFor(byteCount) {
+	if !r.admitBlock(header, encoded.Attestations) {
 		r.hasRefusedBlock = true
 		return nil
 	}
@@ -125,8 +127,7 @@ func (r *deliveryRelay) acceptBlock(header *ledger.Header, block *stream.Block) 
 	}
 	block.Header, block.Attestations = header.Encoded, ledger.CopySignatures(attestations)
 	r.streamed.MarkCommitted(block)
-	r.cache.Append(cachedBlock{block, r.policy.ScheduleBlock(r.describeBlock(header))})
-	r.account.AddBytes(block.CountBatchBytes())
+	r.cache.Append(cachedBlock{block, r.policy.ScheduleBlock(r.describeBlock(header)), r.chargeBlock(header)})
 	r.lastHeader, r.lastPosition, r.generation = header, header.GetLastPosition(), header.GetGeneration(r.cluster.Company)
 	r.senders.SetRange(r.cache.GetFirst(), r.cache.GetEnd())
 	r.receiver.NoteProgress(block.CountBatchBytes())
@@ -172,10 +173,8 @@ func (r *deliveryRelay) findBlockWithReplies(afterHeight uint64) (height uint64,
 
 func (r *deliveryRelay) setCheckpoint(checkpoint ledger.Checkpoint) {
 	r.checkpointLogBytes, r.generation = checkpoint.LogBytes, max(r.generation, checkpoint.Generation)
-	r.cache.DropBefore(checkpoint.Height+1, func(block cachedBlock) { r.account.AddBytes(-block.CountBatchBytes()) })
+	r.cache.DropBefore(checkpoint.Height+1, func(block cachedBlock) { r.account.AddBytes(-block.chargedBytes) })
 	r.senders.SetCheckpoint(checkpoint)
-	if r.hasRefusedBlock {
-		r.hasRefusedBlock = false
-		r.sources.requestRepeats()
-	}
+	r.slot.releaseSlot()
+	r.requestRefusedBlocks()
 }

@@ -10,15 +10,15 @@
 //     directory's order of collections, which coarsens that influence.
 //   - A release leaves no earlier than a deadline after its block, which hides most of the rest.
 //     The package deadline chooses those times.
-//   - A block goes inward only with all of its batches cached until the stable checkpoint.
+//   - A block goes inward only with all of its batches cached. Only a stable checkpoint or the loss of a slot drops it.
 //   - The stable checkpoint comes only from the outer side, and bounds both caches.
 //   - Shares of different generations are never combined, and a share of a
 //     generation that the filter does not accept is dropped without a report.
-//   - Memory is bounded over all collections, and no collection waits for another's.
-//     See quotas.go and docs/firewall.md.
+//   - Memory is bounded over all collections, and no collection waits forever for another's.
+//     See quotas.go, slots.go and docs/firewall.md.
 //   - No release waits for a particular neighbor.
 //
-// A block passes through deliveries.go, with the help of sources.go.
+// A block passes through deliveries.go, with the help of sources.go and admission.go.
 // A release passes through pending.go,
 // verifier.go, certify.go, releases.go, departures.go, bodies.go and tick.go.
 // stable_checkpoint.go drops it, body_fetcher.go restores evicted bodies, and anomalies.go reports unusual neighbors.

@@ -27,6 +27,7 @@ type Filter struct {
 	anomalies    *anomalyDetector
 	verifier     *verifier
 	quotas       quotas
+	slots        *slotScheduler
 	// collections is in the directory's order.
 	collections     []*collection
 	collectionsByID map[ledger.CollectionID]*collection
@@ -67,6 +68,7 @@ func NewWithPolicy(
 	f.verifier = newVerifier(env, certifier, f.inner)
 	f.policy, f.anomalies = policy, newAnomalyDetector(env, directory, f.inner)
 	f.quotas = newQuotas(directory.Parameters, len(f.outer), len(f.inner))
+	f.slots = newSlotScheduler(env, id.Row(), directory.RowCount())
 	for _, descriptor := range directory.Collections {
 		if descriptor.HasMember(f.cluster.Company) {
 			added := newCollection(f, descriptor)

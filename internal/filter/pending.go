@@ -42,13 +42,15 @@ type pendingRelease struct {
 
 // pendingWindow holds the releases from sequence number first. Of each sender
 // it holds at most stream.WindowEntries copies. A body past the sender's quota is dropped,
-// but never the statement and signature, so certification does not wait for memory.
+// but never the first entry's statement and signature, so certification does not wait for memory.
 type pendingWindow struct {
 	first uint64
 	// entries[i] has sequence number first+i, and is nil until a copy arrives.
 	entries []*pendingRelease
 	// accounts is indexed by sender, and is charged for the bodies.
 	accounts []*stream.Account
+	// copyAccounts is indexed by sender, and is charged copyOverheadBytes for each copy.
+	copyAccounts []*stream.Account
 }
 
 // getFirstEntry returns the entry with sequence number first, or nil.
@@ -66,6 +68,9 @@ func (w *pendingWindow) addCopy(sender int, statement *ledger.Statement, body, s
 		return nil
 	}
 	index := int(statement.Sequence - w.first)
+	if index > 0 && !w.copyAccounts[sender].HasRoomFor(copyOverheadBytes) {
+		return nil
+	}
 	for len(w.entries) <= index {
 		w.entries = append(w.entries, nil)
 	}
@@ -89,6 +94,7 @@ func (w *pendingWindow) addCopy(sender int, statement *ledger.Statement, body, s
 			added = added.previous
 		}
 	}
+	w.copyAccounts[sender].AddBytes(copyOverheadBytes)
 	entry.copies[sender], entry.receivedBytes = added, max(entry.receivedBytes, len(body))
 	return entry
 }
@@ -109,6 +115,7 @@ func (p *pendingRelease) internBody(body []byte) []byte {
 func (w *pendingWindow) removeCopy(entry *pendingRelease, sender int) {
 	if removed := entry.copies[sender]; removed != nil {
 		w.accounts[sender].AddBytes(-len(removed.body))
+		w.copyAccounts[sender].AddBytes(-copyOverheadBytes)
 		entry.copies[sender] = nil
 	}
 }

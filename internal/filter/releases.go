@@ -72,7 +72,8 @@ func newReleaseRelay(f *Filter, collection ledger.CollectionID, outbox *outbox, 
 			r.receiver.SendAck(peer, func(ack *wire.Ack) { ack.RequestedSequence, ack.RequestedCount = first, uint32(count) })
 		}
 	})
-	for _, quota := range f.quotas.pendingBodies {
+	for index, quota := range f.quotas.pendingBodies {
+		r.pending.copyAccounts = append(r.pending.copyAccounts, f.quotas.pendingCopies[index].NewAccount(nil))
 		r.pending.accounts = append(r.pending.accounts, quota.NewAccount(nil))
 	}
 	for _, peer := range f.outer {

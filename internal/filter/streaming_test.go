@@ -235,3 +235,37 @@ func TestFullBlockPoolLeavesRoomForNextCheckpoint(t *testing.T) {
 	w.stabilizeCheckpoints()
 	w.requireCompletion(noTimeoutBound)
 }
+
+func TestSlotAdmitsBlocksThroughNextCheckpointUntilItIsPreempted(t *testing.T) {
+	w := newWorld(t, getStandardFixture(0), 1, nil)
+	target, executors := w.getFilter(testCluster.Filter(0, 0)), w.directory.ListExecutors(testCluster)
+	// These accounts stand for a thousand stalled collections that hold the whole pool.
+	for range 1000 {
+		target.quotas.blocks.NewAccount(nil)
+	}
+	target.quotas.blocks.NewAccount(nil).AddBytes(1 << 30)
+	for _, id := range executors {
+		w.setHeightLimit(id, 0, 0)
+	}
+	forged := cloneMessage(w.logs[0].deliveries[0]).GetDelivery()
+	forged.Attestations[0].Signature[0]++
+	if _ = target.collections[0].deliveries.handleDelivery(testCluster.Orderer(0), forged); len(target.slots.holders) > 0 {
+		t.Fatal("a forged block has got a slot")
+	}
+	w.RunFor(time.Second)
+	cache := &target.collections[0].deliveries.cache
+	if expected := int(w.logs[0].checkpoints[0].Height); cache.CountEntries() != expected {
+		t.Fatalf("the slot has admitted %d blocks, expected %d", cache.CountEntries(), expected)
+	}
+	w.RunFor(slotIdleTimeout)
+	for range outerSlotCount {
+		(&slotClient{scheduler: target.slots, handleGrant: func() {}, handlePreemption: func() {}}).requestSlot()
+	}
+	if cache.CountEntries() != 0 {
+		t.Fatalf("the preempted collection holds %d blocks", cache.CountEntries())
+	}
+	for _, id := range executors {
+		w.setHeightLimit(id, 0, len(w.logs[0].headers))
+	}
+	w.requireCompletion(4 * slotIdleTimeout)
+}

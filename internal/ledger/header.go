@@ -28,8 +28,7 @@ type Header struct {
 	Change *Change
 	// FormatStartLogSeconds is that of wire.HeaderExtension, and zero before format 3.
 	FormatStartLogSeconds uint64
-	// IsIdleCheckpoint is wire.HeaderExtension.IdleCheckpoint, and false before format 3.
-	IsIdleCheckpoint bool
+	CheckpointTimer
 
 	collection *Collection
 }
@@ -48,8 +47,8 @@ func (p Parameters) NewHeader(parent *Header, fields *wire.Header) *Header {
 	fields.ParentHash = parent.Hash[:]
 	fields.FirstPosition = parent.GetLastPosition() + 1
 	extension := &wire.HeaderExtension{FormatStartLogSeconds: deriveFormatStart(fields, parent, change)}
-	extension.IdleCheckpoint = deriveIdleCheckpoint(fields, parent)
-	fields.LogBytes = parent.LogBytes + p.computeCharge(fields, extension.IdleCheckpoint)
+	p.deriveCheckpointTimer(fields, parent).encodeTimer(extension)
+	fields.LogBytes = parent.LogBytes + p.computeCharge(fields, extension.TimedCheckpoint)
 	header, err := decodeHeader(parent.collection, wire.AppendEncoded(wire.Encode(fields), extension))
 	if err != nil {
 		panic(fmt.Sprintf("decode a header just encoded: %v", err))
@@ -82,7 +81,7 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 			return nil, err
 		}
 		header.FormatStartLogSeconds = extension.FormatStartLogSeconds
-		header.IsIdleCheckpoint = extension.IdleCheckpoint
+		header.CheckpointTimer = decodeCheckpointTimer(&extension)
 	}
 	for _, id := range header.AddedDependencies {
 		header.Dependencies = append(header.Dependencies, CollectionID(id))
@@ -152,8 +151,8 @@ func countSectionBytes(header *wire.Header) (byteCount uint64) {
 }
 
 // computeCharge returns what a block adds to LogBytes. A change causes a checkpoint.
-func (p Parameters) computeCharge(header *wire.Header, isIdleCheckpoint bool) uint64 {
-	if header.SignedChange != nil || isIdleCheckpoint {
+func (p Parameters) computeCharge(header *wire.Header, isTimedCheckpoint bool) uint64 {
+	if header.SignedChange != nil || isTimedCheckpoint {
 		return countSectionBytes(header) + p.CheckpointBytes
 	}
 	fixedCharge := p.CheckpointBytes / MaxBlocksPerCheckpoint
@@ -162,13 +161,13 @@ func (p Parameters) computeCharge(header *wire.Header, isIdleCheckpoint bool) ui
 
 // IsCheckpoint reports whether executors sign a checkpoint after this block.
 func (p Parameters) IsCheckpoint(header *Header) bool {
-	return header.LogBytes/p.CheckpointBytes > (header.LogBytes-p.computeCharge(&header.Header, header.IsIdleCheckpoint))/p.CheckpointBytes
+	return header.LogBytes/p.CheckpointBytes > (header.LogBytes-p.computeCharge(&header.Header, header.IsTimedCheckpoint))/p.CheckpointBytes
 }
 
 // IsInWindow reports whether a block may enter the firewall while the stable
 // checkpoint has the given LogBytes. The window always holds the next checkpoint.
 func (p Parameters) IsInWindow(header *Header, checkpointLogBytes uint64) bool {
-	return header.LogBytes-p.computeCharge(&header.Header, header.IsIdleCheckpoint) < checkpointLogBytes+WindowCheckpoints*p.CheckpointBytes
+	return header.LogBytes-p.computeCharge(&header.Header, header.IsTimedCheckpoint) < checkpointLogBytes+WindowCheckpoints*p.CheckpointBytes
 }
 
 // CheckExtends verifies that header is a valid child of parent, except for the signatures of its change.
@@ -176,10 +175,8 @@ func (p Parameters) CheckExtends(header, parent *Header) error {
 	switch {
 	case header.Height != parent.Height+1 || Hash(header.ParentHash) != parent.Hash || header.Term < parent.Term:
 		return fmt.Errorf("block %d does not follow its parent", header.Height)
-	case header.IsIdleCheckpoint != deriveIdleCheckpoint(&header.Header, parent):
-		return fmt.Errorf("idle checkpoint flag of block %d does not follow from its parent", header.Height)
 	case header.FirstPosition != parent.GetLastPosition()+1 ||
-		header.LogBytes != parent.LogBytes+p.computeCharge(&header.Header, header.IsIdleCheckpoint):
+		header.LogBytes != parent.LogBytes+p.computeCharge(&header.Header, header.IsTimedCheckpoint):
 		return fmt.Errorf("first position or log size of block %d does not follow from its parent", header.Height)
 	}
 	if err := checkClock(header, parent); err != nil {
@@ -187,6 +184,9 @@ func (p Parameters) CheckExtends(header, parent *Header) error {
 	}
 	if err := checkConfiguration(header, parent); err != nil {
 		return fmt.Errorf("block %d: %w", header.Height, err)
+	}
+	if header.CheckpointTimer != p.deriveCheckpointTimer(&header.Header, parent) {
+		return fmt.Errorf("checkpoint timer of block %d does not follow from its parent", header.Height)
 	}
 	for index, height := range header.DependencyHeights[:len(parent.DependencyHeights)] {
 		if height < parent.DependencyHeights[index] || header.DependencyPositions[index] < parent.DependencyPositions[index] {

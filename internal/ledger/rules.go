@@ -26,8 +26,8 @@ type Rules struct {
 	HasBlockBudget bool
 	// ChargesWork: a block's declared work counts towards the checkpoint interval, and delays votes during a backlog.
 	ChargesWork bool
-	// HasIdleCheckpoints: an empty block after a pause causes a checkpoint.
-	HasIdleCheckpoints bool
+	// HasTimedCheckpoints: blocks that the filters have held for CheckpointTimeout cause a checkpoint.
+	HasTimedCheckpoints bool
 
 	// Decryption and authentication.
 

@@ -9,7 +9,7 @@ func buildFormat3Rules() Rules {
 	rules.AdvancesOnlyReadDependencies = true
 	rules.HasBlockBudget = true
 	rules.ChargesWork = true
-	rules.HasIdleCheckpoints = true
+	rules.HasTimedCheckpoints = true
 
 	// Decryption and authentication.
 	rules.RequiresClientFormat = true

@@ -14,9 +14,6 @@ const (
 	sessionWork = 100 * time.Microsecond
 	// checkpointWork is the work that fills a checkpoint interval.
 	checkpointWork = 1500 * time.Millisecond
-
-	// MinIdleCheckpointGap is how long after its parent a block without transactions causes a checkpoint.
-	MinIdleCheckpointGap = 5 * time.Second
 )
 
 func getMaxReservedBytes(section *wire.SectionSummary) int {
@@ -56,10 +53,4 @@ func countWorkCharges(header *wire.Header) uint64 {
 		return 0
 	}
 	return uint64(computeMaxShardWork(header.Sections) * MaxBlocksPerCheckpoint / checkpointWork)
-}
-
-// deriveIdleCheckpoint returns Header.IsIdleCheckpoint. The gap bounds the checkpoints that a faulty leader can cause.
-func deriveIdleCheckpoint(header *wire.Header, parent *Header) bool {
-	return DecodeFormat(header.FormatVersion).GetRules().HasIdleCheckpoints && parent.Height > 0 &&
-		countSectionBytes(header) == 0 && header.TimestampNs >= parent.TimestampNs+int64(MinIdleCheckpointGap)
 }

@@ -1,29 +1,19 @@
 package orderer
 
 import (
+	"time"
+
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/timing"
 )
 
-// A filter holds a collection's blocks until the next checkpoint, which an idle collection would never reach. Its
-// leader therefore proposes an empty block, which causes one.
-const (
-	// idleTimeout exceeds ledger.MinIdleCheckpointGap, since the clocks of two leaders differ.
-	idleTimeout = 2 * ledger.MinIdleCheckpointGap
-	// minRetainedBytes of a filter's memory are worth a block and a checkpoint.
-	minRetainedBytes = 256 << 10
-)
+// A timed checkpoint needs a block. The leader of an idle collection therefore proposes an empty one after idleTimeout,
+// which exceeds ledger.CheckpointTimeout because the clocks of two leaders differ.
+const idleTimeout = ledger.CheckpointTimeout + time.Second
 
-// needsIdleCheckpoint reports whether this cluster's filters retain minRetainedBytes that no pending checkpoint covers.
-func (l *collectionLog) needsIdleCheckpoint() bool {
-	tip, stable, interval := l.history.committed, l.checkpoints.GetStable(), l.directory.CheckpointBytes
-	if !tip.GetRules().HasIdleCheckpoints || stable.Height >= tip.Height || stable.LogBytes/interval != tip.LogBytes/interval {
-		return false
-	}
-	fixedCharges := (tip.Height - stable.Height) * (interval / ledger.MaxBlocksPerCheckpoint)
-	return tip.LogBytes-stable.LogBytes >= fixedCharges+minRetainedBytes
-}
+// needsIdleCheckpoint reports whether the last block has scheduled a timed checkpoint.
+func (l *collectionLog) needsIdleCheckpoint() bool { return l.history.committed.CheckpointDueNs != 0 }
 
 // isIdleCheckpointDue reports whether the leader must extend parent, even with an empty block.
 func (v *voter) isIdleCheckpointDue(parent *ledger.Header) bool {

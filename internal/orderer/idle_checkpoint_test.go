@@ -14,8 +14,8 @@ func TestIdleCollectionReachesACheckpoint(t *testing.T) {
 		expectedHeight, expectedTerm uint64
 	}{
 		"few bytes":     {1 << 10, false, 1, 1},
-		"many bytes":    {minRetainedBytes, false, 2, 1},
-		"silent leader": {minRetainedBytes, true, 2, 2},
+		"many bytes":    {ledger.MinPinnedBytes, false, 2, 1},
+		"silent leader": {ledger.MinPinnedBytes, true, 2, 2},
 	} {
 		c := startCluster(t)
 		c.submit(firstClient, privateName, c.encodeSubmission(privateName, test.byteCount, nil))
@@ -31,13 +31,25 @@ func TestIdleCollectionReachesACheckpoint(t *testing.T) {
 	}
 }
 
-func TestLeaderCannotCauseIdleCheckpointEarly(t *testing.T) {
+func TestSlowCollectionReachesACheckpoint(t *testing.T) {
+	c := startCluster(t)
+	c.submit(firstClient, privateName, c.encodeSubmission(privateName, ledger.MinPinnedBytes, nil))
+	for index := range 30 {
+		c.RunFor(time.Second)
+		c.submit(firstClient, privateName, c.encodeSubmission(privateName, 100+index, nil))
+	}
+	if checkpointCount := c.subject.history.delivered.LogBytes / c.CheckpointBytes; checkpointCount != 1 {
+		t.Errorf("%d checkpoints after a large block and 30 s of small ones, expected 1", checkpointCount)
+	}
+}
+
+func TestLeaderCannotChooseCheckpointTimer(t *testing.T) {
 	c := startCluster(t)
 	c.appendBlock(largestName, nil, 1)
 	parent := c.subject.findLog(largestName).history.committed
-	c.RunFor(ledger.MinIdleCheckpointGap)
+	c.RunFor(time.Second)
 	header := c.buildBlock(largestName, nil).Header
 	checkError(t, c.CheckExtends(header, parent), "")
-	header.TimestampNs--
-	checkError(t, c.CheckExtends(header, parent), "idle checkpoint")
+	header.CheckpointDueNs = header.GetLogTimeNs()
+	checkError(t, c.CheckExtends(header, parent), "checkpoint timer")
 }

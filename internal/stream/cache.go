@@ -44,4 +44,13 @@ func (c *Cache[T]) DropBefore(number uint64, onDrop func(entry T)) {
 		onDrop(c.DropFirst())
 	}
 	c.first = max(c.first, number)
+	if len(c.entries) == 0 {
+		c.entries = nil
+	}
+}
+
+// DropFrom removes the entries from number, which is in GetFirst..GetEnd.
+func (c *Cache[T]) DropFrom(number uint64) {
+	clear(c.entries[number-c.first:])
+	c.entries = c.entries[:number-c.first]
 }

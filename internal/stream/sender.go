@@ -77,6 +77,11 @@ func (s *Sender) Restart() {
 // SetRange declares that the owner holds the entries first..end-1, and sends the new ones.
 func (s *Sender) SetRange(first, end uint64) {
 	s.first, s.end = first, end
+	// The owner may have withdrawn entries. They are sent again when they return, unless they were acknowledged.
+	for ; s.cursor > end && len(s.inFlight) > 0; s.cursor-- {
+		last := len(s.inFlight) - 1
+		s.inFlight, s.inFlightBytes = s.inFlight[:last], s.inFlightBytes-s.inFlight[last]
+	}
 	if s.cursor < first && s.isSynchronized {
 		// The probe tells the receiver that the entries before first are gone.
 		s.sendProbe()

@@ -14,6 +14,9 @@ const (
 	// can always queue reservedQueueBytes, so that none can shut out another's votes.
 	maxLinkQueueBytes  = 128 << 20
 	reservedQueueBytes = 256 << 10
+	// Once the reserves hold maxReservedBytes together, each shrinks to minReservedQueueBytes.
+	maxReservedBytes      = 4 << 20
+	minReservedQueueBytes = 4 << 10
 	// frameOverheadBytes is charged per frame for its slice header.
 	frameOverheadBytes = 24
 	// quantumBytes ends a collection's turn, at the next frame boundary.
@@ -87,7 +90,8 @@ func (q *sendQueue) pushFrame(collection ledger.CollectionID, frame []byte) (isQ
 	if index < len(q.active) {
 		collectionBytes += q.active[index].totalBytes
 	}
-	if collectionBytes > maxCollectionQueueBytes || collectionBytes > reservedQueueBytes && q.totalBytes+cost > maxLinkQueueBytes {
+	if collectionBytes > maxCollectionQueueBytes || collectionBytes > reservedQueueBytes && q.totalBytes+cost > maxLinkQueueBytes ||
+		collectionBytes > minReservedQueueBytes && q.totalBytes+cost > maxLinkQueueBytes+maxReservedBytes {
 		return false
 	}
 	if index == len(q.active) {

@@ -638,10 +638,14 @@ type HeaderExtension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log time of the block that changed the format, or zero if the collection started in its format.
 	FormatStartLogSeconds uint64 `protobuf:"varint,28,opt,name=format_start_log_seconds,json=formatStartLogSeconds,proto3" json:"format_start_log_seconds,omitempty"`
-	// The block is empty and at least 5 s later than its parent, so it causes a checkpoint.
-	IdleCheckpoint bool `protobuf:"varint,35,opt,name=idle_checkpoint,json=idleCheckpoint,proto3" json:"idle_checkpoint,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The block's log time has reached its parent's checkpoint_due_ns, so it causes a checkpoint.
+	TimedCheckpoint bool `protobuf:"varint,35,opt,name=timed_checkpoint,json=timedCheckpoint,proto3" json:"timed_checkpoint,omitempty"`
+	// The size of the blocks since the last checkpoint, up to 128 KiB.
+	PinnedBytes uint64 `protobuf:"varint,36,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"`
+	// Zero, or 10 s after the log time at which pinned_bytes reached its maximum.
+	CheckpointDueNs int64 `protobuf:"varint,37,opt,name=checkpoint_due_ns,json=checkpointDueNs,proto3" json:"checkpoint_due_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeaderExtension) Reset() {
@@ -681,11 +685,25 @@ func (x *HeaderExtension) GetFormatStartLogSeconds() uint64 {
 	return 0
 }
 
-func (x *HeaderExtension) GetIdleCheckpoint() bool {
+func (x *HeaderExtension) GetTimedCheckpoint() bool {
 	if x != nil {
-		return x.IdleCheckpoint
+		return x.TimedCheckpoint
 	}
 	return false
+}
+
+func (x *HeaderExtension) GetPinnedBytes() uint64 {
+	if x != nil {
+		return x.PinnedBytes
+	}
+	return 0
+}
+
+func (x *HeaderExtension) GetCheckpointDueNs() int64 {
+	if x != nil {
+		return x.CheckpointDueNs
+	}
+	return 0
 }
 
 // SeatVersion holds the numbers of a Seat.
@@ -1534,10 +1552,12 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
 	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
 	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\x12*\n" +
-	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"s\n" +
+	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"\xc4\x01\n" +
 	"\x0fHeaderExtension\x127\n" +
-	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\x12'\n" +
-	"\x0fidle_checkpoint\x18# \x01(\bR\x0eidleCheckpoint\"I\n" +
+	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\x12)\n" +
+	"\x10timed_checkpoint\x18# \x01(\bR\x0ftimedCheckpoint\x12!\n" +
+	"\fpinned_bytes\x18$ \x01(\x04R\vpinnedBytes\x12*\n" +
+	"\x11checkpoint_due_ns\x18% \x01(\x03R\x0fcheckpointDueNs\"I\n" +
 	"\vSeatVersion\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x1e\n" +
 	"\n" +

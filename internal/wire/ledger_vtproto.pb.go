@@ -575,9 +575,23 @@ func (m *HeaderExtension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IdleCheckpoint {
+	if m.CheckpointDueNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointDueNs))
 		i--
-		if m.IdleCheckpoint {
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.PinnedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinnedBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.TimedCheckpoint {
+		i--
+		if m.TimedCheckpoint {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1482,8 +1496,14 @@ func (m *HeaderExtension) SizeVT() (n int) {
 	if m.FormatStartLogSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatStartLogSeconds))
 	}
-	if m.IdleCheckpoint {
+	if m.TimedCheckpoint {
 		n += 3
+	}
+	if m.PinnedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinnedBytes))
+	}
+	if m.CheckpointDueNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckpointDueNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3297,7 +3317,7 @@ func (m *HeaderExtension) UnmarshalVT(dAtA []byte) error {
 			}
 		case 35:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IdleCheckpoint", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimedCheckpoint", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3314,7 +3334,45 @@ func (m *HeaderExtension) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IdleCheckpoint = bool(v != 0)
+			m.TimedCheckpoint = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedBytes", wireType)
+			}
+			m.PinnedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinnedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointDueNs", wireType)
+			}
+			m.CheckpointDueNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointDueNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6578,7 +6636,7 @@ func (m *HeaderExtension) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 35:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IdleCheckpoint", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimedCheckpoint", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6595,7 +6653,45 @@ func (m *HeaderExtension) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IdleCheckpoint = bool(v != 0)
+			m.TimedCheckpoint = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedBytes", wireType)
+			}
+			m.PinnedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinnedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointDueNs", wireType)
+			}
+			m.CheckpointDueNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointDueNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -105,7 +105,7 @@ var mutations = []mutation{
 	{"In-order release", "internal/filter/pending.go", "index := int(statement.Sequence - w.first)", "index := 0"},
 	{"Filter verifies attestations", "internal/filter/deliveries.go", "r.directory.VerifyBlockAttestations(r.cluster, header, block.Attestations)", "block.Attestations, error(nil)"},
 	disable("Filter verifies sections", "internal/ledger/header.go", "!bytes.Equal(computeSectionDigest(digests), h.Sections[section].Digest)"),
-	disable("Filter enforces the window", "internal/filter/deliveries.go", "!r.directory.IsInWindow(header, r.checkpointLogBytes)"),
+	disable("Filter enforces the window", "internal/filter/admission.go", "!r.directory.IsInWindow(header, r.checkpointLogBytes)"),
 
 	// Execution.
 	disable("Duplicate detection", "internal/executor/apply/transaction.go", "len(stored) > 0"),

@@ -12,7 +12,7 @@ func init() {
 		{"Filter checks the shard section", "internal/filter/deliveries.go",
 			"header.CheckSectionDigests(r.cluster.Shard, stream.ListDigests(block.ShardBatches))", "error(nil)"},
 		{"Streamed batches: quota of an origin", "internal/stream/batch_set.go", "s.bytesByOrigin[batch.Origin] < s.maxOriginBytes", "true"},
-		disable("Blocks: quota over all collections", "internal/filter/deliveries.go", "!r.account.HasRoomFor(byteCount)"),
+		{"Blocks: quota over all collections", "internal/filter/admission.go", "r.account.HasRoomFor(r.computeChargedBytes(header))", "true"},
 		disable("A release waits for its deadline", "internal/filter/departures.go", "departure.SendAt.After(now)"),
 		{"A clock step does not hold releases", "internal/filter/departures.go", "return entry, deadline.Departure{}", "_ = now"},
 		{"Other messages wait for a whole tick", "internal/filter/tick.go", "hasReleased || c.outbox.isDue(now)", "hasReleased || true"},
