@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
@@ -177,8 +178,8 @@ func (l *link) serveConnection(ctx context.Context) error {
 			continue
 		}
 		switch body := message.Body.(type) {
-		case *wire.Message_Receipts:
-			target.routes[l.cluster.id.Shard].handleReceipts(l, body.Receipts)
+		case *wire.Message_Receipts, *wire.Message_BundleReceipts:
+			target.routes[l.cluster.id.Shard].handleAnswers(l, submission.ListAnswers(message))
 		case *wire.Message_KeyCheck:
 			target.routes[l.cluster.id.Shard].handleKeyReport(l, body.KeyCheck)
 		case *wire.Message_Rejection:

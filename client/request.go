@@ -161,32 +161,6 @@ func (r *request) listMinimums() (minimums []*wire.MinimumPosition) {
 	return minimums
 }
 
-// verifyReceipts checks what from sent, and completes the request if it is valid.
-// The signature comes first, so that only replies which honest executors produced are decoded.
-func (r *request) verifyReceipts(from *link, message *wire.Receipts) {
-	route := r.route
-	verifier, err := route.cluster.selectVerifier(from.engine.directory, message.KeyCertificate)
-	if err != nil {
-		route.handleInvalidReceipts(r, from, err)
-		return
-	}
-	verifier.verifyBundle(message.Statement, message.Signature, func(isValid bool) {
-		if !isValid {
-			route.handleInvalidReceipts(r, from, errInvalidSignature)
-			return
-		}
-		replies, err := r.sealed.OpenReceipts(message)
-		if err != nil {
-			route.handleInvalidReceipts(r, from, err)
-			return
-		}
-		route.target.key.confirmKey(replies[0].Key, r.sealedAt)
-		if route.removeAnswered(r, from, replies) {
-			r.completeCalls(replies)
-		}
-	})
-}
-
 // completeCalls ends the calls that have a final reply, and retries those that
 // were not executed for a reason that a new submission can remove.
 func (r *request) completeCalls(replies []submission.Receipt) {

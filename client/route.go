@@ -146,20 +146,6 @@ func (t *route) findRequest(submissionID []byte) *request {
 	return t.requests[ledger.SubmissionID(submissionID)]
 }
 
-// handleReceipts accepts an answer from any orderer, and one at a time from each.
-func (t *route) handleReceipts(from *link, message *wire.Receipts) {
-	t.mutex.Lock()
-	r := t.findRequest(message.GetSubmissionId())
-	isNew := r != nil && r.answeredBy&from.bit == 0
-	if isNew {
-		r.answeredBy |= from.bit
-	}
-	t.mutex.Unlock()
-	if isNew {
-		r.verifyReceipts(from, message)
-	}
-}
-
 // removeAnswered returns true to the first caller that verified a reply to r.
 func (t *route) removeAnswered(r *request, from *link, replies []submission.Receipt) bool {
 	t.mutex.Lock()

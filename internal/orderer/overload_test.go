@@ -51,6 +51,8 @@ func TestBurstOfExpensiveTransactionsKeepsOrderingNearExecution(t *testing.T) {
 	c.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {
 		if message.GetReceipts() != nil {
 			receiptCount++
+		} else if shared := message.GetBundleReceipts(); shared != nil {
+			receiptCount += len(shared.Answers)
 		} else if to == firstClient {
 			lightRejectionCount++
 		}

@@ -208,16 +208,27 @@ func (c *Client) handleMessage(from ledger.NodeID, message *wire.Message) {
 		w.Counters["client/"+rejection.Reason.String()]++
 		return
 	}
+	answers := submission.ListAnswers(message)
+	if len(answers) == 0 && w.isHonest(from) {
+		w.ReportViolation("%s sent a client %T", from, message.Body)
+	}
+	for _, answer := range answers {
+		c.handleAnswer(from, answer.Receipts)
+	}
+}
+
+func (c *Client) handleAnswer(from ledger.NodeID, answer *wire.Receipts) {
+	w := c.world
 	var id ledger.SubmissionID
-	copy(id[:], message.GetReceipts().GetSubmissionId())
+	copy(id[:], answer.SubmissionId)
 	a, isKnown := c.attempts[id]
 	if !isKnown {
 		if w.isHonest(from) {
-			w.ReportViolation("%s sent a client %T for no submission of its own", from, message.Body)
+			w.ReportViolation("%s sent a client receipts for no submission of its own", from)
 		}
 		return
 	}
-	receipts, err := a.sealed.VerifyReceipts(w.GetDirectory(c.Company), message.GetReceipts())
+	receipts, err := a.sealed.VerifyReceipts(w.GetDirectory(c.Company), answer)
 	if err != nil {
 		w.Counters["client/invalid receipt"]++
 		if w.isHonest(from) {

@@ -32,7 +32,7 @@ var (
 		hasBody[*wire.Message_Attestations], hasBody[*wire.Message_Checkpoint], hasBody[*wire.Message_Delivery],
 		hasBody[*wire.Message_Release], hasBody[*wire.Message_Probe], hasBody[*wire.Message_Ack],
 		hasBody[*wire.Message_Executor], hasBody[*wire.Message_Receipts], hasBody[*wire.Message_StreamedBatch],
-		hasBody[*wire.Message_FetchControl], hasBody[*wire.Message_Deliveries],
+		hasBody[*wire.Message_FetchControl], hasBody[*wire.Message_Deliveries], hasBody[*wire.Message_BundleReceipts],
 	}
 )
 

@@ -2,6 +2,7 @@ package submission
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -66,8 +67,14 @@ func verifyStatementSignature(directory *ledger.Directory, cluster ledger.Cluste
 // cache or batch it. The result proves nothing unless message.Signature is the
 // release signature of s.Cluster on ledger.FrameStatement(message.Statement).
 func (s *Sealed) OpenReceipts(message *wire.Receipts) ([]Receipt, error) {
+	return s.OpenAnswer(Answer{Receipts: message})
+}
+
+// OpenAnswer is OpenReceipts for a result of ListAnswers.
+func (s *Sealed) OpenAnswer(answer Answer) ([]Receipt, error) {
+	message := answer.Receipts
 	statement, err := s.session.parseStatement(s.Cluster, message.GetStatement())
-	if err != nil {
+	if err := cmp.Or(err, answer.multiproofErr); err != nil {
 		return nil, err
 	}
 	if len(message.Replies) != len(s.transactions) || len(message.Paths) != len(s.transactions) {
@@ -75,7 +82,9 @@ func (s *Sealed) OpenReceipts(message *wire.Receipts) ([]Receipt, error) {
 	}
 	receipts := make([]Receipt, len(s.transactions))
 	for index := range receipts {
-		err := checkInclusion(&statement.Statement, message.Replies[index], uint64(message.FirstIndex)+uint64(index), message.Paths[index])
+		if !answer.hasValidPaths {
+			err = checkInclusion(&statement.Statement, message.Replies[index], uint64(message.FirstIndex)+uint64(index), message.Paths[index])
+		}
 		if err == nil {
 			err = s.openReply(&receipts[index], message, index)
 		}

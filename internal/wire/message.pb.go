@@ -151,6 +151,7 @@ type Message struct {
 	//	*Message_Submission
 	//	*Message_Receipts
 	//	*Message_Rejection
+	//	*Message_BundleReceipts
 	//	*Message_KeyCheck
 	//	*Message_CertificateRevocation
 	//	*Message_Proposal
@@ -275,6 +276,15 @@ func (x *Message) GetRejection() *Rejection {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Rejection); ok {
 			return x.Rejection
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetBundleReceipts() *BundleReceipts {
+	if x != nil {
+		if x, ok := x.Body.(*Message_BundleReceipts); ok {
+			return x.BundleReceipts
 		}
 	}
 	return nil
@@ -649,6 +659,11 @@ type Message_Rejection struct {
 	Rejection *Rejection `protobuf:"bytes,4,opt,name=rejection,proto3,oneof"`
 }
 
+type Message_BundleReceipts struct {
+	// Since wire version 3.
+	BundleReceipts *BundleReceipts `protobuf:"bytes,133,opt,name=bundle_receipts,json=bundleReceipts,proto3,oneof"`
+}
+
 type Message_KeyCheck struct {
 	// From a client to an orderer, which returns it with the key epoch.
 	KeyCheck *KeyCheck `protobuf:"bytes,70,opt,name=key_check,json=keyCheck,proto3,oneof"`
@@ -825,6 +840,8 @@ func (*Message_Submission) isMessage_Body() {}
 func (*Message_Receipts) isMessage_Body() {}
 
 func (*Message_Rejection) isMessage_Body() {}
+
+func (*Message_BundleReceipts) isMessage_Body() {}
 
 func (*Message_KeyCheck) isMessage_Body() {}
 
@@ -2127,6 +2144,86 @@ func (x *Receipts) GetKeyCertificate() []byte {
 	return nil
 }
 
+// BundleReceipts proves up to 256 replies of one bundle together.
+type BundleReceipts struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Statement []byte                 `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// In the order of the bundle. Each has only submission_id, first_index and replies.
+	Answers []*Receipts `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty"`
+	// The hashes that lead from the replies to the statement's reply root, by level from the leaves, and from left to right.
+	Multiproof []byte `protobuf:"bytes,4,opt,name=multiproof,proto3" json:"multiproof,omitempty"`
+	// As in Receipts.
+	KeyCertificate []byte `protobuf:"bytes,5,opt,name=key_certificate,json=keyCertificate,proto3" json:"key_certificate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BundleReceipts) Reset() {
+	*x = BundleReceipts{}
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BundleReceipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BundleReceipts) ProtoMessage() {}
+
+func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BundleReceipts.ProtoReflect.Descriptor instead.
+func (*BundleReceipts) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BundleReceipts) GetStatement() []byte {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+func (x *BundleReceipts) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *BundleReceipts) GetAnswers() []*Receipts {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *BundleReceipts) GetMultiproof() []byte {
+	if x != nil {
+		return x.Multiproof
+	}
+	return nil
+}
+
+func (x *BundleReceipts) GetKeyCertificate() []byte {
+	if x != nil {
+		return x.KeyCertificate
+	}
+	return nil
+}
+
 // Rejection says that an orderer did not admit a submission.
 type Rejection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2138,7 +2235,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2247,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2260,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -2184,7 +2281,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\x89\x14\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xd0\x14\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2195,7 +2292,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"submission\x18\x02 \x01(\fH\x00R\n" +
 	"submission\x121\n" +
 	"\breceipts\x18\x03 \x01(\v2\x13.cordon.v1.ReceiptsH\x00R\breceipts\x124\n" +
-	"\trejection\x18\x04 \x01(\v2\x14.cordon.v1.RejectionH\x00R\trejection\x122\n" +
+	"\trejection\x18\x04 \x01(\v2\x14.cordon.v1.RejectionH\x00R\trejection\x12E\n" +
+	"\x0fbundle_receipts\x18\x85\x01 \x01(\v2\x19.cordon.v1.BundleReceiptsH\x00R\x0ebundleReceipts\x122\n" +
 	"\tkey_check\x18F \x01(\v2\x13.cordon.v1.KeyCheckH\x00R\bkeyCheck\x12Y\n" +
 	"\x16certificate_revocation\x18= \x01(\v2 .cordon.v1.CertificateRevocationH\x00R\x15certificateRevocation\x121\n" +
 	"\bproposal\x18\x05 \x01(\v2\x13.cordon.v1.ProposalH\x00R\bproposal\x12(\n" +
@@ -2346,7 +2444,15 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\areplies\x18\x05 \x03(\fR\areplies\x12\x14\n" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\x12'\n" +
 	"\x0fkey_certificate\x18\n" +
-	" \x01(\fR\x0ekeyCertificate\"d\n" +
+	" \x01(\fR\x0ekeyCertificate\"\xc4\x01\n" +
+	"\x0eBundleReceipts\x12\x1c\n" +
+	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12-\n" +
+	"\aanswers\x18\x03 \x03(\v2\x13.cordon.v1.ReceiptsR\aanswers\x12\x1e\n" +
+	"\n" +
+	"multiproof\x18\x04 \x01(\fR\n" +
+	"multiproof\x12'\n" +
+	"\x0fkey_certificate\x18\x05 \x01(\fR\x0ekeyCertificate\"d\n" +
 	"\tRejection\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\fR\fsubmissionId\x122\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1a.cordon.v1.RejectionReasonR\x06reason*?\n" +
@@ -2378,7 +2484,7 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(BudgetKind)(0),                // 0: cordon.v1.BudgetKind
 	(RejectionReason)(0),           // 1: cordon.v1.RejectionReason
@@ -2402,95 +2508,98 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*Probe)(nil),                  // 19: cordon.v1.Probe
 	(*Ack)(nil),                    // 20: cordon.v1.Ack
 	(*Receipts)(nil),               // 21: cordon.v1.Receipts
-	(*Rejection)(nil),              // 22: cordon.v1.Rejection
-	(*FetchHeader)(nil),            // 23: cordon.v1.FetchHeader
-	(*CertificateRevocation)(nil),  // 24: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),               // 25: cordon.v1.Proposal
-	(*Votes)(nil),                  // 26: cordon.v1.Votes
-	(*TermStart)(nil),              // 27: cordon.v1.TermStart
-	(*Status)(nil),                 // 28: cordon.v1.Status
-	(*BlockRequest)(nil),           // 29: cordon.v1.BlockRequest
-	(*Blocks)(nil),                 // 30: cordon.v1.Blocks
-	(*BatchRequest)(nil),           // 31: cordon.v1.BatchRequest
-	(*Batches)(nil),                // 32: cordon.v1.Batches
-	(*BatchFetch)(nil),             // 33: cordon.v1.BatchFetch
-	(*Availability)(nil),           // 34: cordon.v1.Availability
-	(*Attestations)(nil),           // 35: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),       // 36: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),          // 37: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                 // 38: cordon.v1.Anchor
-	(*HistoryRequest)(nil),         // 39: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),            // 40: cordon.v1.HistoryPage
-	(*Renewal)(nil),                // 41: cordon.v1.Renewal
-	(*FetchControl)(nil),           // 42: cordon.v1.FetchControl
-	(*Delivery)(nil),               // 43: cordon.v1.Delivery
-	(*Release)(nil),                // 44: cordon.v1.Release
-	(*StreamedBatch)(nil),          // 45: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),        // 46: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),            // 47: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),         // 48: cordon.v1.ChangeApproval
-	(*ReleaseKeyAnnouncement)(nil), // 49: cordon.v1.ReleaseKeyAnnouncement
+	(*BundleReceipts)(nil),         // 22: cordon.v1.BundleReceipts
+	(*Rejection)(nil),              // 23: cordon.v1.Rejection
+	(*FetchHeader)(nil),            // 24: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil),  // 25: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),               // 26: cordon.v1.Proposal
+	(*Votes)(nil),                  // 27: cordon.v1.Votes
+	(*TermStart)(nil),              // 28: cordon.v1.TermStart
+	(*Status)(nil),                 // 29: cordon.v1.Status
+	(*BlockRequest)(nil),           // 30: cordon.v1.BlockRequest
+	(*Blocks)(nil),                 // 31: cordon.v1.Blocks
+	(*BatchRequest)(nil),           // 32: cordon.v1.BatchRequest
+	(*Batches)(nil),                // 33: cordon.v1.Batches
+	(*BatchFetch)(nil),             // 34: cordon.v1.BatchFetch
+	(*Availability)(nil),           // 35: cordon.v1.Availability
+	(*Attestations)(nil),           // 36: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),       // 37: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),          // 38: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                 // 39: cordon.v1.Anchor
+	(*HistoryRequest)(nil),         // 40: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),            // 41: cordon.v1.HistoryPage
+	(*Renewal)(nil),                // 42: cordon.v1.Renewal
+	(*FetchControl)(nil),           // 43: cordon.v1.FetchControl
+	(*Delivery)(nil),               // 44: cordon.v1.Delivery
+	(*Release)(nil),                // 45: cordon.v1.Release
+	(*StreamedBatch)(nil),          // 46: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),        // 47: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),            // 48: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),         // 49: cordon.v1.ChangeApproval
+	(*ReleaseKeyAnnouncement)(nil), // 50: cordon.v1.ReleaseKeyAnnouncement
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	23, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
+	24, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
 	21, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	22, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	3,  // 3: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
-	24, // 4: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	25, // 5: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	26, // 6: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	27, // 7: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	28, // 8: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	29, // 9: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	30, // 10: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	31, // 11: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	4,  // 12: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
-	16, // 13: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	17, // 14: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
-	15, // 15: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	6,  // 16: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	7,  // 17: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
-	8,  // 18: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
-	10, // 19: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	11, // 20: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	12, // 21: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
-	13, // 22: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
-	32, // 23: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	33, // 24: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	34, // 25: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	5,  // 26: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	18, // 27: cordon.v1.Message.block_rate_limit:type_name -> cordon.v1.BlockRateLimit
-	35, // 28: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	36, // 29: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	37, // 30: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	38, // 31: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	39, // 32: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	40, // 33: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	41, // 34: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
-	42, // 35: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	43, // 36: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	44, // 37: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	19, // 38: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	20, // 39: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	45, // 40: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	46, // 41: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	9,  // 42: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	47, // 43: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	36, // 44: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	14, // 45: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	43, // 46: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	47, // 47: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	48, // 48: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	0,  // 49: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
-	36, // 50: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	49, // 51: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
-	36, // 52: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	1,  // 53: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	23, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	22, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
+	3,  // 4: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
+	25, // 5: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	26, // 6: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	27, // 7: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	28, // 8: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	29, // 9: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	30, // 10: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	31, // 11: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	32, // 12: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	4,  // 13: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
+	16, // 14: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	17, // 15: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
+	15, // 16: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	6,  // 17: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	7,  // 18: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
+	8,  // 19: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
+	10, // 20: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	11, // 21: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	12, // 22: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
+	13, // 23: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
+	33, // 24: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	34, // 25: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	35, // 26: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	5,  // 27: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	18, // 28: cordon.v1.Message.block_rate_limit:type_name -> cordon.v1.BlockRateLimit
+	36, // 29: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	37, // 30: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	38, // 31: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	39, // 32: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	40, // 33: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	41, // 34: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	42, // 35: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
+	43, // 36: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	44, // 37: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	45, // 38: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	19, // 39: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	20, // 40: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	46, // 41: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	47, // 42: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	9,  // 43: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	48, // 44: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	37, // 45: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	14, // 46: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	44, // 47: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	48, // 48: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	49, // 49: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	0,  // 50: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
+	37, // 51: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	50, // 52: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
+	37, // 53: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	21, // 54: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
+	1,  // 55: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2510,6 +2619,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Submission)(nil),
 		(*Message_Receipts)(nil),
 		(*Message_Rejection)(nil),
+		(*Message_BundleReceipts)(nil),
 		(*Message_KeyCheck)(nil),
 		(*Message_CertificateRevocation)(nil),
 		(*Message_Proposal)(nil),
@@ -2556,7 +2666,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

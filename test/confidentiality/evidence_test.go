@@ -24,6 +24,7 @@ import (
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 	"pinegate.example/cordon/test/harness"
 )
@@ -165,10 +166,12 @@ func (e evidence) listCiphertexts(t *testing.T, id ledger.CollectionID) (request
 			require.NoError(t, request.UnmarshalVT(encoded))
 			requests = append(requests, request.Ciphertext[len(request.Ciphertext)-ciphertextSampleBytes:])
 		}
-		for _, encoded := range message.GetReceipts().GetReplies() {
-			var reply wire.Reply
-			require.NoError(t, reply.UnmarshalVT(encoded))
-			replies = append(replies, reply.Ciphertext[len(reply.Ciphertext)-ciphertextSampleBytes:])
+		for _, answer := range submission.ListAnswers(message) {
+			for _, encoded := range answer.Replies {
+				var reply wire.Reply
+				require.NoError(t, reply.UnmarshalVT(encoded))
+				replies = append(replies, reply.Ciphertext[len(reply.Ciphertext)-ciphertextSampleBytes:])
+			}
 		}
 	}
 	return requests, replies

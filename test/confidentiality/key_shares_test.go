@@ -15,6 +15,7 @@ import (
 	"pinegate.example/cordon/internal/keyring/keyringtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -112,7 +113,7 @@ func (e evidence) findStoredSubmissions(directory *ledger.Directory) (submission
 func (e evidence) listReplies() map[ledger.SubmissionID]*wire.Reply {
 	replies := map[ledger.SubmissionID]*wire.Reply{}
 	for _, message := range e.listMessages() {
-		if receipts := message.GetReceipts(); receipts != nil {
+		for _, receipts := range submission.ListAnswers(message) {
 			reply := &wire.Reply{}
 			replies[ledger.SubmissionID(receipts.SubmissionId)] = require.Value(reply, reply.UnmarshalVT(receipts.Replies[0]))
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"pinegate.example/cordon/internal/crypto/merkle"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/stream"
@@ -205,29 +204,4 @@ func (r *Receiver) handleVerified(verified *release) {
 		r.sendReceipts(verified)
 	}
 	r.waiters.NoteBundle(verified.statement.Height, verified.byteCount, verified.receivedAt)
-}
-
-func (r *Receiver) sendReceipts(verified *release) {
-	bundle := verified.bundle
-	leaves := make([][]byte, 0, verified.statement.ReplyCount)
-	for _, submission := range bundle.Submissions {
-		leaves = append(leaves, submission.Replies...)
-	}
-	tree := merkle.NewTree(leaves)
-	firstIndex := 0
-	for _, submission := range bundle.Submissions {
-		if r.isAwaited(submission) {
-			receipts := &wire.Receipts{
-				SubmissionId: submission.SubmissionId, Statement: verified.statement.Encoded, Signature: verified.signature,
-				FirstIndex: uint32(firstIndex), Replies: submission.Replies, Paths: make([][]byte, len(submission.Replies)),
-				KeyCertificate: verified.key.Certificate,
-			}
-			for offset := range submission.Replies {
-				receipts.Paths[offset] = tree.BuildPath(firstIndex + offset)
-			}
-			message := &wire.Message{Collection: uint64(r.collection), Body: &wire.Message_Receipts{Receipts: receipts}}
-			r.env.Send(message, r.waiters.RemoveWaiters(ledger.SubmissionID(submission.SubmissionId))...)
-		}
-		firstIndex += len(submission.Replies)
-	}
 }

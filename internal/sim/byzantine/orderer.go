@@ -52,17 +52,27 @@ func installForgedRejections(n *Node) {
 		n.Inject(&wire.Message{Collection: message.Collection, Body: &wire.Message_Rejection{Rejection: rejection}}, from)
 		return n.drawOneIn(2)
 	}
-	n.OnSend = func(_ ledger.NodeID, message *wire.Message) bool { return message.GetReceipts() == nil }
+	n.OnSend = func(_ ledger.NodeID, message *wire.Message) bool { return !HasReceipts(message) }
+}
+
+// HasReceipts reports whether message proves replies to a client.
+func HasReceipts(message *wire.Message) bool {
+	return message.GetReceipts() != nil || message.GetBundleReceipts() != nil
 }
 
 // installForgedReceipts sends a changed receipt, or the valid one of another submission.
 func installForgedReceipts(n *Node) {
 	var earlier sample[*wire.Message]
 	n.OnSend = func(to ledger.NodeID, message *wire.Message) bool {
-		if message.GetReceipts() == nil {
+		if !HasReceipts(message) {
 			return true
 		}
 		forged := CloneMessage(message)
+		if shared := forged.GetBundleReceipts(); shared != nil {
+			mutateMessage(n.Random, shared)
+			n.Inject(forged, to)
+			return false
+		}
 		if len(earlier) > 0 && n.drawOneIn(2) {
 			forged.Body = CloneMessage(drawElement(n.Random, earlier...)).Body
 		} else {

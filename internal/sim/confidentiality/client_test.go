@@ -77,13 +77,16 @@ func (c *scriptedClient) submit(name string, operations ...*wire.Operation) {
 }
 
 func (c *scriptedClient) handleMessage(_ ledger.NodeID, message *wire.Message) {
-	if message.GetReceipts() == nil {
+	answers := submission.ListAnswers(message)
+	if len(answers) == 0 {
 		c.t.Fatalf("the client received %v", message)
 	}
-	receipts, err := c.sealed[ledger.SubmissionID(message.GetReceipts().SubmissionId)].VerifyReceipts(c.world.GetDirectory(c.company), message.GetReceipts())
-	require.NoError(c.t, err)
-	receipt := &receipts[0]
-	c.receipts = append(c.receipts, fmt.Sprintf("%d:%d%v %s %x", message.Collection, receipt.Position, receipt.DependencyPositions, receipt.Result.Reason, wire.Encode(&receipt.Result)))
+	for _, answer := range answers {
+		receipts, err := c.sealed[ledger.SubmissionID(answer.SubmissionId)].VerifyReceipts(c.world.GetDirectory(c.company), answer.Receipts)
+		require.NoError(c.t, err)
+		receipt := &receipts[0]
+		c.receipts = append(c.receipts, fmt.Sprintf("%d:%d%v %s %x", message.Collection, receipt.Position, receipt.DependencyPositions, receipt.Result.Reason, wire.Encode(&receipt.Result)))
+	}
 }
 
 func newPut(key, value []byte) *wire.Operation {

@@ -7,6 +7,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -26,8 +27,9 @@ func (s *scenario) newLargeValueLoad(collection *ledger.Collection) *largeValueL
 		if rejection := message.GetRejection(); rejection != nil {
 			l.rejectionCount++
 			delete(l.sentAtByID, ledger.SubmissionID(rejection.SubmissionId))
-		} else if receipts := message.GetReceipts(); receipts != nil {
-			id := ledger.SubmissionID(receipts.SubmissionId)
+		}
+		for _, answer := range submission.ListAnswers(message) {
+			id := ledger.SubmissionID(answer.SubmissionId)
 			l.maxLatency = max(l.maxLatency, s.Network.GetElapsed()-l.sentAtByID[id])
 			delete(l.sentAtByID, id)
 		}
