@@ -26,6 +26,7 @@ const (
 type arrival struct {
 	phase                    string
 	scheduledAt, completedAt float64
+	collection               string
 }
 
 // arrivals is in ascending order of scheduledAt.
@@ -33,7 +34,7 @@ type arrivals []arrival
 
 func readArrivals(ctx context.Context, path string) (all arrivals, err error) {
 	err = history.ReadFile(ctx, path, func(_ int, entry *history.Entry) error {
-		read := arrival{entry.Phase, float64(entry.ScheduledNs) / 1e9, math.Inf(1)}
+		read := arrival{entry.Phase, float64(entry.ScheduledNs) / 1e9, math.Inf(1), entry.Collection}
 		if entry.HasReceipt() {
 			read.completedAt = float64(entry.CompletedNs) / 1e9
 		}
@@ -80,8 +81,39 @@ func (a arrivals) computeLatencyMs(quantile float64) float64 {
 type burstResult struct {
 	offeredRate, completedRate    float64
 	drainSeconds, recoverySeconds float64
+	// longestWait is the longest time during the burst in which a collection had pending arrivals and no receipt.
+	longestWait collectionWait
 	// light holds the light client's reads from the start of the burst until its backlog has drained.
 	light arrivals
+}
+
+type collectionWait struct {
+	collection string
+	seconds    float64
+}
+
+// findLongestWait counts a dropped arrival as pending too.
+func findLongestWait(burst, all arrivals) (longest collectionWait) {
+	completions := map[string][]float64{}
+	for _, each := range all {
+		if !math.IsInf(each.completedAt, 1) {
+			completions[each.collection] = append(completions[each.collection], each.completedAt)
+		}
+	}
+	for _, instants := range completions {
+		slices.Sort(instants)
+	}
+	end := burst[len(burst)-1].scheduledAt
+	for _, each := range burst {
+		instants, nextReceiptAt := completions[each.collection], end
+		if index, _ := slices.BinarySearch(instants, each.scheduledAt); index < len(instants) {
+			nextReceiptAt = instants[index]
+		}
+		if seconds := nextReceiptAt - each.scheduledAt; seconds > longest.seconds {
+			longest = collectionWait{each.collection, seconds}
+		}
+	}
+	return longest
 }
 
 func measureBurst(burst, all, light arrivals, normalLatencyMs float64) burstResult {
@@ -100,7 +132,7 @@ func measureBurst(burst, all, light arrivals, normalLatencyMs float64) burstResu
 	return burstResult{
 		offeredRate: float64(len(burst)) / (end - start), completedRate: float64(receiptCount) / (end - start),
 		drainSeconds: drainedAt - end, recoverySeconds: measureRecovery(all, drainedAt, normalLatencyMs),
-		light: light.selectScheduled(start, drainedAt),
+		light: light.selectScheduled(start, drainedAt), longestWait: findLongestWait(burst, all),
 	}
 }
 
@@ -137,6 +169,7 @@ func reportFiles(ctx context.Context, historyPath, lightHistoryPath string, outp
 		result := measureBurst(phase, all, light, normalFactor*baselineMs)
 		text = fmt.Appendf(text, "%s: offered %.0f tx/s, completed %.0f tx/s; drained after %.1f s, normal %.0f s later; ",
 			phase[0].phase, result.offeredRate, result.completedRate, result.drainSeconds, result.recoverySeconds)
+		text = fmt.Appendf(text, "no receipt for %.1f s in %s; ", result.longestWait.seconds, result.longestWait.collection)
 		text = fmt.Appendf(text, "%d light reads, p50 %.0f ms, max %.0f ms\n",
 			len(result.light), result.light.computeLatencyMs(0.5), result.light.computeLatencyMs(1))
 	}

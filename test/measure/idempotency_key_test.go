@@ -2,10 +2,12 @@ package measure
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -31,9 +33,33 @@ type keyExperiment struct {
 	httpClient *http.Client
 	// appliedCount is the expected sum of all records.
 	appliedCount int
+	increment    increment
 }
 
-// BenchmarkIdempotencyKeys measures closed-loop callers with each kind of idempotency key.
+// increment adds 1 to a record with the given tag, as an operation of the SDK and in JSON.
+type increment struct {
+	name           string
+	buildOperation func(tag string) client.Operation
+	buildJSON      func(tag string) string
+}
+
+func formatReceiveArguments(tag string) string { return `{"lot":"{` + tag + `}","site":"a","doses":1}` }
+
+var increments = []increment{{
+	"add",
+	func(tag string) client.Operation { return client.Add("stock/{"+tag+"}", 1) },
+	func(tag string) string { return `[{"op":"add","key":"stock/{` + tag + `}","amount":1}]` },
+}, {
+	"call",
+	func(tag string) client.Operation {
+		return client.Call("stock", "receive", json.RawMessage(formatReceiveArguments(tag)))
+	},
+	func(tag string) string {
+		return `[{"op":"call","key":"stock","function":"receive","arguments":` + formatReceiveArguments(tag) + `}]`
+	},
+}}
+
+// BenchmarkIdempotencyKeys measures closed-loop callers with each kind of idempotency key, for a built-in operation and a contract call.
 func BenchmarkIdempotencyKeys(b *testing.B) {
 	for count := range strings.SplitSeq(*keyShardCounts, ",") {
 		b.Run(count, func(b *testing.B) { measureKeys(b, require.Value(strconv.Atoi(count))) })
@@ -44,29 +70,36 @@ func measureKeys(b *testing.B, shardCount int) {
 	d := harness.Start(b, harness.NewWorkload(harness.Topology{Companies: []string{queryCollection}, ShardCount: shardCount}))
 	profilePath := d.GetClientProfilePath(queryCollection, 0)
 	e := &keyExperiment{
-		b: b, ledger: harness.OpenClient(b, profilePath),
+		b: b, increment: increments[0], ledger: harness.OpenClient(b, profilePath),
 		process:    gateway.StartProcess(b, profilePath, filepath.Join(b.TempDir(), "token"), "--timeout", harness.Timeout.String()),
 		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxCallerCount}},
 	}
+	source := require.Value(os.ReadFile(harness.GetRepositoryPath(b, stockContractPath)))
+	require.Value(e.ledger.ApproveContract(b.Context(), queryCollection, client.Contract{Name: "stock", Source: source}))
+	meter := newMeter(d, map[int]string{e.process.GetPID(): "gateway"})
 	generateKey := func(string) string { return "" }
 	chooseKey := func(string) string { return rand.Text() }
-	chooseTaggedKey := func(record string) string { return rand.Text() + "{" + record + "}" }
+	chooseTaggedKey := func(tag string) string { return rand.Text() + "{" + tag + "}" }
 	fmt.Printf("%d shards: p50 ms of 1 caller; tx/s, p50 ms and p99 ms of %d callers\n", shardCount, maxCallerCount)
 	e.runCallers(maxCallerCount, *throughputWindow/4, e.addThroughHTTP, chooseKey) // It opens the connections.
 	for _, variant := range []struct {
 		name     string
-		add      func(record, idempotencyKey string) error
-		buildKey func(record string) string
+		add      func(tag, idempotencyKey string) error
+		buildKey func(tag string) string
 	}{
 		{"SDK generated", e.addThroughSDK, generateKey}, {"SDK chosen", e.addThroughSDK, chooseKey}, {"SDK tagged", e.addThroughSDK, chooseTaggedKey},
 		{"HTTP chosen", e.addThroughHTTP, chooseKey}, {"HTTP tagged", e.addThroughHTTP, chooseTaggedKey},
 	} {
-		_, idle := e.runCallers(1, *throughputWindow/4, variant.add, variant.buildKey)
-		rate, loaded := e.runCallers(maxCallerCount, *throughputWindow, variant.add, variant.buildKey)
-		fmt.Printf("%-13s %5.1f %7.0f %6.1f %6.1f\n", variant.name, idle[len(idle)/2], rate, loaded[len(loaded)/2], loaded[len(loaded)*99/100])
+		for _, e.increment = range increments {
+			_, idle := e.runCallers(1, *throughputWindow/4, variant.add, variant.buildKey)
+			meter.EndInterval()
+			rate, loaded := e.runCallers(maxCallerCount, *throughputWindow, variant.add, variant.buildKey)
+			fmt.Printf("%-13s %-4s %5.1f %7.0f %6.1f %6.1f  %s\n", variant.name, e.increment.name, idle[len(idle)/2], rate,
+				loaded[len(loaded)/2], loaded[len(loaded)*99/100], formatCPUTime(meter, float64(len(loaded))))
+		}
 	}
 	sum := 0
-	for record, err := range e.ledger.Scan(b.Context(), client.Query{Collection: queryCollection}, "sum/") {
+	for record, err := range e.ledger.Scan(b.Context(), client.Query{Collection: queryCollection}, "stock/") {
 		require.NoError(b, err)
 		sum += require.Value(strconv.Atoi(string(record.Data)))
 	}
@@ -78,15 +111,15 @@ func measureKeys(b *testing.B, shardCount int) {
 
 // runCallers returns the transactions per second, and their sorted latencies.
 func (e *keyExperiment) runCallers(
-	callerCount int, window time.Duration, add func(record, idempotencyKey string) error, buildKey func(record string) string,
+	callerCount int, window time.Duration, add func(tag, idempotencyKey string) error, buildKey func(tag string) string,
 ) (rate float64, latenciesMs []float64) {
 	var group errgroup.Group
 	startedAt, byCaller := time.Now(), make([][]float64, callerCount)
 	for index := range byCaller {
 		group.Go(func() (err error) {
 			for err == nil && time.Since(startedAt) < window {
-				record, sentAt := fmt.Sprint("sum/", index, "/", len(byCaller[index])%64), time.Now()
-				err = add(record, buildKey(record))
+				tag, sentAt := fmt.Sprint(index, "-", len(byCaller[index])%64), time.Now()
+				err = add(tag, buildKey(tag))
 				byCaller[index] = append(byCaller[index], time.Since(sentAt).Seconds()*1000)
 			}
 			return err
@@ -98,15 +131,15 @@ func (e *keyExperiment) runCallers(
 	return float64(len(latenciesMs)) / time.Since(startedAt).Seconds(), latenciesMs
 }
 
-func (e *keyExperiment) addThroughSDK(record, idempotencyKey string) error {
+func (e *keyExperiment) addThroughSDK(tag, idempotencyKey string) error {
 	_, err := e.ledger.Submit(e.b.Context(), client.Transaction{
-		Collection: queryCollection, IdempotencyKey: idempotencyKey, Operations: []client.Operation{client.Add(record, 1)},
+		Collection: queryCollection, IdempotencyKey: idempotencyKey, Operations: []client.Operation{e.increment.buildOperation(tag)},
 	})
 	return err
 }
 
-func (e *keyExperiment) addThroughHTTP(record, idempotencyKey string) error {
-	url, body := e.process.URL+"/v1/collections/"+queryCollection+"/transactions", `[{"op":"add","key":"`+record+`","amount":1}]`
+func (e *keyExperiment) addThroughHTTP(tag, idempotencyKey string) error {
+	url, body := e.process.URL+"/v1/collections/"+queryCollection+"/transactions", e.increment.buildJSON(tag)
 	request := require.Value(http.NewRequestWithContext(e.b.Context(), http.MethodPost, url, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+e.process.Token)
 	request.Header.Set("Idempotency-Key", idempotencyKey)
