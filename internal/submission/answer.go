@@ -28,7 +28,7 @@ func ListAnswers(message *wire.Message) []Answer {
 		return []Answer{{Receipts: receipts}}
 	}
 	shared := message.GetBundleReceipts()
-	if shared == nil {
+	if shared == nil || len(shared.Answers) > ledger.MaxRepliesPerMultiproof {
 		return nil
 	}
 	err := expandMultiproof(shared)
