@@ -157,10 +157,11 @@ func reportFiles(ctx context.Context, historyPath, lightHistoryPath string, outp
 		return err
 	}
 	phases := all.splitPhases()
-	if len(phases) == 0 || phases[0][0].phase != baselinePhase {
-		return fmt.Errorf("history %s does not start with the phase %q", historyPath, baselinePhase)
+	baselineIndex := slices.IndexFunc(phases, func(phase arrivals) bool { return phase[0].phase == baselinePhase })
+	if baselineIndex < 0 {
+		return fmt.Errorf("history %s has no phase %q", historyPath, baselinePhase)
 	}
-	baselineMs := phases[0].computeLatencyMs(0.99)
+	baselineMs := phases[baselineIndex].computeLatencyMs(0.99)
 	text := fmt.Appendf(nil, "%s: p99 %.0f ms\n", baselinePhase, baselineMs)
 	for _, phase := range phases {
 		if !strings.HasPrefix(phase[0].phase, burstPrefix) {
