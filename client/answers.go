@@ -1,14 +1,21 @@
 package client
 
-import "pinegate.example/cordon/internal/submission"
+import (
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/submission"
+)
 
 // A message with minRepliesPerTask replies is opened by a worker, so that the messages of one bundle are opened in parallel.
 const minRepliesPerTask = 64
 
-// answeredRequest is a request with an answer that is not verified yet.
+// answeredRequest is a request with an answer.
 type answeredRequest struct {
 	*request
 	answer submission.Answer
+	// replies is set once the answer is verified.
+	replies []submission.Receipt
 }
 
 // handleAnswers takes the answers of one message. A request accepts an answer from any orderer, and one at a time from each.
@@ -19,7 +26,7 @@ func (t *route) handleAnswers(from *link, answers []submission.Answer) {
 	for _, answer := range answers {
 		if r := t.findRequest(answer.SubmissionId); r != nil && r.answeredBy&from.bit == 0 {
 			r.answeredBy |= from.bit
-			answered, replyCount = append(answered, answeredRequest{r, answer}), replyCount+len(r.calls)
+			answered, replyCount = append(answered, answeredRequest{request: r, answer: answer}), replyCount+len(r.calls)
 		}
 	}
 	t.mutex.Unlock()
@@ -28,38 +35,45 @@ func (t *route) handleAnswers(from *link, answers []submission.Answer) {
 	}
 	verifier, err := t.cluster.selectVerifier(from.engine.directory, answers[0].KeyCertificate)
 	if err != nil {
-		for _, each := range answered {
-			t.handleInvalidReceipts(each.request, from, err)
-		}
+		t.discardAnswers(from, answered, err)
 		return
 	}
 	verifier.verifyBundle(answers[0].Statement, answers[0].Signature, func(isValid bool) {
-		openAnswers := func() {
-			for _, each := range answered {
-				t.openAnswer(each.request, from, each.answer, isValid)
-			}
-		}
-		if replyCount >= minRepliesPerTask {
-			t.workers.post(openAnswers)
-		} else {
-			openAnswers()
+		switch {
+		case !isValid:
+			t.discardAnswers(from, answered, errInvalidSignature)
+		case replyCount >= minRepliesPerTask:
+			t.workers.post(func() { t.openAnswers(from, answered) })
+		default:
+			t.openAnswers(from, answered)
 		}
 	})
 }
 
-// openAnswer completes r if answer proves its replies. isValid is the verdict on the answer's threshold signature.
-func (t *route) openAnswer(r *request, from *link, answer submission.Answer, isValid bool) {
-	if !isValid {
-		t.handleInvalidReceipts(r, from, errInvalidSignature)
-		return
+func (t *route) discardAnswers(from *link, answered []answeredRequest, cause error) {
+	for _, each := range answered {
+		t.handleInvalidReceipts(each.request, from, cause)
 	}
-	replies, err := r.sealed.OpenAnswer(answer)
-	if err != nil {
-		t.handleInvalidReceipts(r, from, err)
-		return
+}
+
+// openAnswers completes the requests whose answers prove their replies. The answers have a valid threshold signature.
+func (t *route) openAnswers(from *link, answered []answeredRequest) {
+	opened := answered[:0]
+	for _, each := range answered {
+		var err error
+		if each.replies, err = each.sealed.OpenAnswer(each.answer); err != nil {
+			t.handleInvalidReceipts(each.request, from, err)
+			continue
+		}
+		t.target.key.confirmKey(each.replies[0].Key, each.sealedAt)
+		opened = append(opened, each)
 	}
-	t.target.key.confirmKey(replies[0].Key, r.sealedAt)
-	if t.removeAnswered(r, from, replies) {
-		r.completeCalls(replies)
+	now := time.Now()
+	t.mutex.Lock()
+	opened = slices.DeleteFunc(opened, func(each answeredRequest) bool { return !t.removeAnswered(each.request, from, each.replies, now) })
+	t.scheduleFlush(now)
+	t.mutex.Unlock()
+	for _, each := range opened {
+		each.completeCalls(each.replies)
 	}
 }

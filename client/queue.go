@@ -96,8 +96,10 @@ func (q *sendQueue) addCall(key batchKey, pending *call, latency time.Duration, 
 			heap.Push(&q.waiting, r)
 		}
 	}
-	r.appendCall(pending)
-	r.lastCallAt = now
+	// The calls of concurrent goroutines may arrive out of order.
+	if r.appendCall(pending); now.After(r.lastCallAt) {
+		r.lastCallAt = now
+	}
 }
 
 func (r *request) isOpen() bool { return r.sender != nil && r.sender.open == r }
@@ -105,23 +107,6 @@ func (r *request) isOpen() bool { return r.sender != nil && r.sender.open == r }
 func (r *request) closeBatch() {
 	if r.isOpen() {
 		r.sender.open = nil
-	}
-}
-
-// addCall queues pending behind every older transaction of its size class.
-func (t *route) addCall(pending *call, key batchKey) {
-	now := time.Now()
-	t.mutex.Lock()
-	isClosed := t.isClosed
-	if !isClosed {
-		pending.reservedBytes = t.sizer.chooseReservation(pending.shape)
-		key.extraSteps = t.sizer.steps.takeExtraSteps(pending.transaction)
-		t.queue.addCall(key, pending, t.retries.latency.GetSmoothed(), now)
-		t.scheduleFlush(now)
-	}
-	t.mutex.Unlock()
-	if isClosed {
-		pending.abandon(ErrClosed)
 	}
 }
 

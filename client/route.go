@@ -30,6 +30,7 @@ type route struct {
 	workers *workerPool
 	session sessionSlot
 	size    queueSize
+	inbox   inbox
 	// queryShortageAt is when a reply last said that its block had no work left for a query.
 	queryShortageAt atomic.Pointer[time.Time]
 
@@ -147,13 +148,11 @@ func (t *route) findRequest(submissionID []byte) *request {
 }
 
 // removeAnswered returns true to the first caller that verified a reply to r.
-func (t *route) removeAnswered(r *request, from *link, replies []submission.Receipt) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (t *route) removeAnswered(r *request, from *link, replies []submission.Receipt, now time.Time) bool {
 	if t.requests[r.sealed.ID] != r {
 		return false
 	}
-	sentAt, now := r.firstSentAt, time.Now()
+	sentAt := r.firstSentAt
 	if r.link == from {
 		sentAt = r.sentAt
 	}
@@ -179,7 +178,6 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 	}
 	t.removeRequest(r)
 	t.window.recordAnswer(len(r.calls), overBudgetCount)
-	t.scheduleFlush(now)
 	return true
 }
 
@@ -383,6 +381,9 @@ func (t *route) close() {
 	requests = slices.DeleteFunc(requests, func(r *request) bool { return r.isRemoved })
 	for _, r := range t.requests {
 		requests = append(requests, r)
+	}
+	for _, added := range t.inbox.takeCalls() {
+		requests = append(requests, &request{calls: []*call{added.call}})
 	}
 	t.isClosed, t.queue, t.requests = true, sendQueue{}, nil
 	t.mutex.Unlock()

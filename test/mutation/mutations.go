@@ -193,7 +193,7 @@ var mutations = []mutation{
 	{"Other generations are dropped", "internal/filter/generations.go", "isPrevious || generation == c.shareGeneration", "true"},
 
 	// Receipts.
-	{"SDK: threshold signature", "client/answers.go", "if !isValid {", "if false {"},
+	{"SDK: threshold signature", "client/answers.go", "case !isValid:", "case false:"},
 	{"SDK: cache of verified signatures", "client/verifier.go", "append(append(buffer[:0], signature...), statement...)", "append(buffer[:0], signature...)"},
 	{"SDK: caches only valid signatures", "client/verifier.go", "if verdicts[index] {", "if index >= 0 {"},
 	disable("Receipt: threshold signature", "internal/submission/receipt.go", "!key.Verify(ledger.FrameStatement(signed.GetStatement()), signed.GetSignature())"),
