@@ -3,6 +3,11 @@ package main
 // storageMutations holds the checks of stored data.
 var storageMutations = []mutation{
 	disable("Store: synced bytes of logs and manifests", "internal/storage/kv/pebblekv/synced_prefixes.go", "actual != expected"),
+	disable("Store: invalid sector at the end of the log tail", "internal/storage/kv/pebblekv/log_tail_recovery.go", "end < len(sectors) && sectors[end] == nil"),
+	disable("Store: lost write in the log tail", "internal/storage/kv/pebblekv/log_tail_recovery.go", "slices.ContainsFunc(sectors, isLaterWrite)"),
+	{"Store: log tail of another run", "internal/storage/kv/pebblekv/log_tail_recovery.go", "sector.tailID == s.tailID", "true"},
+	{"Store: sync of the log tail", "internal/storage/kv/pebblekv/log_tail.go", "return t.file.SyncData()", "return nil"},
+	{"Store: full sync for a backup", "internal/storage/kv/pebblekv/log_tail.go", "t.suspensionCount.Load() == 0", "true"},
 	disable("Store: blob files before a compaction", "internal/storage/kv/pebblekv/blob_files.go", "!isChecked[number]"),
 	{"Store: checksum of a frame", "internal/storage/files/frame.go", "checksum == ComputeChecksum(payload)", "checksum|1 != 0"},
 	disable("Store: checksum of a value", "internal/storage/records/log_read.go", "files.ComputeChecksum(buffer) != pointer.checksum"),

@@ -21,6 +21,9 @@ func (s *Store) WriteBackup(directory string) error {
 		return kv.ErrClosed
 	}
 	defer s.closeLock.RUnlock()
+	// Pebble syncs its log and then copies the file, which must have every byte.
+	s.tail.suspensionCount.Add(1)
+	defer s.tail.suspensionCount.Add(-1)
 	// The files are append-only, so their links hold every byte that the copied entries refer to.
 	copyEntries := func() error { return convertError(s.database.Checkpoint(directory, pebble.WithFlushedWAL())) }
 	if err := s.files.LinkAll(directory, copyEntries); err != nil {

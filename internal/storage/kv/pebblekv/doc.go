@@ -17,6 +17,8 @@
 //   - Open returns kv.ErrCorrupt if a manifest or a log lacks bytes that the file
 //     SYNCED-PREFIXES records as durable. A directory must therefore not be copied
 //     while in use. Damage to a table or a blob file gives kv.ErrCorrupt when it is read.
+//   - After EnableLogTail, the end of the newest log may be durable only in the file LOG-TAIL.
+//     Open and Close move it to the log. Open returns kv.ErrCorrupt if it may be incomplete.
 //   - Errors and log lines are redacted.
 //   - An idle store runs no timer.
 //

@@ -19,6 +19,7 @@ type failStopFS struct {
 	directory string
 	reporter  *reporter
 	prefixes  *syncedPrefixes
+	tail      *logTail
 }
 
 func (f failStopFS) isInStore(path string) bool { return filepath.Dir(path) == f.directory }
@@ -77,10 +78,11 @@ func (f failStopFS) wrapNewFile(path string, file vfs.File, err error) (vfs.File
 	wrapped := &failStopFile{File: file, fileSystem: f}
 	if id, isLog := f.findLog(path); isLog {
 		wrapped.written = &logPrefix{ID: id}
-		// Pebble syncs the directory before it writes to a log, but only after it has synced a manifest.
-		if id.IsManifest {
-			f.reporter.stopOnError(syncPath(f.FS, f.directory))
+		if !id.IsManifest {
+			return &writeAheadLog{failStopFile: wrapped, tail: f.tail}, nil
 		}
+		// Pebble syncs the directory before it writes to a log, but only after it has synced a manifest.
+		f.reporter.stopOnError(syncPath(f.FS, f.directory))
 	}
 	return wrapped, nil
 }

@@ -116,11 +116,11 @@ func createDirectory(fileSystem vfs.FS, directory string) error {
 }
 
 func (s *Store) openDatabase(directory string, options Options) (err error) {
-	reporter := &reporter{logger: cmp.Or(options.Logger, slog.Default()), onFatal: options.OnFatal}
-	fileSystem := failStopFS{FS: s.fileSystem, directory: directory, reporter: reporter, prefixes: s.prefixes}
+	s.reporter = &reporter{logger: cmp.Or(options.Logger, slog.Default()), onFatal: options.OnFatal}
+	fileSystem := failStopFS{FS: s.fileSystem, directory: directory, reporter: s.reporter, prefixes: s.prefixes, tail: &s.tail}
 	pebbleOptions := options.buildPebbleOptions()
-	pebbleOptions.FS, pebbleOptions.Lock, pebbleOptions.Logger = fileSystem, s.lock, reporter
-	pebbleOptions.EventListener = reporter.buildEventListener()
+	pebbleOptions.FS, pebbleOptions.Lock, pebbleOptions.Logger = fileSystem, s.lock, s.reporter
+	pebbleOptions.EventListener = s.reporter.buildEventListener()
 	pebbleOptions.EventListener.CompactionBegin = fileSystem.checkCompactionInputs
 	s.database, err = pebble.Open(directory, pebbleOptions)
 	return convertError(err)

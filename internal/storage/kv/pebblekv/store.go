@@ -23,6 +23,8 @@ type Store struct {
 	database        *pebble.DB
 	lock            *pebble.Lock
 	prefixes        *syncedPrefixes
+	tail            logTail
+	reporter        *reporter
 	fileSystem      vfs.FS
 	directory       string
 	files           *files.DiskDirectory
@@ -170,7 +172,7 @@ func (s *Store) Close() error {
 		err = convertError(s.database.Close())
 	}
 	if s.prefixes != nil {
-		err = cmp.Or(err, s.prefixes.Close())
+		err = cmp.Or(err, s.closeLogTail(), s.prefixes.Close())
 	}
 	if s.lock != nil {
 		err = cmp.Or(err, s.lock.Close())

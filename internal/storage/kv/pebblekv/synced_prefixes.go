@@ -24,13 +24,14 @@ import (
 // checksum of those bytes. Open verifies them before Pebble reads or deletes anything.
 //
 // The file is one disk sector, which a power loss does not tear. It is written and synced after every fsync
-// of a listed file, before that call returns, and before such a file is removed. It therefore covers
+// of a listed file, before that call returns, and before such a file is removed. With LOG-TAIL, it therefore covers
 // every write that a caller knows to be durable, and none that a power loss can tear.
 const (
 	syncedPrefixesName = "SYNCED-PREFIXES"
 	sectorBytes        = 512
-	// The sector holds the checksum of its other bytes, and then the prefixes, padded with zeros.
+	// The sector holds the checksum of its other bytes, the prefixes, padded with zeros, and the ID of LOG-TAIL.
 	checksumBytes = 4
+	tailIDOffset  = sectorBytes - 4
 	// maxPrefixCount is twice what Pebble keeps: two manifests, and up to five live and five recyclable logs.
 	maxPrefixCount = 24
 )
@@ -79,6 +80,8 @@ type syncedPrefixes struct {
 	mutex sync.Mutex
 	// prefixes is in the order of the last update.
 	prefixes []logPrefix
+	// tailID is zero unless LOG-TAIL may hold synced writes.
+	tailID uint32
 }
 
 // openSyncedPrefixes returns kv.ErrCorrupt if isVerified is true and a synced byte is lost or changed.
@@ -90,6 +93,9 @@ func openSyncedPrefixes(fileSystem vfs.FS, directory string, names []string, isV
 	s := &syncedPrefixes{fileSystem: fileSystem, directory: directory, file: file}
 	if isVerified {
 		err = s.loadAndVerify()
+	}
+	if err == nil && s.tailID != 0 {
+		err = s.recoverLogTail()
 	}
 	if err == nil {
 		err = s.addManifests(names)
@@ -110,6 +116,7 @@ func (s *syncedPrefixes) loadAndVerify() error {
 	if err != nil || binary.LittleEndian.Uint32(sector[:]) != files.ComputeChecksum(sector[checksumBytes:]) {
 		return fmt.Errorf("%w: %s is missing or fails its checksum", kv.ErrCorrupt, syncedPrefixesName)
 	}
+	s.tailID = binary.LittleEndian.Uint32(sector[tailIDOffset:])
 	s.prefixes = slices.DeleteFunc(stored[:], func(prefix logPrefix) bool { return prefix.Length == 0 })
 	for _, expected := range s.prefixes {
 		actual, err := s.readPrefix(expected.ID, expected.Length)
@@ -169,6 +176,14 @@ func (s *syncedPrefixes) recordRemoval(id logID) error {
 	return s.file.SyncData()
 }
 
+// recordTailID names a LOG-TAIL that is durable, or none if id is zero.
+func (s *syncedPrefixes) recordTailID(id uint32) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tailID = id
+	return errors.Join(s.writeSector(), s.file.SyncData())
+}
+
 func (s *syncedPrefixes) replacePrefix(prefix logPrefix) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -176,10 +191,15 @@ func (s *syncedPrefixes) replacePrefix(prefix logPrefix) error {
 	if prefix.Length > 0 {
 		s.prefixes = append(s.prefixes[max(0, len(s.prefixes)+1-maxPrefixCount):], prefix)
 	}
+	return s.writeSector()
+}
+
+func (s *syncedPrefixes) writeSector() error {
 	var sector [sectorBytes]byte
 	if _, err := binary.Encode(sector[checksumBytes:], binary.LittleEndian, s.prefixes); err != nil {
 		return err
 	}
+	binary.LittleEndian.PutUint32(sector[tailIDOffset:], s.tailID)
 	binary.LittleEndian.PutUint32(sector[:], files.ComputeChecksum(sector[checksumBytes:]))
 	_, err := s.file.WriteAt(sector[:], 0)
 	return err
