@@ -80,6 +80,10 @@ func computeBudget(role ledger.Role, machine hardware, nodeCount int) budget {
 	if nodeCount == 1 {
 		b.hugeHeapBytes = min(machine.memoryBytes/16, 256<<20)
 	}
+	if nodeCount == 1 && role == ledger.RoleOrderer {
+		// The syncs of the records and of the bodies each hold a processor until the runtime's monitor thread notices.
+		b.processorCount = machine.coreCount + 2
+	}
 	if nodeCount == 1 && role == ledger.RoleExecutor {
 		// Jobs keep every core busy, and with them the event loop would wait for the runtime's monitor thread.
 		b.processorCount, b.hugeHeapBytes = 2*machine.coreCount, min(machine.memoryBytes/8, 1<<30)
@@ -106,5 +110,6 @@ func (b budget) configureRuntime() (release func()) {
 	if b.hugeHeapBytes > 0 {
 		requestHugePages(b.hugeHeapBytes)
 	}
+	go requestHugeProgramPages()
 	return func() { runtime.KeepAlive(ballast) }
 }

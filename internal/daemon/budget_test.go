@@ -12,11 +12,11 @@ func TestProcessorCountFollowsTheShare(t *testing.T) {
 		coreCount, nodeCount, expected int
 	}{
 		{ledger.RoleExecutor, 2, 0, 4},
-		{ledger.RoleOrderer, 32, 0, 32},
+		{ledger.RoleOrderer, 32, 0, 34},
 		{ledger.RoleExecutor, 32, 11, 5},
 		{ledger.RoleExecutor, 32, 66, 2},
 		{ledger.RoleExecutor, 32, 352, 1},
-		{ledger.RoleOrderer, 1, 1, 2},
+		{ledger.RoleOrderer, 1, 1, 3},
 		{ledger.RoleFilter, 2, 1, 2},
 		{ledger.RoleFilter, 32, 352, 1},
 	} {

@@ -12,3 +12,5 @@ func detectMemoryBytes() int64 {
 
 // requestHugePages does nothing, since macOS has no transparent huge pages.
 func requestHugePages(int64) {}
+
+func requestHugeProgramPages() {}

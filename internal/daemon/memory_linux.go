@@ -8,6 +8,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -47,4 +48,20 @@ func requestHugePages(byteCount int64) {
 			}
 		}()
 	})
+}
+
+// requestHugeProgramPages asks the kernel to map the program's code and constants as huge pages. A node runs
+// briefly after each wake-up, and much of that time goes to TLB misses. A kernel without that feature refuses.
+func requestHugeProgramPages() {
+	process, err := procfs.Self()
+	if err != nil {
+		return
+	}
+	executable, _ := process.Executable()
+	mappings, _ := process.ProcMaps()
+	for _, mapping := range mappings {
+		if mapping.Inode != 0 && mapping.Pathname == executable && !mapping.Perms.Write {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, unix.MADV_COLLAPSE)
+		}
+	}
 }

@@ -149,6 +149,9 @@ func (n *Network) Wait(deadline time.Time) bool {
 	return n.handleEvents(n.poller.Wait(deadline))
 }
 
+// SleepUntil blocks until deadline, which must be about a millisecond away at most, and handles no event.
+func (n *Network) SleepUntil(deadline time.Time) { n.poller.SleepUntil(deadline) }
+
 func (n *Network) handleEvents(events []poller.Event) bool {
 	for _, event := range events {
 		c := n.connections[event.Descriptor]

@@ -5,17 +5,14 @@ import (
 	"fmt"
 	"os"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
+
+	"pinegate.example/cordon/internal/node/host"
 )
 
-const (
-	timerSlackPerNode = 100 * time.Microsecond
-	maxTimerSlack     = time.Millisecond
-	// sessionNice gives a node a third of the usual weight. See journal/one-machine.md.
-	sessionNice = "5"
-)
+// sessionNice gives a node a third of the usual weight. See journal/one-machine.md.
+const sessionNice = "5"
 
 func newProcessAttributes(isAttached bool) *syscall.SysProcAttr {
 	attributes := &syscall.SysProcAttr{Setsid: true}
@@ -29,12 +26,10 @@ func newProcessAttributes(isAttached bool) *syscall.SysProcAttr {
 // calling thread starts, which inherit its attributes. See journal/one-machine.md.
 // A refusal by the kernel only costs throughput, and is ignored.
 func configureThreadScheduling(nodesPerCore int) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(host.MonitorTimerSlack), 0, 0, 0)
 	if nodesPerCore == 0 {
 		return
 	}
-	// The Go runtime's monitor thread sleeps for 20 microseconds at a time. Timer slack lengthens that.
-	timerSlack := min(time.Duration(nodesPerCore)*timerSlackPerNode, maxTimerSlack)
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack.Nanoseconds()), 0, 0, 0)
 	// Under SCHED_BATCH, the receiver of a message does not preempt its sender.
 	if attributes, err := unix.SchedGetAttr(0, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
 		attributes.Policy = unix.SCHED_BATCH

@@ -4,18 +4,15 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/transport/poller"
 )
 
 const (
 	// inputGuard is how long before a precise timer the event loop stops taking input. It exceeds an ordinary turn of the loop.
 	inputGuard = 400 * time.Microsecond
-	// wakeUpLead adds the lateness of a Go timer, which is up to a millisecond in an idle process.
-	wakeUpLead = inputGuard + 1100*time.Microsecond
-	// pollInterval separates the polls between the wake-up and inputGuard.
-	pollInterval = inputGuard / 2
+	// wakeUpLead is how long before a precise timer a waiting event loop is woken.
+	wakeUpLead = inputGuard + poller.MaxLateness
 	// maxJitter bounds a secret delay, which masks what input leaves behind in caches and in the scheduler.
 	maxJitter = 400 * time.Microsecond
 )
@@ -40,24 +37,13 @@ func (h *host) getWakeUpTime() time.Time {
 // The loop therefore spends the last moments in a system call that no input interrupts.
 func (h *host) firePreciseTimer() {
 	queue := &h.preciseTimers
-	isWithin := func(lead time.Duration) bool {
-		return !h.isStopping && len(queue.timers) > 0 && queue.timers[0].deadline-queue.getElapsed() <= lead
-	}
-	for isWithin(wakeUpLead) && !isWithin(inputGuard) {
-		hasEvents := h.network.Poll()
-		h.fireOrdinaryTimers()
-		h.flushUnlessFailed()
-		if !hasEvents {
-			sleepUntil(time.Now().Add(pollInterval))
-		}
-	}
-	if !isWithin(wakeUpLead) {
+	if h.isStopping || len(queue.timers) == 0 || queue.timers[0].deadline-queue.getElapsed() > wakeUpLead {
 		return
 	}
 	h.flushUnlessFailed()
 	// A sum has no sharp edges, at which a small shift would show. The generator is ChaCha8 with a secret seed.
 	jitter := rand.N(maxJitter/2) + rand.N(maxJitter/2) //nolint:gosec // See above.
-	sleepUntil(queue.getNextDeadline().Add(jitter))
+	h.network.SleepUntil(queue.getNextDeadline().Add(jitter))
 	queue.fireFirst()
 	h.flushUnlessFailed()
 }
@@ -65,13 +51,5 @@ func (h *host) firePreciseTimer() {
 func (h *host) flushUnlessFailed() {
 	if h.failure == nil {
 		h.network.Flush()
-	}
-}
-
-// sleepUntil is accurate to about 0.1 ms, unlike time.Sleep.
-func sleepUntil(deadline time.Time) {
-	for remaining := time.Until(deadline); remaining > 0; remaining = time.Until(deadline) {
-		timeout := unix.NsecToTimeval(int64(remaining))
-		_, _ = unix.Select(0, nil, nil, nil, &timeout) // The loop repeats an interrupted call.
 	}
 }

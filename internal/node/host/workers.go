@@ -34,6 +34,7 @@ func (h *host) runWorker(w *worker) {
 			if !isOpen {
 				return
 			}
+			restoreTimerSlack()
 			work()
 			h.network.Post(finish)
 		case <-h.stopped:

@@ -25,15 +25,14 @@ const (
 // Poller waits for sockets, a deadline and Wake.
 type Poller struct {
 	descriptor int
-	// file registers the epoll instance with the runtime. Its read deadline is
-	// the only runtime timer, and moving it into the past implements Wake.
-	file     *os.File
-	rawFile  syscall.RawConn
-	deadline time.Time
-	// isDeadlineExpired is true when the file's deadline must be set before the next wait.
-	isDeadlineExpired bool
-	isWaiting         atomic.Bool
-	isWoken           atomic.Bool
+	timer      deadlineTimer
+	// sleepDescriptor is the blocking timerfd of SleepUntil.
+	sleepDescriptor int
+	// file registers the epoll instance with the runtime. Moving its read deadline into the past implements Wake.
+	file      *os.File
+	rawFile   syscall.RawConn
+	isWaiting atomic.Bool
+	isWoken   atomic.Bool
 
 	// pollOnce is collectEvents as a value, which RawConn.Read would otherwise allocate.
 	pollOnce  func(uintptr) bool
@@ -59,6 +58,9 @@ func New() (*Poller, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("register epoll instance: %w", err), p.file.Close())
+	}
+	if err := p.createTimers(); err != nil {
+		return nil, errors.Join(fmt.Errorf("create timerfd: %w", err), p.file.Close())
 	}
 	return p, nil
 }
@@ -92,20 +94,20 @@ func (p *Poller) Poll() []Event {
 // Wait is like Poll, but blocks until a socket is ready, Wake is called or
 // deadline passes. A zero deadline means none. It may return early.
 func (p *Poller) Wait(deadline time.Time) []Event {
-	p.yieldIfBusy()
-	// An earlier deadline stays armed: timers are mostly postponed, and one early
-	// return costs less than updating the runtime timer on every call.
-	if p.isDeadlineExpired || !deadline.IsZero() && (p.deadline.IsZero() || deadline.Before(p.deadline)) {
-		p.deadline, p.isDeadlineExpired = deadline, false
-		_ = p.file.SetReadDeadline(deadline) // Fails only after Close.
+	if !deadline.IsZero() && time.Until(deadline) <= 0 {
+		return p.Poll()
 	}
+	p.yieldIfBusy()
+	p.timer.armBy(deadline)
 	p.pollCount = 0
 	p.isWaiting.Store(true)
 	// Read polls, and parks the goroutine between polls until one finds events.
 	isInterrupted := !p.isWoken.Load() && p.rawFile.Read(p.pollOnce) != nil
 	p.isWaiting.Store(false)
 	p.isWoken.Store(false)
-	p.isDeadlineExpired = isInterrupted
+	if isInterrupted {
+		_ = p.file.SetReadDeadline(time.Time{}) // Fails only after Close.
+	}
 	if p.pollCount == 0 {
 		p.collectEvents(0)
 	} else if hasParked := p.pollCount > 1 || isInterrupted; hasParked {
@@ -122,7 +124,7 @@ func (p *Poller) Wake() {
 }
 
 // Close releases the poller, but not its sockets.
-func (p *Poller) Close() error { return p.file.Close() }
+func (p *Poller) Close() error { return errors.Join(p.file.Close(), p.closeTimers()) }
 
 // yieldIfBusy lets other goroutines run. Raw system calls leave the runtime's
 // monitor thread asleep, so nothing would preempt a caller that never parks.
@@ -145,6 +147,10 @@ func (p *Poller) collectEvents(uintptr) (hasEvents bool) {
 		return true
 	}
 	for _, event := range p.rawEvents[:count] {
+		if int(event.Fd) == p.timer.descriptor {
+			p.timer.deadline = time.Time{}
+			continue
+		}
 		p.events = append(p.events, Event{
 			Descriptor: int(event.Fd),
 			IsReadable: event.Events&^unix.EPOLLOUT != 0,

@@ -13,6 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// MaxLateness is how long after its deadline Wait usually returns on an idle machine.
+const MaxLateness = 1100 * time.Microsecond
+
 // Poller waits for sockets, a deadline and Wake.
 type Poller struct {
 	// watched starts with the reading end of the pipe that Wake writes to.
@@ -113,4 +116,12 @@ func Read(descriptor int, buffer []byte) (int, error) {
 func Write(descriptor int, data []byte) (int, error) {
 	count, err := unix.Write(descriptor, data)
 	return max(count, 0), err
+}
+
+// SleepUntil blocks the thread until deadline. It is accurate to about 0.1 ms, unlike time.Sleep.
+func (*Poller) SleepUntil(deadline time.Time) {
+	for remaining := time.Until(deadline); remaining > 0; remaining = time.Until(deadline) {
+		timeout := unix.NsecToTimeval(int64(remaining))
+		_, _ = unix.Select(0, nil, nil, nil, &timeout) // The loop repeats an interrupted call.
+	}
 }
