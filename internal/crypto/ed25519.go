@@ -87,7 +87,7 @@ func (v ed25519Verifier) Verify(message, signature []byte) bool {
 
 func (librarySuite) VerifyBatch(items []SignedMessage) []bool {
 	verdicts := make([]bool, len(items))
-	indexes := make([]int, 0, maxBatchSize)
+	indexes := make([]int, 0, min(len(items), maxBatchSize))
 	for index, item := range items {
 		if _, isBatchable := item.Verifier.(ed25519Verifier); !isBatchable {
 			verdicts[index] = item.Verifier != nil && item.Verifier.Verify(item.Message, item.Signature)

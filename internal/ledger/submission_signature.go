@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -60,6 +61,15 @@ func (v *SubmissionVerifier) VerifySubmissions(submissions []*Submission) []bool
 		}
 	}
 	return v.suite.VerifyBatch(items)
+}
+
+// EstimateVerificationTime returns about how long VerifySubmissions takes for a few submissions.
+func EstimateVerificationTime(submissions []*Submission) (duration time.Duration) {
+	const signatureTime, byteTime = 35 * time.Microsecond, 2 * time.Nanosecond
+	for _, submission := range submissions {
+		duration += signatureTime + time.Duration(len(submission.Encoded))*byteTime
+	}
+	return duration
 }
 
 // loadKey returns nil if publicKey is not a point of the curve.

@@ -30,16 +30,14 @@ func (o *Orderer) needsAnchors() (bool, error) {
 	return len(o.directory.Collections) > 0 && len(o.clusterPeers) > 0, nil
 }
 
-// startAtAnchors stores the anchors, and then starts the logs as after a restart.
+// startAtAnchors stores the anchors, atomically since in one event, and then starts the logs as after a restart.
 func (o *Orderer) startAtAnchors(anchors map[ledger.CollectionID]*rejoin.Anchor) {
-	o.disk.WriteAtomically(func() {
-		for _, collection := range o.directory.Collections {
-			if anchor := anchors[collection.ID]; anchor != nil {
-				o.env.Logger().Info("starting at an anchor", "collection", collection.Name, "height", anchor.Header.Height)
-				newLogStore(o, collection).saveAnchor(anchor)
-			}
+	for _, collection := range o.directory.Collections {
+		if anchor := anchors[collection.ID]; anchor != nil {
+			o.env.Logger().Info("starting at an anchor", "collection", collection.Name, "height", anchor.Header.Height)
+			newLogStore(o, collection).saveAnchor(anchor)
 		}
-	})
+	}
 	o.disk.AwaitSync(o.disk.CountWrites(), func() {
 		if err := o.loadLogs(); err != nil {
 			o.env.Fail(err)

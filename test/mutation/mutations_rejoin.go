@@ -15,6 +15,6 @@ func init() {
 			"errors.Join(header.CheckSection(shard, own), header.CheckSection(crossSection, cross))", "nil"},
 		disable("Backfill: before readiness", orderer+"status.go", "l.store.firstHeight > 1"),
 		{"Backfill: durable before readiness", orderer + "anchors.go", "l.store.Sync(func() {", "l.disk.AwaitSync(0, func() {"},
-		{"Anchor: one atomic write", "internal/storage/votelog/log.go", "l.isGrouping = true", "l.isGrouping = false"},
+		{"Anchor: one atomic write", "internal/storage/votelog/log.go", "node.StartTimer(l.startTimer, 0)", "l.startFlush()"},
 	}...)
 }

@@ -8,6 +8,7 @@ var storageMutations = []mutation{
 	{"Store: log tail of another run", "internal/storage/kv/pebblekv/log_tail_recovery.go", "sector.tailID == s.tailID", "true"},
 	{"Store: sync of the log tail", "internal/storage/kv/pebblekv/log_tail.go", "return t.file.SyncData()", "return nil"},
 	{"Store: full sync for a backup", "internal/storage/kv/pebblekv/log_tail.go", "t.suspensionCount.Load() == 0", "true"},
+	{"Store: bodies are written before their copies are deleted", "internal/storage/votelog/body_copies.go", "err = bodies.Write()", "err = nil"},
 	disable("Store: blob files before a compaction", "internal/storage/kv/pebblekv/blob_files.go", "!isChecked[number]"),
 	{"Store: checksum of a frame", "internal/storage/files/frame.go", "checksum == ComputeChecksum(payload)", "checksum|1 != 0"},
 	disable("Store: checksum of a value", "internal/storage/records/log_read.go", "files.ComputeChecksum(buffer) != pointer.checksum"),

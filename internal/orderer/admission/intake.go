@@ -149,7 +149,7 @@ func (in *Intake) addToBatch(submission *ledger.Submission, admitted *waiter) {
 // GetBatchInterval returns the time between this orderer's batches for one section.
 func (in *Intake) GetBatchInterval() time.Duration { return in.leaderClock.getBatchInterval(in.Pacer) }
 
-// verifyBatch checks the batch's remaining signatures off the event loop.
+// verifyBatch checks the batch's remaining signatures in a job.
 func (in *Intake) verifyBatch(batch *pendingBatch) {
 	firstIndex := len(batch.verdicts)
 	submissions := batch.submissions[firstIndex:]
@@ -161,7 +161,7 @@ func (in *Intake) verifyBatch(batch *pendingBatch) {
 	batch.runningJobCount++
 	in.verifyingCount += len(submissions)
 	var verdicts []bool
-	in.env.RunAsync(func() { verdicts = in.Verifier.VerifySubmissions(submissions) }, func() {
+	node.RunJob(in.env, ledger.EstimateVerificationTime(submissions), func() { verdicts = in.Verifier.VerifySubmissions(submissions) }, func() {
 		copy(batch.verdicts[firstIndex:], verdicts)
 		batch.runningJobCount--
 		in.verifyingCount -= len(submissions)

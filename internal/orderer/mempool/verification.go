@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 var errForgedSubmission = errors.New("batch holds a submission with an invalid signature, or reserves too many result bytes and steps")
 
-// verifyBatches checks the clients' signatures off the event loop, and calls done with a verdict for each batch.
+// verifyBatches checks the clients' signatures in a job, and calls done with a verdict for each batch.
 func (m *member) verifyBatches(batches []*ledger.Batch, done func(verdicts []bool)) {
 	var submissions []*ledger.Submission
 	for _, batch := range batches {
@@ -43,7 +44,7 @@ func (m *member) verifySubmissions(submissions []*ledger.Submission, done func(v
 	}
 	verdicts, runningCount := make([][]bool, len(parts)), len(parts)
 	for index, part := range parts {
-		m.env.RunAsync(func() { verdicts[index] = m.Verifier.VerifySubmissions(part) }, func() {
+		node.RunJob(m.env, ledger.EstimateVerificationTime(part), func() { verdicts[index] = m.Verifier.VerifySubmissions(part) }, func() {
 			runningCount--
 			if runningCount == 0 {
 				done(slices.Concat(verdicts...))

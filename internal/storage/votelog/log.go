@@ -40,13 +40,14 @@ type Log struct {
 	// buffer holds the records that no flush has taken, and flushing those of the running flush.
 	buffer, flushing *kv.Batch
 	isFlushing       bool
-	flushTimer       node.Timer
+	// isWritingCopied is true while a job beside the flushes writes copied bodies to their segment.
+	isWritingCopied bool
+	// startTimer has no delay. It starts a flush after the other events of the round, whose writes then share the sync.
+	startTimer, ageTimer node.Timer
 
 	// writeCount numbers the writes; the first syncedCount are durable.
 	writeCount, syncedCount uint64
 	waiters                 []syncWaiter
-	// isGrouping keeps a flush from starting during WriteAtomically.
-	isGrouping bool
 }
 
 type syncWaiter struct {
@@ -72,7 +73,8 @@ func Open(env node.Env, store kv.Store) (*Log, error) {
 	if err := l.indexAdoptedBodies(); err != nil {
 		return nil, fmt.Errorf("index the adopted segments: %w", err)
 	}
-	l.flushTimer = env.NewTimer(func() { l.AwaitSync(l.writeCount, func() {}) })
+	l.startTimer = env.NewTimer(l.startFlush)
+	l.ageTimer = env.NewTimer(func() { l.AwaitSync(l.writeCount, func() {}) })
 	return l, nil
 }
 
@@ -152,14 +154,6 @@ func (l *Log) IsCongested() bool { return l.countBufferedBytes() >= congestedByt
 
 func (l *Log) countBufferedBytes() int { return l.buffer.GetSizeBytes() + l.copies.appendedBytes }
 
-// WriteAtomically runs write, whose records a crash then keeps or loses together.
-func (l *Log) WriteAtomically(write func()) {
-	l.isGrouping = true
-	write()
-	l.isGrouping = false
-	l.scheduleFlush()
-}
-
 // CountWrites returns the number of records that have been set or deleted.
 func (l *Log) CountWrites() uint64 { return l.writeCount }
 
@@ -175,20 +169,28 @@ func (l *Log) AwaitSync(writeCount uint64, then func()) {
 
 func (l *Log) scheduleFlush() {
 	switch {
-	case l.isFlushing || l.isGrouping:
+	case l.isFlushing:
 	case len(l.waiters) > 0 || l.countBufferedBytes() >= maxBufferedBytes:
-		l.startFlush()
+		node.StartTimer(l.startTimer, 0)
 	case l.writeCount > l.syncedCount:
-		node.StartTimer(l.flushTimer, maxBufferedAge)
+		node.StartTimer(l.ageTimer, maxBufferedAge)
 	}
 }
 
 func (l *Log) startFlush() {
-	l.flushTimer.Stop()
+	canCopy := l.copies.canCopyAppended()
+	if !canCopy && l.isWritingCopied {
+		return
+	}
+	l.ageTimer.Stop()
 	l.buffer, l.flushing, l.isFlushing = l.flushing, l.buffer, true
 	bodies, records := &batchlog.Flush{}, l.flushing
-	if !l.copies.copyAppended(records) {
-		bodies = l.bodies.StartFlush()
+	if canCopy {
+		l.copies.copyAppended(records)
+		l.startWritingCopied()
+	} else {
+		l.copies.deleteCopies(records, len(l.copies.copied))
+		l.copies, bodies = bodyCopies{}, l.bodies.StartFlush()
 	}
 	for segment, length := range bodies.ListSegmentLengths() {
 		setSegmentLength(records, segment, length)

@@ -164,18 +164,28 @@ func TestScrubFindsDamagedBody(t *testing.T) {
 	}
 }
 
-func TestAtomicWritesReachTheStoreTogether(t *testing.T) {
+func TestWritesOfOneEventReachTheStoreTogether(t *testing.T) {
 	store := memorykv.New()
 	log, network := openLog(1, store)
-	log.WriteAtomically(func() {
-		log.SetRecord(testKey, 1, make([]byte, 1<<20))
-		log.SetRecord(testKey, 2, []byte{1})
-	})
+	log.SetRecord(testKey, 1, make([]byte, 1<<20))
+	log.SetRecord(testKey, 2, []byte{1})
 	// The log syncs after a second, which resets the count.
 	if network.RunFor(900 * time.Millisecond); store.CountUnsyncedBatches() != 1 {
 		t.Errorf("the store got %d batches, expected 1", store.CountUnsyncedBatches())
 	}
 	if entry, _, err := store.Get(testKey, 2); err != nil || entry.Version != 2 {
 		t.Errorf("the batch ends with version %d and error %v, expected version 2", entry.Version, err)
+	}
+}
+
+func TestWaitersOfOneRoundShareOneSync(t *testing.T) {
+	log, network := openLog(1, memorykv.New())
+	var syncTimes []time.Time
+	for version := range uint64(2) {
+		log.SetRecord(testKey, version, nil)
+		log.AwaitSync(log.CountWrites(), func() { syncTimes = append(syncTimes, network.Now()) })
+	}
+	if network.RunFor(time.Second); len(syncTimes) != 2 || !syncTimes[0].Equal(syncTimes[1]) {
+		t.Errorf("the syncs ended at %v, expected twice the same time", syncTimes)
 	}
 }
