@@ -44,3 +44,8 @@ A full sync still happens when the tail is full, which is after at most 256 sync
 | Log tail | 76, 76, 77 | 130, 153, 150 | 1,037, 1,048, 1,038 | 16.7, 16.7, 16.6 | 8.2, 8.2, 8.3 |
 
 The pacer spent the gain on more blocks, so the nodes used no fewer cores. Those blocks are smaller, which explains why the other roles' cost per block fell too.
+
+## Review
+
+An independent model-written review read the code and found no counterexample. It asked whether a salvage could read stale votes. It cannot: it
+opens the store by the same path, which either restores the tail or fails.

@@ -28,7 +28,9 @@ func init() {
 	}
 }
 
-func getTimerSlackNs() int { return require.Value(unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)) }
+func getTimerSlackNs() int {
+	return require.Value(unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0))
+}
 
 func TestOnlyThreadsWithoutJobsKeepLongTimerSlack(t *testing.T) {
 	if os.Getenv(slowMonitorVariable) != "" {

@@ -59,8 +59,8 @@ func checkCrashedDisk(disk vfs.FS, syncedCount int) error {
 	return runOnStore(damagedStoreDirectory, buildLogOptions(disk), func(store *Store) error { return checkBatchPrefix(store, syncedCount) })
 }
 
-func readWholeFile(fileSystem vfs.FS, path string) []byte {
-	file := require.Value(fileSystem.Open(path))
+func readLogTail(fileSystem vfs.FS) []byte {
+	file := require.Value(fileSystem.Open(logTailPath))
 	defer func() { _ = file.Close() }()
 	return require.Value(io.ReadAll(file))
 }
@@ -140,7 +140,7 @@ func crashAroundLastWrite(t *testing.T) (before, after *vfs.MemFS) {
 // A false report would discard the votes of all orderers that lose power together.
 func TestTornWriteToLogTailIsNotCorruption(t *testing.T) {
 	before, after := crashAroundLastWrite(t)
-	oldContent, newContent := readWholeFile(before, logTailPath), readWholeFile(after, logTailPath)
+	oldContent, newContent := readLogTail(before), readLogTail(after)
 	// Four sectors have the batch, and the fifth has no payload.
 	const sectorCount = 5
 	for writtenSectors := range 1 << sectorCount {
@@ -157,7 +157,7 @@ func TestTornWriteToLogTailIsNotCorruption(t *testing.T) {
 func TestDamageToLogTailIsDetectedAfterPowerLoss(t *testing.T) {
 	before, after := crashAroundLastWrite(t)
 	otherRun, _ := crashAroundLastWrite(t)
-	intact := readWholeFile(after, logTailPath)
+	intact := readLogTail(after)
 	first, _ := decodeTailSector(intact[:sectorBytes])
 	for name, damage := range map[string]func(content []byte) []byte{
 		"a flipped bit in the last write":    func(content []byte) []byte { content[pageBytes+3*sectorBytes+100] ^= 1; return content },
@@ -167,14 +167,14 @@ func TestDamageToLogTailIsDetectedAfterPowerLoss(t *testing.T) {
 			copy(content[pageBytes:][:pageBytes], content[5*pageBytes:])
 			return content
 		},
-		"the file of another run": func([]byte) []byte { return readWholeFile(otherRun, logTailPath) },
+		"the file of another run": func([]byte) []byte { return readLogTail(otherRun) },
 		"a lost write before the last": func(content []byte) []byte {
 			tailSector{tailID: first.tailID}.encode(content[:sectorBytes])
 			return content
 		},
 		"a lost write of the synced prefixes": func(content []byte) []byte {
 			tailSector{tailID: first.tailID, base: tailBase{first.base.logNumber, first.base.length + 1}}.encode(content[:sectorBytes])
-			copy(content[pageBytes:], readWholeFile(before, logTailPath)[pageBytes:])
+			copy(content[pageBytes:], readLogTail(before)[pageBytes:])
 			return content
 		},
 	} {
