@@ -141,7 +141,9 @@ func ComputeEventCharge(event *wire.Event) int {
 }
 
 func (env *Environment) getBudget() script.Budget {
-	return script.Budget{Steps: env.Steps - env.UsedSteps, AllowsLossyJSON: !env.Rules.RejectsLossyJSON}
+	return script.Budget{
+		Steps: env.Steps - env.UsedSteps, AllowsLossyJSON: !env.Rules.RejectsLossyJSON, HasFormat2KeyLimit: !env.Rules.AllowsWideTransactions,
+	}
 }
 
 func (env *Environment) setBudget(remaining script.Budget) {

@@ -145,9 +145,10 @@ func TestExecute(t *testing.T) {
 }
 
 func TestParseRejectsInvalidInput(t *testing.T) {
-	var manyKeys operations
+	var manyKeys, longKeys operations
 	for index := range ledger.MaxKeysPerTransaction + 1 {
 		manyKeys = append(manyKeys, buildGet(0, strconv.Itoa(index)))
+		longKeys = append(longKeys, buildGet(0, fmt.Sprintf("%0257d", index)))
 	}
 	parseOperations(t, manyKeys[1:])
 	parseOperations(t, slices.Repeat(manyKeys[:1], MaxKeyReferences))
@@ -164,9 +165,10 @@ func TestParseRejectsInvalidInput(t *testing.T) {
 		"must be positive":      encodeOperations(operations{buildTransfer("a", -1, "b")}),
 		"no destination":        encodeOperations(operations{buildTransfer("a", 1, "")}),
 		"greater than maximum":  encodeOperations(operations{buildAdd("a", 1, new(int64(2)), new(int64(1)))}),
-		"256 distinct keys":     encodeOperations(manyKeys),
+		"2048 distinct keys":    encodeOperations(manyKeys),
+		"bytes together":        encodeOperations(longKeys[1:]),
 		"repeats included":      encodeOperations(operations{buildCopy(0, "a", strings.Repeat("b ", MaxKeyReferences))}),
-		"1024 operations":       encodeOperations(slices.Repeat(operations{{}}, 100_000)),
+		"8192 operations":       encodeOperations(slices.Repeat(operations{{}}, 100_000)),
 	} {
 		if _, err := Parse(encoded); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got error %v, expected %q", err, expected)

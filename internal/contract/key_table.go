@@ -3,6 +3,7 @@ package contract
 import (
 	"bytes"
 	"hash/maphash"
+	"math/bits"
 
 	"pinegate.example/cordon/internal/ledger"
 )
@@ -11,7 +12,11 @@ import (
 const maxLinearSearchKeys = 24
 
 // keyTable is a hash table with linear probing, at most half full. An entry is 1 plus an index in Transaction.Keys, or 0.
-type keyTable [2 * ledger.MaxKeysPerTransaction]uint16
+type keyTable []uint16
+
+func newKeyTable(referenceCount int) keyTable {
+	return make(keyTable, 2<<bits.Len(uint(min(referenceCount, ledger.MaxKeysPerTransaction)-1)))
+}
 
 // keyTableSeed keeps clients from choosing keys that collide. No index depends on it.
 var keyTableSeed = maphash.MakeSeed()
@@ -30,7 +35,7 @@ func (t *Transaction) assignKeyIndex(key *Key) int {
 		return index
 	}
 	for hash := maphash.Bytes(keyTableSeed, key.Name); ; hash++ {
-		entry := &t.keyIndexes[hash%uint64(len(t.keyIndexes))]
+		entry := &t.keyIndexes[hash&uint64(len(t.keyIndexes)-1)]
 		if *entry == 0 {
 			*entry = uint16(len(t.Keys) + 1)
 			return len(t.Keys)

@@ -74,7 +74,7 @@ func parseTransaction(encoded, knownFields []byte) (*Transaction, error) {
 		return nil, err
 	}
 	if capacity > maxLinearSearchKeys {
-		transaction.keyIndexes = new(keyTable)
+		transaction.keyIndexes = newKeyTable(capacity)
 	}
 	for index, operation := range body.Operations {
 		if err := transaction.declareOperation(operation); err != nil {
@@ -82,6 +82,9 @@ func parseTransaction(encoded, knownFields []byte) (*Transaction, error) {
 		}
 	}
 	transaction.keyIndexes = nil
+	if byteCount := transaction.countKeyBytes(); byteCount > MaxTotalKeyBytes {
+		return nil, fmt.Errorf("the distinct keys have %d bytes together, which exceeds %d", byteCount, MaxTotalKeyBytes)
+	}
 	return transaction, nil
 }
 

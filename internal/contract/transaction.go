@@ -11,7 +11,9 @@ import (
 const (
 	// MaxKeyReferences bounds the keys that the operations name, repeats
 	// included, and therefore also the number of operations.
-	MaxKeyReferences = 1024
+	MaxKeyReferences = 4 * ledger.MaxKeysPerTransaction
+	// MaxTotalKeyBytes bounds the distinct keys together, so that the largest change fits in a page of the feed.
+	MaxTotalKeyBytes = 512 << 10
 	// MaxWrittenBytes bounds the values that one transaction leaves in its records.
 	MaxWrittenBytes = 2 << 20
 	// MaxLoadedBytes bounds the values of the keys with NeedsData.
@@ -61,7 +63,7 @@ type Transaction struct {
 	// hasUnboundCall is never set in format 1.
 	hasUnboundCall bool
 	// keyIndexes is set only while a transaction with many keys is parsed.
-	keyIndexes *keyTable
+	keyIndexes keyTable
 
 	// inline backs the slices of a transaction with one operation on at most two keys.
 	inline struct {

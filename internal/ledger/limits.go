@@ -11,8 +11,10 @@ const (
 const (
 	MaxKeyBytes            = 1 << 10
 	MaxValueBytes          = 256 << 10
-	MaxKeysPerTransaction  = 256
+	MaxKeysPerTransaction  = 2048
 	MaxIdempotencyKeyBytes = 64
+	// MaxFormat2Keys is MaxKeysPerTransaction without Rules.AllowsWideTransactions.
+	MaxFormat2Keys = 256
 	// MaxResultBytes bounds the values that one transaction returns.
 	MaxResultBytes = 2 << 20
 )

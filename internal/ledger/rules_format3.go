@@ -23,6 +23,7 @@ func buildFormat3Rules() Rules {
 
 	// Budgets.
 	rules.DeclaresSteps = true
+	rules.AllowsWideTransactions = true
 
 	// Contracts.
 	rules.RefusesUnreachedPositions = true

@@ -10,7 +10,7 @@ import (
 )
 
 // MaxGetKeys bounds the keys of a get.
-const MaxGetKeys = ledger.MaxKeysPerTransaction
+const MaxGetKeys = 256
 
 // Validate checks query against the limits.
 func Validate(query *wire.Query) error {

@@ -19,6 +19,7 @@ var submissionMutations = []mutation{
 	{"Reply: the nonce depends on the plaintext", "internal/crypto/seal/synthetic_nonce.go", "d.state.Write(plaintext)", ""},
 	{"Reply: the salts depend on the submission", "internal/crypto/seal/salts.go", "*seed = requestID", "*seed = SaltSeed{}"},
 	{"Reply: the salts depend on the position", "internal/crypto/seal/salts.go", "high^position", "high"},
+	{"Submission: format 2 keeps its key limit", "internal/contract/width.go", "len(t.Keys) > ledger.MaxFormat2Keys || ", ""},
 	disable("Reply: within its reservation", "internal/submission/reply.go", "requiredBytes > o.GetReservedBytes(index)"),
 	{"Reservations: within the envelope's", "internal/submission/reservation.go", "last.Start <= last.End", "last.Start >= 0"},
 	{"Session: ends after 16 KiB", "internal/submission/session.go", "s.remainingBytes -= byteCount", ""},

@@ -21,7 +21,7 @@ def run(ctx, args):
 `, eventCount, ledger.MaxResultBytes/eventCount-valueBytes/eventCount-64))
 	destinations := make([]string, ledger.MaxKeysPerTransaction-1)
 	for index := range destinations {
-		destinations[index] = fmt.Sprintf("{large}%0*d", ledger.MaxKeyBytes-len("{large}"), index)
+		destinations[index] = fmt.Sprintf("{large}%0*d", contract.MaxTotalKeyBytes/ledger.MaxKeysPerTransaction-len("{large}"), index)
 	}
 	writer := c.openClient(t)
 	first := requireApplied(t, writer, client.Put("{large}", make([]byte, 200<<10)))
@@ -35,4 +35,21 @@ def run(ctx, args):
 	if len(changes) != 2 || len(changes[1].Writes) != ledger.MaxKeysPerTransaction || len(changes[1].Events) != eventCount {
 		t.Errorf("the feed has %d changes, expected 2 with all writes and events", len(changes))
 	}
+}
+
+// testCallWritesTheMostKeys spans all shards, and needs retries with more steps.
+func (c consortium) testCallWritesTheMostKeys(t *testing.T) {
+	c.installContract(t, "pallet", `
+def pack_keys(count): return [write("item/" + str(index)) for index in range(count)]
+def pack(ctx, count):
+    for index in range(count):
+        ctx.put("item/" + str(index), "packed")
+`)
+	writer := c.openClient(t)
+	requireApplied(t, writer, client.Call("pallet", "pack", ledger.MaxKeysPerTransaction))
+	var conditions []client.Operation
+	for index := range ledger.MaxKeysPerTransaction {
+		conditions = append(conditions, client.RequireEquals(fmt.Sprintf("item/%d", index), []byte("packed")))
+	}
+	requireApplied(t, writer, conditions...)
 }

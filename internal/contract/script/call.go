@@ -124,13 +124,38 @@ func (m *machine) addKey(key Key) {
 	}
 	if index := m.findKey(key.Collection, key.Name); index >= 0 {
 		m.keys[index].IsWritten = m.keys[index].IsWritten || key.IsWritten
-	} else if m.keys = append(m.keys, key); len(m.keys) > ledger.MaxKeysPerTransaction {
-		failf("more than %d distinct keys", ledger.MaxKeysPerTransaction)
+		return
+	}
+	maxKeyCount := ledger.MaxKeysPerTransaction
+	if m.budget.HasFormat2KeyLimit {
+		maxKeyCount = ledger.MaxFormat2Keys
+	}
+	if m.keys = append(m.keys, key); len(m.keys) > maxKeyCount {
+		failf("more than %d distinct keys", maxKeyCount)
+	}
+	if len(m.keys) == maxSearchedKeys+1 {
+		m.keyIndexes = map[[2]string]int{}
+	}
+	for index := len(m.keyIndexes); m.keyIndexes != nil && index < len(m.keys); index++ {
+		m.keyIndexes[[2]string{m.keys[index].Collection, m.keys[index].Name}] = index
 	}
 }
 
+// maxSearchedKeys is the number of keys up to which a linear search is faster than a map.
+const maxSearchedKeys = 32
+
 func (m *machine) findKey(collection, name string) int {
-	m.chargeSteps(1 + len(m.keys)*(1+(len(collection)+len(name))/128)/2)
+	chargedCount := len(m.keys)
+	if !m.budget.HasFormat2KeyLimit {
+		chargedCount = min(chargedCount, maxSearchedKeys)
+	}
+	m.chargeSteps(1 + chargedCount*(1+(len(collection)+len(name))/128)/2)
+	if m.keyIndexes != nil {
+		if index, found := m.keyIndexes[[2]string{collection, name}]; found {
+			return index
+		}
+		return -1
+	}
 	for index := range m.keys {
 		if key := &m.keys[index]; key.Name == name && key.Collection == collection {
 			return index

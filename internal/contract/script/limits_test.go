@@ -125,7 +125,7 @@ func listHostileCases() []hostileCase {
 		{"large record", wrapBody("ctx.put('w', 'a' * 262145)"), "", "exceeds 262144"},
 		{"events", repeatForever("", "ctx.emit('e')"), "", "more than 256 events"},
 		{"long message", wrapBody("refuse('é' * 100000)"), "", "éé"},
-		{"many keys", "def run_keys(args): return [read(str(i)) for i in range(257)]\ndef run(ctx, args): pass", "", "more than 256 distinct keys"},
+		{"many keys", "def run_keys(args): return [read(str(i)) for i in range(2049)]\ndef run(ctx, args): pass", "", "more than 2048 distinct keys"},
 		{"long key", wrapBody("read('a' * 1025)"), "", "outside 1..1024"},
 
 		{"top-level loop", "def f():\n  while True: pass\nf()", "", stepLimit},

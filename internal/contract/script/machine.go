@@ -52,6 +52,8 @@ type Budget struct {
 	AllowsLossyJSON bool
 	// UsesFormat1Dialect makes Compile accept the sources, and bind the built-in functions, of format 1.
 	UsesFormat1Dialect bool
+	// HasFormat2KeyLimit allows a call ledger.MaxFormat2Keys, and charges every lookup for all of its keys.
+	HasFormat2KeyLimit bool
 }
 
 // Consume deducts stepCount and reports whether that many steps were left.
@@ -81,6 +83,8 @@ type machineState struct {
 	call   *Call
 	keys   []Key
 	events []Event
+	// keyIndexes is by collection and name. It is set once there are over maxSearchedKeys.
+	keyIndexes map[[2]string]int
 	// parameters saves the call of an entry point an allocation.
 	parameters [2]starlark.Value
 	// buffer is the scratch space of text.go and json.go.

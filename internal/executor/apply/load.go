@@ -21,8 +21,8 @@ const (
 	LoadBudgetBytes = loadPoolBytes + loadReserveBytes
 	// loadChargeBytes is the fixed charge per key.
 	loadChargeBytes = 64
-	// maxDiscardedBytes bounds the values that the pool reads only for their metadata. One transaction cannot exceed it.
-	maxDiscardedBytes = ledger.MaxKeysPerTransaction * ledger.MaxValueBytes
+	// maxDiscardedBytes bounds the values that the pool reads only for their metadata.
+	maxDiscardedBytes = 64 << 20
 	// loadBatchKeyCount bounds the keys that are read past the pool.
 	loadBatchKeyCount = 128
 )

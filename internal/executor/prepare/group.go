@@ -107,7 +107,9 @@ func finishParts(parts []part) {
 func (s *Stage) openParts(parts []part) {
 	for _, p := range parts {
 		for index := range p.submissions {
-			p.submissions[index].SetOpened(p.group.open(p.submissions[index].Source))
+			opened := p.group.open(p.submissions[index].Source)
+			opened.ApplyLimits(p.group.header.GetRules())
+			p.submissions[index].SetOpened(opened)
 		}
 		if !p.group.header.GetRules().HasSessions {
 			s.authenticateFormat1(p)
