@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -23,5 +25,25 @@ func TestKeyLimitDependsOnTheFormat(t *testing.T) {
 				t.Errorf("%d keys under a limit of %d end with %v, expected %v", keyCount, maxKeyCount, actual, expected)
 			}
 		}
+	}
+}
+
+// The values of the conditions take over 64 MiB of one shard.
+func TestConditionsOnManyLargeValuesApply(t *testing.T) {
+	require.SkipIfShort(t)
+	const blockCount, keysPerBlock = 38, 7
+	w := newWorld(t, newFixture(fastcrypto.NewSuite(), 1, 1<<30, 0), 1, maker)
+	var conditions []*wire.Operation
+	for range blockCount {
+		var keys [][]byte
+		for range keysPerBlock {
+			keys = append(keys, formatDocumentKey(len(conditions)))
+			condition := &wire.Require{Key: keys[len(keys)-1], Condition: wire.Condition_CONDITION_EXISTS}
+			conditions = append(conditions, &wire.Operation{Kind: &wire.Operation_Require{Require: condition}})
+		}
+		w.commitBlock(w.private, w.private.newRequest(newPut(keys[0], make([]byte, ledger.MaxValueBytes)), newCopy(0, keys[0], keys[1:]...)))
+	}
+	if reason := w.executeBlock(w.private, w.private.newRequest(conditions...))[0].Reason; reason != reasonApplied {
+		t.Errorf("%d conditions end with %v", len(conditions), reason)
 	}
 }

@@ -72,7 +72,8 @@ type Rules struct {
 	InterleavesQueries bool
 	// DeclaresSteps: a transaction gets the steps that its envelope declares, instead of a share of the block and a debt.
 	DeclaresSteps bool
-	// AllowsWideTransactions: a transaction may have MaxKeysPerTransaction keys, and a call finds one in a bounded number of steps.
+	// AllowsWideTransactions: a transaction may have MaxKeysPerTransaction keys. A call finds one in a bounded number of
+	// steps, and a condition on metadata reads no value.
 	AllowsWideTransactions bool
 
 	// Contracts.

@@ -46,6 +46,11 @@ type Snapshot struct {
 	readBytes *int
 }
 
+// omitsData reports whether only the metadata of key are read. Otherwise one wide transaction could exceed maxDiscardedBytes.
+func (s *Snapshot) omitsData(key plan.Key) bool {
+	return key.Need == plan.NeedMetadata && key.Space.GetNamespace() == records.NamespaceUser && s.Rules.AllowsWideTransactions
+}
+
 // Loader reads the records of one collection and of its dependencies. It is safe for concurrent use.
 type Loader struct {
 	Store      *records.Store
@@ -141,10 +146,13 @@ func (l Loader) loadBatch(keys []plan.Key, values []*wire.Value, state Snapshot)
 		if values[first] != nil {
 			continue
 		}
-		space := keys[first].Space
+		space, getRecords := keys[first].Space, l.Store.GetRecords
+		if state.omitsData(keys[first]) {
+			getRecords = l.Store.GetMetadata
+		}
 		names, indexes = names[:0], indexes[:0]
 		for index := first; index < len(keys); index++ {
-			if values[index] == nil && keys[index].Space == space {
+			if values[index] == nil && keys[index].Space == space && state.omitsData(keys[index]) == state.omitsData(keys[first]) {
 				names, indexes = append(names, keys[index].Name), append(indexes, index)
 			}
 		}
@@ -152,7 +160,7 @@ func (l Loader) loadBatch(keys []plan.Key, values []*wire.Value, state Snapshot)
 		if dependency, isDependency := space.GetDependency(); isDependency {
 			position = state.DependencyPositions[dependency]
 		}
-		stored, err := l.Store.GetRecords(
+		stored, err := getRecords(
 			space.GetCollection(l.Collection, state.Dependencies),
 			space.GetNamespace(),
 			names,
@@ -174,8 +182,12 @@ func (l Loader) loadBatch(keys []plan.Key, values []*wire.Value, state Snapshot)
 			values[indexes[offset]] = value
 		}
 	}
-	if state.readBytes != nil {
-		for _, value := range values {
+	for index, value := range values {
+		// The result must not depend on whether the store or an unstored block had the record.
+		if state.omitsData(keys[index]) {
+			value.Data, value.DataOmitted = nil, value.Exists
+		}
+		if state.readBytes != nil {
 			*state.readBytes += len(value.Data)
 		}
 	}

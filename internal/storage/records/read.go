@@ -67,6 +67,26 @@ func (s *Store) GetRecords(collection uint64, namespace Namespace, keys [][]byte
 	return values, nil
 }
 
+// GetMetadata is GetRecords without the data, so its cost does not depend on their size.
+func (s *Store) GetMetadata(collection uint64, namespace Namespace, keys [][]byte, position uint64) ([]Value, error) {
+	r, err := s.acquireReader(collection)
+	if err != nil {
+		return nil, err
+	}
+	defer r.release()
+	values := make([]Value, 0, len(keys))
+	for batch := range slices.Chunk(keys, prefetchCount) {
+		lookups, err := r.findVersions(namespace, batch, position)
+		if err != nil {
+			return nil, err
+		}
+		for _, l := range lookups {
+			values = append(values, Value{Exists: l.version.isFound() && l.version.reference[0] != tagTombstone, Position: l.version.position})
+		}
+	}
+	return values, nil
+}
+
 // PrefetchRecords caches the newest versions of keys for a later GetRecords, and returns their total size.
 func (s *Store) PrefetchRecords(collection uint64, namespace Namespace, keys [][]byte) (byteCount int, err error) {
 	r, err := s.acquireReader(collection)
