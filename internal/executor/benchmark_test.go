@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
@@ -26,8 +27,6 @@ import (
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
-
-// This file uses only New and messages, so that it also builds in a checkout of the first release.
 
 const (
 	benchmarkClientCount = 250
@@ -42,10 +41,6 @@ var (
 	benchmarkRecordCount = flag.Int("records", 2_000_000, "preloaded records in BenchmarkBlock")
 	benchmarkGenesisPath = flag.String("genesis-directory", "", "directory that keeps the records of BenchmarkBlock for later runs")
 	benchmarkProfilePath = flag.String("block-profile", "", "CPU profile of the measured part of BenchmarkBlock")
-
-	// benchmark_format2_test.go replaces these.
-	adjustBenchmarkDraft   = func(*submission.Draft) {}
-	streamBenchmarkBatches = func(*wire.Message, []*ledger.Batch) []*wire.Message { return nil }
 )
 
 // benchmarkShape describes the blocks of one benchmark.
@@ -53,7 +48,21 @@ type benchmarkShape struct {
 	shardCount, transactionCount int
 	// keyCount, if set, replaces the mix by transfers among that many uniform keys.
 	keyCount int
+	// kind, if set, is "packed" for the mix in submissions of 16, "calls" for those with transfers by
+	// a contract, or "pallets" for puts of 1,000 bytes to keyCount keys.
+	kind string
 }
+
+const benchmarkContract = `
+def transfer_keys(args): return [write(args["from"]), write(args["to"])]
+def transfer(ctx, args):
+    remaining = (ctx.get_json(args["from"]) or 0) - args["amount"]
+    if remaining < 0:
+        refuse("insufficient balance")
+    ctx.put_json(args["from"], remaining)
+    ctx.put_json(args["to"], (ctx.get_json(args["to"]) or 0) + args["amount"])
+    return remaining
+`
 
 // benchmarkWorld runs all of the maker's executors with real cryptography and storage.
 type benchmarkWorld struct {
@@ -115,7 +124,7 @@ func newBenchmarkWorld(b *testing.B, shape benchmarkShape) *benchmarkWorld {
 	}
 	w.zipf = rand.NewZipf(w.random, 1.0001, 1, uint64(*benchmarkRecordCount-1))
 	for index := range benchmarkClientCount {
-		client := provision.ClientSpec{Name: fmt.Sprint("client", index)}
+		client := provision.ClientSpec{Name: fmt.Sprint("client", index), AdministersContracts: shape.kind == "calls"}
 		profile := require.Value(f.GetMember(maker).BuildClientProfile(env, client, provisiontest.GetUnusedAddress))
 		w.clients = append(w.clients, require.Value(submission.NewIdentity(f.suite, profile.SigningSeed, profile.Credentials)))
 	}
@@ -184,14 +193,53 @@ func (w *benchmarkWorld) drawOperation() *wire.Operation {
 	}
 }
 
-// buildBlock orders individually signed transactions, and returns each shard's messages. The last is the delivery.
+func (w *benchmarkWorld) drawTransaction() *contract.Transaction {
+	var operations []*wire.Operation
+	switch {
+	case w.shape.kind == "pallets":
+		for range w.shape.keyCount {
+			operations = append(operations, newPut(formatDocumentKey(w.random.IntN(*benchmarkRecordCount)), make([]byte, 1000)))
+		}
+	case w.shape.kind == "calls" && w.log.header.Height == 0:
+		approval := &wire.Approval{Contract: "bank", Source: []byte(benchmarkContract)}
+		return require.Value(contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte("bank"), Approval: approval})))
+	case w.shape.kind == "calls":
+		keys := [][]byte{formatBalanceKey(w.random.IntN(*benchmarkRecordCount)), formatBalanceKey(int(w.zipf.Uint64()))}
+		operations = append(operations, &wire.Operation{Kind: &wire.Operation_Call{Call: &wire.Call{
+			Contract: "bank", Version: 1, Function: "transfer", Keys: keys, Written: []bool{true, true},
+			Arguments: fmt.Appendf(nil, `{"from":%q,"to":%q,"amount":1}`, keys[0], keys[1]),
+		}}})
+	default:
+		operations = append(operations, w.drawOperation())
+	}
+	return w.log.newTransaction(operations...)
+}
+
+func (w *benchmarkWorld) drawDraft(maxCount int) *submission.Draft {
+	transactions := []*contract.Transaction{w.drawTransaction()}
+	for (w.shape.kind == "packed" || w.shape.kind == "calls") && len(transactions) < min(maxCount, 16) {
+		transactions = append(transactions, w.drawTransaction())
+	}
+	draft := w.log.newDraft(maker, transactions...)
+	// The SDK converges on about these reservations.
+	for _, transaction := range transactions {
+		integerCount, recordCount := transaction.CountReturnedValues()
+		if transaction.HasCall() {
+			integerCount, recordCount = 2, 0
+		}
+		draft.ResultBytes = append(draft.ResultBytes, 12+32*integerCount+(*benchmarkValueBytes*9/8+32)*recordCount)
+	}
+	return draft
+}
+
+// buildBlock orders transactions, and returns each shard's messages. The last is the delivery.
 func (w *benchmarkWorld) buildBlock(transactionCount int) (messages [][]*wire.Message) {
 	log, shardCount := w.log, w.shape.shardCount
 	// The first shardCount queues are single-shard, and the others cross-shard.
 	queues := make([][][]byte, 2*shardCount)
-	for range transactionCount {
-		draft := log.newDraft(maker, log.newTransaction(w.drawOperation()))
-		adjustBenchmarkDraft(draft)
+	for transactionCount > 0 {
+		draft := w.drawDraft(transactionCount)
+		transactionCount -= len(draft.Transactions)
 		queue := draft.Cluster.Shard
 		if draft.IsCrossShard {
 			queue += shardCount
@@ -202,8 +250,8 @@ func (w *benchmarkWorld) buildBlock(transactionCount int) (messages [][]*wire.Me
 	for index, queue := range queues {
 		origin := ledger.ClusterID{Company: maker, Shard: index % shardCount}.Orderer(0)
 		for submissions := range slices.Chunk(queue, benchmarkBatchLength) {
-			encoded := wire.Encode(
-				&wire.Batch{Origin: uint32(origin), CrossShard: index >= shardCount, Submissions: submissions},
+			encoded := ledger.EncodeBatch(
+				&wire.Batch{Origin: uint32(origin), CrossShard: index >= shardCount, Submissions: submissions}, log.header.Height == 0,
 			)
 			batches = append(batches, require.Value(w.Parameters.ParseBatch(log.collection, encoded)))
 			origin = origin.Cluster().Orderer((origin.Index() + 1) % 4)
@@ -223,7 +271,7 @@ func (w *benchmarkWorld) buildBlock(transactionCount int) (messages [][]*wire.Me
 	for shard := range shardCount {
 		delivery := w.buildDelivery(ledger.ClusterID{Company: maker, Shard: shard}, log.header, batches)
 		own := slices.Concat(ledger.SelectSection(batches, shard), ledger.SelectSection(batches, shardCount))
-		messages = append(messages, append(streamBenchmarkBatches(delivery, own), delivery))
+		messages = append(messages, append(separateBatches(delivery, own), delivery))
 	}
 	return messages
 }
@@ -253,9 +301,12 @@ func getProcessCPUTime() time.Duration {
 // BenchmarkBlock measures one executor's CPU time per block and per transaction of the block. That includes threshold
 // decryption, merges, garbage collection and the encoding of messages, but no sockets. Give -benchtime a count.
 func BenchmarkBlock(b *testing.B) {
-	for _, shape := range []benchmarkShape{{1, 0, 0}, {1, 1, 0}, {1, 50, 0}, {1, 1000, 0}, {4, 1000, 2}, {4, 250, 16}, {4, 20, 256}} {
+	for _, shape := range []benchmarkShape{
+		{1, 0, 0, ""}, {1, 1, 0, ""}, {1, 50, 0, ""}, {1, 1000, 0, ""}, {4, 1000, 2, ""}, {4, 250, 16, ""}, {4, 20, 256, ""},
+		{1, 1000, 0, "packed"}, {1, 1000, 0, "calls"}, {4, 6, 128, "pallets"},
+	} {
 		b.Run(
-			fmt.Sprintf("shards=%d,transactions=%d,keys=%d", shape.shardCount, shape.transactionCount, shape.keyCount),
+			fmt.Sprintf("shards=%d,transactions=%d,keys=%d%s", shape.shardCount, shape.transactionCount, shape.keyCount, shape.kind),
 			func(b *testing.B) {
 				if b.N > 1 { // The testing package starts with a trial run.
 					newBenchmarkWorld(b, shape).measureBlocks(b)
@@ -267,7 +318,11 @@ func BenchmarkBlock(b *testing.B) {
 
 func (w *benchmarkWorld) measureBlocks(b *testing.B) {
 	for range benchmarkWarmupBlocks {
-		w.runBlock(w.buildBlock(benchmarkClientCount))
+		if w.shape.kind == "pallets" {
+			w.runBlock(w.buildBlock(w.shape.transactionCount))
+		} else {
+			w.runBlock(w.buildBlock(benchmarkClientCount))
+		}
 	}
 	blocks := make([][][]*wire.Message, b.N)
 	for index := range blocks {

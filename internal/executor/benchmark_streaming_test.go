@@ -4,18 +4,8 @@ import (
 	"bytes"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
-
-func init() {
-	// The SDK converges on about these reservations.
-	adjustBenchmarkDraft = func(draft *submission.Draft) {
-		integerCount, recordCount := draft.Transactions[0].CountReturnedValues()
-		draft.ResultBytes = []int{12 + 32*integerCount + (*benchmarkValueBytes*9/8+32)*recordCount}
-	}
-	streamBenchmarkBatches = separateBatches
-}
 
 func buildStreamedMessage(collection uint64, batch *ledger.Batch) *wire.Message {
 	streamed := &wire.StreamedBatch{Batch: batch.Encoded, Digest: bytes.Clone(batch.Digest[:]), Origin: uint32(batch.Origin)}
