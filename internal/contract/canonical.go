@@ -54,6 +54,31 @@ func CanonicalizeCalls(body *wire.Transaction) {
 
 // canonicalizeArguments returns the canonical form of one JSON value, and any other text unchanged.
 func canonicalizeArguments(arguments []byte) []byte {
+	if !hasVariableSpelling(arguments) {
+		return arguments
+	}
+	return rewriteArguments(arguments)
+}
+
+// hasVariableSpelling reports whether JSON text has an escape or, outside its strings, whitespace or a float.
+func hasVariableSpelling(text []byte) bool {
+	isInString, previous := false, byte(0)
+	for _, character := range text {
+		switch {
+		case character == '\\':
+			return true
+		case character == '"':
+			isInString = !isInString
+		case isInString:
+		case character <= ' ', '0' <= previous && previous <= '9' && (character == '.' || character == 'e' || character == 'E'):
+			return true
+		}
+		previous = character
+	}
+	return false
+}
+
+func rewriteArguments(arguments []byte) []byte {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(arguments), jsontext.AllowDuplicateNames(true))
 	canonical := make([]byte, 0, len(arguments))
 	for len(canonical) == 0 || decoder.StackDepth() > 0 {

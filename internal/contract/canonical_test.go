@@ -38,3 +38,19 @@ func TestCanonicalDigestsAreEqualOnlyForEqualArguments(t *testing.T) {
 		}
 	}
 }
+
+func TestArgumentsWithoutVariableSpellingAreCanonical(t *testing.T) {
+	tokens := []string{`{"a":`, `}`, `[`, `]`, `,`, `"`, `"a b"`, `"1e5"`, `\u0041`, ` `, "\n", `1`, `-0`, `.50`, `e1`, `E+1`, `true`}
+	texts := []string{""}
+	for range 4 {
+		for _, prefix := range texts {
+			for _, token := range tokens {
+				text := prefix + token
+				if !hasVariableSpelling([]byte(text)) && string(rewriteArguments([]byte(text))) != text {
+					t.Fatalf("%q is taken for canonical, but is not", text)
+				}
+				texts = append(texts, text)
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package contract
 
 import (
 	"slices"
+	"sync"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -13,16 +14,34 @@ import (
 
 // computeUnboundDigest returns a digest that all encodings of a transaction share.
 func computeUnboundDigest(idempotencyKey []byte, operations []*wire.Operation) ledger.Hash {
-	unbound := wire.Transaction{IdempotencyKey: idempotencyKey, Operations: slices.Clone(operations)}
-	for index, operation := range operations {
+	e := unboundEncoderPool.Get().(*unboundEncoder)
+	defer unboundEncoderPool.Put(e)
+	// The concatenation of two messages is the encoding of all their fields.
+	e.part = wire.Transaction{IdempotencyKey: idempotencyKey}
+	e.encoded = wire.AppendEncoded(e.encoded[:0], &e.part)
+	for _, operation := range operations {
 		if call := operation.GetCall(); call != nil {
-			unbound.Operations[index] = &wire.Operation{Kind: &wire.Operation_Call{
-				Call: &wire.Call{Contract: call.Contract, Function: call.Function, Arguments: call.Arguments},
-			}}
+			e.call = wire.Call{Contract: call.Contract, Function: call.Function, Arguments: call.Arguments}
+			e.kind.Call, e.operation.Kind, operation = &e.call, &e.kind, &e.operation
 		}
+		e.part = wire.Transaction{Operations: append(e.operations[:0], operation)}
+		e.encoded = wire.AppendEncoded(e.encoded, &e.part)
 	}
-	return ComputeDigest(wire.Encode(&unbound))
+	*e = unboundEncoder{encoded: e.encoded}
+	return ComputeDigest(e.encoded)
 }
+
+// unboundEncoder saves the allocations of computeUnboundDigest.
+type unboundEncoder struct {
+	encoded    []byte
+	part       wire.Transaction
+	operations [1]*wire.Operation
+	operation  wire.Operation
+	kind       wire.Operation_Call
+	call       wire.Call
+}
+
+var unboundEncoderPool = sync.Pool{New: func() any { return new(unboundEncoder) }}
 
 // HasVersionsOf reports whether every call names the version that was installed before position, or a contract that had
 // none yet. No other encoding of t can then have applied at position.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"pinegate.example/cordon/internal/executor/apply"
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
@@ -20,10 +22,18 @@ func ReadsEarlierBlocks(header *ledger.Header, answers []apply.Answer) bool {
 	})
 }
 
+// A block's replies wait for the last of them, so several goroutines seal those of a large block.
+const (
+	maxSealingGoroutines   = 6
+	minRepliesPerGoroutine = 192
+)
+
 // replyBuffers holds the sealed replies of one block until its bundle is encoded.
 type replyBuffers struct {
-	// encoded backs replies, which is aligned with the block's answers, and the submission IDs of entries.
-	encoded []byte
+	// encoded has one buffer for each goroutine. They back replies, which is aligned with the block's answers.
+	encoded [maxSealingGoroutines][]byte
+	// ids backs the submission IDs of entries.
+	ids     []byte
 	replies [][]byte
 	entries []wire.SubmissionReplies
 	bundle  wire.Bundle
@@ -37,8 +47,7 @@ type Bundle struct {
 	block   *plan.Block
 	// budget is set in a block with queries. It is applied again, since their pages were not known during execution.
 	budget *apply.Budget
-	// sealer and buffers are set from the first reply until Sign.
-	sealer  *submission.ReplySealer
+	// buffers is set from the first reply until Sign.
 	buffers *replyBuffers
 	// stored has the bundle's fields of the block record, after Sign.
 	stored wire.BlockRecord
@@ -51,14 +60,42 @@ func (b *Builder) NewBundle(block *plan.Block) *Bundle {
 
 // SealReplies seals those of the block's first answers that are not sealed yet. They must include no open query.
 func (b *Bundle) SealReplies(answers []apply.Answer) error {
-	header := b.block.Header
-	if b.sealer == nil {
-		b.sealer, b.buffers = b.builder.Keys.GetOpener(header).NewReplySealer(header), replyBufferPool.Get().(*replyBuffers)
-		b.buffers.encoded, b.buffers.replies = b.buffers.encoded[:0], b.buffers.replies[:0]
+	if b.buffers == nil {
+		b.buffers = replyBufferPool.Get().(*replyBuffers)
+		b.buffers.reset()
 	}
-	buffers := b.buffers
+	sealedCount := len(b.buffers.replies)
+	b.buffers.replies = slices.Grow(b.buffers.replies, len(answers)-sealedCount)[:len(answers)]
+	answers, replies := answers[sealedCount:], b.buffers.replies[sealedCount:]
+	partCount := min(len(answers)/minRepliesPerGoroutine, maxSealingGoroutines)
+	// The budget and the reads of the store need the order of the answers.
+	if partCount <= 1 || b.budget != nil || ReadsEarlierBlocks(b.block.Header, answers) {
+		return b.sealPart(0, answers, replies)
+	}
+	var group errgroup.Group
+	for part := range partCount {
+		start, end := part*len(answers)/partCount, (part+1)*len(answers)/partCount
+		group.Go(func() error { return b.sealPart(part, answers[start:end], replies[start:end]) })
+	}
+	return group.Wait()
+}
+
+func (b *replyBuffers) reset() {
+	for part := range b.encoded {
+		b.encoded[part] = b.encoded[part][:0]
+	}
+	b.ids, b.replies = b.ids[:0], b.replies[:0]
+}
+
+// sealPart sets replies, which is aligned with answers. It may run at the same time as a call with another part.
+func (b *Bundle) sealPart(part int, answers []apply.Answer, replies [][]byte) error {
+	if len(answers) == 0 {
+		return nil
+	}
+	header, encoded := b.block.Header, b.buffers.encoded[part]
+	sealer := b.builder.Keys.GetOpener(header).NewReplySealer(header)
 	var outcome wire.Outcome
-	for _, answer := range answers[len(buffers.replies):] {
+	for index, answer := range answers {
 		if b.budget != nil {
 			b.budget.ChargeReply(&answer)
 		}
@@ -66,10 +103,11 @@ func (b *Bundle) SealReplies(answers []apply.Answer) error {
 		if err := b.builder.setDependencyPositions(&outcome, header); err != nil {
 			return err
 		}
-		t, start := answer.Transaction, len(buffers.encoded)
-		buffers.encoded = b.sealer.AppendReply(buffers.encoded, t.Opened, t.Index, t.Position, &outcome)
-		buffers.replies = append(buffers.replies, buffers.encoded[start:])
+		t, start := answer.Transaction, len(encoded)
+		encoded = sealer.AppendReply(encoded, t.Opened, t.Index, t.Position, &outcome)
+		replies[index] = encoded[start:]
 	}
+	b.buffers.encoded[part] = encoded
 	return nil
 }
 
@@ -93,7 +131,7 @@ func (b *Bundle) Sign(answers []apply.Answer, sequence uint64) (*wire.Message, e
 		omitPages(&b.stored, bundle, answers, queries)
 	}
 	replyBufferPool.Put(b.buffers)
-	b.sealer, b.buffers = nil, nil
+	b.buffers = nil
 	return b.builder.signRelease(b.stored.BundleStatement, body), nil
 }
 
@@ -108,8 +146,8 @@ func (b *replyBuffers) groupReplies(answers []apply.Answer) *wire.Bundle {
 	for index, answer := range answers {
 		if t := answer.Transaction; t.Index == 0 {
 			id, entry := t.Opened.GetID(), &b.entries[index]
-			b.encoded = append(b.encoded, id[:]...)
-			entry.SubmissionId, entry.Replies = b.encoded[len(b.encoded)-len(id):], b.replies[index:][:len(t.Opened.Transactions)]
+			b.ids = append(b.ids, id[:]...)
+			entry.SubmissionId, entry.Replies = b.ids[len(b.ids)-len(id):], b.replies[index:][:len(t.Opened.Transactions)]
 			b.bundle.Submissions = append(b.bundle.Submissions, entry)
 		}
 	}
