@@ -81,7 +81,7 @@ type Proposal struct {
 	WaitingFor []string `json:"waiting_for"`
 }
 
-func (c *collectionState) convertContract(entry *wire.ContractEntry) Contract {
+func (c *collectionState) convertContract(entry *wire.ContractEntry, removedMembers []uint32) Contract {
 	converted := Contract{Name: entry.Name}
 	if version := contract.GetInstalledVersion(entry); version != nil {
 		converted.Version, converted.Digest = version.Number, hex.EncodeToString(version.SourceDigest)
@@ -100,6 +100,9 @@ func (c *collectionState) convertContract(entry *wire.ContractEntry) Contract {
 	for index := range converted.Proposals {
 		proposal := &converted.Proposals[index]
 		for _, seat := range c.Committee {
+			if slices.Contains(removedMembers, uint32(seat.Company)) {
+				continue
+			}
 			if name := c.directory.FindCompany(seat.Company).Name; digests[seat.Company] == proposal.Digest {
 				proposal.ApprovedBy = append(proposal.ApprovedBy, name)
 			} else {
@@ -173,7 +176,7 @@ func (c *Client) approveSource(ctx context.Context, collection string, approved 
 	if err != nil {
 		return nil, err
 	}
-	approval := &Approval{Receipt: receipt, Contract: target.convertContract(entry)}
+	approval := &Approval{Receipt: receipt, Contract: target.convertContract(entry, entry.RemovedMembers)}
 	for _, proposal := range approval.Contract.Proposals {
 		if slices.Contains(proposal.ApprovedBy, c.GetCompany()) {
 			approval.WaitingFor = proposal.WaitingFor
@@ -194,7 +197,7 @@ func (c *Client) ListContracts(ctx context.Context, collection string) ([]Contra
 	}
 	contracts := make([]Contract, len(snapshot.manifest.Contracts))
 	for index, entry := range snapshot.manifest.Contracts {
-		contracts[index] = target.convertContract(entry)
+		contracts[index] = target.convertContract(entry, snapshot.manifest.RemovedMembers)
 	}
 	return contracts, nil
 }
@@ -214,7 +217,7 @@ func (c *Client) GetContract(ctx context.Context, collection, name string) (*Con
 	if index < 0 {
 		return nil, fmt.Errorf("%w %q in collection %q", ErrUnknownContract, name, collection)
 	}
-	found := new(target.convertContract(entries[index]))
+	found := new(target.convertContract(entries[index], snapshot.manifest.RemovedMembers))
 	if found.Version == 0 {
 		return found, nil
 	}

@@ -41,6 +41,8 @@ const (
 	ReasonContractUpgraded Reason = "contract_upgraded"
 	// ReasonPositionNotReached refuses a RequireUnchangedSince with a future position.
 	ReasonPositionNotReached Reason = "position_not_reached"
+	// ReasonCollectionClosed refuses a write to a collection that the company has closed.
+	ReasonCollectionClosed Reason = "collection_closed"
 	// ReasonContractInvalid refuses an approval.
 	ReasonContractInvalid Reason = "contract_invalid"
 )
@@ -66,6 +68,8 @@ const (
 	ReasonBlockStepsExhausted Reason = "block_steps_exhausted"
 	// ReasonDependencyPending means a read of a new collection before all members have updated their nodes.
 	ReasonDependencyPending Reason = "dependency_pending"
+	// ReasonDependencyClosed means a read of a collection that is closed, or that a member of the reading one has left.
+	ReasonDependencyClosed Reason = "dependency_closed"
 	// ReasonUndeclaredRead means that a submission did not name a dependency that it read. This SDK names every one.
 	ReasonUndeclaredRead Reason = "undeclared_read"
 	// ReasonWrongKeyEpoch means that a copy was not encrypted to the current key. The client then uses that key.

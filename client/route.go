@@ -236,7 +236,7 @@ func (t *route) handleRejection(from *link, rejection *wire.Rejection) {
 		t.removeRequest(r)
 		t.workers.post(func() { abandonCalls(r.calls, errors.New("the orderers report that this profile is revoked")) })
 		return
-	case ReasonMalformed, ReasonWrongCluster, ReasonUnknownCollection, ReasonExpired:
+	case ReasonMalformed, ReasonWrongCluster, ReasonUnknownCollection, ReasonExpired, ReasonDependencyClosed:
 		if r.permanentlyRejectedBy |= from.bit; r.permanentlyRejectedBy.countMembers() > t.cluster.faultBound {
 			t.removeRequest(r)
 			t.workers.post(func() { abandonCalls(r.calls, nil) })

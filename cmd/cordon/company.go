@@ -159,7 +159,8 @@ func newCollectionCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{propose, sign, accept} {
 		addExchangeFlag(command, &exchangeDirectory)
 	}
-	return newGroupCommand("collection", "Agree on collections and their keys with other companies", propose, sign, accept, newMoveSeatCommand(), newRotateKeysCommand(), newAcceptKeysCommand(), newUpgradeCommand())
+	return newGroupCommand("collection", "Agree on collections and their keys with other companies", propose, sign, accept,
+		newCloseCommand(), newChangeMembersCommand(), newMoveSeatCommand(), newRotateKeysCommand(), newAcceptKeysCommand(), newUpgradeCommand())
 }
 
 func addExchangeFlag(command *cobra.Command, path *string) {

@@ -62,7 +62,7 @@ func (c *chain) advance(ctx context.Context) bool {
 	c.current, c.verified, c.finalizedCount = c.verified[0], c.verified[1:], c.finalizedCount-1
 	c.currentSeat = c.committee.GetCluster(c.company)
 	if c.current.EndsEpoch() {
-		c.committee, c.hasAnswer = c.committee.BuildNext(c.directory, c.current), false
+		c.committee, c.hasAnswer = c.committee.BuildNext(c.directory, c.company, c.current), false
 		c.verified, c.finalizedCount = nil, 0 // The rest are closing blocks.
 		c.resetOrderers()
 	}
@@ -82,7 +82,7 @@ func (c *chain) readPage(ctx context.Context, orderer ledger.NodeID) (hasMore bo
 	}
 	for _, block := range c.verifyCertificates(blocks) {
 		if block.err == nil {
-			block.err = errors.Join(c.directory.CheckExtends(block.header, parent), c.directory.VerifyChange(c.collection, block.header))
+			block.err = errors.Join(c.directory.CheckExtends(block.header, parent), c.directory.VerifyChange(c.company, block.header))
 		}
 		if block.err != nil {
 			return false, fmt.Errorf("block %d: %w", parent.Height+1, block.err)

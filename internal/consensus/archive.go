@@ -39,6 +39,7 @@ func (a *Archive) Start() {
 }
 
 func (a *Archive) announceEnd() {
+	a.lagging = slices.DeleteFunc(a.lagging, a.IsFormerMember)
 	if connected := slices.DeleteFunc(slices.Clone(a.lagging), a.env.IsLinkDown); len(connected) > 0 {
 		a.sendStatus(&wire.Status{Request: 1}, connected...)
 		a.timer.Reset(a.backoff.GetNextDelay())

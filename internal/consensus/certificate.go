@@ -23,7 +23,7 @@ func (c *Committee) VerifyBlockCertificate(directory *ledger.Directory, header *
 	if err != nil {
 		return false, err
 	}
-	if !c.IsQuorum(signers) {
+	if !c.isQuorumIn(ballot.Term, signers) {
 		return false, errors.New("the certificate lacks a quorum")
 	}
 	return ballot.Kind == kindFinalize, c.verifyVotes(directory.Suite, ballot, certificate.Signatures)

@@ -126,7 +126,7 @@ func (r *Replica) linkEntries() {
 		e := r.entries[index]
 		r.resolveBatches(e)
 		switch {
-		case e.isLinked && e.Certificate.Kind == kindFinalize:
+		case e.isLinked && e.Certificate.Kind == kindFinalize && (getTier(e.Header.Term) > 0 || !r.ignoresOrdinaryCommits()):
 			r.commit(e)
 			index = -1
 		case !e.isLinked && e.Certificate != nil && e.missingCount == 0 && r.findLinkedHeader(e.Header.ParentHash) != nil:

@@ -11,6 +11,8 @@ import (
 type Committee struct {
 	collection *ledger.Collection
 	faults     int
+	// Members has the company of each seat, ascending.
+	Members []ledger.CompanyID
 	// Voters lists the orderers by seat and then by index.
 	Voters []ledger.NodeID
 	Epoch  uint32
@@ -26,33 +28,40 @@ type Committee struct {
 func NewCommittee(parameters ledger.Parameters, collection *ledger.Collection) *Committee {
 	committee := &Committee{collection: collection, faults: parameters.OrdererFaults, seats: collection.Seats, Genesis: ledger.NewGenesisHeader(collection)}
 	for _, cluster := range collection.Committee {
+		committee.Members = append(committee.Members, cluster.Company)
 		committee.Voters = append(committee.Voters, parameters.ListOrderers(cluster)...)
 	}
 	return committee
 }
 
-// BuildNext returns the committee that follows end, a committed block that ends c's epoch.
-func (c *Committee) BuildNext(directory *ledger.Directory, end *ledger.Header) *Committee {
+// BuildNext returns the committee that follows end, a committed block that ends c's epoch, in the log of the member owner.
+func (c *Committee) BuildNext(directory *ledger.Directory, owner ledger.CompanyID, end *ledger.Header) *Committee {
 	next := *c
 	next.Epoch, next.Genesis, next.turnOffset = c.Epoch+1, end, c.turnOffset+GetTermNumber(end.Term)-FirstTerm
-	next.seats, next.Voters = slices.Clone(c.seats), slices.Clone(c.Voters)
-	seat := directory.NewSeat(end.Change.Seat)
-	index, _ := c.collection.FindSeat(seat.Cluster.Company)
-	next.seats[index] = seat
-	copy(next.Voters[index*c.getClusterSize():], directory.ListOrderers(seat.Cluster))
+	next.Members, next.seats, next.Voters = end.ListOrderingMembers(owner), nil, nil
+	for _, company := range next.Members {
+		seat := c.seats[slices.Index(c.Members, company)]
+		if ledger.CompanyID(end.Change.Seat.GetCompany()) == company {
+			seat = directory.NewSeat(end.Change.Seat)
+		}
+		next.seats, next.Voters = append(next.seats, seat), append(next.Voters, directory.ListOrderers(seat.Cluster)...)
+	}
 	return &next
 }
 
 // GetFirstTerm returns the first term of the epoch.
 func (c *Committee) GetFirstTerm() uint64 { return uint64(c.Epoch)<<epochShift | FirstTerm }
 
-// GetCluster returns the cluster that holds the seat of a member.
+// GetCluster returns the cluster that holds the seat of company, or the zero value if it has none.
 func (c *Committee) GetCluster(company ledger.CompanyID) ledger.ClusterID {
-	seat, _ := c.collection.FindSeat(company)
+	seat := slices.Index(c.Members, company)
+	if seat < 0 {
+		return ledger.ClusterID{}
+	}
 	return c.getVoter(seat, 0).Cluster()
 }
 
-func (c *Committee) countSeats() int { return len(c.collection.Committee) }
+func (c *Committee) countSeats() int { return len(c.Members) }
 
 // maxAllToAllVoterCount is the size up to which two fewer hops per vote are worth more than the messages that relays save.
 const maxAllToAllVoterCount = 8
@@ -67,8 +76,8 @@ func (c *Committee) getVoter(seat, index int) ledger.NodeID {
 
 // FindSeat returns the seat of a voter.
 func (c *Committee) FindSeat(id ledger.NodeID) (seat int, isVoter bool) {
-	seat, isMember := c.collection.FindSeat(id.Cluster().Company)
-	return seat, isMember && id.Index() < c.getClusterSize() && c.getVoter(seat, id.Index()) == id
+	seat = slices.Index(c.Members, id.Cluster().Company)
+	return seat, seat >= 0 && id.Index() < c.getClusterSize() && c.getVoter(seat, id.Index()) == id
 }
 
 // GetLeader returns the leader of term. Successive leaders belong to different
@@ -117,12 +126,14 @@ func (c *Committee) IsQuorum(set VoterSet) bool {
 func CountQuorumClusters(memberCount int) int { return 2*memberCount/3 + 1 }
 
 // ContainsQuorum reports whether the voters among ids are a quorum.
-func (c *Committee) ContainsQuorum(ids []ledger.NodeID) bool {
+func (c *Committee) ContainsQuorum(ids []ledger.NodeID) bool { return c.IsQuorum(c.collectVoters(ids)) }
+
+func (c *Committee) collectVoters(ids []ledger.NodeID) VoterSet {
 	set := c.NewVoterSet()
 	for _, id := range ids {
 		if seat, isVoter := c.FindSeat(id); isVoter {
 			set.Add(seat, id.Index())
 		}
 	}
-	return c.IsQuorum(set)
+	return set
 }

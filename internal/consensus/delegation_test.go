@@ -82,7 +82,7 @@ func TestIncarnationOutlivesItsDelegation(t *testing.T) {
 		seat.OrdererKeys = append(seat.OrdererKeys, delegation.Certificate[:crypto.PublicKeySize])
 	}
 	v := w.getLeader(1)
-	w.committee = w.committee.BuildNext(w.directory, w.buildSeatChangeHeader(seat))
+	w.committee = w.committee.BuildNext(w.directory, 1, w.buildSeatChangeHeader(seat))
 	next := w.newVoter(v.env, v.Self, consensus.Snapshot{Record: v.durableRecord})
 	if count := len(next.ListSyncedIncarnations().DropOrderer(v.Self)); count != 3 {
 		t.Errorf("the next epoch has the incarnations of %d peers, expected 3", count)

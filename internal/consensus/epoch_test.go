@@ -30,7 +30,7 @@ func (f *fixture) buildEpochEnd() (*consensus.Block, *fixture) {
 		next.signers[id], seat.OrdererKeys = require.Value(f.directory.Suite.NewSigner(require.Value(seed, err))), append(seat.OrdererKeys, key)
 	}
 	end := f.buildSeatChangeHeader(seat)
-	next.committee = f.committee.BuildNext(f.directory, end)
+	next.committee = f.committee.BuildNext(f.directory, 1, end)
 	return &consensus.Block{Header: end}, &next
 }
 

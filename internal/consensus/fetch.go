@@ -167,6 +167,9 @@ func (r *Replica) handleBlockResponse(source ledger.NodeID, response *wire.Messa
 	f, fetchedHeight := &r.fetching, r.getFetchedHeight()
 	firstHeight := max(fetchedHeight+1, f.nextHeightByPeer[source])
 	lastHeight, err := r.addFetchedBlocks(response.GetBlocks().GetBlocks())
+	if errors.Is(err, errUnknownTier) {
+		err = nil
+	}
 	if err != nil || lastHeight < firstHeight && r.getFetchedHeight() <= fetchedHeight {
 		// The peer's earlier blocks may not be ancestors of the missing one.
 		delete(f.nextHeightByPeer, source)

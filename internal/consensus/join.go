@@ -89,7 +89,7 @@ func (r *Replica) IsRecovering() bool { return r.joining.isRecovering }
 
 func (r *Replica) initializeJoining() {
 	j := &r.joining
-	j.nonce, j.answers = catchup.DrawRequestNonce(r.env), catchup.NewTracker(r.committee.Voters, r.committee.ContainsQuorum)
+	j.nonce, j.answers = catchup.DrawRequestNonce(r.env), catchup.NewTracker(r.committee.Voters, r.containsQuorum)
 	j.endedTerms, j.isRequestRepeated = map[ledger.NodeID][]uint64{}, map[ledger.NodeID]bool{}
 	r.recordOwnAnswer()
 }
@@ -149,7 +149,7 @@ func (r *Replica) advanceJoining() {
 	if r.limitAbstention(); r.IsVoting() {
 		return
 	}
-	if !j.isCaughtUp && j.answers.IsCaughtUp(r.committed.Height) {
+	if !j.isCaughtUp && (j.answers.IsCaughtUp(r.committed.Height) || j.hasQuorum && r.ignoresOrdinaryCommits()) {
 		j.isCaughtUp, j.catchUpHeight = true, r.committed.Height
 	}
 	canRejoin := j.isRecovering && j.rejoinTerm != 0

@@ -76,7 +76,7 @@ func (r *Replica) propose() {
 	}
 	term := r.rules.Term
 	isOpening := parent.Term < term && term != r.committee.GetFirstTerm()
-	if isOpening && !r.committee.IsQuorum(r.leading.reporters) {
+	if isOpening && !r.isReportQuorum(term, r.leading.reporters) {
 		return
 	}
 	// Every accepted report is at most rules.Notarized, the parent's round. The

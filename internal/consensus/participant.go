@@ -20,6 +20,8 @@ type Config struct {
 	Collection *ledger.Collection
 	Committee  *Committee
 	Signer     crypto.Signer
+	// IsFormerMember reports whether the log no longer exchanges messages with a node. Only an Archive uses it.
+	IsFormerMember func(ledger.NodeID) bool
 	// GetTimeoutExtension returns the delay of a commit that an overload explains. It must be bounded.
 	GetTimeoutExtension func() time.Duration
 	// Speeds compares the other orderers of Self's cluster. Call Replica.Advance after it has changed.

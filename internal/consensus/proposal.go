@@ -42,6 +42,9 @@ func (r *Replica) handleProposal(from ledger.NodeID, message *wire.Proposal) err
 	if !getHeaderRound(header).IsAfter(getHeaderRound(r.committed)) || header.Height <= r.committed.Height {
 		return nil
 	}
+	if getTier(header.Term) > 0 && r.committee.findMembershipChange(header.Term) == nil {
+		return errUnknownTier
+	}
 	e := r.findEntry(header.Hash[:])
 	if e == nil {
 		if e, err = r.addProposal(header, message); e == nil {
@@ -204,7 +207,7 @@ func (r *Replica) verifyReports(term uint64, reports []*wire.Report) (*Round, er
 	if err != nil {
 		return nil, err
 	}
-	if !r.committee.IsQuorum(signers) || r.verifyReportSignatures(term, reports...) != nil {
+	if !r.isReportQuorum(term, signers) || r.verifyReportSignatures(term, reports...) != nil {
 		return nil, fmt.Errorf("reports for term %d lack a quorum of valid signatures", term)
 	}
 	return &highest, nil
@@ -229,7 +232,7 @@ func (r *Replica) checkProposedHeader(e *entry, parent *ledger.Header) error {
 	if HasEpochEnd(r.listChain(parent.Hash[:])) && (e.Header.Term == parent.Term || e.Header.CountBytes() > 0 || e.Header.Change != nil) {
 		return fmt.Errorf("block %d follows the end of the epoch, and is not the empty first block of a term", e.Header.Height)
 	}
-	return nil
+	return r.checkMembershipChange(e.Header, parent)
 }
 
 // voteToFinalize votes for each linked block of this term that is not known to be final.

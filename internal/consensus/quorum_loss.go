@@ -80,7 +80,7 @@ func (r *Replica) countRecoveryClaims() (claimCount int) {
 
 // IsRecoveryBlocked reports whether a voter is recovering, and the other reachable ones are no quorum for its recovery batch.
 func (r *Replica) IsRecoveryBlocked() bool {
-	return r.countRecoveryClaims() > 0 && !r.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(r.committee.Voters), func(voter ledger.NodeID) bool {
+	return r.countRecoveryClaims() > 0 && !r.containsQuorum(slices.DeleteFunc(slices.Clone(r.committee.Voters), func(voter ledger.NodeID) bool {
 		return r.claimsRecovery(voter) || voter != r.Self && r.isUnreachable(voter)
 	}))
 }
@@ -213,5 +213,5 @@ func (r *Replica) hasWitnesses(answers map[ledger.NodeID]witnessAnswer, isAccept
 			others = append(others, cluster...)
 		}
 	}
-	return r.committee.ContainsQuorum(answered) && !r.committee.ContainsQuorum(others)
+	return r.containsQuorum(answered) && !r.containsQuorum(others)
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -150,6 +151,13 @@ func (r *Replica) Start() {
 // HandleMessage processes a consensus message, and returns an error if the
 // sender misbehaved.
 func (r *Replica) HandleMessage(from ledger.NodeID, message *wire.Message) error {
+	if err := r.dispatchMessage(from, message); !errors.Is(err, errUnknownTier) {
+		return err
+	}
+	return nil
+}
+
+func (r *Replica) dispatchMessage(from ledger.NodeID, message *wire.Message) error {
 	if _, isVoter := r.committee.FindSeat(from); !isVoter && message.GetBlockRequest() == nil {
 		return fmt.Errorf("%T from a node that is not a voter", message.Body)
 	}

@@ -87,7 +87,7 @@ func (r *Replica) handleVotes(from ledger.NodeID, votes *wire.Votes) error {
 	if err != nil {
 		return err
 	}
-	if r.committee.IsQuorum(signers) {
+	if r.committee.isQuorumIn(ballot.Term, signers) {
 		return r.handleCertificate(votes)
 	}
 	if ballot.Kind == kindComplain {
@@ -123,7 +123,7 @@ func (r *Replica) addVotes(ballot Ballot, signatures []*wire.Signature, isRelaye
 		t.isForwarded = true
 		r.sendVotes(r.selectVotes(t, func(seat int) bool { return seat == r.seat }), r.listOtherRelays()...)
 	}
-	if !r.committee.IsQuorum(t.signers) || !r.isCertificateUseful(ballot) {
+	if !r.committee.isQuorumIn(ballot.Term, t.signers) || !r.isCertificateUseful(ballot) {
 		return
 	}
 	certificate := r.selectVotes(t, func(seat int) bool { return r.committee.hasClusterVoted(t.signers, seat) })
@@ -167,7 +167,10 @@ func (r *Replica) verifyCertificate(votes *wire.Votes) (*wire.Votes, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !r.committee.IsQuorum(signers) {
+	if getTier(ballot.Term) > 0 && r.committee.findMembershipChange(ballot.Term) == nil {
+		return nil, errUnknownTier
+	}
+	if !r.committee.isQuorumIn(ballot.Term, signers) {
 		return nil, errors.New("certificate lacks a quorum")
 	}
 	unverified := votes.Signatures

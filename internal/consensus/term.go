@@ -16,7 +16,7 @@ const silentLeaderDivisor = 3
 // GetLeaderTimeout returns how long the leader may take to commit a batch that
 // it was sent. It grows linearly with the terms that have failed in a row.
 func (r *Replica) GetLeaderTimeout() time.Duration {
-	failedTermCount := r.rules.Term - r.getCommittedTerm()
+	failedTermCount := r.rules.Term - max(r.getCommittedTerm(), getEntryTerm(r.rules.Term))
 	return max(r.timeouts.getLeaderTimeout(), r.timeouts.getSyncTimeout()) * time.Duration(2+failedTermCount) / 2
 }
 
@@ -76,7 +76,7 @@ func (r *Replica) enterTerm(term uint64) {
 // extend. The term is durable first, so no vote in an earlier one can follow.
 func (r *Replica) sendReport() {
 	term := r.rules.Term
-	if !r.IsVoting() || term == r.committee.GetFirstTerm() || r.rules.Notarized.Term == term {
+	if !r.canReport() || term == r.committee.GetFirstTerm() || r.rules.Notarized.Term == term {
 		return
 	}
 	report := &wire.Report{Term: term, NotarizedTerm: r.rules.Notarized.Term, NotarizedHeight: r.rules.Notarized.Height}
@@ -130,7 +130,7 @@ func (r *Replica) scheduleProgressTimeout() {
 	case !r.IsVoting() || !r.isAwaitingCommit():
 		r.progressTimer.Stop()
 	case r.progressTimer.IsRunning():
-	case r.complainedAt.IsZero() && r.env.IsLinkDown(r.GetLeader()):
+	case r.complainedAt.IsZero() && (r.env.IsLinkDown(r.GetLeader()) || !r.hasLeader()):
 		r.progressTimer.Reset(0)
 	case r.complainedAt.IsZero() && r.isLeaderSilent():
 		r.progressTimer.Reset(r.GetLeaderTimeout() / silentLeaderDivisor)
@@ -141,7 +141,7 @@ func (r *Replica) scheduleProgressTimeout() {
 
 func (r *Replica) handleProgressTimeout() {
 	// A replica that knows of a later commit is behind; the leader is not at fault.
-	if !getRound(r.finalization).IsAfter(getHeaderRound(r.committed)) || r.env.IsLinkDown(r.GetLeader()) {
+	if !getRound(r.finalization).IsAfter(getHeaderRound(r.committed)) || r.env.IsLinkDown(r.GetLeader()) || r.ignoresOrdinaryCommits() {
 		r.ComplainAboutDelay()
 		r.sendOpenVotes(r.peers...)
 		r.sendReport()

@@ -77,7 +77,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	base := &wire.ApprovalBase{Company: env.Caller.Company, Contract: name}
 	base.Position = min(cmp.Or(t.Approval.BasePosition, env.Position), env.Position)
 	if env.Rules.HasOrderedApprovals && r.isSuperseded(contracts[index], base) {
-		return Effect{Result: answerSupersededApproval(contracts[index], base, digest[:])}
+		return Effect{Result: answerSupersededApproval(contracts[index], base, digest[:], env)}
 	}
 	approval := &wire.PendingApproval{Company: env.Caller.Company, SourceDigest: digest[:]}
 	if env.Rules.HasOrderedApprovals {
@@ -85,6 +85,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		approval.Tentative = t.Approval.Tentative && len(approval.AddedPrefixes) > 0
 	}
 	entry := addApproval(contracts[index], approval)
+	entry.Approvals = slices.DeleteFunc(entry.Approvals, func(a *wire.PendingApproval) bool { return slices.Contains(env.RemovedMembers, a.Company) })
 	if env.Rules.HasOrderedApprovals {
 		writePosition := r.findLastWrite(contracts[index], approval, earlier)
 		if reviewed := t.Approval.ReviewedPosition; reviewed != nil && !isReviewCurrent(contracts[index], approval, *reviewed, writePosition) {
@@ -95,7 +96,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	counted := slices.DeleteFunc(slices.Clone(entry.Approvals), func(a *wire.PendingApproval) bool {
 		return a.Tentative || !bytes.Equal(a.SourceDigest, digest[:])
 	})
-	isUnanimous := len(counted) == len(r.collection.Committee)
+	isUnanimous := len(counted) == len(r.collection.Committee)-len(env.RemovedMembers)
 	if isUnanimous {
 		addVersion(entry, digest[:], env)
 	}
@@ -134,14 +135,15 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		next.installContract(name, installedContract{GetInstalledVersion(entry).Number, program})
 	}
 	return Effect{
-		Result:        buildApprovalResult(entry),
+		Result:        buildApprovalResult(entry, env),
 		Registry:      next,
 		SystemRecords: []SystemRecord{{[]byte{manifestTag}, next.encodedManifest}, {buildSourceKey(digest[:]), source}},
 	}
 }
 
-func buildApprovalResult(entry *wire.ContractEntry) *wire.Result {
-	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{{Exists: true, Data: wire.Encode(entry)}}}
+func buildApprovalResult(entry *wire.ContractEntry, env *Environment) *wire.Result {
+	data := wire.AppendEncoded(wire.Encode(entry), &wire.ContractEntry{RemovedMembers: env.RemovedMembers})
+	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{{Exists: true, Data: data}}}
 }
 
 var emptySourceDigest = sha256.Sum256(nil)

@@ -33,7 +33,7 @@ func findApprovalBase(bases []*wire.ApprovalBase, company uint32, name string) *
 }
 
 // answerSupersededApproval returns a refusal, unless sourceDigest already is the choice of base's company in entry.
-func answerSupersededApproval(entry *wire.ContractEntry, base *wire.ApprovalBase, sourceDigest []byte) *wire.Result {
+func answerSupersededApproval(entry *wire.ContractEntry, base *wire.ApprovalBase, sourceDigest []byte, env *Environment) *wire.Result {
 	isChosen := bytes.Equal(getInstalledDigest(entry), sourceDigest)
 	for _, pending := range entry.Approvals {
 		if pending.Company == base.Company && !pending.Tentative {
@@ -41,7 +41,7 @@ func answerSupersededApproval(entry *wire.ContractEntry, base *wire.ApprovalBase
 		}
 	}
 	if isChosen {
-		return buildApprovalResult(entry)
+		return buildApprovalResult(entry, env)
 	}
 	return buildRefusal(wire.Reason_REASON_CONDITION_FAILED, fmt.Sprintf(
 		"this approval began at position %d, before an installation or another approval of your company; "+

@@ -32,6 +32,8 @@ type Environment struct {
 	Vector ledger.Vector
 	// LogTimeOffsetNs is the block's log time minus TimestampNs.
 	LogTimeOffsetNs int64
+	// RemovedMembers are the companies whose approvals no longer count, ascending.
+	RemovedMembers []uint32
 	// Caller is the credential that signed. Only a metered transaction uses it.
 	Caller   *wire.Credential
 	Registry *Registry

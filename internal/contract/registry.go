@@ -175,7 +175,9 @@ func (t *Transaction) Inspect(env *Environment, load LoadFunc) (_ *wire.Result, 
 		value.Data, value.Exists, err = load(buildSourceKey(t.Inspection.SourceDigest))
 	} else if env.Rules.ReportsLogTime {
 		// Concatenated encodings decode as one message.
-		value.Data = wire.AppendEncoded(slices.Clip(value.Data), &wire.ContractManifest{LogTimeNs: env.TimestampNs + env.LogTimeOffsetNs})
+		value.Data = wire.AppendEncoded(slices.Clip(value.Data), &wire.ContractManifest{
+			LogTimeNs: env.TimestampNs + env.LogTimeOffsetNs, RemovedMembers: env.RemovedMembers,
+		})
 	}
 	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{value}}, err
 }

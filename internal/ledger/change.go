@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -15,7 +17,8 @@ const maxChangeBytes = 2 << 10
 // Change is a well-formed configuration change. See docs/protocol.md.
 type Change struct {
 	wire.Change
-	Encoded []byte
+	Encoded    []byte
+	membership *MembershipChange
 }
 
 // ParseChange decodes a copy of a change.
@@ -27,11 +30,11 @@ func ParseChange(encoded []byte) (*Change, error) {
 	if err := change.UnmarshalVTUnsafe(change.Encoded); err != nil {
 		return nil, fmt.Errorf("decode change: %w", err)
 	}
-	if err := checkFormatVersion(change.FormatVersion); err != nil {
+	if err := cmp.Or(checkFormatVersion(change.FormatVersion), change.parseMembership()); err != nil {
 		return nil, fmt.Errorf("change: %w", err)
 	}
 	isRotation, kindCount := change.KeyEpoch != 0, 0
-	for _, isKind := range []bool{isRotation, change.AddedDependency != 0, change.Seat != nil, change.IsFormatChange()} {
+	for _, isKind := range []bool{isRotation || change.membership != nil, change.AddedDependency != 0, change.Seat != nil, change.IsFormatChange()} {
 		if isKind {
 			kindCount++
 		}
@@ -39,7 +42,7 @@ func ParseChange(encoded []byte) (*Change, error) {
 	if kindCount != 1 || isRotation != (len(change.PublicKey) > 0) {
 		return nil, errors.New("change must have one of a dependency, a key epoch with a public key, a seat, and a format")
 	}
-	if change.FormatVersion != 0 && !isRotation && !change.IsFormatChange() {
+	if change.FormatVersion != 0 && !isRotation && change.GetFormat() <= Format2 {
 		return nil, errors.New("change to format 2 is not a key rotation")
 	}
 	return change, nil
@@ -64,25 +67,29 @@ func (c *Collection) FrameChange(encodedChange []byte) []byte {
 	return FrameMessage(domain, slices.Concat(c.GenesisHash[:], encodedChange))
 }
 
-// ListApprovers returns the companies that must approve a change of collection, ascending.
-func (c *Change) ListApprovers(collection *Collection) []CompanyID {
-	if c.Seat != nil {
+// ListApprovers returns the companies that must approve the change in a log that members order, ascending.
+func (c *Change) ListApprovers(members []CompanyID) []CompanyID {
+	switch {
+	case c.Seat != nil:
 		return []CompanyID{CompanyID(c.Seat.Company)}
+	case c.membership != nil:
+		return c.membership.Approvers
+	default:
+		return members
 	}
-	approvers := make([]CompanyID, len(collection.Committee))
-	for index, seat := range collection.Committee {
-		approvers[index] = seat.Company
-	}
-	return approvers
 }
 
 // IsPending reports whether a descendant of parent may carry the change. Once false, it stays false.
 func (c *Change) IsPending(parent *Header) bool {
-	return c.IsApplicable(parent) || c.IsFormatChange() && c.GetFormat() > parent.GetFormat()
+	return c.IsApplicable(parent) || c.IsFormatChange() && c.GetFormat() > parent.GetFormat() ||
+		c.membership != nil && parent.GetFormat() < Format2
 }
 
 // IsApplicable reports whether a child of parent may carry the change.
 func (c *Change) IsApplicable(parent *Header) bool {
+	if c.membership != nil {
+		return c.membership.isApplicable(parent) && parent.GetFormat() >= Format2
+	}
 	if c.IsFormatChange() {
 		return c.GetFormat() == parent.GetFormat()+1
 	}
@@ -97,6 +104,9 @@ func (c *Change) IsApplicable(parent *Header) bool {
 	return !isPresent && len(parent.AddedDependencies) < MaxAddedDependencies
 }
 
+// RequiresEmptyBlock reports whether the block that carries c, which may be nil, holds no batch.
+func (c *Change) RequiresEmptyBlock() bool { return c.IsFormatChange() || c.GetMembership() != nil }
+
 // setConfiguration sets the fields of a child of parent that follow from change, which may be nil.
 func setConfiguration(fields *wire.Header, parent *Header, change *Change) {
 	fields.AddedDependencies, fields.KeyEpoch, fields.SeatVersions = parent.AddedDependencies, parent.KeyEpoch, parent.SeatVersions
@@ -105,8 +115,9 @@ func setConfiguration(fields *wire.Header, parent *Header, change *Change) {
 	case change == nil:
 	case change.IsFormatChange():
 		fields.FormatVersion = change.FormatVersion
-	case change.KeyEpoch != 0:
-		fields.KeyEpoch, fields.FormatVersion = change.KeyEpoch, max(change.FormatVersion, parent.FormatVersion)
+	case change.KeyEpoch != 0 || change.membership != nil:
+		// A later rotation may overtake a removal. The removed members never got that key either.
+		fields.KeyEpoch, fields.FormatVersion = max(change.KeyEpoch, parent.KeyEpoch), max(change.FormatVersion, parent.FormatVersion)
 	case change.Seat != nil:
 		fields.SeatVersions = make([]*wire.SeatVersion, len(parent.collection.Seats))
 		for index, seat := range parent.collection.Seats {
@@ -135,8 +146,11 @@ func checkConfiguration(header, parent *Header) error {
 		return errors.New("its format does not follow from its parent's and its change")
 	}
 	// So every batch has the same rules in its block and in that block's parent.
-	if header.Change.IsFormatChange() && header.CountBytes()+header.CountTransactions() > 0 {
-		return errors.New("it changes the format, but is not empty")
+	if header.Change.RequiresEmptyBlock() && header.CountBytes()+header.CountTransactions() > 0 {
+		return errors.New("it changes the format or the membership, but is not empty")
+	}
+	if membership := deriveMembership(parent, header.Change); membership != header.Membership && !proto.Equal(membership, header.Membership) {
+		return errors.New("its membership does not follow from its parent's and its change")
 	}
 	if !slices.Equal(header.AddedDependencies, expected.AddedDependencies) || header.KeyEpoch != expected.KeyEpoch ||
 		!slices.EqualFunc(header.SeatVersions, expected.SeatVersions, isSameVersion) {
@@ -146,11 +160,16 @@ func checkConfiguration(header, parent *Header) error {
 }
 
 // VerifyChange checks that every company that must approve header's change, if it has one, has signed it.
-func (d *Directory) VerifyChange(collection *Collection, header *Header) error {
+// The header is in the log of the member owner.
+func (d *Directory) VerifyChange(owner CompanyID, header *Header) error {
 	if header.Change == nil {
 		return nil
 	}
-	approvers, signatures := header.Change.ListApprovers(collection), header.SignedChange.Signatures
+	collection, members := header.collection, header.ListOrderingMembers(owner)
+	approvers, signatures := header.Change.ListApprovers(members), header.SignedChange.Signatures
+	if header.Change.Seat != nil && !slices.Contains(members, approvers[0]) {
+		return fmt.Errorf("block %d replaces the seat of company %d, which no longer orders the collection", header.Height, approvers[0])
+	}
 	if len(signatures) != len(approvers) {
 		return fmt.Errorf("change in block %d has %d signatures, expected %d", header.Height, len(signatures), len(approvers))
 	}
@@ -183,7 +202,7 @@ func (a *Approval) Encode() *wire.ChangeApproval {
 // VerifyApproval checks that approval is for collection, and signed by a company that must approve its change.
 func (d *Directory) VerifyApproval(collection *Collection, approval *Approval) error {
 	if CollectionID(approval.Collection) != collection.ID || !collection.HasMember(approval.Company) ||
-		!slices.Contains(approval.ListApprovers(collection), approval.Company) {
+		!slices.Contains(approval.ListApprovers([]CompanyID{approval.Company}), approval.Company) {
 		return fmt.Errorf("approval is for another collection, or not one that company %d can give", approval.Company)
 	}
 	if approval.Seat != nil {

@@ -44,10 +44,10 @@ func TestChangeNeedsEveryMembersSignature(t *testing.T) {
 		{[]ledger.CompanyID{2, 2}, "invalid signature of maker"},
 	} {
 		header := f.buildEmptyChild(ledger.NewGenesisHeader(f.shared), 0, f.signChange(&wire.Change{KeyEpoch: 1, PublicKey: []byte{1}, FormatVersion: 2}, test.signers...))
-		checkError(t, f.VerifyChange(f.shared, header), test.expected)
+		checkError(t, f.VerifyChange(1, header), test.expected)
 	}
 	header := f.buildEmptyChild(ledger.NewGenesisHeader(f.private), 1, f.signChange(&wire.Change{KeyEpoch: 1, PublicKey: []byte{1}, FormatVersion: 2}, 1))
-	checkError(t, f.VerifyChange(f.private, header), "another collection")
+	checkError(t, f.VerifyApproval(f.private, &ledger.Approval{Change: header.Change, Company: 1, Signature: header.SignedChange.Signatures[0]}), "another collection")
 }
 
 func TestConfigurationFollowsFromChanges(t *testing.T) {
@@ -101,9 +101,9 @@ func TestSeatChangeNeedsOnlyItsCompanyAndAppliesOnce(t *testing.T) {
 		return f.buildEmptyChild(parent, 0, f.signChange(&wire.Change{Seat: seat}, signer))
 	}
 	genesis := ledger.NewGenesisHeader(f.shared)
-	checkError(t, f.VerifyChange(f.shared, buildChild(genesis, 2, 3, 1)), "invalid signature of supplier")
+	checkError(t, f.VerifyChange(1, buildChild(genesis, 2, 3, 1)), "invalid signature of supplier")
 	end := buildChild(genesis, 2, 3, 2)
-	checkError(t, errors.Join(f.VerifyChange(f.shared, end), f.CheckExtends(end, genesis)), "")
+	checkError(t, errors.Join(f.VerifyChange(1, end), f.CheckExtends(end, genesis)), "")
 	if !end.EndsEpoch() || !f.IsCheckpoint(end) || end.GetGeneration(1) != 0 || end.GetGeneration(2) != 3 {
 		t.Errorf("the header is %v, expected a checkpoint that ends the epoch, with the supplier's generation 3", &end.Header)
 	}

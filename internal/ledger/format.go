@@ -56,7 +56,7 @@ func (h *Header) HasEarlierOutcomes() bool {
 
 // deriveFormatStart returns the FormatStartLogSeconds of a child of parent. change may be nil.
 func deriveFormatStart(fields *wire.Header, parent *Header, change *Change) uint64 {
-	if change.IsFormatChange() {
+	if change != nil && change.GetFormat() > max(parent.GetFormat(), Format2) {
 		return uint64((fields.TimestampNs + fields.LogTimeOffsetNs) / int64(time.Second))
 	}
 	return parent.FormatStartLogSeconds
@@ -68,7 +68,9 @@ func NewFormatChange(collection CollectionID, format Format) *wire.Change {
 }
 
 // IsFormatChange reports whether c, which may be nil, only raises the format.
-func (c *Change) IsFormatChange() bool { return c != nil && c.GetFormat() > Format2 }
+func (c *Change) IsFormatChange() bool {
+	return c != nil && c.GetFormat() > Format2 && c.membership == nil
+}
 
 // GetFormat returns the format that the collection has at least, once its log has the change.
 func (c *Change) GetFormat() Format { return DecodeFormat(c.FormatVersion) }

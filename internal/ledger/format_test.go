@@ -59,7 +59,7 @@ func TestFormatChangeKeepsKeyAndAppliesOnceAfterFormat2(t *testing.T) {
 	if changed.KeyEpoch != 0 || rotated.GetFormat() != ledger.Format3 || rotated.FormatStartLogSeconds != 1000 {
 		t.Errorf("the headers are %v and %v, expected key epoch 0, and format 3 from log time 1000", &changed.Header, &rotated.Header)
 	}
-	checkError(t, f.VerifyChange(f.shared, changed), "has 1 signatures")
+	checkError(t, f.VerifyChange(1, changed), "has 1 signatures")
 	checkError(t, f.CheckExtends(f.buildEmptyChild(changed, 0, change), changed), "does not apply")
 	checkError(t, f.CheckExtends(f.buildEmptyChild(changed, 0, f.signChange(&wire.Change{KeyEpoch: 1, PublicKey: []byte{1}})), changed), "does not apply")
 	rotated.FormatStartLogSeconds--

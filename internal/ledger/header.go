@@ -29,6 +29,8 @@ type Header struct {
 	// FormatStartLogSeconds is that of wire.HeaderExtension, and zero before format 3.
 	FormatStartLogSeconds uint64
 	CheckpointTimer
+	// Membership is that of wire.HeaderExtension. It is read-only, and usually nil.
+	Membership *wire.Membership
 
 	collection *Collection
 }
@@ -49,6 +51,7 @@ func (p Parameters) NewHeader(parent *Header, fields *wire.Header) *Header {
 	extension := &wire.HeaderExtension{FormatStartLogSeconds: deriveFormatStart(fields, parent, change)}
 	p.deriveCheckpointTimer(fields, parent).encodeTimer(extension)
 	fields.LogBytes = parent.LogBytes + p.computeCharge(fields, extension.TimedCheckpoint)
+	extension.Membership = deriveMembership(parent, change)
 	header, err := decodeHeader(parent.collection, wire.AppendEncoded(wire.Encode(fields), extension))
 	if err != nil {
 		panic(fmt.Sprintf("decode a header just encoded: %v", err))
@@ -80,6 +83,7 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 		if err := extension.UnmarshalVTUnsafe(encoded); err != nil {
 			return nil, err
 		}
+		header.Membership = extension.Membership
 		header.FormatStartLogSeconds = extension.FormatStartLogSeconds
 		header.CheckpointTimer = decodeCheckpointTimer(&extension)
 	}
@@ -111,7 +115,8 @@ func (p Parameters) ParseHeader(collection *Collection, encoded []byte) (*Header
 		return nil, fmt.Errorf("header does not have %d dependency entries", len(header.Dependencies))
 	case len(header.SeatVersions) != 0 && len(header.SeatVersions) != len(collection.Seats):
 		return nil, fmt.Errorf("header has %d seat versions, expected %d", len(header.SeatVersions), len(collection.Seats))
-	case header.EndsEpoch() && (p.CheckSeat(header.Change.Seat) != nil || !collection.HasMember(CompanyID(header.Change.Seat.Company))):
+	case header.Change != nil && header.Change.Seat != nil &&
+		(p.CheckSeat(header.Change.Seat) != nil || !collection.HasMember(CompanyID(header.Change.Seat.Company))):
 		return nil, errors.New("header's new seat is malformed, or not a member's")
 	case header.CountBytes() > MaxBlockBytes || header.CountTransactions() > MaxTransactionsPerBlock:
 		return nil, fmt.Errorf("block of %d bytes and %d transactions exceeds a limit", header.CountBytes(), header.CountTransactions())

@@ -12,6 +12,8 @@ type Rules struct {
 	AcceptsSubmissions bool
 	// HasHeaderExtension: a header also has the fields of wire.HeaderExtension.
 	HasHeaderExtension bool
+	// HasMembershipChanges: a change may remove members or close the collection.
+	HasMembershipChanges bool
 	// HasClockEras: a timestamp may step back, which starts a clock era and expires earlier submissions.
 	HasClockEras bool
 	// HasReplyReservations: section summaries and the log size include the bytes reserved for replies.

@@ -6,6 +6,7 @@ func buildFormat3Rules() Rules {
 
 	// Ordering.
 	rules.HasHeaderExtension = true
+	rules.HasMembershipChanges = true
 	rules.AdvancesOnlyReadDependencies = true
 	rules.HasBlockBudget = true
 	rules.ChargesWork = true

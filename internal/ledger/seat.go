@@ -57,8 +57,10 @@ func (d *Directory) NewSeat(encoded *wire.Seat) *Seat {
 // GetVerifier returns the verifier of the votes of the seat's orderer with the given index.
 func (s *Seat) GetVerifier(index int) (crypto.Verifier, error) { return s.verifiers[index]() }
 
-// EndsEpoch reports whether the block replaces a seat.
-func (h *Header) EndsEpoch() bool { return h.Change != nil && h.Change.Seat != nil }
+// EndsEpoch reports whether the block replaces a seat or changes the membership.
+func (h *Header) EndsEpoch() bool {
+	return h.Change != nil && (h.Change.Seat != nil || h.Change.membership != nil)
+}
 
 // getSeatVersion returns the version, with this block's change, of the seat with the given index.
 func (h *Header) getSeatVersion(seat int) *wire.SeatVersion {

@@ -31,7 +31,7 @@ func (r Report) WriteText(output io.Writer) error {
 		if c.LagBlocks > 0 {
 			lag = fmt.Sprintf("%d blocks at %s", c.LagBlocks, c.SlowestNode)
 		}
-		text = fmt.Appendf(text, "%s\t%s\t%d\t%.0f\t%s\t%s\t%s\n", c.Company, escapeText(c.Name), c.Position, c.Rate, leader, lag, c.describeFormat())
+		text = fmt.Appendf(text, "%s\t%s\t%d\t%.0f\t%s\t%s\t%s\n", c.Company, c.describeName(), c.Position, c.Rate, leader, lag, c.describeFormat())
 	}
 	if len(r.Problems) > 0 {
 		text = append(text, '\n')
@@ -55,6 +55,17 @@ func (p Problem) describe() string {
 		return text
 	}
 	return text + " (reported by " + formatNodeNames(p.Reporters, maxListedReporters) + ")"
+}
+
+func (c Collection) describeName() string {
+	switch name := escapeText(c.Name); {
+	case c.IsClosed:
+		return name + " (closed)"
+	case len(c.RemovedMembers) > 0:
+		return name + " (without " + escapeText(strings.Join(c.RemovedMembers, ", ")) + ")"
+	default:
+		return name
+	}
 }
 
 func (c Collection) describeFormat() string {

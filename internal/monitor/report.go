@@ -42,6 +42,9 @@ type Collection struct {
 	// Format is zero if no node reports one. MissingFormatApprovals names the members that have not approved the newest.
 	Format                 ledger.Format `json:"format,omitempty"`
 	MissingFormatApprovals []string      `json:"missing_format_approvals,omitempty"`
+	// Only orderers report IsClosed and RemovedMembers.
+	IsClosed       bool     `json:"closed,omitempty"`
+	RemovedMembers []string `json:"removed_members,omitempty"`
 }
 
 // Kind classifies a Problem.
@@ -184,6 +187,7 @@ func summarizeCollection(key collectionKey, list []progress) Collection {
 	median := findMedian(outermost, func(p progress) uint64 { return p.Height })
 	summary := Collection{
 		Company: key.company, Name: key.name, Height: median.Height, Position: median.Position,
+		IsClosed: median.IsClosed, RemovedMembers: median.RemovedMembers,
 		Rate: findMedian(outermost, func(p progress) float64 { return p.rate }).rate,
 	}
 	if voters := slices.DeleteFunc(outermost, func(p progress) bool { return p.Leader == "" }); len(voters) > 0 {

@@ -43,6 +43,8 @@ type Scrubber interface {
 type Status struct {
 	Ready       bool               `json:"ready"`
 	Collections []CollectionStatus `json:"collections"`
+	// FormerPeers names the nodes to which an orderer no longer needs a link.
+	FormerPeers []string `json:"-"`
 	// Anomalies is set by filters.
 	Anomalies []Anomaly `json:"anomalies,omitempty"`
 	// ObservedPeers names the neighbors that a filter checks for anomalies.
@@ -100,6 +102,11 @@ type CollectionStatus struct {
 	// LacksPartners is set by an orderer whose company's voters reach too few of the other members' for a quorum,
 	// or too few with a voting record while a voter is recovering.
 	LacksPartners bool `json:"lacks_partners,omitempty"`
+	// Orderers set IsClosed, and name the members that the log has removed.
+	IsClosed       bool     `json:"closed,omitempty"`
+	RemovedMembers []string `json:"removed_members,omitempty"`
+	// IsClosing is set by an orderer whose company has approved the closure, until the log has it.
+	IsClosing bool `json:"closing,omitempty"`
 	// IsUnstarted is set by an orderer whose readiness ignores the collection, because its committee has never had a quorum.
 	IsUnstarted bool `json:"is_unstarted,omitempty"`
 }

@@ -67,6 +67,12 @@ func (a logAdapter) HoldsMinimum(id ledger.CollectionID, position uint64) bool {
 	return isHeld
 }
 
+func (a logAdapter) IsReadableBy(members []ledger.CompanyID) bool { return a.log.isReadableBy(members) }
+
+func (a logAdapter) IsDependencyClosed(id ledger.CollectionID) bool {
+	return a.log.frontiers.IsClosedTo(id, a.log.committee.Members)
+}
+
 func (a logAdapter) GetReadGate() mempool.ReadGate { return a.log.readGate }
 
 func (a logAdapter) FindStall(dependency ledger.CollectionID, section int) (time.Time, bool) {

@@ -48,9 +48,10 @@ func (o *approvalOffer) listPending() (pending []*ledger.Approval) {
 
 // buildMessage returns nil if no approval is pending. An orderer that has lost its voting record offers
 // no seat, so a seat is ready only if 2f+1 of its orderers can vote. Fewer could never order a recovery batch.
-// The offer omits formats that a peer of version does not know. It is sent even if that leaves it empty, since a
+// The offer omits formats that a peer of version does not know, and changes of membership in which receiver has no part.
+// It is sent even if that leaves it empty, since a
 // link has no negotiated version until a message has made it connect.
-func (o *approvalOffer) buildMessage(version wire.ProtocolVersion) *wire.Message {
+func (o *approvalOffer) buildMessage(receiver ledger.NodeID, version wire.ProtocolVersion) *wire.Message {
 	pending := o.listPending()
 	if len(pending) == 0 {
 		return nil
@@ -58,6 +59,9 @@ func (o *approvalOffer) buildMessage(version wire.ProtocolVersion) *wire.Message
 	log, offer := o.log, &wire.ChangeApprovals{}
 	isRecovering := log.isRecoveringFollower() || log.voter != nil && log.voter.replica.IsRecovering()
 	for _, approval := range pending {
+		if membership := approval.GetMembership(); membership != nil && !membership.HasApprover(receiver.Cluster().Company) {
+			continue
+		}
 		if (approval.Seat == nil || !isRecovering) && approval.GetFormat().GetWireVersion() <= version {
 			offer.Approvals = append(offer.Approvals, approval.Encode())
 		}
@@ -76,7 +80,7 @@ func (o *approvalOffer) restart() {
 }
 
 func (o *approvalOffer) sendToVoters() {
-	log, message := o.log, o.buildMessage(wire.CurrentVersion)
+	log, message := o.log, o.buildMessage(o.log.self, wire.CurrentVersion)
 	if message == nil {
 		o.timer.Stop()
 		return
@@ -100,7 +104,7 @@ func (o *approvalOffer) handleLinkUp(peer ledger.NodeID) {
 }
 
 func (o *approvalOffer) sendToVoter(peer ledger.NodeID) {
-	if message := o.buildMessage(o.log.env.GetWireVersion(peer)); message != nil {
+	if message := o.buildMessage(peer, o.log.env.GetWireVersion(peer)); message != nil {
 		o.log.send(message, peer)
 	}
 }

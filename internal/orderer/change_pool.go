@@ -71,9 +71,18 @@ func (p *changePool) handleOffer(from ledger.NodeID, offer *wire.ChangeApprovals
 		}
 	}
 	if p.update(); p.hasReadyChange() {
+		p.startMembershipChanges()
 		p.voter.replica.Advance()
 	}
 	return err
+}
+
+func (p *changePool) startMembershipChanges() {
+	for _, offered := range p.changes {
+		if membership := offered.GetMembership(); membership != nil && offered.isReady {
+			p.voter.replica.StartMembershipChange(membership)
+		}
+	}
 }
 
 func (p *changePool) addApproval(from ledger.NodeID, encoded *wire.ChangeApproval) error {
@@ -112,7 +121,7 @@ func (p *changePool) update() {
 	})
 	for _, offered := range p.changes {
 		offered.isReady = offered.IsApplicable(log.history.committed) && len(p.listMissingApprovers(offered)) == 0 &&
-			!log.exceedsEpochRate(offered.Change, log.env.Now())
+			!log.exceedsEpochRate(offered.Change, log.env.Now()) && !log.awaitsDependentClosure(offered.GetMembership())
 	}
 	if p.hasReadyChange() {
 		node.StartTimer(p.timer, p.getTimeout())
@@ -128,7 +137,7 @@ func (p *changePool) listMissingApprovers(offered *offeredChange) (missing []led
 	for sender := range offered.senders { // The counts do not depend on the order.
 		senderCounts[sender.Cluster()]++
 	}
-	for _, company := range offered.ListApprovers(log.collection) {
+	for _, company := range offered.ListApprovers(log.committee.Members) {
 		for shard := range log.directory.ShardCount {
 			if senderCounts[ledger.ClusterID{Company: company, Shard: shard}] <= 2*log.directory.OrdererFaults {
 				missing = append(missing, company)
@@ -164,6 +173,9 @@ func (p *changePool) hasReadyChange() bool {
 // is known to be closed only if this orderer holds what parent names.
 func (p *changePool) selectChange(parent *ledger.Header) *ledger.Change {
 	for _, offered := range p.changes {
+		if !offered.GetMembership().IsEqual(p.voter.replica.GetMembershipChange()) {
+			continue
+		}
 		if offered.isReady && offered.IsApplicable(parent) && (offered.AddedDependency == 0 || p.voter.log.frontiers.CanAddDependency(parent, offered.Change)) {
 			return offered.Change
 		}
@@ -175,7 +187,7 @@ func (p *changePool) selectChange(parent *ledger.Header) *ledger.Change {
 func (p *changePool) buildSignedChange(change *ledger.Change) *wire.SignedChange {
 	index, _ := p.findChange(change)
 	signed := &wire.SignedChange{Change: change.Encoded}
-	for _, company := range change.ListApprovers(p.voter.log.collection) {
+	for _, company := range change.ListApprovers(p.voter.log.committee.Members) {
 		signed.Signatures = append(signed.Signatures, p.changes[index].signatures[company])
 	}
 	return signed

@@ -127,7 +127,7 @@ func TestAbandonedRotationsDisplaceNoOtherApproval(t *testing.T) {
 	}
 	c := startClusterWith(t, omitLargest(buildDirectory()))
 	c.updateOrderer(c.subject.self.Index(), omitLargest(buildDirectory(changes...)))
-	offered := c.subject.offer.buildMessage(wire.CurrentVersion).GetApprovals().GetApprovals()
+	offered := c.subject.offer.buildMessage(c.subject.self, wire.CurrentVersion).GetApprovals().GetApprovals()
 	for _, expected := range []*wire.Change{changes[0], changes[len(changes)-1]} {
 		if !slices.ContainsFunc(offered, func(approval *wire.ChangeApproval) bool { return slices.Equal(approval.Change, wire.Encode(expected)) }) {
 			t.Errorf("the offer of %d approvals lacks %v", len(offered), expected)

@@ -22,7 +22,7 @@ func (l *collectionLog) exceedsEpochRate(change *ledger.Change, blockTime time.T
 	}
 	changeCount, end := 0, l.committee.Genesis
 	for _, epoch := range slices.Backward(l.pastEpochs) {
-		if end.Change.Seat.Company == change.Seat.Company {
+		if end.Change.Seat.GetCompany() == change.Seat.Company {
 			if changeCount++; changeCount == maxSeatChangeCount {
 				return timing.GetRemaining(seatChangeWindow, time.Unix(0, end.TimestampNs), blockTime) > 0
 			}

@@ -21,8 +21,8 @@ type pastEpoch struct {
 func (l *collectionLog) buildConsensusConfig() consensus.Config {
 	return consensus.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
-		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension,
-		Speeds:              l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies,
+		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension, IsFormerMember: l.isFormerMember,
+		Speeds: l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies,
 	}
 }
 
@@ -49,7 +49,7 @@ func (l *collectionLog) loadEndedEpochs() error {
 		if l.hasSeatIn(l.committee) {
 			epoch.archive = consensus.NewArchive(l.env, l.buildConsensusConfig(), l.store, end.Height, proof)
 		}
-		l.pastEpochs, l.committee = append(l.pastEpochs, epoch), l.committee.BuildNext(l.directory, end)
+		l.pastEpochs, l.committee = append(l.pastEpochs, epoch), l.committee.BuildNext(l.directory, l.self.Cluster().Company, end)
 	}
 }
 

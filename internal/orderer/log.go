@@ -6,6 +6,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/admission"
 	"pinegate.example/cordon/internal/orderer/budget"
 	"pinegate.example/cordon/internal/orderer/checkpoint"
@@ -21,10 +22,14 @@ import (
 // collectionLog is everything that an orderer does for one collection.
 type collectionLog struct {
 	*Orderer
+	// env is the orderer's, or a memberEnv.
+	env        node.Env
 	collection *ledger.Collection
 	// committee is that of the epoch after the committed block.
 	committee  *consensus.Committee
 	pastEpochs []pastEpoch
+	// membershipChanges are those that this company has approved.
+	membershipChanges []*ledger.MembershipChange
 	// dependents are the logs that have this one as a dependency, or can add it.
 	dependents []*collectionLog
 
@@ -66,11 +71,14 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 		return nil, fmt.Errorf("%s is not a member", o.self)
 	}
 	log := &collectionLog{
-		Orderer: o, collection: collection, committee: consensus.NewCommittee(o.directory.Parameters, collection),
-		store: newLogStore(o, collection),
+		Orderer: o, env: o.env, collection: collection, committee: consensus.NewCommittee(o.directory.Parameters, collection),
+		store: newLogStore(o, collection), membershipChanges: collection.ListMembershipChanges(),
 		bodies: bodies.NewTable(bodies.Config{
 			Self: o.self, Parameters: o.directory.Parameters, Collection: collection, Fetcher: o.fetcher, CacheUsage: &o.cacheUsage,
 		}),
+	}
+	if len(log.membershipChanges) > 0 {
+		log.env = memberEnv{o.env, log}
 	}
 	var err error
 	if log.history, err = loadHistory(log.store); err != nil {

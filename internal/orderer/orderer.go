@@ -162,6 +162,8 @@ func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	switch {
 	case from.Role() == ledger.RoleClient:
 		err = o.handleClientMessage(from, log, message)
+	case log != nil && log.isFormerMember(from):
+		// Nobody has told the sender, so this is no misbehavior.
 	case from.Role() == ledger.RoleOrderer && o.isSharedWith(from, message) && o.fetcher.HandleMessage(from, message):
 	case message.GetAnchorRequest() != nil:
 		err = o.handleAnchorRequest(from, message)
@@ -240,7 +242,7 @@ func (o *Orderer) GetStatus() node.Status {
 	if o.anchorFetcher != nil {
 		return o.getStatusWithoutLogs()
 	}
-	status := node.Status{Ready: o.isNodeReady()}
+	status := node.Status{FormerPeers: o.listFormerPeers(), Ready: o.isNodeReady()}
 	for _, log := range o.logs {
 		status.Collections = append(status.Collections, log.getStatus())
 	}

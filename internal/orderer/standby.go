@@ -33,7 +33,7 @@ type standby struct {
 }
 
 func (s *standby) isNeeded() bool {
-	l, memberCount := s.log, len(s.log.collection.Committee)
+	l, memberCount := s.log, len(s.log.committee.Members)
 	return l.voter == nil && consensus.CountQuorumClusters(memberCount) < memberCount &&
 		l.history.committed.GetRules().AdvancesOnlyReadDependencies && l.announcer.IsUnreachable(l.committee.GetCluster(l.self.Cluster().Company))
 }

@@ -35,6 +35,9 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		Format:             l.history.delivered.GetFormat(),
 		PendingWork:        l.describePendingWork(),
 		LacksPartners:      l.lacksPartners(),
+		IsClosed:           l.history.delivered.IsClosed(),
+		IsClosing:          l.isClosing(),
+		RemovedMembers:     l.listRemovedMembers(),
 	}
 	switch {
 	case l.voter != nil:
@@ -167,6 +170,6 @@ func (l *collectionLog) lacksPartners() bool {
 		return l.catchUp.needsHeights() && len(reporters) > l.directory.OrdererFaults
 	}
 	return l.voter.replica.IsRecoveryBlocked() || !l.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(l.committee.Voters), func(id ledger.NodeID) bool {
-		return id.Cluster().Company != l.self.Cluster().Company && l.env.IsLinkDown(id)
+		return id.Cluster().Company != l.self.Cluster().Company && (l.env.IsLinkDown(id) || l.isFormerMember(id))
 	}))
 }

@@ -138,8 +138,11 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 		return v.assembleBlock(term, parent, mempool.Content{}, nil)
 	}
 	change := v.changes.selectChange(parent)
-	if change.IsFormatChange() {
+	if change.RequiresEmptyBlock() {
 		return v.assembleBlock(term, parent, mempool.Content{}, change)
+	}
+	if v.replica.GetMembershipChange() != nil {
+		return nil // This orderer has restarted, and awaits the offers again.
 	}
 	isRequired = isRequired || change != nil || v.isIdleCheckpointDue(parent) && !v.log.mempool.HasOrderableBatch()
 	if !isRequired {
@@ -208,7 +211,7 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	if contentErr != nil && !errors.Is(contentErr, consensus.ErrDeferred) {
 		return contentErr
 	}
-	if err := v.log.directory.VerifyChange(v.log.collection, header); err != nil {
+	if err := v.log.directory.VerifyChange(v.log.self.Cluster().Company, header); err != nil {
 		return err
 	}
 	if v.log.exceedsEpochRate(header.Change, time.Unix(0, header.TimestampNs)) {

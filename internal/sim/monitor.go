@@ -21,6 +21,9 @@ const commitKeyTag = 'c'
 // chain is the blocks of one collection that honest orderers have committed.
 type chain struct {
 	collection *ledger.Collection
+	// owner is the member whose log the chain follows once the collection is closed. The logs of excluded are not checked.
+	owner    ledger.CompanyID
+	excluded []ledger.CompanyID
 	// committee orders the block after the tip.
 	committee *consensus.Committee
 	// pastCommittees is indexed by epoch.
@@ -61,7 +64,7 @@ func newMonitor(w *World) *monitor {
 	m.readiness = &readinessMonitor{world: w, starts: map[*Node]*nodeStart{}}
 	for _, collection := range w.Collections {
 		m.chains = append(m.chains, &chain{
-			collection: collection, committee: consensus.NewCommittee(w.Parameters, collection),
+			collection: collection, owner: collection.Committee[0].Company, committee: consensus.NewCommittee(w.Parameters, collection),
 			headers: []*ledger.Header{ledger.NewGenesisHeader(collection)}, proposedAt: map[string]time.Duration{},
 		})
 	}
@@ -193,6 +196,9 @@ func (s *observedStore) Apply(batch *kv.Batch) error {
 		if key := operation.Key; len(key) == 9 && key[0] == commitKeyTag && !s.node.isByzantine {
 			m := s.node.world.monitor
 			c := m.findChain(ledger.CollectionID(binary.BigEndian.Uint64(key[1:])))
+			if !c.isFollowedBy(s.node.ID.Cluster().Company, operation.Version) {
+				continue
+			}
 			if err := m.observeCommit(c, operation.Version, operation.Value); err != nil {
 				m.world.ReportViolation("%s committed block %d of %s: %w", s.node.ID, operation.Version, c.collection.Name, err)
 			}
@@ -228,9 +234,9 @@ func (m *monitor) observeCommit(c *chain, height uint64, encoded []byte) error {
 	if header.EndsEpoch() {
 		w.Counters["event/epoch"]++
 		c.pastCommittees = append(c.pastCommittees, c.committee)
-		c.committee = c.committee.BuildNext(w.GetDirectory(c.collection.Committee[0].Company), header)
+		c.committee = c.committee.BuildNext(w.GetDirectory(c.owner), c.owner, header)
 	}
-	return errors.Join(w.Parameters.CheckExtends(header, parent), w.GetDirectory(c.collection.Committee[0].Company).VerifyChange(c.collection, header), m.checkVector(header))
+	return errors.Join(w.Parameters.CheckExtends(header, parent), w.GetDirectory(c.owner).VerifyChange(c.owner, header), m.checkVector(header))
 }
 
 // checkVector requires that a dependency vector names committed blocks and is closed.

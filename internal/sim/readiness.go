@@ -95,6 +95,9 @@ func (m *readinessMonitor) checkOrderer(n *Node, progress node.CollectionStatus,
 	if progress.Height > c.getTip().Height {
 		return // No honest orderer has stored this block yet.
 	}
+	if slices.Contains(c.excluded, company) || progress.IsClosed && company != c.owner {
+		return // The chain is not this company's log.
+	}
 	isAbandoned := progress.IsUnstarted && n.Directory.FindCollection(c.collection.ID).IsAbandoned
 	if committees := append(slices.Clip(c.pastCommittees), c.committee); !isAbandoned && int(progress.Epoch) < len(committees) {
 		generation := committees[progress.Epoch].Genesis.GetGeneration(company)
@@ -116,7 +119,11 @@ func (m *readinessMonitor) checkOrderer(n *Node, progress node.CollectionStatus,
 		if cluster := committee.GetCluster(company); cluster != n.ID.Cluster() {
 			return countInTier(reached, cluster, ledger.RoleOrderer) > 2*w.Parameters.OrdererFaults
 		}
-		return committee.ContainsQuorum(reached)
+		lacksVoters := func(member ledger.CompanyID) bool {
+			return countInTier(reached, committee.GetCluster(member), ledger.RoleOrderer) <= 2*w.Parameters.OrdererFaults
+		}
+		hasApprovers := func(change *ledger.MembershipChange) bool { return !slices.ContainsFunc(change.Approvers, lacksVoters) }
+		return committee.ContainsQuorum(reached) || slices.ContainsFunc(n.Directory.FindCollection(c.collection.ID).ListMembershipChanges(), hasApprovers)
 	}
 	if !hasReachedSources(c.committee) && !slices.ContainsFunc(c.pastCommittees, hasReachedSources) {
 		w.ReportViolation("%s is ready at block %d of %s, before it has caught up", n.ID, progress.Height, progress.Name)

@@ -34,6 +34,16 @@ func TestAdmitFollowsTheHeadersDependencies(t *testing.T) {
 	}
 }
 
+func TestAdmitRefusesRemovedMember(t *testing.T) {
+	f, header := newFixture(t), newHeader()
+	opened := f.Openers[f.private.ID].Open(require.Value(ledger.ParseSubmission(f.private, f.sealTransactions(buildIncrement("k")).Encoded)))
+	before := opened.Admit(0, header)
+	header.Membership = &wire.Membership{RemovedMembers: []uint32{uint32(maker)}}
+	if after := opened.Admit(0, header); before != admitted || after != unauthorized {
+		t.Errorf("got %s before the removal and %s after it", before, after)
+	}
+}
+
 func TestRetiredKeyOpensNothingNew(t *testing.T) {
 	f := newFixture(t)
 	retired, retiredSession := f.Openers[f.private.ID], f.session

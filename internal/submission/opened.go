@@ -175,7 +175,7 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 		return wire.Reason_REASON_EXPIRED
 	case o.certification != nil && blockSeconds > o.certification.notAfter:
 		return wire.Reason_REASON_UNAUTHORIZED
-	case !o.IsInScope(index, header), !o.credential.isValidAt(blockSeconds):
+	case header.HasRemoved(ledger.CompanyID(envelope.Company)), !o.IsInScope(index, header), !o.credential.isValidAt(blockSeconds):
 		return wire.Reason_REASON_UNAUTHORIZED
 	case transaction.Revocation != nil && !IsRevocationBy(o.opener.directory.FindCompany(ledger.CompanyID(envelope.Company)), transaction.Revocation):
 		return wire.Reason_REASON_UNAUTHORIZED

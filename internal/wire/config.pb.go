@@ -918,6 +918,107 @@ func (x *Change) GetFormatVersion() uint32 {
 	return 0
 }
 
+// ChangeExtension decodes from the same bytes as a Change of format 3 or later. Its field is not in Change,
+// because a committed change of an earlier format may have any content under that number.
+type ChangeExtension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Membership    *MembershipChange      `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeExtension) Reset() {
+	*x = ChangeExtension{}
+	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeExtension) ProtoMessage() {}
+
+func (x *ChangeExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeExtension.ProtoReflect.Descriptor instead.
+func (*ChangeExtension) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ChangeExtension) GetMembership() *MembershipChange {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+// MembershipChange removes members or closes a collection. It also raises the format to that of its Change.
+type MembershipChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The members that approve and order the change, ascending. No other member takes part.
+	Approvers []uint32 `protobuf:"varint,1,rep,packed,name=approvers,proto3" json:"approvers,omitempty"`
+	// Unless it is set, the approvers are the remaining members, and the Change also rotates the key.
+	Closes        bool `protobuf:"varint,2,opt,name=closes,proto3" json:"closes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipChange) Reset() {
+	*x = MembershipChange{}
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipChange) ProtoMessage() {}
+
+func (x *MembershipChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
+func (*MembershipChange) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MembershipChange) GetApprovers() []uint32 {
+	if x != nil {
+		return x.Approvers
+	}
+	return nil
+}
+
+func (x *MembershipChange) GetCloses() bool {
+	if x != nil {
+		return x.Closes
+	}
+	return false
+}
+
 // ChangeApproval is an encoded Change with one member's authority signature.
 type ChangeApproval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -930,7 +1031,7 @@ type ChangeApproval struct {
 
 func (x *ChangeApproval) Reset() {
 	*x = ChangeApproval{}
-	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1043,7 @@ func (x *ChangeApproval) String() string {
 func (*ChangeApproval) ProtoMessage() {}
 
 func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1056,7 @@ func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApproval.ProtoReflect.Descriptor instead.
 func (*ChangeApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeApproval) GetChange() []byte {
@@ -1001,7 +1102,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1114,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1127,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Directory) GetParameters() *Parameters {
@@ -1097,7 +1198,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1210,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1223,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Endpoint) GetNode() uint32 {
@@ -1150,7 +1251,7 @@ type TlsIdentity struct {
 
 func (x *TlsIdentity) Reset() {
 	*x = TlsIdentity{}
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1263,7 @@ func (x *TlsIdentity) String() string {
 func (*TlsIdentity) ProtoMessage() {}
 
 func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1276,7 @@ func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TlsIdentity.ProtoReflect.Descriptor instead.
 func (*TlsIdentity) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TlsIdentity) GetCertificate() []byte {
@@ -1209,7 +1310,7 @@ type CollectionSecret struct {
 
 func (x *CollectionSecret) Reset() {
 	*x = CollectionSecret{}
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1322,7 @@ func (x *CollectionSecret) String() string {
 func (*CollectionSecret) ProtoMessage() {}
 
 func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1335,7 @@ func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSecret.ProtoReflect.Descriptor instead.
 func (*CollectionSecret) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CollectionSecret) GetCollection() uint64 {
@@ -1290,7 +1391,7 @@ type KeyShare struct {
 
 func (x *KeyShare) Reset() {
 	*x = KeyShare{}
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1403,7 @@ func (x *KeyShare) String() string {
 func (*KeyShare) ProtoMessage() {}
 
 func (x *KeyShare) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1416,7 @@ func (x *KeyShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyShare.ProtoReflect.Descriptor instead.
 func (*KeyShare) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeyShare) GetPublicKey() []byte {
@@ -1400,7 +1501,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1513,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1526,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeConfig) GetFormatVersion() uint32 {
@@ -1604,7 +1705,7 @@ type ReshareState struct {
 
 func (x *ReshareState) Reset() {
 	*x = ReshareState{}
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1717,7 @@ func (x *ReshareState) String() string {
 func (*ReshareState) ProtoMessage() {}
 
 func (x *ReshareState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1730,7 @@ func (x *ReshareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareState.ProtoReflect.Descriptor instead.
 func (*ReshareState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReshareState) GetRequestDigest() []byte {
@@ -1707,7 +1808,7 @@ type NodeUpdate struct {
 
 func (x *NodeUpdate) Reset() {
 	*x = NodeUpdate{}
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1820,7 @@ func (x *NodeUpdate) String() string {
 func (*NodeUpdate) ProtoMessage() {}
 
 func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1833,7 @@ func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUpdate.ProtoReflect.Descriptor instead.
 func (*NodeUpdate) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeUpdate) GetFormatVersion() uint32 {
@@ -1803,7 +1904,7 @@ type IssuedKeys struct {
 
 func (x *IssuedKeys) Reset() {
 	*x = IssuedKeys{}
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1916,7 @@ func (x *IssuedKeys) String() string {
 func (*IssuedKeys) ProtoMessage() {}
 
 func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1929,7 @@ func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedKeys.ProtoReflect.Descriptor instead.
 func (*IssuedKeys) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IssuedKeys) GetSecrets() []*CollectionSecret {
@@ -1862,7 +1963,7 @@ type MachineWiring struct {
 
 func (x *MachineWiring) Reset() {
 	*x = MachineWiring{}
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1975,7 @@ func (x *MachineWiring) String() string {
 func (*MachineWiring) ProtoMessage() {}
 
 func (x *MachineWiring) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1988,7 @@ func (x *MachineWiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineWiring.ProtoReflect.Descriptor instead.
 func (*MachineWiring) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MachineWiring) GetMachine() string {
@@ -1940,7 +2041,7 @@ type PlannedInterface struct {
 
 func (x *PlannedInterface) Reset() {
 	*x = PlannedInterface{}
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2053,7 @@ func (x *PlannedInterface) String() string {
 func (*PlannedInterface) ProtoMessage() {}
 
 func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2066,7 @@ func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedInterface.ProtoReflect.Descriptor instead.
 func (*PlannedInterface) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PlannedInterface) GetName() string {
@@ -2011,7 +2112,7 @@ type ForbiddenEndpoint struct {
 
 func (x *ForbiddenEndpoint) Reset() {
 	*x = ForbiddenEndpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2124,7 @@ func (x *ForbiddenEndpoint) String() string {
 func (*ForbiddenEndpoint) ProtoMessage() {}
 
 func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2137,7 @@ func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForbiddenEndpoint.ProtoReflect.Descriptor instead.
 func (*ForbiddenEndpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ForbiddenEndpoint) GetNode() uint32 {
@@ -2091,7 +2192,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2204,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2217,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Credential) GetCompany() uint32 {
@@ -2221,7 +2322,7 @@ type SignedCredential struct {
 
 func (x *SignedCredential) Reset() {
 	*x = SignedCredential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2334,7 @@ func (x *SignedCredential) String() string {
 func (*SignedCredential) ProtoMessage() {}
 
 func (x *SignedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2347,7 @@ func (x *SignedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCredential.ProtoReflect.Descriptor instead.
 func (*SignedCredential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignedCredential) GetCredential() []byte {
@@ -2276,7 +2377,7 @@ type CredentialExtension struct {
 
 func (x *CredentialExtension) Reset() {
 	*x = CredentialExtension{}
-	mi := &file_cordon_v1_config_proto_msgTypes[27]
+	mi := &file_cordon_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2389,7 @@ func (x *CredentialExtension) String() string {
 func (*CredentialExtension) ProtoMessage() {}
 
 func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[27]
+	mi := &file_cordon_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2402,7 @@ func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialExtension.ProtoReflect.Descriptor instead.
 func (*CredentialExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CredentialExtension) GetDependencyProofs() []byte {
@@ -2333,7 +2434,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[28]
+	mi := &file_cordon_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2446,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[28]
+	mi := &file_cordon_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2459,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -2512,7 +2613,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x12encoded_descriptor\x18\x01 \x01(\fR\x11encodedDescriptor\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
-	"signatures\"\xdb\x01\n" +
+	"signatures\"\xe1\x01\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2522,7 +2623,14 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12#\n" +
 	"\x04seat\x18\x05 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"`\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersionJ\x04\b\a\x10\b\"N\n" +
+	"\x0fChangeExtension\x12;\n" +
+	"\n" +
+	"membership\x18\a \x01(\v2\x1b.cordon.v1.MembershipChangeR\n" +
+	"membership\"H\n" +
+	"\x10MembershipChange\x12\x1c\n" +
+	"\tapprovers\x18\x01 \x03(\rR\tapprovers\x12\x16\n" +
+	"\x06closes\x18\x02 \x01(\bR\x06closes\"`\n" +
 	"\x0eChangeApproval\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x12\x1c\n" +
@@ -2679,7 +2787,7 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),             // 0: cordon.v1.Parameters
 	(*Company)(nil),                // 1: cordon.v1.Company
@@ -2693,23 +2801,25 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*KeyDelegation)(nil),          // 9: cordon.v1.KeyDelegation
 	(*SignedDescriptor)(nil),       // 10: cordon.v1.SignedDescriptor
 	(*Change)(nil),                 // 11: cordon.v1.Change
-	(*ChangeApproval)(nil),         // 12: cordon.v1.ChangeApproval
-	(*Directory)(nil),              // 13: cordon.v1.Directory
-	(*Endpoint)(nil),               // 14: cordon.v1.Endpoint
-	(*TlsIdentity)(nil),            // 15: cordon.v1.TlsIdentity
-	(*CollectionSecret)(nil),       // 16: cordon.v1.CollectionSecret
-	(*KeyShare)(nil),               // 17: cordon.v1.KeyShare
-	(*NodeConfig)(nil),             // 18: cordon.v1.NodeConfig
-	(*ReshareState)(nil),           // 19: cordon.v1.ReshareState
-	(*NodeUpdate)(nil),             // 20: cordon.v1.NodeUpdate
-	(*IssuedKeys)(nil),             // 21: cordon.v1.IssuedKeys
-	(*MachineWiring)(nil),          // 22: cordon.v1.MachineWiring
-	(*PlannedInterface)(nil),       // 23: cordon.v1.PlannedInterface
-	(*ForbiddenEndpoint)(nil),      // 24: cordon.v1.ForbiddenEndpoint
-	(*Credential)(nil),             // 25: cordon.v1.Credential
-	(*SignedCredential)(nil),       // 26: cordon.v1.SignedCredential
-	(*CredentialExtension)(nil),    // 27: cordon.v1.CredentialExtension
-	(*ClientProfile)(nil),          // 28: cordon.v1.ClientProfile
+	(*ChangeExtension)(nil),        // 12: cordon.v1.ChangeExtension
+	(*MembershipChange)(nil),       // 13: cordon.v1.MembershipChange
+	(*ChangeApproval)(nil),         // 14: cordon.v1.ChangeApproval
+	(*Directory)(nil),              // 15: cordon.v1.Directory
+	(*Endpoint)(nil),               // 16: cordon.v1.Endpoint
+	(*TlsIdentity)(nil),            // 17: cordon.v1.TlsIdentity
+	(*CollectionSecret)(nil),       // 18: cordon.v1.CollectionSecret
+	(*KeyShare)(nil),               // 19: cordon.v1.KeyShare
+	(*NodeConfig)(nil),             // 20: cordon.v1.NodeConfig
+	(*ReshareState)(nil),           // 21: cordon.v1.ReshareState
+	(*NodeUpdate)(nil),             // 22: cordon.v1.NodeUpdate
+	(*IssuedKeys)(nil),             // 23: cordon.v1.IssuedKeys
+	(*MachineWiring)(nil),          // 24: cordon.v1.MachineWiring
+	(*PlannedInterface)(nil),       // 25: cordon.v1.PlannedInterface
+	(*ForbiddenEndpoint)(nil),      // 26: cordon.v1.ForbiddenEndpoint
+	(*Credential)(nil),             // 27: cordon.v1.Credential
+	(*SignedCredential)(nil),       // 28: cordon.v1.SignedCredential
+	(*CredentialExtension)(nil),    // 29: cordon.v1.CredentialExtension
+	(*ClientProfile)(nil),          // 30: cordon.v1.ClientProfile
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -2717,35 +2827,36 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	2,  // 2: cordon.v1.Company.certificate_generations:type_name -> cordon.v1.CertificateGeneration
 	8,  // 3: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
 	8,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
-	0,  // 5: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
-	1,  // 6: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
-	10, // 7: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
-	12, // 8: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
-	9,  // 9: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
-	5,  // 10: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
-	17, // 11: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
-	13, // 12: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	15, // 13: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	14, // 14: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	16, // 15: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	19, // 16: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	22, // 17: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	16, // 18: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	18, // 19: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	16, // 20: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	23, // 21: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	14, // 22: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	24, // 23: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	13, // 24: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	15, // 25: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	14, // 26: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	26, // 27: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	11, // 28: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	13, // 5: cordon.v1.ChangeExtension.membership:type_name -> cordon.v1.MembershipChange
+	0,  // 6: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
+	1,  // 7: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
+	10, // 8: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
+	14, // 9: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
+	9,  // 10: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
+	5,  // 11: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
+	19, // 12: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	15, // 13: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	17, // 14: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	16, // 15: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	18, // 16: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	21, // 17: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	24, // 18: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	18, // 19: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	20, // 20: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	18, // 21: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	25, // 22: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	16, // 23: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	26, // 24: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	15, // 25: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	17, // 26: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	16, // 27: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	28, // 28: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	11, // 29: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -2759,7 +2870,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

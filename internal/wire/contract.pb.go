@@ -255,6 +255,8 @@ type ContractManifest struct {
 	Contracts []*ContractEntry `protobuf:"bytes,1,rep,name=contracts,proto3" json:"contracts,omitempty"`
 	// Only in the result of an Inspection, since format 2: the log time of its block.
 	LogTimeNs int64 `protobuf:"varint,15,opt,name=log_time_ns,json=logTimeNs,proto3" json:"log_time_ns,omitempty"`
+	// Only in the result of an Inspection: Membership.removed_members.
+	RemovedMembers []uint32 `protobuf:"varint,14,rep,packed,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
 	// Since format 2, in the order in which the approvals applied.
 	ApprovalBases []*ApprovalBase `protobuf:"bytes,2,rep,name=approval_bases,json=approvalBases,proto3" json:"approval_bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -303,6 +305,13 @@ func (x *ContractManifest) GetLogTimeNs() int64 {
 		return x.LogTimeNs
 	}
 	return 0
+}
+
+func (x *ContractManifest) GetRemovedMembers() []uint32 {
+	if x != nil {
+		return x.RemovedMembers
+	}
+	return nil
 }
 
 func (x *ContractManifest) GetApprovalBases() []*ApprovalBase {
@@ -382,9 +391,11 @@ type ContractEntry struct {
 	// installed one. Empty until every member has approved one source.
 	Versions []*ContractVersion `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
 	// The approvals that have not taken effect, in ascending order of company.
-	Approvals     []*PendingApproval `protobuf:"bytes,3,rep,name=approvals,proto3" json:"approvals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Approvals []*PendingApproval `protobuf:"bytes,3,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	// Only in the result of an Approval: Membership.removed_members.
+	RemovedMembers []uint32 `protobuf:"varint,14,rep,packed,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ContractEntry) Reset() {
@@ -434,6 +445,13 @@ func (x *ContractEntry) GetVersions() []*ContractVersion {
 func (x *ContractEntry) GetApprovals() []*PendingApproval {
 	if x != nil {
 		return x.Approvals
+	}
+	return nil
+}
+
+func (x *ContractEntry) GetRemovedMembers() []uint32 {
+	if x != nil {
+		return x.RemovedMembers
 	}
 	return nil
 }
@@ -690,19 +708,21 @@ const file_cordon_v1_contract_proto_rawDesc = "" +
 	"\x12_reviewed_position\"1\n" +
 	"\n" +
 	"Inspection\x12#\n" +
-	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"\xaa\x01\n" +
+	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"\xd3\x01\n" +
 	"\x10ContractManifest\x126\n" +
 	"\tcontracts\x18\x01 \x03(\v2\x18.cordon.v1.ContractEntryR\tcontracts\x12\x1e\n" +
-	"\vlog_time_ns\x18\x0f \x01(\x03R\tlogTimeNs\x12>\n" +
+	"\vlog_time_ns\x18\x0f \x01(\x03R\tlogTimeNs\x12'\n" +
+	"\x0fremoved_members\x18\x0e \x03(\rR\x0eremovedMembers\x12>\n" +
 	"\x0eapproval_bases\x18\x02 \x03(\v2\x17.cordon.v1.ApprovalBaseR\rapprovalBases\"`\n" +
 	"\fApprovalBase\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1a\n" +
 	"\bcontract\x18\x02 \x01(\tR\bcontract\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x95\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xbe\x01\n" +
 	"\rContractEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\bversions\x18\x02 \x03(\v2\x1a.cordon.v1.ContractVersionR\bversions\x128\n" +
-	"\tapprovals\x18\x03 \x03(\v2\x1a.cordon.v1.PendingApprovalR\tapprovals\"\xea\x01\n" +
+	"\tapprovals\x18\x03 \x03(\v2\x1a.cordon.v1.PendingApprovalR\tapprovals\x12'\n" +
+	"\x0fremoved_members\x18\x0e \x03(\rR\x0eremovedMembers\"\xea\x01\n" +
 	"\x0fContractVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rsource_digest\x18\x02 \x01(\fR\fsourceDigest\x12\x1a\n" +

@@ -83,20 +83,23 @@ const (
 	RejectionReason_REJECTION_REASON_MINIMUM_NOT_REACHED RejectionReason = 6
 	RejectionReason_REJECTION_REASON_NOT_READY           RejectionReason = 7
 	RejectionReason_REJECTION_REASON_CERTIFICATE_REVOKED RejectionReason = 8
+	// The submission reads a collection that is closed, or that a member of this one has left.
+	RejectionReason_REJECTION_REASON_DEPENDENCY_CLOSED RejectionReason = 15
 )
 
 // Enum value maps for RejectionReason.
 var (
 	RejectionReason_name = map[int32]string{
-		0: "REJECTION_REASON_UNSPECIFIED",
-		1: "REJECTION_REASON_MALFORMED",
-		2: "REJECTION_REASON_WRONG_CLUSTER",
-		3: "REJECTION_REASON_UNKNOWN_COLLECTION",
-		4: "REJECTION_REASON_EXPIRED",
-		5: "REJECTION_REASON_OVERLOADED",
-		6: "REJECTION_REASON_MINIMUM_NOT_REACHED",
-		7: "REJECTION_REASON_NOT_READY",
-		8: "REJECTION_REASON_CERTIFICATE_REVOKED",
+		0:  "REJECTION_REASON_UNSPECIFIED",
+		1:  "REJECTION_REASON_MALFORMED",
+		2:  "REJECTION_REASON_WRONG_CLUSTER",
+		3:  "REJECTION_REASON_UNKNOWN_COLLECTION",
+		4:  "REJECTION_REASON_EXPIRED",
+		5:  "REJECTION_REASON_OVERLOADED",
+		6:  "REJECTION_REASON_MINIMUM_NOT_REACHED",
+		7:  "REJECTION_REASON_NOT_READY",
+		8:  "REJECTION_REASON_CERTIFICATE_REVOKED",
+		15: "REJECTION_REASON_DEPENDENCY_CLOSED",
 	}
 	RejectionReason_value = map[string]int32{
 		"REJECTION_REASON_UNSPECIFIED":         0,
@@ -108,6 +111,7 @@ var (
 		"REJECTION_REASON_MINIMUM_NOT_REACHED": 6,
 		"REJECTION_REASON_NOT_READY":           7,
 		"REJECTION_REASON_CERTIFICATE_REVOKED": 8,
+		"REJECTION_REASON_DEPENDENCY_CLOSED":   15,
 	}
 )
 
@@ -2459,7 +2463,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"BudgetKind\x12\x1b\n" +
 	"\x17BUDGET_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
-	"\x10BUDGET_KIND_WORK\x10\x01*\xd3\x02\n" +
+	"\x10BUDGET_KIND_WORK\x10\x01*\xfb\x02\n" +
 	"\x0fRejectionReason\x12 \n" +
 	"\x1cREJECTION_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aREJECTION_REASON_MALFORMED\x10\x01\x12\"\n" +
@@ -2469,7 +2473,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x1bREJECTION_REASON_OVERLOADED\x10\x05\x12(\n" +
 	"$REJECTION_REASON_MINIMUM_NOT_REACHED\x10\x06\x12\x1e\n" +
 	"\x1aREJECTION_REASON_NOT_READY\x10\a\x12(\n" +
-	"$REJECTION_REASON_CERTIFICATE_REVOKED\x10\bB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"$REJECTION_REASON_CERTIFICATE_REVOKED\x10\b\x12&\n" +
+	"\"REJECTION_REASON_DEPENDENCY_CLOSED\x10\x0fB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_message_proto_rawDescOnce sync.Once

@@ -122,6 +122,8 @@ const (
 	Reason_REASON_CLIENT_TOO_OLD Reason = 426
 	// Since format 3: the transaction may execute only after a KeyClaim, and its request states none.
 	Reason_REASON_KEY_NOT_CLAIMED Reason = 40
+	// Since format 3: the transaction would write to a closed collection.
+	Reason_REASON_COLLECTION_CLOSED Reason = 55
 )
 
 // Enum value maps for Reason.
@@ -156,6 +158,7 @@ var (
 		32:  "REASON_UNDECLARED_READ",
 		426: "REASON_CLIENT_TOO_OLD",
 		40:  "REASON_KEY_NOT_CLAIMED",
+		55:  "REASON_COLLECTION_CLOSED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":             0,
@@ -187,6 +190,7 @@ var (
 		"REASON_UNDECLARED_READ":         32,
 		"REASON_CLIENT_TOO_OLD":          426,
 		"REASON_KEY_NOT_CLAIMED":         40,
+		"REASON_COLLECTION_CLOSED":       55,
 	}
 )
 
@@ -1149,7 +1153,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x18\n" +
-	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xbc\x06\n" +
+	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xda\x06\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x18\n" +
@@ -1180,7 +1184,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x1eREASON_KEY_USED_BEFORE_UPGRADE\x10!\x12\x1a\n" +
 	"\x16REASON_UNDECLARED_READ\x10 \x12\x1a\n" +
 	"\x15REASON_CLIENT_TOO_OLD\x10\xaa\x03\x12\x1a\n" +
-	"\x16REASON_KEY_NOT_CLAIMED\x10(B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x16REASON_KEY_NOT_CLAIMED\x10(\x12\x1c\n" +
+	"\x18REASON_COLLECTION_CLOSED\x107B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_reply_proto_rawDescOnce sync.Once

@@ -5,11 +5,11 @@ var mutations = []mutation{
 	// Ordering.
 	{"Quorum: 2f+1 orderers per cluster", "internal/consensus/committee.go", ">= 2*c.faults+1", ">= 2*c.faults"},
 	{"Quorum: over two thirds of the clusters", "internal/consensus/committee.go", "2*memberCount/3 + 1", "memberCount/2 + 1"},
-	disable("Certificate: quorum", "internal/consensus/tally.go", "!r.committee.IsQuorum(signers)"),
+	disable("Certificate: quorum", "internal/consensus/tally.go", "!r.committee.isQuorumIn(ballot.Term, signers)"),
 	{"Certificate: signatures", "internal/consensus/tally.go", "ballot, unverified)", "ballot, unverified[:0])"},
 	{"Vote: signature", "internal/consensus/tally.go", "Suite, ballot, needed)", "Suite, ballot, needed[:0])"},
 	disable("Proposal: from the leader", "internal/consensus/proposal.go", "from != r.committee.GetLeader(header.Term)"),
-	disable("Proposal: quorum of reports", "internal/consensus/proposal.go", "!r.committee.IsQuorum(signers)"),
+	disable("Proposal: quorum of reports", "internal/consensus/proposal.go", "!r.isReportQuorum(term, signers)"),
 	disable("Proposal: signatures of reports", "internal/consensus/proposal.go", "r.verifyReportSignatures(term, reports...) != nil"),
 	{"Proposal: extends its parent", "internal/consensus/proposal.go", "CheckExtends(e.Header, parent); err != nil", "CheckExtends(e.Header, parent); false"},
 	{"Proposal: batches match the header", "internal/consensus/proposal.go", "err = e.Header.CheckBatches(r.Self.Cluster().Shard, e.Batches)", "err = nil"},
@@ -51,7 +51,7 @@ var mutations = []mutation{
 	disable("Timestamp: not behind the clock", "internal/ledger/block_time.go", "offset < -MaxClockError"),
 
 	// Configuration changes.
-	{"Change: voters verify its approvals", "internal/orderer/voter.go", "VerifyChange(v.log.collection, header); err != nil", "VerifyChange(v.log.collection, header); false"},
+	{"Change: voters verify its approvals", "internal/orderer/voter.go", "VerifyChange(v.log.self.Cluster().Company, header); err != nil", "VerifyChange(v.log.self.Cluster().Company, header); false"},
 	disable("Change: authority signature", "internal/ledger/change.go", "!company.Authority.Verify(collection.FrameChange(approval.Encoded), approval.Signature)"),
 	disable("Change: applies once", "internal/ledger/change.go", "!header.Change.IsApplicable(parent)"),
 	disable("Change: needed for a new dependency", "internal/ledger/change.go", "!slices.Equal(header.AddedDependencies, expected.AddedDependencies)"),
@@ -60,7 +60,7 @@ var mutations = []mutation{
 
 	// Epochs.
 	disable("Epoch: signatures name it", "internal/consensus/certificate.go", "GetEpoch(term) != c.Epoch"),
-	{"Epoch: has the new seat's keys", "internal/consensus/committee.go", "next.seats[index] = seat", "_ = next.seats"},
+	{"Epoch: has the new seat's keys", "internal/consensus/committee.go", "seat = directory.NewSeat(end.Change.Seat)", "moved := *seat; moved.Cluster, seat = directory.NewSeat(end.Change.Seat).Cluster, &moved"},
 	{"Epoch: closing blocks stay out of the log", "internal/consensus/chain.go", "chain = chain[:count]", "_ = count"},
 	disable("Epoch: closing blocks are empty", "internal/consensus/proposal.go", "e.Header.CountBytes() > 0"),
 	disable("Epoch: closing blocks open a term", "internal/consensus/proposal.go", "e.Header.Term == parent.Term"),
@@ -226,7 +226,7 @@ var mutations = []mutation{
 	{"Key lease: ends", "client/key.go", ", key.lease)", ", key.lease+1<<62)"},
 	{"Key lease: no return to a retired key", "client/key.go", "key.Epoch > current.Epoch", "key.Epoch != current.Epoch"},
 	disable("Key rotation: one key per epoch", "internal/deploy/provision/key_rotation.go", "secret.KeyEpoch <= lastEpoch"),
-	disable("Key rotation: from a member", "internal/deploy/company/key_rotation.go", "!collection.HasMember(d.state.Spec.GetCompanyID(sender))"),
+	disable("Key rotation: from a member", "internal/deploy/company/key_rotation.go", "!slices.Contains(member.ListRemainingMembers(collection), d.state.Spec.GetCompanyID(sender))"),
 	disable("Key rotation: no skipped update", "internal/deploy/update/merge.go", "!keyring.HasKey(secret)"),
 	{"Header: no padded seat version", "internal/ledger/change.go", " && a.SizeVT() == b.SizeVT()", ""},
 	{"Offer: no seat while recovering", "internal/orderer/approval_offer.go", "|| !isRecovering", "|| !isRecovering || true"},

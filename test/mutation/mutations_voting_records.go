@@ -20,7 +20,7 @@ func init() {
 		{"Voting record: a witness answers this start", quorumLoss, " && status.AnswerTo == r.joining.nonce", ""},
 		{"Voting record: a witness has synced the rejoin term", quorumLoss, "a.syncedTerm >= q.rejoinTerm && ", ""},
 		{"Voting record: the witnesses' notarizations", quorumLoss, " && !a.notarized.IsAfter(r.rules.Notarized)", ""},
-		{"Voting record: every quorum has a witness", quorumLoss, " && !r.committee.ContainsQuorum(others)", ""},
+		{"Voting record: every quorum has a witness", quorumLoss, " && !r.containsQuorum(others)", ""},
 		disable("Voting record: a copy recovers", "internal/consensus/replica.go", "record.Copied"),
 		{"Voting record: a copy waits for its whole cluster", copied, "if !hasAnswered {", "if !hasAnswered && false {"},
 		disable("Voting record: a copy is a witness only if needed", copied, "nonWitnessCount <= 2*r.committee.faults"),

@@ -53,8 +53,8 @@ func (d *Directory) RotateKeys(exchangeDirectory string, names []string) ([]KeyR
 			return nil, err
 		}
 		secrets[name].KeyEpoch = max(secrets[name].KeyEpoch, d.state.Collections[name].ReservedKeyEpoch+1)
-		for _, seat := range collection.Committee {
-			peer := member.Directory.FindCompany(seat.Company).Name
+		for _, company := range member.ListRemainingMembers(collection) {
+			peer := member.Directory.FindCompany(company).Name
 			if secretsByPeer[peer] == nil {
 				secretsByPeer[peer] = map[string]*wire.CollectionSecret{}
 			}
@@ -127,7 +127,8 @@ func (d *Directory) AcceptKeys(exchangeDirectory, sender string) ([]KeyRotation,
 	var epochErr, unsharedErr error
 	for _, name := range slices.Sorted(maps.Keys(secrets)) {
 		collection := member.Directory.FindCollection(member.Parameters.ComputeCollectionID(name))
-		if collection == nil || !collection.HasMember(d.state.Spec.GetCompanyID(sender)) || ledger.CollectionID(secrets[name].GetCollection()) != collection.ID {
+		if collection == nil || !slices.Contains(member.ListRemainingMembers(collection), d.state.Spec.GetCompanyID(sender)) ||
+			ledger.CollectionID(secrets[name].GetCollection()) != collection.ID {
 			unsharedErr = errors.Join(unsharedErr, fmt.Errorf("%s has a key for %.80q, which this company does not share with %q; "+
 				"if it accepts that collection later, the sender must run \"cordon collection rotate-keys\" for it", path, name, sender))
 			delete(secrets, name)
@@ -189,6 +190,9 @@ func (d *Directory) approveKeys(member *provision.Member, secrets map[string]*wi
 	}
 	d.releaseConfirmedKeys()
 	for name, secret := range secrets {
+		if err := d.checkRemovalIssued(member.Directory.FindCollection(ledger.CollectionID(secret.Collection))); err != nil {
+			return nil, err
+		}
 		d.state.Collections[name].Agreement = member.GetAgreement(ledger.CollectionID(secret.Collection))
 		d.dropUnconfirmedKeys(name)
 	}

@@ -91,13 +91,13 @@ func (d *Directory) adoptApprovals(directory *wire.Directory, approvals []*wire.
 	return nil
 }
 
-// findExclusiveChange returns the change in approvals that concerns the same dependency, key epoch, seat or format as change, or nil.
+// findExclusiveChange returns the change in approvals that concerns the same dependency, key epoch, seat, format or membership as change, or nil.
 // A company has one approval of each.
 func findExclusiveChange(approvals []*wire.ChangeApproval, change *ledger.Change) (int, *ledger.Change) {
 	for index, approval := range approvals {
 		held, err := ledger.ParseChange(approval.GetChange())
 		if err == nil && held.Collection == change.Collection && held.KeyEpoch == change.KeyEpoch && held.AddedDependency == change.AddedDependency &&
-			(held.KeyEpoch != 0 || held.FormatVersion == change.FormatVersion) {
+			(held.KeyEpoch != 0 || held.FormatVersion == change.FormatVersion && held.GetMembership().IsEqual(change.GetMembership())) {
 			return index, held
 		}
 	}

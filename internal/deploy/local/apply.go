@@ -74,12 +74,18 @@ func (d *Deployment) confirmUpdates(name, updateDirectory, approvalDirectory str
 			return nil
 		}
 		_, err := directory.ConfirmStates(statePaths)
-		// The updates of a resharing have none for an orderer, and the next update must wait for the replacement.
-		if err == nil && updated[0].ID.Role() == ledger.RoleOrderer && slices.ContainsFunc(directory.ListWithheldRotations(), company.WithheldRotation.IsConfirmed) {
+		// After the updates of a resharing, the next one must wait for the replacement.
+		if err == nil && updated[0].ID.Role() == ledger.RoleOrderer && !slices.ContainsFunc(updated, isResharing) &&
+			slices.ContainsFunc(directory.ListWithheldRotations(), company.WithheldRotation.IsConfirmed) {
 			_, err = directory.WriteUpdates(company.UpdateOptions{OutputDirectory: approvalDirectory})
 		}
 		return err
 	})
+}
+
+func isResharing(node Node) bool {
+	nodeConfig, err := config.ReadNodeConfig(node.GetConfigPath())
+	return err == nil && len(nodeConfig.Reshare.GetNextShare()) > 0
 }
 
 // applyByTier takes the innermost tier first, so that an orderer's cluster is ready for whatever it starts to order.

@@ -40,6 +40,11 @@ func (m *Member) CheckKeyEpoch(collection *ledger.Collection, secret *wire.Colle
 // ApproveKeys returns the member with secrets, each of another collection, for its executors, and with its
 // approvals of their public keys. It approves one key per epoch, so the log never has a key that its executors lack.
 func (m *Member) ApproveKeys(env Environment, secrets ...*wire.CollectionSecret) (*Member, error) {
+	return m.approveKeys(env, nil, secrets)
+}
+
+// approveKeys makes removal, unless it is nil, a part of each rotation.
+func (m *Member) approveKeys(env Environment, removal *ledger.MembershipChange, secrets []*wire.CollectionSecret) (*Member, error) {
 	var changes []*wire.Change
 	for _, secret := range secrets {
 		collection := m.Directory.FindCollection(ledger.CollectionID(secret.Collection))
@@ -53,10 +58,14 @@ func (m *Member) ApproveKeys(env Environment, secrets ...*wire.CollectionSecret)
 		if err != nil {
 			return nil, fmt.Errorf("collection %q: %w", collection.Name, err)
 		}
-		changes = append(changes, &wire.Change{
+		change := &wire.Change{
 			Collection: secret.Collection, KeyEpoch: secret.KeyEpoch, PublicKey: key.GetPublicKey(),
 			FormatVersion: ledger.Format2.Encode(),
-		})
+		}
+		if removal != nil {
+			change = removal.EncodeChange(collection.ID, change)
+		}
+		changes = append(changes, change)
 	}
 	approved, err := m.ApproveChange(env, changes...)
 	if err != nil {

@@ -88,6 +88,9 @@ func (c *Company) Join(env Environment, manifests []*wire.Company, agreements []
 		if !collection.HasMember(c.GetID()) {
 			return nil, fmt.Errorf("company %q is not a member of collection %q", c.Manifest.Name, collection.Name)
 		}
+		if err := m.checkDependentsClosed(collection, FindLastMembershipChange(collection)); err != nil {
+			return nil, err
+		}
 	}
 	return m, nil
 }

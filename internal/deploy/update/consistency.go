@@ -65,6 +65,8 @@ func checkCollectionsKept(earlier, later *ledger.Directory) error {
 
 func describeChange(change *ledger.Change) string {
 	switch {
+	case change.GetMembership() != nil:
+		return "a change of membership"
 	case change.KeyEpoch != 0:
 		return fmt.Sprintf("key epoch %d", change.KeyEpoch)
 	case change.IsFormatChange():

@@ -90,6 +90,8 @@ func (t *reloadTracker) observeStatus(status *host.Status) (wait string) {
 		if collection.LacksPartners && (t.lackedPartners[collection.Name] || collection.Leader == "" || t.hasLostOnlyFailedPeers(status)) {
 			isAwaited = false
 		}
+		// If the other members no longer answer, the collection resumes only once 2f+1 orderers have the closure.
+		isAwaited = isAwaited && !collection.IsClosing
 		if !t.hasObservedStatus {
 			// The node went on with its old configuration between the earlier status and the reload.
 			height = max(height, collection.Height)

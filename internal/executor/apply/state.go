@@ -111,6 +111,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 		Vector:          parent.Vector,
 		LogTimeOffsetNs: header.LogTimeOffsetNs,
 		Registry:        s.registry,
+		RemovedMembers:  header.Membership.GetRemovedMembers(),
 	}}
 	r.reserveMemory()
 	for _, earlier := range unstored {

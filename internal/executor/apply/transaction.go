@@ -74,6 +74,8 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	}
 	var effect contract.Effect
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
+	case r.Block.Header.IsClosed() && !t.Body.IsReadOnly():
+		effect.Result = buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED)
 	case t.HasInvalidRead:
 		effect.Result = buildRefusal(wire.Reason_REASON_NOT_A_DEPENDENCY)
 	case loadedBytes > contract.MaxLoadedBytes && r.environment.Rules.LoadsFairly:

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -52,6 +53,7 @@ func (h *host) getStatus() Status {
 		Time:              h.Now(),
 		Network:           h.network.GetStatistics(),
 	}
+	status.Network.DownPeers = slices.DeleteFunc(status.Network.DownPeers, func(peer string) bool { return slices.Contains(status.FormerPeers, peer) })
 	status.Misbehavior, status.MisbehaviorCount = h.listMisbehavior()
 	for index := range status.Collections {
 		h.addConfiguredFormat(&status.Collections[index])

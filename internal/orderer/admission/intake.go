@@ -21,6 +21,8 @@ type Log interface {
 	IsAdmitting() bool
 	// HoldsMinimum reports whether a block proposed now could record position of a larger collection.
 	HoldsMinimum(id ledger.CollectionID, position uint64) bool
+	// IsDependencyClosed reports whether no later block can read a larger collection.
+	IsDependencyClosed(id ledger.CollectionID) bool
 	// FindStall reports whether this orderer's reads of dependency in section wait for it, and since when.
 	FindStall(dependency ledger.CollectionID, section int) (since time.Time, isStalled bool)
 	GetCongestion() Congestion
@@ -118,6 +120,13 @@ func (in *Intake) findRejectionReason(client ledger.NodeID, submission *ledger.S
 		return !in.Collection.HasSuperset(ledger.CollectionID(minimum.Collection))
 	}):
 		return wire.RejectionReason_REJECTION_REASON_MALFORMED
+	case slices.ContainsFunc(submission.Envelope.Minimums, func(minimum *wire.MinimumPosition) bool {
+		return in.log.IsDependencyClosed(ledger.CollectionID(minimum.Collection))
+	}):
+		if in.env.GetWireVersion(client) < wire.Version3 {
+			return wire.RejectionReason_REJECTION_REASON_MINIMUM_NOT_REACHED
+		}
+		return wire.RejectionReason_REJECTION_REASON_DEPENDENCY_CLOSED
 	case submission.GetReplyingCluster() != in.Self.Cluster():
 		return wire.RejectionReason_REJECTION_REASON_WRONG_CLUSTER
 	case submission.Envelope.Expiry < in.env.Now().Add(-in.MaxClockError).Unix():

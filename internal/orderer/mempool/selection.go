@@ -124,7 +124,7 @@ func (p *pool) distributeBodies(selected []*entry) (inline []*ledger.Batch) {
 		inline = slices.DeleteFunc(inline, func(batch *ledger.Batch) bool { return batch.ByteCount > maxSharedBodyBytes })
 	}
 	// With up to three members a quorum needs every cluster, so a faulty relay would delay the block.
-	if len(p.Collection.Committee) <= 3 || byteCount*(len(p.log.GetCommittee().Voters)-1) <= maxProposalTrafficBytes {
+	if len(p.log.GetCommittee().Members) <= 3 || byteCount*(len(p.log.GetCommittee().Voters)-1) <= maxProposalTrafficBytes {
 		return inline
 	}
 	p.fanOut(inline)

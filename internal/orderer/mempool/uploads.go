@@ -58,7 +58,7 @@ func (o *outbox) uploadBatch(sent *sentBatch) {
 		o.uploadUsage = o.uploadUsage.subtract(&sent.BatchSummary)
 		o.offerFirst(sent)
 	}}
-	optionalCount := (len(o.Collection.Committee) - 1) / 3
+	optionalCount := (len(o.log.GetCommittee().Members) - 1) / 3
 	first := &uploadStage{outbox: o, batch: sent, isEarly: true, optionalCount: optionalCount}
 	first.onUploaded = func() {
 		// No voter times the leader before the offer, so a quorum does not wait for the leader's member either.

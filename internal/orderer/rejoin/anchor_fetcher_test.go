@@ -54,7 +54,7 @@ func TestRetiredKeysDoNotDisplaceAnchorOfLaterGeneration(t *testing.T) {
 		Term: consensus.FirstTerm, SignedChange: &wire.SignedChange{Change: change, Signatures: [][]byte{approval}},
 	})
 	const expectedHeight = 10
-	forged, genuine := buildAnchor(retired, 1000, committee), buildAnchor(current, expectedHeight, committee.BuildNext(directory, end))
+	forged, genuine := buildAnchor(retired, 1000, committee), buildAnchor(current, expectedHeight, committee.BuildNext(directory, 1, end))
 	attestedEnd := attestHeader(current, end)
 	genuine.EpochEnds = []*wire.EpochEnd{{Proof: &wire.Blocks{Blocks: []*wire.Block{attestedEnd.Block}}, Attestations: attestedEnd.Attestations}}
 

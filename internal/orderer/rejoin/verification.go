@@ -162,7 +162,7 @@ func (v verifier) verifyAnchor(encoded *wire.Anchor) (*Anchor, error) {
 		if err != nil {
 			return nil, fmt.Errorf("end of epoch %d: %w", committee.Epoch, err)
 		}
-		anchor.EpochEnds, committee = append(anchor.EpochEnds, proof), committee.BuildNext(v.Directory, end)
+		anchor.EpochEnds, committee = append(anchor.EpochEnds, proof), committee.BuildNext(v.Directory, v.Self.Cluster().Company, end)
 	}
 	return anchor, v.addContent(&anchor.Block, committee, encoded.Block.Block)
 }

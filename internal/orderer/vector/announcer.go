@@ -71,7 +71,7 @@ func (a *Announcer) findTable(id ledger.CollectionID) *progressTable {
 
 // findSharedTable also returns nil if peer's company is no member.
 func (a *Announcer) findSharedTable(id uint64, peer ledger.NodeID) *progressTable {
-	if table := a.findTable(ledger.CollectionID(id)); table != nil && table.collection.HasMember(peer.Cluster().Company) {
+	if table := a.findTable(ledger.CollectionID(id)); table != nil && table.isSharedWith(peer) {
 		return table
 	}
 	return nil
@@ -168,6 +168,7 @@ func (a *Announcer) NoteDelivered(header *ledger.Header) {
 // NoteUsable runs when the frontier of a collection has advanced.
 func (a *Announcer) NoteUsable(id ledger.CollectionID) {
 	table := a.findTable(id)
+	table.subscriptions = slices.DeleteFunc(table.subscriptions, func(s subscription) bool { return !table.isSharedWith(s.peer) })
 	subscribers := make([]ledger.NodeID, len(table.subscriptions))
 	for index, subscribed := range table.subscriptions {
 		subscribers[index] = subscribed.peer

@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -17,6 +18,9 @@ const sampleRetention = 16 * FreshnessBound
 // Log is one collection's log, as far as its dependents need it.
 type Log interface {
 	GetDelivered() *ledger.Header
+	GetCommittee() *consensus.Committee
+	// IsReadableBy reports whether a dependent that members order may still read this log.
+	IsReadableBy(members []ledger.CompanyID) bool
 	// GetFirstHeight returns the lowest stored block, or 1 if no block is missing.
 	GetFirstHeight() uint64
 	// GetHeader returns the header at a delivered height.

@@ -63,17 +63,17 @@ type memberRange struct {
 // evaluateRead requests the announcements that read needs. Unless it is executable, it returns a cluster that it waits for.
 func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool) (executable ledger.HeightRange, blocker *ledger.ClusterID) {
 	table := g.findTable(read.Dependency)
-	if table == nil {
+	if table == nil || g.frontiers.IsClosedTo(read.Dependency, g.log.GetCommittee().Members) {
 		return ledger.HeightRange{}, new(g.self.Cluster())
 	}
 	own := table.updateOwnAnnouncement(g.env.Now(), false)
 	ownRange := memberRange{ledger.HeightRange{Low: max(read.MinHeight, own.requiredHeight), High: own.usableHeight}, g.self.Cluster()}
 	var submitter memberRange
 	members := make([]memberRange, 0, 8)
-	for _, seat := range g.collection.Committee {
-		g.requestAnnouncements(g.collection, table, seat.Company, ownRange.Low, allowsLookahead)
-		members = append(members, g.findMemberRange(table, seat.Company, read.Section, ownRange))
-		if seat.Company == read.Submitter {
+	for _, company := range g.log.GetCommittee().Members {
+		g.requestAnnouncements(g.collection, table, company, ownRange.Low, allowsLookahead)
+		members = append(members, g.findMemberRange(table, company, read.Section, ownRange))
+		if company == read.Submitter {
 			submitter = members[len(members)-1]
 		}
 	}

@@ -90,6 +90,9 @@ func (all Frontiers) CheckVector(header, parent *ledger.Header, reads []ledger.C
 		return all.checkFormat2Vector(header, parent, receivedAt)
 	}
 	for _, id := range reads {
+		if all.IsClosedTo(id, all.listMembers(header)) {
+			return fmt.Errorf("block %d reads %s, which is closed to its members", header.Height, all[id].collection.Name)
+		}
 		index, found := header.FindDependency(id)
 		if found && all[id] != nil && header.DependencyHeights[index] < all[id].getRequiredHeight(receivedAt.Add(-FreshnessBound)) {
 			return fmt.Errorf("block %d reads a stale position of %s", header.Height, all[id].collection.Name)
@@ -131,6 +134,9 @@ func (all Frontiers) checkChangedEntries(header, parent *ledger.Header) (namedHe
 			continue
 		}
 		named := target.log.GetHeader(height)
+		if !named.IsReadableBy(all.listMembers(header)) {
+			return nil, fmt.Errorf("block %d names a block of %s that not all of its members share", header.Height, target.collection.Name)
+		}
 		if named.GetLastPosition() != position {
 			return nil, fmt.Errorf("block %d records a position of %s that does not end the named block",
 				header.Height, target.collection.Name)

@@ -16,15 +16,15 @@ import (
 func (all Frontiers) chooseFormat2Vector(header *wire.Header, parent *ledger.Header, change *ledger.Change) {
 	header.DependencyHeights = slices.Clone(parent.DependencyHeights)
 	header.DependencyPositions = slices.Clone(parent.DependencyPositions)
-	for index, id := range parent.Dependencies {
-		if usable := all.getUsable(id); usable.Height > parent.DependencyHeights[index] {
-			header.DependencyHeights[index], header.DependencyPositions[index] = usable.Height, usable.GetLastPosition()
-		}
-	}
+	builder := &vectorBuilder{frontiers: all, dependencies: parent.Dependencies, header: header}
 	if change != nil && change.AddedDependency != 0 {
-		usable := all.getUsable(ledger.CollectionID(change.AddedDependency))
-		header.DependencyHeights = append(header.DependencyHeights, usable.Height)
-		header.DependencyPositions = append(header.DependencyPositions, usable.GetLastPosition())
+		builder.dependencies = append(slices.Clip(parent.Dependencies), ledger.CollectionID(change.AddedDependency))
+		header.DependencyHeights, header.DependencyPositions = append(header.DependencyHeights, 0), append(header.DependencyPositions, 0)
+	}
+	for _, id := range builder.dependencies {
+		if !all.IsClosedTo(id, all.listMembers(parent)) {
+			builder.raiseEntry(id, all.getUsable(id).Height)
+		}
 	}
 }
 
@@ -33,7 +33,10 @@ func (all Frontiers) checkFormat2Vector(header, parent *ledger.Header, receivedA
 		// The first block of a term is exempt, so that a company that lags in a
 		// dependency cannot keep every leader from committing.
 		target := all[id]
-		if target != nil && header.Term == parent.Term && header.DependencyHeights[index] < target.getUsableHeightAt(receivedAt.Add(-FreshnessBound)) {
+		if target == nil || all.IsClosedTo(id, all.listMembers(header)) {
+			continue
+		}
+		if header.Term == parent.Term && header.DependencyHeights[index] < target.getUsableHeightAt(receivedAt.Add(-FreshnessBound)) {
 			return fmt.Errorf("block %d records a stale position of %s", header.Height, target.collection.Name)
 		}
 	}

@@ -43,6 +43,13 @@ func runScenario(t *testing.T, topology sim.Topology, steps func(*scenario)) {
 }
 
 func runSeed(t *testing.T, seed uint64, topology sim.Topology, steps func(*scenario)) {
+	s := newScenario(t, seed, topology)
+	steps(s)
+	s.isDropped = nil
+	s.requireNoError(s.Finish())
+}
+
+func newScenario(t *testing.T, seed uint64, topology sim.Topology) *scenario {
 	w, err := sim.NewWorld(seed, topology, sim.Options{})
 	s := &scenario{World: w, t: t, delivered: map[ledger.CollectionID][]*ledger.Header{}}
 	s.requireNoError(err)
@@ -52,9 +59,7 @@ func runSeed(t *testing.T, seed uint64, topology sim.Topology, steps func(*scena
 	w.Network.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
 		return s.isDropped == nil || !s.isDropped(to.GetID(), message)
 	}
-	steps(s)
-	s.isDropped = nil
-	s.requireNoError(w.Finish())
+	return s
 }
 
 func (s *scenario) recordDeliveries(collection *ledger.Collection) {

@@ -1,0 +1,118 @@
+package company
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/specfile"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+)
+
+func (c ceremony) removeMembers(company string, options MembershipOptions, names ...string) error {
+	options.Collection, options.OmittedMembers, options.ExchangeDirectory = "all", names, c.exchange
+	return c.runStep(company, func(d *Directory) error {
+		_, err := d.RemoveMembers(options)
+		return err
+	})
+}
+
+func (c ceremony) closeCollection(name string, omitted ...string) error {
+	return c.runStep("a", func(d *Directory) error {
+		_, err := d.CloseCollection(MembershipOptions{Collection: name, OmittedMembers: omitted})
+		return err
+	})
+}
+
+// listApprovedChanges returns the encoded changes that company has approved in "all".
+func (c ceremony) listApprovedChanges(company string) (changes []string) {
+	c.runSteps(company, func(d *Directory) error {
+		for _, approval := range d.state.Collections["all"].Agreement.Approvals {
+			changes = append(changes, string(approval.Change))
+		}
+		return nil
+	})
+	return changes
+}
+
+func TestInvalidChangeOfMembershipApprovesNothing(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.requireError(c.removeMembers("a", MembershipOptions{}), "names no member")
+	c.requireError(c.removeMembers("a", MembershipOptions{}, "x"), "is not a member")
+	c.requireError(c.removeMembers("a", MembershipOptions{}, "a"), "cannot omit itself")
+	c.requireError(c.removeMembers("a", MembershipOptions{}, "b", "c"), "only a majority")
+	c.requireError(c.removeMembers("a", MembershipOptions{Sender: "b"}, "c"), "wait for the key")
+	c.requireError(c.closeCollection("a"), "private collection")
+	c.requireError(c.closeCollection("a+b", "c"), "is not a member")
+	c.requireNoError(c.removeMembers("a", MembershipOptions{IsCheckOnly: true}, "c"))
+	if changes, paths := c.listApprovedChanges("a"), require.Value(filepath.Glob(filepath.Join(c.exchange, "*.members-*"))); len(changes)+len(paths) > 0 {
+		t.Errorf("a has %d approvals and the messages %q", len(changes), paths)
+	}
+	c = startFormat2Ceremony(t)
+	c.requireError(c.closeCollection("all"), "must first approve format 3")
+}
+
+func TestRemovedMemberGetsNoLaterKey(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	listMessagesToRemoved := func() []string { return require.Value(filepath.Glob(filepath.Join(c.exchange, "*.to.c.*"))) }
+	earlierMessages := listMessagesToRemoved()
+	c.requireNoError(c.removeMembers("a", MembershipOptions{}, "c"))
+	c.requireError(c.removeMembers("b", MembershipOptions{}, "c"), "pass --from a")
+
+	// The second command finds the message again, as after a kill.
+	backupPath := filepath.Join(c.root, "exchange")
+	c.replaceTree(backupPath, c.exchange)
+	c.requireNoError(c.removeMembers("b", MembershipOptions{Sender: "a"}, "c"))
+	c.replaceTree(c.exchange, backupPath)
+	c.requireNoError(c.removeMembers("b", MembershipOptions{Sender: "a"}, "c"))
+	c.requireNoError(c.removeMembers("b", MembershipOptions{NeedsNewKey: true}, "c"))
+	c.requireNoError(c.removeMembers("a", MembershipOptions{Sender: "b"}, "c"))
+	if changes := c.listApprovedChanges("a"); len(changes) != 2 || !slices.Equal(changes, c.listApprovedChanges("b")) {
+		t.Errorf("a has %d approvals, expected the same 2 as b", len(changes))
+	}
+
+	rotateKey := func(d *Directory) error {
+		_, err := d.RotateKeys(c.exchange, []string{"all"})
+		return err
+	}
+	c.requireNoError(c.writeUpdates("first"))
+	c.requireError(c.runStep("a", rotateKey), "finish the removal")
+	c.runSteps("bc", rotateKey)
+	if messages := listMessagesToRemoved(); !slices.Equal(messages, earlierMessages) {
+		t.Errorf("c has the messages %q", messages)
+	}
+	c.requireError(c.runStep("b", func(d *Directory) error {
+		_, err := d.AcceptKeys(c.exchange, "c")
+		return err
+	}), "does not share")
+}
+
+func TestRecoveryKeepsEveryClosure(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.replaceTree(backupPath, companyPath)
+	c.requireNoError(c.closeCollection("all"))
+	c.requireNoError(c.closeCollection("all", "c"))
+	c.runSteps("a", func(d *Directory) error {
+		spec := require.Value(specfile.Parse("", []byte("companies: [a, b, c]\nabandoned: [all]\ncollections: ["+allCollections+"]")))
+		return errors.Join(d.ReplaceCollections(spec), c.propose(d))
+	})
+	c.requireNoError(c.writeUpdates("closed"))
+	c.requireNoError(errors.Join(c.applyUpdate("closed", firstOrderer), c.applyUpdate("closed", "a-s0-orderer1")))
+	c.replaceTree(companyPath, backupPath)
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.RecoverState([]string{c.getConfigPath(firstOrderer), c.getConfigPath("a-s0-orderer1")})
+		return err
+	})
+	c.requireNoError(errors.Join(c.writeUpdates("recovered"), c.applyUpdate("recovered", firstOrderer)))
+	directory := require.Value(ledger.NewDirectory(c.readConfig(firstOrderer).Directory, crypto.NewSuite()))
+	if changes := directory.FindCollection(directory.ComputeCollectionID("all")).ListMembershipChanges(); len(changes) != 3 {
+		t.Errorf("the orderer has %d closures, expected 3", len(changes))
+	}
+}

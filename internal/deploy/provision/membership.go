@@ -1,0 +1,78 @@
+package provision
+
+import (
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// FindLastMembershipChange returns the last one that the company has approved in collection, or nil.
+// Each has fewer approvers than the one before, or closes the collection.
+func FindLastMembershipChange(collection *ledger.Collection) (last *ledger.MembershipChange) {
+	for _, change := range collection.ListMembershipChanges() {
+		if last == nil || len(change.Approvers) < len(last.Approvers) || len(change.Approvers) == len(last.Approvers) && change.Closes {
+			last = change
+		}
+	}
+	return last
+}
+
+// ListRemainingMembers returns the companies with which this one shares collection once the log has its approvals, itself included.
+func (m *Member) ListRemainingMembers(collection *ledger.Collection) []ledger.CompanyID {
+	switch last := FindLastMembershipChange(collection); {
+	case last == nil:
+		return ledger.NewGenesisHeader(collection).ListOrderingMembers(m.GetID())
+	case last.Closes:
+		return []ledger.CompanyID{m.GetID()}
+	default:
+		return last.Approvers
+	}
+}
+
+// BuildMembershipChange returns the change that removes omitted from collection, or that closes it without them.
+// It also omits every company that an earlier change has, which keeps the sets of approvers nested.
+func (m *Member) BuildMembershipChange(collection *ledger.Collection, omitted []ledger.CompanyID, closes bool) (*ledger.MembershipChange, error) {
+	members, last := m.ListRemainingMembers(collection), FindLastMembershipChange(collection)
+	if last != nil {
+		members = last.Approvers
+	}
+	change := &ledger.MembershipChange{Closes: closes}
+	change.Approvers = slices.DeleteFunc(slices.Clone(members), func(company ledger.CompanyID) bool { return slices.Contains(omitted, company) })
+	switch {
+	case change.IsEqual(last):
+	case m.GetApprovedFormat() < ledger.Format3 || !collection.IsFormatApproved():
+		return nil, fmt.Errorf("%q must first approve format %d, and collection %q must have left format 1", m.Manifest.Name, ledger.Format3, collection.Name)
+	case len(collection.Committee) == 1:
+		return nil, fmt.Errorf("%q is the company's private collection", collection.Name)
+	case !change.HasApprover(m.GetID()):
+		return nil, fmt.Errorf(`%q cannot omit itself; to leave, run "cordon collection close --alone"`, m.Manifest.Name)
+	case !closes && last != nil && last.Closes:
+		return nil, fmt.Errorf("%q has closed collection %q", m.Manifest.Name, collection.Name)
+	case !closes && 2*len(change.Approvers) <= len(members):
+		return nil, fmt.Errorf("only a majority can continue collection %q, and %d of its %d members would remain; "+
+			"close it instead, and copy its records to a collection of the remaining members", collection.Name, len(change.Approvers), len(members))
+	}
+	return change, m.checkDependentsClosed(collection, change)
+}
+
+// checkDependentsClosed accepts a nil change.
+func (m *Member) checkDependentsClosed(collection *ledger.Collection, change *ledger.MembershipChange) error {
+	if change == nil {
+		return nil
+	}
+	for _, dependent := range consensus.ListDependentsToClose(m.Directory, collection, change) {
+		if last := FindLastMembershipChange(dependent); last == nil || !last.Closes {
+			return fmt.Errorf("%q cannot both leave collection %q and keep %q open, whose other members could still read the first",
+				m.Manifest.Name, collection.Name, dependent.Name)
+		}
+	}
+	return nil
+}
+
+// ApproveRemoval is ApproveKeys for the key with which the approvers of removal continue the collection.
+func (m *Member) ApproveRemoval(env Environment, removal *ledger.MembershipChange, secret *wire.CollectionSecret) (*Member, error) {
+	return m.approveKeys(env, removal, []*wire.CollectionSecret{secret})
+}

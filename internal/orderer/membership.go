@@ -1,0 +1,82 @@
+package orderer
+
+import (
+	"slices"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// isFormerMember reports whether peer belongs to a member of the descriptor with which this log exchanges no more messages.
+//
+// A company that leaves a collection which can continue without it stops listening as soon as it has approved that.
+// An orderer that recovers a lost disk would otherwise follow the others' log past its own company's last block.
+// Such an orderer also assumes that every approved change has committed, since it may already hold later batches.
+func (l *collectionLog) isFormerMember(peer ledger.NodeID) bool {
+	company := peer.Cluster().Company
+	if !slices.Contains(l.committee.Members, company) {
+		return l.collection.HasMember(company)
+	}
+	return slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool {
+		isRecovering := l.isRecoveringFollower() || l.voter != nil && l.voter.replica.IsRecovering()
+		return !change.HasApprover(company) && (isRecovering || change.Closes && l.committee.CanContinueWithout(change))
+	})
+}
+
+// memberEnv is the Env of a log whose company has approved a change of membership. It sends nothing to former members.
+type memberEnv struct {
+	node.Env
+	log *collectionLog
+}
+
+func (e memberEnv) Send(message *wire.Message, to ...ledger.NodeID) {
+	if slices.ContainsFunc(to, e.log.isFormerMember) {
+		to = slices.DeleteFunc(slices.Clone(to), e.log.isFormerMember)
+	}
+	e.Env.Send(message, to...)
+}
+
+// isReadableBy reports whether a dependent that members order may still raise its position of this log.
+//
+// The approval of a change suffices to end that. The change can commit blocks that only its approvers share, and a
+// follower delivers those before it learns of the change.
+func (l *collectionLog) isReadableBy(members []ledger.CompanyID) bool {
+	return l.history.committed.IsReadableBy(members) && !slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool {
+		return slices.ContainsFunc(members, func(member ledger.CompanyID) bool { return !change.HasApprover(member) })
+	})
+}
+
+// awaitsDependentClosure accepts a nil change.
+func (l *collectionLog) awaitsDependentClosure(change *ledger.MembershipChange) bool {
+	return change != nil && slices.ContainsFunc(consensus.ListDependentsToClose(l.directory, l.collection, change), func(dependent *ledger.Collection) bool {
+		return !l.frontiers.IsClosureUsable(dependent.ID)
+	})
+}
+
+func (l *collectionLog) isClosing() bool {
+	return !l.history.delivered.IsClosed() && slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool { return change.Closes })
+}
+
+func (l *collectionLog) listRemovedMembers() (names []string) {
+	for _, company := range l.history.delivered.Membership.GetRemovedMembers() {
+		names = append(names, l.directory.FindCompany(ledger.CompanyID(company)).Name)
+	}
+	return names
+}
+
+// listFormerPeers names the orderers of the companies with which this one no longer orders any collection.
+func (o *Orderer) listFormerPeers() (names []string) {
+	for _, company := range o.directory.Companies {
+		if slices.ContainsFunc(o.logs, func(l *collectionLog) bool { return slices.Contains(l.committee.Members, company.ID) }) {
+			continue
+		}
+		for shard := range o.directory.ShardCount {
+			for _, peer := range o.directory.ListOrderers(ledger.ClusterID{Company: company.ID, Shard: shard}) {
+				names = append(names, o.directory.FormatNodeName(peer))
+			}
+		}
+	}
+	return names
+}

@@ -1,0 +1,15 @@
+package main
+
+func init() {
+	const consensusFile, ordererFile = "internal/consensus/membership.go", "internal/orderer/membership.go"
+	mutations = append(mutations,
+		mutation{"Membership: a removal needs a majority", "internal/ledger/membership.go", " && 2*len(m.Approvers) > memberCount", ""},
+		disable("Membership: follows from the parent", "internal/ledger/change.go", "!proto.Equal(membership, header.Membership)"),
+		disable("Membership: a former member replaces no seat", "internal/ledger/change.go", "!slices.Contains(members, approvers[0])"),
+		mutation{"Membership: every report of a leaving member", consensusFile, "!slices.ContainsFunc(r.committee.Voters, isMissing)", "isMissing != nil"},
+		mutation{"Membership: no message to a former member", ordererFile, "return l.collection.HasMember(company)", "return false"},
+		disable("Membership: a removed member writes nothing", "internal/submission/opened.go", "header.HasRemoved(ledger.CompanyID(envelope.Company))"),
+		disable("Membership: a closed collection takes no write", "internal/executor/apply/transaction.go", "r.Block.Header.IsClosed()"),
+		disable("Membership: dependents close first", ordererFile, "!l.frontiers.IsClosureUsable(dependent.ID)"),
+	)
+}
