@@ -4,3 +4,20 @@
 
 **Question.** On one machine every node competes for the same cores, so a shorter block interval only adds queueing. Which rule of the pacer sets
 the 54 ms of ordering when each node has two cores of its own, and what CPU time does each rule save?
+
+**Method.** Three companies of `pinegate` with two shards and their six collections, 2.2 million records, one node per two-core virtual machine,
+non-adjacent tiers cut, and one 8-core generator. A round trip takes at least 2 ms. Each build ran once: 3,500 tx/s for 14 s, and then 14,000
+for 17 s, of which the table has the last 12. Every history passed. The ablations are cumulative, and were unsafe prototypes. Stage times, blocks and cores are the maker's medians.
+
+| Build | Local p50 / p99, ms | Cross-cluster | Ordering, firewall p50 | Blocks/s | Cores of an orderer's process, and of its machine |
+|---|---|---|---|---|---|
+| v0.2.0 | 75 / 112 | 79 / 114 | 35, 29 | 159 | 0.55, 0.83 |
+| The base of the ablations | 83 / 134 | 82 / 126 | 37, 33 | 157 | 0.74, 1.14 |
+| Early pairing, first copy, no sync of the commit | 66 / 105 | 70 / 111 | 35, 29 | 156 | 0.59, 1.01 |
+| No rule on late timers | 63 / 98 | 69 / 123 | 38, 27 | 188 | 0.69, 1.14 |
+| Fixed intervals of 4 and 10 ms | 69 / 128 | 80 / 137 | 46, 28 | 186 | 0.66, 1.13 |
+| No minimum of 1.5 notarizations | 76 / 114 | 80 / 126 | 38, 32 | 257 | 0.78, 1.29 |
+| 422e48a: the whole pacer, with [one sync per vote](vote-log.md) and fewer wake-ups | 62 / 108 | 61 / 94 | 34, 22 | 146 | 0.48, 0.92 |
+
+**The guess was wrong:** no pacing rule sets the ordering time. More blocks made it no shorter, and its p99 longer. The kernel and the tunnel use
+about as much CPU time as the orderer, for its 1,700 to 2,200 socket writes a second.
