@@ -50,6 +50,7 @@ type Client struct {
 	hasClaims atomic.Bool
 	// accounts is indexed by collectionState.index.
 	accounts []account
+	messages messageBatchers
 }
 
 // Open returns the client of a profile file. It connects to an orderer on first use.

@@ -160,6 +160,9 @@ func (c *Client) approveSource(ctx context.Context, collection string, approved 
 		installed, err := c.GetContract(ctx, collection, approved.Name)
 		return err == nil && bytes.Equal(installed.Source, approved.Source)
 	})
+	if err == nil {
+		err = c.checkChannels(target, approved.Name, program)
+	}
 	if err != nil {
 		return nil, &NotSentError{Cause: fmt.Errorf("%w: %w", ErrInvalid, err)}
 	}

@@ -66,6 +66,9 @@ type Query struct {
 	// PageTimeout, if positive, bounds the wait for each answer, and not the whole query.
 	// It restarts when the shard answers that other queries used up the work of a block.
 	PageTimeout time.Duration
+
+	// readsMessages selects the records of messages between collections.
+	readsMessages bool
 }
 
 // Snapshot holds records as of Position.

@@ -26,6 +26,7 @@ type queryRun struct {
 	target, source *collectionState
 	scope          query.Scope
 	pageTimeout    time.Duration
+	readsMessages  bool
 	// firstCredentialIndex is submission.Draft.FirstCredentialIndex.
 	firstCredentialIndex int
 	// subject identifies the query in its cursors, and cursor is nil at its start.
@@ -39,7 +40,7 @@ type queryRun struct {
 
 // startQuery checks selection. kind and argument, a key or a prefix, tell the queries of a collection apart.
 func (c *Client) startQuery(selection Query, kind, argument string) (*queryRun, error) {
-	run := &queryRun{owner: c, pageTimeout: selection.PageTimeout, subject: kind + " " + selection.Collection + " " + argument}
+	run := &queryRun{owner: c, pageTimeout: selection.PageTimeout, readsMessages: selection.readsMessages, subject: kind + " " + selection.Collection + " " + argument}
 	var err error
 	if run.source, err = c.findCollection(selection.Collection); err == nil {
 		if run.target = run.source; selection.Via != "" {
@@ -147,7 +148,11 @@ func (r *queryRun) startPage(ctx context.Context, request *wire.Query) (awaitedC
 		return awaitedCall{}, newInvalidQueryError(err)
 	}
 	// The unique key keeps an orderer from passing off the reply to an earlier, equal query.
-	transaction, err := contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte(NewIdempotencyKey()), Query: request}))
+	body := &wire.Transaction{IdempotencyKey: []byte(NewIdempotencyKey()), Query: request}
+	if r.readsMessages {
+		body.Inspection = &wire.Inspection{}
+	}
+	transaction, err := contract.Parse(wire.Encode(body))
 	if err != nil {
 		return awaitedCall{}, newInvalidQueryError(err)
 	}
@@ -253,7 +258,11 @@ func (r *queryRun) parseAnswer(receipt *Receipt) (query.Answer, error) {
 	if !isValid {
 		return query.Answer{}, &QueryError{Reason: ReasonMalformed, Cause: errors.New("the result is not a valid page")}
 	}
-	return query.Answer{Page: page, LogPosition: receipt.ID.Position}, nil
+	answer := query.Answer{Page: page, LogPosition: receipt.ID.Position}
+	if r.readsMessages {
+		answer.Receipts = receipt.reply.GetMessage()
+	}
+	return answer, nil
 }
 
 func (r *queryRun) buildID(position uint64, vector ledger.Vector) ID {

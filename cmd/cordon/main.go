@@ -56,8 +56,8 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addSection("On one machine", newDemoCommand(), newDevCommand(), newBenchCommand())
-	transactionCommands := handleInterrupts(append(newTransactionCommands(), newContractCommand(), newReceiptCommand())...)
-	addSection("Transactions", append(transactionCommands, newGatewayCommand())...)
+	transactionCommands := handleInterrupts(append(newTransactionCommands(), newContractCommand(), newChannelCommand(), newReceiptCommand())...)
+	addSection("Transactions", append(transactionCommands, newGatewayCommand(), newRelayCommand())...)
 	addSection("Queries", handleInterrupts(append(newQueryCommands(), newExportCommand())...)...)
 	addSection("Provisioning", newCompanyCommand(), newCollectionCommand(), newImportCommand(), newClientCommand(), newOperatorCommand())
 	addSection("Operations", newNodeCommand(), newNetCommand(), newStatusCommand(), newAuditCommand())

@@ -134,3 +134,7 @@ func BenchmarkMeteringGaps(b *testing.B) {
 		})
 	}
 }
+
+func (constantRecords) SendMessage(int, script.Key, []byte) script.SentEvent {
+	return script.SentEvent{}
+}

@@ -14,6 +14,9 @@ import (
 func printText(stdout, stderr io.Writer, receipt *client.Receipt, operations []clientjson.Operation) error {
 	fmt.Fprintln(stderr, receipt.Status, receipt.ID)
 	for _, event := range receipt.Events {
+		if event.IsSentMessage() {
+			continue
+		}
 		fmt.Fprintf(stderr, "event %s %s %s\n", event.Contract, formatText(event.Name), clientjson.EscapeUnprintable(event.Data))
 	}
 	isCallResult := findCallResults(operations)

@@ -130,13 +130,22 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 	}
 	saveErr := saveReceipt(result.Receipt)
 	outcomeErr := explainOutcome(result, transaction.IdempotencyKey, operations)
+	outcome := clientjson.ConvertResult(result, transaction.IdempotencyKey)
+	if outcomeErr == nil {
+		var deliveryErr error
+		outcome.Messages, deliveryErr = ledger.DeliverMessages(ctx, result.Receipt)
+		outcomeErr = explainMessages(result.Receipt, outcome.Messages, deliveryErr)
+	}
 	switch {
 	case options.IsJSON:
-		err = clientjson.WriteLine(stdout, clientjson.ConvertResult(result, transaction.IdempotencyKey))
+		err = clientjson.WriteLine(stdout, outcome)
 	case outcomeErr == nil && options.IsRaw:
 		err = printRaw(stdout, result.Receipt.Values, result.Receipt.ID.String())
 	case outcomeErr == nil:
 		err = printText(stdout, stderr, result.Receipt, operations)
+		for _, message := range outcome.Messages {
+			fmt.Fprintln(stderr, "message", formatText(message.Channel), formatText(message.Name), message.Status)
+		}
 	}
 	return errors.Join(outcomeErr, err, saveErr)
 }

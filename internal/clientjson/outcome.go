@@ -19,6 +19,7 @@ type Outcome struct {
 	Dependencies   map[string]uint64 `json:"dependencies,omitzero"`
 	Values         []Value           `json:"values,omitempty"`
 	Events         []client.Event    `json:"events,omitempty"`
+	Messages       []client.Message  `json:"messages,omitempty"`
 	IdempotencyKey string            `json:"idempotency_key"`
 }
 

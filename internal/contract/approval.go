@@ -52,6 +52,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		return entry.Name == name && bytes.Equal(version.GetSourceDigest(), digest[:]) && !version.HasFormat2Dialect
 	})
 	budget.UsesFormat1Dialect, budget.AllowsLossyJSON = hasFormat1Rules, hasFormat1Rules
+	budget.LacksMessages = !env.Rules.HasMessages
 	budget.Consume(ApprovalSteps + len(r.encodedManifest)/8)
 	program, failure := Compile(name, source, &budget)
 	if env.setBudget(budget); failure != nil {
@@ -67,6 +68,9 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		if other := r.findOverlap(name, []byte(prefix)); other != "" {
 			return refuse("protected prefix %+q overlaps one of contract %s", prefix, other)
 		}
+	}
+	if err := CheckChannels(r.directory, r.collection, name, program); err != nil {
+		return refuse("%v", err)
 	}
 
 	contracts := slices.Clone(r.manifest.Contracts)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -17,25 +18,50 @@ type ResolveFunc func(name string) (ledger.CollectionID, error)
 
 // DeclareCallKeys sets the keys of call, in the named collection, by running the key function of program.
 func DeclareCallKeys(call *wire.Call, program *script.Program, collection string, resolve ResolveFunc) error {
+	if call.Function == DeliveryFunction {
+		return declareDeliveryKeys(call, program, collection, resolve)
+	}
 	keys, failure := program.DeclareKeys(
 		&script.Call{Collection: collection, Function: call.Function, Arguments: call.Arguments}, &script.Budget{Steps: script.MaxSteps})
 	if failure != nil {
 		return failure
 	}
-	call.Keys, call.Written, call.Collections = make([][]byte, len(keys)), make([]bool, len(keys)), nil
-	for index, key := range keys {
-		call.Keys[index], call.Written[index] = []byte(key.Name), key.IsWritten
-		if key.Collection == "" {
-			continue
+	return setCallKeys(call, program, keys, nil, resolve)
+}
+
+// setCallKeys gives call the keys of its function, and then messageKeys.
+func setCallKeys(call *wire.Call, program *script.Program, keys []script.Key, messageKeys [][]byte, resolve ResolveFunc) error {
+	count := len(keys) + len(messageKeys)
+	call.Keys, call.Written, call.Collections = make([][]byte, 0, count), make([]bool, 0, count), nil
+	addKey := func(id ledger.CollectionID, name []byte, isWritten bool) {
+		if id != 0 {
+			if call.Collections == nil {
+				call.Collections = make([]uint64, count)
+			}
+			call.Collections[len(call.Keys)] = uint64(id)
 		}
-		id, err := resolve(key.Collection)
-		if err != nil {
-			return err
+		call.Keys, call.Written = append(call.Keys, name), append(call.Written, isWritten)
+	}
+	for _, key := range keys {
+		switch {
+		case key.Channel != "":
+			end, err := program.FindChannel(key.Channel)
+			if err != nil {
+				return err
+			}
+			addKey(messageCollection, end.BuildOutboxKey(key.Name), true)
+		case key.Collection != "":
+			id, err := resolve(key.Collection)
+			if err != nil {
+				return err
+			}
+			addKey(id, []byte(key.Name), key.IsWritten)
+		default:
+			addKey(0, []byte(key.Name), key.IsWritten)
 		}
-		if call.Collections == nil {
-			call.Collections = make([]uint64, len(keys))
-		}
-		call.Collections[index] = uint64(id)
+	}
+	for _, name := range messageKeys {
+		addKey(messageCollection, name, true)
 	}
 	return nil
 }
@@ -60,6 +86,9 @@ func (t *Transaction) declareCall(call *wire.Call) error {
 	t.hasCall = true
 	for index, name := range call.Keys {
 		key := Key{Collection: getKeyCollection(call, index), Name: name, IsWritten: call.Written[index], NeedsData: true}
+		if key.IsWritten && key.Collection == messageCollection && channel.IsRecordKey(name) {
+			key.Collection, key.IsMessage, t.UsesMessages = 0, true, true
+		}
 		if key.IsWritten && key.Collection != 0 {
 			return errors.New("call writes a key of another collection")
 		}
@@ -101,38 +130,63 @@ func buildProtectionRefusal(protector string) *wire.Result {
 
 // executeCall is runOperation for a call.
 func (e *execution) executeCall(call *wire.Call, result *wire.Result) *wire.Result {
+	if call.Function == DeliveryFunction && e.Rules.HasMessages {
+		return e.executeDelivery(call, result)
+	}
 	references := e.consumeKeys(len(call.Keys))
-	records := &e.callRecords
-	records.call, records.registry, records.values = call, e.Registry, records.values[:0]
+	if refusal := e.checkProtection(call, references); refusal != nil {
+		return refusal
+	}
+	value, failure := e.runCall(call, script.Call{
+		Function: call.Function, Arguments: call.Arguments,
+		Caller: script.Caller{Company: e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company)).Name, Client: e.Caller.ClientName, Role: e.Caller.Role},
+	}, references, script.MaxSteps, result)
+	if failure != nil {
+		return e.convertFailure(failure, wire.Reason_REASON_CONTRACT_FAILED)
+	}
+	result.Values = append(result.Values, &wire.Value{Exists: true, Data: value})
+	e.returnedBytes += len(value)
+	return nil
+}
+
+// checkProtection takes the references of the first keys of call.
+func (e *execution) checkProtection(call *wire.Call, references []uint16) *wire.Result {
 	for index, reference := range references {
-		if call.Written[index] {
+		if call.Written[index] && !e.keys[reference].IsMessage {
 			if protector := e.Registry.findProtector(call.Keys[index]); protector != "" && protector != call.Contract {
 				return buildProtectionRefusal(protector)
 			}
 		}
+	}
+	return nil
+}
+
+// runCall runs input with at most maxSteps on the first keys of call, which have references.
+// Unless it fails, it applies the writes and adds the events to result.
+func (e *execution) runCall(call *wire.Call, input script.Call, references []uint16, maxSteps int, result *wire.Result) ([]byte, *script.Error) {
+	records := &e.callRecords
+	input.Collection, input.TimestampNs, input.Position, input.Records = e.Registry.collection.Name, e.TimestampNs, e.Position, records
+	*records = callRecords{call: call, registry: e.Registry, program: e.Registry.installed[call.Contract].program, values: records.values[:0], input: input}
+	for _, reference := range references {
 		records.values = append(records.values, e.records[reference])
 	}
-	records.input = script.Call{
-		Collection: e.Registry.collection.Name, Function: call.Function, Arguments: call.Arguments,
-		Caller:      script.Caller{Company: e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company)).Name, Client: e.Caller.ClientName, Role: e.Caller.Role},
-		TimestampNs: e.TimestampNs, Position: e.Position, Records: records,
-	}
 	budget := e.getBudget()
-	value, events, failure := e.Registry.installed[call.Contract].program.Run(&records.input, &budget)
+	withheldSteps := max(budget.Steps-maxSteps, 0)
+	budget.Steps -= withheldSteps
+	value, events, failure := records.program.Run(&records.input, &budget)
+	budget.Steps += withheldSteps
 	if e.setBudget(budget); failure != nil {
-		return e.convertFailure(failure, wire.Reason_REASON_CONTRACT_FAILED)
+		return nil, failure
 	}
 	for index, reference := range references {
 		e.records[reference] = records.values[index]
 	}
-	result.Values = append(result.Values, &wire.Value{Exists: true, Data: value})
-	e.returnedBytes += len(value)
 	for _, emitted := range events {
 		event := &wire.Event{Contract: call.Contract, Name: emitted.Name, Data: emitted.Data}
 		result.Events = append(result.Events, event)
 		e.returnedBytes += ComputeEventCharge(event)
 	}
-	return nil
+	return value, nil
 }
 
 // ComputeEventCharge returns an upper bound of the encoded size of event.
@@ -168,12 +222,15 @@ func buildStepShortage() *wire.Result {
 	return &wire.Result{Verdict: wire.Verdict_VERDICT_NOT_EXECUTED, Reason: wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED}
 }
 
-// callRecords implements script.Records. values is aligned with the keys of call.
+// callRecords implements script.Records. values is aligned with the first keys of call.
 type callRecords struct {
 	call     *wire.Call
 	registry *Registry
+	program  *script.Program
 	values   []*wire.Value
 	input    script.Call
+	// hasFalseKeys is set if the call failed because its client declared other keys than the contract.
+	hasFalseKeys bool
 }
 
 var errKeyMismatch = errors.New("the keys of the call are not those that the contract declares for its arguments")
@@ -181,18 +238,32 @@ var errKeyMismatch = errors.New("the keys of the call are not those that the con
 // BindKeys compares names only with those of supersets, so an error says nothing about another collection.
 // The caller of Execute has checked that each key's collection is in the block's vector.
 func (r *callRecords) BindKeys(keys []script.Key) error {
-	if len(keys) != len(r.call.Keys) {
+	if err := r.program.CheckChannels(keys); err != nil {
+		return err
+	}
+	if r.hasFalseKeys = !r.hasKeys(keys); r.hasFalseKeys {
 		return errKeyMismatch
+	}
+	return nil
+}
+
+func (r *callRecords) hasKeys(keys []script.Key) bool {
+	if len(keys) != len(r.values) {
+		return false
 	}
 	for index, key := range keys {
 		id := getKeyCollection(r.call, index)
 		isSameCollection := id == 0 && key.Collection == "" ||
 			r.registry.collection.HasSuperset(id) && key.Collection == r.registry.directory.FindCollection(id).Name
+		if key.Channel != "" {
+			end, _ := r.program.FindChannel(key.Channel)
+			isSameCollection, key.Name = id == messageCollection, string(end.BuildOutboxKey(key.Name))
+		}
 		if !isSameCollection || key.Name != string(r.call.Keys[index]) || key.IsWritten != r.call.Written[index] {
-			return errKeyMismatch
+			return false
 		}
 	}
-	return nil
+	return true
 }
 
 func (r *callRecords) GetRecord(index int) (data []byte, exists bool) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 
+	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -114,6 +115,8 @@ type execution struct {
 	freeIntegers  []integerRecord
 	// protector names the contract that protects a key that a built-in operation wrote.
 	protector string
+	// verifiedChecks holds the signatures for which the transaction's deliveries have been charged.
+	verifiedChecks []channel.SignatureCheck
 }
 
 // runOperation adds what operation returns to result, or returns the result that ends the transaction.

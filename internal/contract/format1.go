@@ -1,6 +1,8 @@
 package contract
 
 import (
+	"errors"
+
 	"github.com/planetscale/vtprotobuf/protohelpers"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -13,7 +15,11 @@ const (
 
 // ParseFormat1 is Parse for a block of format 1, whose transactions have no limit on nested fields.
 func ParseFormat1(encoded []byte) (*Transaction, error) {
-	return parseTransaction(encoded, dropLaterApprovalFields(encoded))
+	t, err := parseTransaction(encoded, dropLaterApprovalFields(encoded))
+	if err == nil && t.UsesMessages {
+		return nil, errors.New("format 1 has no messages")
+	}
+	return t, err
 }
 
 // dropLaterApprovalFields removes a fence and the fields of an approval that format 1 skipped as unknown, whatever

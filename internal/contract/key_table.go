@@ -22,7 +22,7 @@ func newKeyTable(referenceCount int) keyTable {
 var keyTableSeed = maphash.MakeSeed()
 
 func (k *Key) isSameRecord(other *Key) bool {
-	return k.Collection == other.Collection && bytes.Equal(k.Name, other.Name)
+	return k.Collection == other.Collection && k.IsMessage == other.IsMessage && bytes.Equal(k.Name, other.Name)
 }
 
 // assignKeyIndex returns the index of key in t.Keys. If that is len(t.Keys), the caller must append key or fail.

@@ -98,6 +98,9 @@ func countKeyReferences(operations []*wire.Operation) (count int) {
 
 // checkKind validates everything but the operations.
 func (t *Transaction) checkKind() error {
+	if t.Query != nil && t.Inspection != nil && selectsMessageRecords(t.Query) {
+		t.Inspection, t.UsesMessages = nil, true
+	}
 	kindCount := 0
 	for _, isSet := range [...]bool{
 		len(t.operations) > 0, t.Approval != nil, t.Inspection != nil, t.Revocation != nil, t.Query != nil, t.FenceShard != nil,

@@ -35,6 +35,8 @@ type Key struct {
 	IsOverwritten bool
 	// NeedsData is set if an operation uses more of the record than its existence and its position.
 	NeedsData bool
+	// IsMessage is set for the system record of a message between collections.
+	IsMessage bool
 }
 
 // Transaction is a well-formed transaction. Its byte slices alias Encoded.
@@ -48,6 +50,8 @@ type Transaction struct {
 	Canonical Digests
 	// Keys are distinct, in order of first use. There may be none.
 	Keys []Key
+	// UsesMessages is set if one of Keys is a message record, or if Query reads those.
+	UsesMessages bool
 	// At most one of these is set. The transaction then has no operations, and is not for Execute.
 	Approval   *wire.Approval
 	Inspection *wire.Inspection

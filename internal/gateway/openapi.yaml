@@ -298,15 +298,16 @@ components:
       description: Applied. This is final.
       content: {application/json: {schema: {$ref: "#/components/schemas/Outcome", required: [id, position], properties: {status: {const: applied}}}}}
     Refused:
-      description: Refused. This is final, and nothing changed.
+      description: Refused, and nothing changed. With message_rejected, it applied, but a destination rejected one of its messages. Both are final.
       content:
         application/problem+json:
-          schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {required: [id, reason], properties: {status: {const: refused}}}}}
+          schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {required: [id], properties: {status: {enum: [refused, applied]}}}}}
     Unknown:
       description: It may have applied, and may still. After 504, repeat the request to find out. After 422, its key was used under v0.1.0, so query the outcome.
+        With message_pending, it applied, and repeating the request completes the delivery of its messages.
       content:
         application/problem+json:
-          schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {properties: {status: {const: unknown}}}}}
+          schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {properties: {status: {enum: [unknown, applied]}}}}}
     NotSent:
       description: 400, 401, 403, 404, 413, 429 or 503. This request sent nothing; an earlier one with its key may have.
       content:
@@ -331,7 +332,7 @@ components:
           type: string
           enum: [invalid_request, not_a_dependency, position_not_reached, unauthenticated, browser_request, wrong_host, no_credential,
             unknown_path, unknown_collection, unknown_contract, record_absent, wrong_method, refused, body_too_large, overloaded,
-            unavailable, unknown_outcome, key_used_before_upgrade]
+            unavailable, unknown_outcome, key_used_before_upgrade, message_rejected, message_pending]
         detail: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
     Profile:
@@ -374,8 +375,21 @@ components:
         dependencies: {type: object, additionalProperties: {$ref: "#/components/schemas/Position"}}
         values: {type: array, items: {$ref: "#/components/schemas/Value"}, description: "What the operations returned, in order. A call's value is JSON text."}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        messages: {type: array, items: {$ref: "#/components/schemas/Message"}, description: What the calls sent to other collections.}
         idempotency_key: {type: string, description: "Empty for an approval, and may be for an invalid request."}
         receipt: {type: object, additionalProperties: true, description: "With disclose, the file that `cordon receipt verify` checks."}
+    Message:
+      type: object
+      additionalProperties: false
+      required: [collection, channel, name, id, status]
+      properties:
+        collection: {type: string}
+        channel: {type: string}
+        name: {type: string}
+        id: {type: string}
+        status: {type: string, enum: [accepted, rejected, pending, sent], description: "With sent, the caller has no access to the destination, and a relay delivers it."}
+        reason: {type: string, description: Why the destination's contract rejected it.}
+        waiting_for: {$ref: "#/components/schemas/Names", description: The other signers whose relays it needs next.}
     Executions:
       type: object
       additionalProperties: false

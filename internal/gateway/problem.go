@@ -29,10 +29,12 @@ var (
 	codeRecordAbsent         = problemCode{"record_absent", http.StatusNotFound}
 	codeWrongMethod          = problemCode{"wrong_method", http.StatusMethodNotAllowed}
 	codeRefused              = problemCode{"refused", http.StatusConflict}
+	codeMessageRejected      = problemCode{"message_rejected", http.StatusConflict}
 	codeBodyTooLarge         = problemCode{"body_too_large", http.StatusRequestEntityTooLarge}
 	codeKeyUsedBeforeUpgrade = problemCode{"key_used_before_upgrade", http.StatusUnprocessableEntity}
 	codeOverloaded           = problemCode{"overloaded", http.StatusTooManyRequests}
 	codeUnavailable          = problemCode{"unavailable", http.StatusServiceUnavailable}
+	codeMessagePending       = problemCode{"message_pending", http.StatusGatewayTimeout}
 	codeUnknownOutcome       = problemCode{"unknown_outcome", http.StatusGatewayTimeout}
 )
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"pinegate.example/cordon/client"
@@ -68,7 +69,25 @@ func (e *exchange) submitOperations(operations ...client.Operation) (err error) 
 			outcome.Receipt, outcome.Error = nil, "build the receipt: "+err.Error()
 		}
 	}
+	if outcome.Status == client.StatusApplied {
+		if failure := e.deliverMessages(result.Receipt, outcome); failure != nil {
+			failure.Outcome = outcome
+			return e.sendValues(failure.Status, "application/problem+json", failure, &outcome.Values)
+		}
+	}
 	return e.sendOutcome(result, outcome)
+}
+
+// deliverMessages returns a problem if one of the messages of an applied transaction is pending or rejected.
+func (e *exchange) deliverMessages(receipt *client.Receipt, outcome *transactionOutcome) *problem {
+	var err error
+	if outcome.Messages, err = e.ledger.DeliverMessages(e.ctx, receipt); err != nil {
+		return newProblem(codeMessagePending, "the transaction applied, but %v. Nothing is lost; repeat the request with the same Idempotency-Key and body", err)
+	}
+	if index := slices.IndexFunc(outcome.Messages, clientjson.IsRejected); index >= 0 {
+		return newProblem(codeMessageRejected, "the transaction applied, but %s", clientjson.ExplainRejection(outcome.Messages[index]))
+	}
+	return nil
 }
 
 func (e *exchange) sendOutcome(result client.Result, outcome *transactionOutcome) error {

@@ -38,7 +38,22 @@ func ParseStatement(collection CollectionID, cluster ClusterID, encoded []byte) 
 func (s *Statement) IsCheckpoint() bool { return s.ReplyCount == 0 }
 
 // FrameStatement returns the message that executors sign for an encoded statement.
-func FrameStatement(encoded []byte) []byte { return FrameMessage("release", encoded) }
+func FrameStatement(encoded []byte) []byte {
+	var statement wire.Statement
+	if statement.UnmarshalVTUnsafe(encoded) == nil && len(statement.MessageRoot) > 0 {
+		return FrameMessageRoot(ComputeStatementDigest(encoded), statement.MessageRoot)
+	}
+	return FrameMessage("release", encoded)
+}
+
+// ComputeStatementDigest hides a statement from those who have not seen its bundle.
+func ComputeStatementDigest(encoded []byte) Hash { return ComputeHash("statement", encoded) }
+
+// FrameMessageRoot is FrameStatement for a statement with a message root. With it, another
+// collection verifies the signature without learning the statement's other fields.
+func FrameMessageRoot(statementDigest Hash, messageRoot []byte) []byte {
+	return FrameMessage("release-with-messages", append(statementDigest[:], messageRoot...))
+}
 
 // ComputeBodyDigest returns Statement.BodyDigest for an encoded bundle.
 func ComputeBodyDigest(body []byte) Hash { return ComputeHash("bundle", body) }

@@ -92,6 +92,8 @@ type Rules struct {
 	PrunesAllContracts bool
 	// CountsContractsPerCompany: other companies' proposals do not count towards the limit of contracts.
 	CountsContractsPerCompany bool
+	// HasMessages: contracts can send messages to other collections, and bundles attest them.
+	HasMessages bool
 	// ReportsLogTime: the result of an inspection includes the log time.
 	ReportsLogTime bool
 	// RefusesUnreachedPositions: a condition may not name a position after the state that its transaction reads.

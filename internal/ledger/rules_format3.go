@@ -27,6 +27,7 @@ func buildFormat3Rules() Rules {
 	rules.AllowsWideTransactions = true
 
 	// Contracts.
+	rules.HasMessages = true
 	rules.RefusesUnreachedPositions = true
 
 	// Block records and replies.

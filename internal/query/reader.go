@@ -19,6 +19,8 @@ type Answer struct {
 	Page *wire.QueryPage
 	// LogPosition is the position of the query itself.
 	LogPosition uint64
+	// Receipts has the signed statement of the page's bundle. It is set only for a query of message records.
+	Receipts *wire.Receipts
 }
 
 // Reader reads a whole answer in rounds. A round has at most one query per shard.

@@ -169,7 +169,8 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 		return wire.Reason_REASON_UNAUTHORIZED
 	case header.GetRules().RequiresClientFormat && o.clientFormat < header.GetFormat():
 		return wire.Reason_REASON_CLIENT_TOO_OLD
-	case transaction == nil, transaction.Claim != nil && !header.GetRules().OwnsIdempotencyKeys:
+	case transaction == nil, transaction.Claim != nil && !header.GetRules().OwnsIdempotencyKeys,
+		transaction.UsesMessages && !header.GetRules().HasMessages:
 		return wire.Reason_REASON_MALFORMED
 	case header.IsExpired(envelope):
 		return wire.Reason_REASON_EXPIRED

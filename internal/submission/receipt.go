@@ -35,6 +35,9 @@ type Receipt struct {
 // GetIdempotencyKey returns the key of the answered transaction. It is read-only.
 func (r *Receipt) GetIdempotencyKey() []byte { return r.transaction.IdempotencyKey }
 
+// GetMessage returns the message that carried r. It is read-only.
+func (r *Receipt) GetMessage() *wire.Receipts { return r.message }
+
 // VerifyReceipts returns one receipt per transaction if message proves the
 // replies to this submission, under a current or a retired release key. The receipts alias message.
 func (s *Sealed) VerifyReceipts(directory *ledger.Directory, message *wire.Receipts) ([]Receipt, error) {

@@ -31,7 +31,7 @@ type Call struct {
 	// One JSON value.
 	Arguments []byte `protobuf:"bytes,4,opt,name=arguments,proto3" json:"arguments,omitempty"`
 	// The result of the key function. The three lists are aligned, except that
-	// collections is empty if every key is in the transaction's own collection.
+	// collections is empty if every key is in the transaction's own collection. Since format 3, collection 2 marks a message record.
 	Keys          [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
 	Written       []bool   `protobuf:"varint,6,rep,packed,name=written,proto3" json:"written,omitempty"`
 	Collections   []uint64 `protobuf:"fixed64,7,rep,packed,name=collections,proto3" json:"collections,omitempty"`

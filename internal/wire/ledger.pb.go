@@ -1173,7 +1173,9 @@ type Statement struct {
 	// The company's generation in the header at this height.
 	Generation uint32 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
 	// In a checkpoint, the Header.key_epoch at this height, whose key made state_mac.
-	KeyEpoch      uint32 `protobuf:"varint,12,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	KeyEpoch uint32 `protobuf:"varint,12,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	// Since format 3, in a bundle that attests messages between collections: the root of their channel.Tree.
+	MessageRoot   []byte `protobuf:"bytes,15,opt,name=message_root,json=messageRoot,proto3" json:"message_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1290,6 +1292,13 @@ func (x *Statement) GetKeyEpoch() uint32 {
 		return x.KeyEpoch
 	}
 	return 0
+}
+
+func (x *Statement) GetMessageRoot() []byte {
+	if x != nil {
+		return x.MessageRoot
+	}
+	return nil
 }
 
 // Release is the only content that leaves the firewall. From an executor,
@@ -1658,7 +1667,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\rStreamedBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06origin\x18\x03 \x01(\rR\x06origin\"\xe7\x02\n" +
+	"\x06origin\x18\x03 \x01(\rR\x06origin\"\x8a\x03\n" +
 	"\tStatement\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1679,7 +1688,8 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\v \x01(\rR\n" +
 	"generation\x12\x1b\n" +
-	"\tkey_epoch\x18\f \x01(\rR\bkeyEpoch\"\xab\x01\n" +
+	"\tkey_epoch\x18\f \x01(\rR\bkeyEpoch\x12!\n" +
+	"\fmessage_root\x18\x0f \x01(\fR\vmessageRoot\"\xab\x01\n" +
 	"\aRelease\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +

@@ -511,7 +511,10 @@ type QueryPage struct {
 	// The number of rows, from which a reader sizes its buffer.
 	RowCount uint32 `protobuf:"varint,11,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	// For an outcome: the state of the query's block.
-	KeyOwnership  KeyOwnership `protobuf:"varint,12,opt,name=key_ownership,json=keyOwnership,proto3,enum=cordon.v1.KeyOwnership" json:"key_ownership,omitempty"`
+	KeyOwnership KeyOwnership `protobuf:"varint,12,opt,name=key_ownership,json=keyOwnership,proto3,enum=cordon.v1.KeyOwnership" json:"key_ownership,omitempty"`
+	// For a get of message records: each row's path to Statement.message_root. It is empty if the
+	// row has nothing to attest, or if the block's tree is full.
+	MessagePaths  [][]byte `protobuf:"bytes,13,rep,name=message_paths,json=messagePaths,proto3" json:"message_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +631,13 @@ func (x *QueryPage) GetKeyOwnership() KeyOwnership {
 		return x.KeyOwnership
 	}
 	return KeyOwnership_KEY_OWNERSHIP_UNSPECIFIED
+}
+
+func (x *QueryPage) GetMessagePaths() [][]byte {
+	if x != nil {
+		return x.MessagePaths
+	}
+	return nil
 }
 
 // BlockStamp is what the transactions of a block share.
@@ -847,7 +857,7 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"7\n" +
 	"\fOutcomeQuery\x12'\n" +
-	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\"\xbb\x03\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\"\xe0\x03\n" +
 	"\tQueryPage\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12!\n" +
@@ -862,7 +872,8 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	"\ftimestamp_ns\x18\n" +
 	" \x01(\x03R\vtimestampNs\x12\x1b\n" +
 	"\trow_count\x18\v \x01(\rR\browCount\x12<\n" +
-	"\rkey_ownership\x18\f \x01(\x0e2\x17.cordon.v1.KeyOwnershipR\fkeyOwnership\"\x91\x01\n" +
+	"\rkey_ownership\x18\f \x01(\x0e2\x17.cordon.v1.KeyOwnershipR\fkeyOwnership\x12#\n" +
+	"\rmessage_paths\x18\r \x03(\fR\fmessagePaths\"\x91\x01\n" +
 	"\n" +
 	"BlockStamp\x12!\n" +
 	"\ftimestamp_ns\x18\x01 \x01(\x03R\vtimestampNs\x121\n" +

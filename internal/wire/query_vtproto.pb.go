@@ -421,6 +421,15 @@ func (m *QueryPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MessagePaths) > 0 {
+		for iNdEx := len(m.MessagePaths) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MessagePaths[iNdEx])
+			copy(dAtA[i:], m.MessagePaths[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MessagePaths[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
+	}
 	if m.KeyOwnership != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyOwnership))
 		i--
@@ -892,6 +901,12 @@ func (m *QueryPage) SizeVT() (n int) {
 	}
 	if m.KeyOwnership != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyOwnership))
+	}
+	if len(m.MessagePaths) > 0 {
+		for _, b := range m.MessagePaths {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2094,6 +2109,38 @@ func (m *QueryPage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MessagePaths", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MessagePaths = append(m.MessagePaths, make([]byte, postIndex-iNdEx))
+			copy(m.MessagePaths[len(m.MessagePaths)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3683,6 +3730,37 @@ func (m *QueryPage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MessagePaths", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MessagePaths = append(m.MessagePaths, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

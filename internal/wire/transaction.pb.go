@@ -293,7 +293,7 @@ type Transaction struct {
 	// With the client's company and name, identifies the retries of this transaction.
 	IdempotencyKey []byte       `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	Operations     []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
-	// At most one of these is set, instead of operations.
+	// At most one of these is set, instead of operations. Since format 3, a query with an inspection reads message records.
 	Approval   *Approval   `protobuf:"bytes,3,opt,name=approval,proto3" json:"approval,omitempty"`
 	Inspection *Inspection `protobuf:"bytes,4,opt,name=inspection,proto3" json:"inspection,omitempty"`
 	// Since format 2: unless this shard has an outcome under idempotency_key, it stores a fence.

@@ -37,3 +37,5 @@ def run(ctx, args):
 		}
 	}
 }
+
+func (r *integerRecords) SendMessage(int, Key, []byte) SentEvent { return SentEvent{} }

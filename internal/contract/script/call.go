@@ -17,9 +17,13 @@ const invocationSteps = 64
 type Key struct {
 	// Collection is a name, or empty for the contract's own collection.
 	Collection string
-	Name       string
-	IsWritten  bool
+	// Channel is set if the record is that of a message, which has Name.
+	Channel   string
+	Name      string
+	IsWritten bool
 }
+
+func (k *Key) getID() [3]string { return [3]string{k.Collection, k.Channel, k.Name} }
 
 // Records holds the records of one call. An index refers to the keys given to BindKeys.
 type Records interface {
@@ -28,16 +32,20 @@ type Records interface {
 	GetRecord(index int) (data []byte, exists bool)
 	PutRecord(index int, data []byte)
 	DeleteRecord(index int)
+	// SendMessage writes the record of the message that key declares.
+	SendMessage(index int, key Key, data []byte) SentEvent
 }
 
 // Caller is what a credential says about its holder.
 type Caller struct{ Company, Client, Role string }
 
-// Call is the input of one call. DeclareKeys uses only its first three fields.
+// Call is the input of one call. DeclareKeys uses only its first four fields.
 type Call struct {
 	// Collection is the name of the contract's own collection.
 	Collection string
 	Function   string
+	// Handler, if set, selects the function instead. The call then sets Function.
+	Handler Handler
 	// Arguments is one JSON value.
 	Arguments []byte
 
@@ -98,9 +106,15 @@ func locateResultError(callee *starlark.Function) {
 
 // startCall decodes the arguments and sets m.keys.
 func (p *Program) startCall(m *machine, call *Call) (run *starlark.Function, arguments starlark.Value) {
-	m.call = call
+	m.call, m.program = call, p
 	m.chargeSteps(invocationSteps)
 	entry, found := p.entryPoints[call.Function]
+	if call.Handler != "" {
+		if entry, found = p.handlers[call.Handler]; !found {
+			failf("%s does not call %s", p.fileName, call.Handler)
+		}
+		call.Function = entry.run.Name()
+	}
 	if !found {
 		failf("%s has no entry point %s, which needs the functions %[2]s and %[2]s%s; it has: %s",
 			p.fileName, call.Function, keysSuffix, strings.Join(p.Functions[:min(len(p.Functions), MaxNameBytes)], ", "))
@@ -122,42 +136,44 @@ func (m *machine) addKey(key Key) {
 	if key.Collection == m.call.Collection {
 		key.Collection = ""
 	}
-	if index := m.findKey(key.Collection, key.Name); index >= 0 {
+	if index := m.findKey(key); index >= 0 {
 		m.keys[index].IsWritten = m.keys[index].IsWritten || key.IsWritten
 		return
 	}
 	maxKeyCount := ledger.MaxKeysPerTransaction
 	if m.budget.HasFormat2KeyLimit {
 		maxKeyCount = ledger.MaxFormat2Keys
+	} else if m.call.Handler != "" {
+		maxKeyCount -= DeliveryKeyCount
 	}
 	if m.keys = append(m.keys, key); len(m.keys) > maxKeyCount {
 		failf("more than %d distinct keys", maxKeyCount)
 	}
 	if len(m.keys) == maxSearchedKeys+1 {
-		m.keyIndexes = map[[2]string]int{}
+		m.keyIndexes = map[[3]string]int{}
 	}
 	for index := len(m.keyIndexes); m.keyIndexes != nil && index < len(m.keys); index++ {
-		m.keyIndexes[[2]string{m.keys[index].Collection, m.keys[index].Name}] = index
+		m.keyIndexes[m.keys[index].getID()] = index
 	}
 }
 
 // maxSearchedKeys is the number of keys up to which a linear search is faster than a map.
 const maxSearchedKeys = 32
 
-func (m *machine) findKey(collection, name string) int {
+func (m *machine) findKey(target Key) int {
 	chargedCount := len(m.keys)
 	if !m.budget.HasFormat2KeyLimit {
 		chargedCount = min(chargedCount, maxSearchedKeys)
 	}
-	m.chargeSteps(1 + chargedCount*(1+(len(collection)+len(name))/128)/2)
+	m.chargeSteps(1 + chargedCount*(1+(len(target.Collection)+len(target.Channel)+len(target.Name))/128)/2)
 	if m.keyIndexes != nil {
-		if index, found := m.keyIndexes[[2]string{collection, name}]; found {
+		if index, found := m.keyIndexes[target.getID()]; found {
 			return index
 		}
 		return -1
 	}
 	for index := range m.keys {
-		if key := &m.keys[index]; key.Name == name && key.Collection == collection {
+		if key := &m.keys[index]; key.Name == target.Name && key.Collection == target.Collection && key.Channel == target.Channel {
 			return index
 		}
 	}

@@ -64,3 +64,5 @@ func runSource(source, arguments string) (output string, failure *Error, stepCou
 	}
 	return string(value), failure, MaxSteps - budget.Steps
 }
+
+func (r *memoryRecords) SendMessage(int, Key, []byte) SentEvent { return SentEvent{} }

@@ -173,10 +173,24 @@ const (
 )
 
 // predeclared is the whole environment of a contract, besides None, True and False.
-var predeclared = buildPredeclared(correctFunctions(listFormat1Functions()))
+var predeclared = buildPredeclared(append(correctFunctions(listFormat1Functions()), listMessageFunctions()...))
+
+// format2Predeclared is that of an approval in format 2. A source that compiles with it behaves the same with predeclared.
+var format2Predeclared = buildPredeclared(correctFunctions(listFormat1Functions()))
 
 // format1Predeclared is that of a version that a block of format 1 installed.
 var format1Predeclared = buildPredeclared(listFormat1Functions())
+
+func (b *Budget) getPredeclared() starlark.StringDict {
+	switch {
+	case b.UsesFormat1Dialect:
+		return format1Predeclared
+	case b.LacksMessages:
+		return format2Predeclared
+	default:
+		return predeclared
+	}
+}
 
 func listFormat1Functions() []*function {
 	return slices.Concat(listLedgerFunctions(), listScalarFunctions(), listStringMethods(), listSequenceFunctions(), listDictFunctions())

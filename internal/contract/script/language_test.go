@@ -148,7 +148,7 @@ def helper_keys(args): pass
 		t.Errorf("got functions %v and prefixes %v", program.Functions, program.ProtectedPrefixes)
 	}
 	keys, failure := program.DeclareKeys(newCall(`["k"]`), &Budget{Steps: MaxSteps})
-	if !reflect.DeepEqual(keys, []Key{{"", "k", true}, {"all", "k", false}, {"", "j", false}}) {
+	if !reflect.DeepEqual(keys, []Key{{"", "", "k", true}, {"all", "", "k", false}, {"", "", "j", false}}) {
 		t.Errorf("got keys %v and %v", keys, failure)
 	}
 	_, events, failure := program.Run(newCall(`[ "k" ]`), &Budget{Steps: MaxSteps})

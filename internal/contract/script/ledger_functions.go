@@ -3,7 +3,6 @@ package script
 import (
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"go.starlark.net/starlark"
 
@@ -78,7 +77,7 @@ func (m *machine) readRecord(a arguments) (data []byte, exists bool) {
 	if a.has(2) && a.getString(2) != m.call.Collection {
 		collection = a.getString(2)
 	}
-	index := m.findKey(collection, name)
+	index := m.findKey(Key{Collection: collection, Name: name})
 	if index < 0 {
 		failf("%s%s does not declare the key %s in that collection", m.call.Function, keysSuffix, quoteText(name))
 	}
@@ -86,7 +85,7 @@ func (m *machine) readRecord(a arguments) (data []byte, exists bool) {
 }
 
 func (m *machine) findWrittenKey(name string) int {
-	index := m.findKey("", name)
+	index := m.findKey(Key{Name: name})
 	if index < 0 || !m.keys[index].IsWritten {
 		failf("%s%s does not declare write(%s)", m.call.Function, keysSuffix, quoteText(name))
 	}
@@ -103,10 +102,15 @@ func (m *machine) writeRecord(name string, data []byte) starlark.Value {
 }
 
 func emitEvent(m *machine, a arguments) starlark.Value {
-	name := a.getString(1)
-	if len(name) < 1 || len(name) > MaxNameBytes || !utf8.ValidString(name) {
-		failf("name must be UTF-8 of 1 to %d bytes", MaxNameBytes)
+	name := checkName("name", a.getString(1), MaxNameBytes)
+	if name == SentEventName && len(m.program.Channels) > 0 {
+		failf("only ctx.send emits %s", SentEventName)
 	}
+	m.addEvent(name, func() []byte { return m.encodeJSON(a.getOptional(2)) })
+	return starlark.None
+}
+
+func (m *machine) addEvent(name string, encodeData func() []byte) {
 	if len(m.events) == MaxEventCount {
 		failf("more than %d events", MaxEventCount)
 	}
@@ -116,6 +120,5 @@ func emitEvent(m *machine, a arguments) starlark.Value {
 	}
 	m.chargeMemory(entryBytes)
 	// The copy does not retain a larger string of which name is a slice.
-	m.events = append(m.events, Event{Name: strings.Clone(name), Data: m.encodeJSON(a.getOptional(2))})
-	return starlark.None
+	m.events = append(m.events, Event{Name: strings.Clone(name), Data: encodeData()})
 }

@@ -54,6 +54,8 @@ type Budget struct {
 	UsesFormat1Dialect bool
 	// HasFormat2KeyLimit allows a call ledger.MaxFormat2Keys, and charges every lookup for all of its keys.
 	HasFormat2KeyLimit bool
+	// LacksMessages makes Compile omit the functions for messages, as blocks of format 2 do.
+	LacksMessages bool
 }
 
 // Consume deducts stepCount and reports whether that many steps were left.
@@ -79,12 +81,13 @@ type machineState struct {
 	// freeBytes is what remains of limitBytes.
 	freeBytes, limitBytes int
 
+	program *Program
 	// call is nil at the top level.
 	call   *Call
 	keys   []Key
 	events []Event
 	// keyIndexes is by collection and name. It is set once there are over maxSearchedKeys.
-	keyIndexes map[[2]string]int
+	keyIndexes map[[3]string]int
 	// parameters saves the call of an entry point an allocation.
 	parameters [2]starlark.Value
 	// buffer is the scratch space of text.go and json.go.
@@ -128,8 +131,13 @@ func runMachine(budget *Budget, limitBytes int, work func(m *machine)) (failure 
 
 func (m *machine) chargeSteps(stepCount int) {
 	if !m.budget.Consume(stepCount) {
-		panic(newError(KindStepLimit, fmt.Sprintf("exceeded the limit of %d steps", MaxSteps)))
+		panic(NewStepLimitError())
 	}
+}
+
+// NewStepLimitError returns the error of a call that has exhausted its budget.
+func NewStepLimitError() *Error {
+	return newError(KindStepLimit, fmt.Sprintf("exceeded the limit of %d steps", MaxSteps))
 }
 
 // chargeMemory charges for allocating and filling byteCount bytes.

@@ -10,6 +10,8 @@ import (
 	"go.starlark.net/resolve"
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
+
+	"pinegate.example/cordon/internal/channel"
 )
 
 // Limits of PROTECTED_PREFIXES.
@@ -35,22 +37,26 @@ type Program struct {
 	Functions []string
 	// ProtectedPrefixes holds the key prefixes that only this contract may write, sorted.
 	ProtectedPrefixes []string
+	// Channels holds the declared channels.
+	Channels []*channel.End
 
 	fileName    string
 	entryPoints map[string]entryPoint
+	handlers    map[Handler]entryPoint
 }
 
 type entryPoint struct{ declareKeys, run *starlark.Function }
 
 // Compile checks source and runs its top level. fileName appears in errors.
 func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) {
-	p := &Program{fileName: fileName, entryPoints: make(map[string]entryPoint)}
+	p := &Program{fileName: fileName, entryPoints: make(map[string]entryPoint), handlers: make(map[Handler]entryPoint)}
 	failure := runMachine(budget, MaxModuleBytes, func(m *machine) {
 		if len(source) > MaxSourceBytes || !utf8.Valid(source) {
 			failf("%s: source must be UTF-8 of at most %d bytes; it has %d", fileName, MaxSourceBytes, len(source))
 		}
 		m.chargeSteps(len(source) * sourceByteSteps)
-		compiled, environment := compileSource(fileName, strings.TrimPrefix(string(source), byteOrderMark), budget.UsesFormat1Dialect)
+		compiled, environment := compileSource(fileName, strings.TrimPrefix(string(source), byteOrderMark), budget)
+		m.program = p
 		globals, err := compiled.Init(&m.thread, environment)
 		failOnError(err)
 		names := globals.Keys()
@@ -60,6 +66,7 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 		for _, name := range names {
 			p.addEntryPoint(globals, name)
 		}
+		p.separateHandlers()
 		p.Functions = slices.Sorted(maps.Keys(p.entryPoints))
 		p.setProtectedPrefixes(globals[prefixesVariable])
 	})
@@ -70,13 +77,10 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 }
 
 // parseSource returns the rewritten syntax tree of source, and the names that it needs.
-func parseSource(fileName, source string, usesFormat1Dialect bool) (*syntax.File, *rewriter, starlark.StringDict) {
+func parseSource(fileName, source string, budget *Budget) (*syntax.File, *rewriter, starlark.StringDict) {
 	file, err := parseWithFixedLetters(fileName, source)
 	failOnError(err)
-	r := &rewriter{predeclared: predeclared}
-	if usesFormat1Dialect {
-		r.predeclared = format1Predeclared
-	}
+	r := &rewriter{predeclared: budget.getPredeclared()}
 	return file, r, r.rewriteFile(file)
 }
 
@@ -84,21 +88,21 @@ func parseSource(fileName, source string, usesFormat1Dialect bool) (*syntax.File
 // avoids the resolver's spelling suggestions, which take quadratic time.
 func isPredeclared(name string) bool { return name != "None" && name != "True" && name != "False" }
 
-func compileSource(fileName, source string, usesFormat1Dialect bool) (*starlark.Program, starlark.StringDict) {
-	file, r, environment := parseSource(fileName, source, usesFormat1Dialect)
+func compileSource(fileName, source string, budget *Budget) (*starlark.Program, starlark.StringDict) {
+	file, r, environment := parseSource(fileName, source, budget)
 	if position, overflows := findLineTableOverflow(file); overflows {
-		if !usesFormat1Dialect {
+		if !budget.UsesFormat1Dialect {
 			failAt(position, "nested expressions span too many lines or columns; split them, or remove whitespace")
 		}
 		// The resolver formats the positions in its own messages, and modifies the tree.
 		failOnFirstError(resolve.File(file, isPredeclared, starlark.Universe.Has))
-		file, r, environment = parseSource(fileName, source, usesFormat1Dialect)
+		file, r, environment = parseSource(fileName, source, budget)
 		compactPositions(file)
 	}
 	program, err := starlark.FileProgram(file, isPredeclared)
 	failOnFirstError(err)
 	for _, identifier := range r.identifiers {
-		if binding, _ := identifier.Binding.(*resolve.Binding); binding != nil && binding.Scope == resolve.Predeclared && !predeclared.Has(identifier.Name) {
+		if binding, _ := identifier.Binding.(*resolve.Binding); binding != nil && binding.Scope == resolve.Predeclared && !r.predeclared.Has(identifier.Name) {
 			failAt(identifier.NamePos, "undefined: %s", identifier.Name)
 		}
 	}

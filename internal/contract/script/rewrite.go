@@ -277,7 +277,7 @@ func (r *rewriter) rewriteCall(e *syntax.CallExpr) syntax.Expr {
 		r.rewriteArguments(e.Args)
 		return e
 	}
-	if !predeclared.Has(methodPrefix + selector.Name.Name) {
+	if !r.predeclared.Has(methodPrefix + selector.Name.Name) {
 		failAt(selector.Name.NamePos, "no type has a method %s", selector.Name.Name)
 	}
 	operands := slices.Insert(e.Args, 0, selector.X)

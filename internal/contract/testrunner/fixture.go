@@ -21,8 +21,10 @@ import (
 // defaultTime is 2030-01-01T00:00:00Z, in Unix seconds.
 const defaultTime = 1893456000
 
-// recordKey has an empty collection for the contract's own.
-type recordKey struct{ collection, name string }
+const defaultCompany = "company"
+
+// recordKey has an empty collection for the contract's own, and a channel for an open message.
+type recordKey struct{ collection, channel, name string }
 
 // fixture is the parameter t of one test.
 type fixture struct {
@@ -41,6 +43,7 @@ func newFixture(contractName string, program *script.Program, result *Result) st
 	for name, run := range map[string]builtinFunc{
 		"call": f.callContract, "expect_refusal": f.callContract, "expect_failure": f.callContract,
 		"get": f.getRecord, "get_json": f.getRecord, "put": f.putRecord, "put_json": f.putRecord,
+		"receive": f.receiveMessage, "expect_rejection": f.receiveMessage, "settle": f.settleMessage,
 		"assert_equal": assertEqual, "assert_contains": assertContains,
 	} {
 		members[name] = starlark.NewBuiltin(name, run)
@@ -117,14 +120,15 @@ func (f *fixture) putRecord(thread *starlark.Thread, b *starlark.Builtin, positi
 	return starlark.None, err
 }
 
-// callContract runs a call, and fails unless it ends as the builtin's name expects.
-func (f *fixture) callContract(thread *starlark.Thread, b *starlark.Builtin, positional starlark.Tuple, named []starlark.Tuple) (starlark.Value, error) {
+func (f *fixture) newCall() *script.Call {
 	f.position++
-	records := &callRecords{stored: f.records}
-	call := &script.Call{
-		Collection: "collection", Caller: script.Caller{Company: "company", Client: "client"}, Position: f.position, Records: records,
-		Print: func(text string) { f.result.Output = append(f.result.Output, text) },
-	}
+	return &script.Call{Collection: "collection", Position: f.position, Print: func(text string) { f.result.Output = append(f.result.Output, text) }}
+}
+
+// callContract implements t.call, t.expect_refusal and t.expect_failure.
+func (f *fixture) callContract(thread *starlark.Thread, b *starlark.Builtin, positional starlark.Tuple, named []starlark.Tuple) (starlark.Value, error) {
+	call := f.newCall()
+	call.Caller = script.Caller{Company: defaultCompany, Client: "client"}
 	var arguments starlark.Value = starlark.None
 	unixSeconds := int64(defaultTime)
 	err := starlark.UnpackArgs(b.Name(), positional, named, "function", &call.Function, "args?", &arguments, "company?", &call.Caller.Company,
@@ -137,21 +141,31 @@ func (f *fixture) callContract(thread *starlark.Thread, b *starlark.Builtin, pos
 		return nil, err
 	}
 	call.Arguments, call.TimestampNs = []byte(encoded), unixSeconds*int64(time.Second)
-	budget := script.Budget{Steps: script.MaxSteps}
+	return f.runCall(thread, b.Name(), call)
+}
+
+// runCall fails unless call ends as the builtin with builtinName expects.
+func (f *fixture) runCall(thread *starlark.Thread, builtinName string, call *script.Call) (starlark.Value, error) {
+	records, maxSteps := &callRecords{fixture: f, call: call, stored: f.records}, script.MaxSteps
+	if call.Records = records; call.Handler != "" {
+		maxSteps = script.MaxHandlerSteps
+	}
+	budget := script.Budget{Steps: maxSteps}
 	value, events, failure := f.program.Run(call, &budget)
-	f.result.MaxSteps = max(f.result.MaxSteps, script.MaxSteps-budget.Steps)
+	f.result.MaxSteps = max(f.result.MaxSteps, maxSteps-budget.Steps)
 	if failure == nil {
 		failure = f.checkSizes(records, value, events)
 	}
 	switch {
-	case failure == nil && b.Name() == "call":
+	case failure == nil && !strings.HasPrefix(builtinName, "expect_"):
 		records.commitWrites()
-		return buildCallResult(thread, value, events)
+		return buildCallResult(thread, value, events, records.messages)
 	case failure == nil:
-		return nil, fmt.Errorf("%s: %s applied and returned %s", b.Name(), call.Function, value)
-	case failure.Kind == script.KindRefusal && b.Name() != "expect_refusal":
+		return nil, fmt.Errorf("%s: %s applied and returned %s", builtinName, call.Function, value)
+	case builtinName == "expect_rejection":
+	case failure.Kind == script.KindRefusal && builtinName != "expect_refusal":
 		return nil, fmt.Errorf("%s refused: %w", call.Function, failure)
-	case failure.Kind != script.KindRefusal && b.Name() != "expect_failure":
+	case failure.Kind != script.KindRefusal && builtinName != "expect_failure":
 		return nil, fmt.Errorf("%s failed: %w", call.Function, failure)
 	}
 	return starlark.String(failure.Message), nil
@@ -179,14 +193,23 @@ func (f *fixture) checkSizes(records *callRecords, value []byte, events []script
 		checkSize("written values", writtenBytes, contract.MaxWrittenBytes))
 }
 
-func buildCallResult(thread *starlark.Thread, encodedValue []byte, events []script.Event) (starlark.Value, error) {
-	value, err := decodeJSON(thread, string(encodedValue))
-	pairs := make([]starlark.Value, len(events))
-	for index, event := range events {
-		data, decodeErr := decodeJSON(thread, string(event.Data))
-		pairs[index], err = starlark.Tuple{starlark.String(event.Name), data}, errors.Join(err, decodeErr)
+func buildCallResult(thread *starlark.Thread, encodedValue []byte, events []script.Event, messages []sentMessage) (_ starlark.Value, err error) {
+	decode := func(encoded []byte) starlark.Value {
+		value, decodeErr := decodeJSON(thread, string(encoded))
+		err = errors.Join(err, decodeErr)
+		return value
 	}
-	return starlarkstruct.FromStringDict(starlark.String("result"), starlark.StringDict{"value": value, "events": starlark.NewList(pairs)}), err
+	var pairs, triples []starlark.Value
+	for _, event := range events {
+		if event.Name != script.SentEventName || len(messages) == 0 {
+			pairs = append(pairs, starlark.Tuple{starlark.String(event.Name), decode(event.Data)})
+		}
+	}
+	for _, message := range messages {
+		triples = append(triples, starlark.Tuple{starlark.String(message.Channel), starlark.String(message.Name), decode(message.data)})
+	}
+	fields := starlark.StringDict{"value": decode(encodedValue), "events": starlark.NewList(pairs), "messages": starlark.NewList(triples)}
+	return starlarkstruct.FromStringDict(starlark.String("result"), fields), err
 }
 
 func assertEqual(_ *starlark.Thread, b *starlark.Builtin, positional starlark.Tuple, named []starlark.Tuple) (starlark.Value, error) {
@@ -212,22 +235,28 @@ func assertContains(_ *starlark.Thread, b *starlark.Builtin, positional starlark
 
 // callRecords implements script.Records. It changes stored only in commitWrites.
 type callRecords struct {
+	fixture          *fixture
+	call             *script.Call
 	stored, declared map[recordKey]string
 	keys             []recordKey
 	// isWritten is aligned with keys.
 	isWritten []bool
+	messages  []sentMessage
 }
 
 func (r *callRecords) BindKeys(keys []script.Key) error {
 	r.declared, r.isWritten = make(map[recordKey]string), make([]bool, len(keys))
 	for _, declared := range keys {
-		key := recordKey{declared.Collection, declared.Name}
+		if err := checkDependency(r.call, declared.Collection); err != nil {
+			return err
+		}
+		key := recordKey{declared.Collection, declared.Channel, declared.Name}
 		if text, exists := r.stored[key]; exists {
 			r.declared[key] = text
 		}
 		r.keys = append(r.keys, key)
 	}
-	return nil
+	return r.fixture.checkChannels(keys)
 }
 
 func (r *callRecords) GetRecord(index int) (data []byte, exists bool) {

@@ -43,7 +43,7 @@ func (s *sectionRun) findLastWriter(approval *plan.Transaction, isSelected func(
 		search = &writeSearch{}
 		s.searches[approval.FirstMarkerSlot] = search
 	}
-	isSelectedWrite := func(key contract.Key) bool { return key.IsWritten && isSelected(key.Name) }
+	isSelectedWrite := func(key contract.Key) bool { return key.IsWritten && !key.IsMessage && isSelected(key.Name) }
 	for ; &s.Transactions[search.transactionCount] != approval; search.transactionCount++ {
 		if t := &s.Transactions[search.transactionCount]; t.IsAdmitted() && slices.ContainsFunc(t.Body.Keys, isSelectedWrite) {
 			search.lastPosition = t.Position

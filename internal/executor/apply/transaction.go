@@ -178,7 +178,9 @@ func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.E
 	for _, write := range effect.Writes {
 		if slot := t.Slots[write.KeyIndex]; r.setValue(s, slot, write.Value) {
 			hasOwnWrite = true
-			r.updateMarkers(s, s.Keys[slot].Name, t.Position)
+			if s.Keys[slot].Space == plan.SpaceOwn {
+				r.updateMarkers(s, s.Keys[slot].Name, t.Position)
+			}
 		}
 	}
 	if effect.Registry != nil {

@@ -152,6 +152,9 @@ func (s *Section) declareRecordKeys(b *Block, t *Transaction, slots []int32) []i
 			shard = key.ShardHash.GetShard(b.ShardCount)
 		}
 		space, _ := FindSpace(b.Header, key.Collection)
+		if key.IsMessage {
+			space = SpaceSystem
+		}
 		slot := s.declareKey(Key{Name: key.Name, Space: space, Shard: uint8(shard), Need: ComputeNeed(key, s.rules)})
 		slots = append(slots, slot)
 	}

@@ -60,6 +60,9 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 	for _, a := range queries {
 		request := a.Transaction.Body.Query
 		storage := &queryStorage{builder: b, header: header, collection: b.Collection, submission: a.Transaction.Opened}
+		if storage.namespace = records.NamespaceUser; a.Transaction.Body.UsesMessages {
+			storage.namespace = records.NamespaceSystem
+		}
 		source := query.Source{
 			Storage: storage, Horizon: header.FirstPosition - 1, TimestampNs: header.TimestampNs, KeyOwnership: header.GetKeyOwnership(),
 		}
@@ -89,6 +92,8 @@ type queryStorage struct {
 	header     *ledger.Header
 	collection *ledger.Collection
 	submission *submission.Opened
+	// namespace holds the records that the query reads.
+	namespace records.Namespace
 	// blocks is nil until the first LoadChanges.
 	blocks *records.BlockReader
 }
@@ -104,11 +109,11 @@ func (s *queryStorage) iterateVersions(namespace records.Namespace, start, end [
 }
 
 func (s *queryStorage) IterateRecords(start, end []byte, read func(query.Iterator)) error {
-	return s.iterateVersions(records.NamespaceUser, start, end, read)
+	return s.iterateVersions(s.namespace, start, end, read)
 }
 
 func (s *queryStorage) GetRecord(key []byte, position uint64) (query.Row, error) {
-	value, err := s.builder.Store.GetRecord(uint64(s.collection.ID), records.NamespaceUser, key, position)
+	value, err := s.builder.Store.GetRecord(uint64(s.collection.ID), s.namespace, key, position)
 	return query.NewVersionRow(value.Position, value.Data, value.Exists), err
 }
 
@@ -127,7 +132,7 @@ func (s *queryStorage) LoadChanges(height uint64) (query.BlockChanges, error) {
 	}
 	writes := slices.DeleteFunc(
 		record.Writes,
-		func(write *wire.RecordWrite) bool { return records.Namespace(write.Namespace) != records.NamespaceUser },
+		func(write *wire.RecordWrite) bool { return records.Namespace(write.Namespace) != s.namespace },
 	)
 	return query.BlockChanges{Writes: writes, Events: record.Events, ByteCount: len(encoded)}, err
 }

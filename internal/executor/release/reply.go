@@ -114,17 +114,18 @@ func (b *Bundle) sealPart(part int, answers []apply.Answer, replies [][]byte) er
 // Sign completes the bundle with all of the block's answers, and returns the message with this
 // executor's share. sequence is the bundle's release number. See ReadsEarlierBlocks.
 func (b *Bundle) Sign(answers []apply.Answer, sequence uint64) (*wire.Message, error) {
-	queries := listOpenQueries(answers)
+	queries, statement := listOpenQueries(answers), b.builder.newStatement(b.block.Header, sequence)
 	if len(queries) > 0 {
 		b.budget = new(apply.NewReplyBudget(b.block))
 		if err := b.builder.answerQueries(b.block.Header, queries); err != nil {
 			return nil, err
 		}
+		statement.MessageRoot = b.builder.attestMessages(b.block.Header, queries)
 	}
 	if err := b.SealReplies(answers); err != nil {
 		return nil, err
 	}
-	bundle, statement := b.buffers.groupReplies(answers), b.builder.newStatement(b.block.Header, sequence)
+	bundle := b.buffers.groupReplies(answers)
 	body := submission.BuildBundle(bundle, statement)
 	b.stored.BundleStatement, b.stored.BundleBody = wire.Encode(statement), body
 	if !b.block.Header.GetRules().StoresBundlesSeparately {

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"pinegate.example/cordon/internal/channel"
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/query"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A destination spends most of a delivery on one signature check. The messages of one query have the same signature,
+// and the deliveries of one transaction share its check, so a client batches the requests of its concurrent transfers.
+const maxMessageBatchSize = 32
+
+// messageBatchers belongs to one Client. The zero value is empty.
+type messageBatchers struct {
+	reads      batcher[messageBatchKey, []byte, attestedRecord]
+	deliveries batcher[messageBatchKey, Operation, deliveryResult]
+}
+
+// messageBatchKey separates the requests that an outage or a contract could delay independently.
+type messageBatchKey struct {
+	target *collectionState
+	// shard is the attesting one. address is empty for a read.
+	shard   uint32
+	address string
+}
+
+// attestedRecord has an empty record if there is none, and no attestation unless that has a leaf.
+type attestedRecord struct {
+	record      *wire.MessageRecord
+	attestation *wire.MessageAttestation
+}
+
+func (c *Client) readMessageRecord(ctx context.Context, target *collectionState, key []byte) (attestedRecord, error) {
+	shard := uint32(ledger.ComputeShard(key, c.engine.directory.ShardCount))
+	return c.messages.reads.do(ctx, messageBatchKey{target: target, shard: shard}, key, func(ctx context.Context, keys [][]byte) ([]attestedRecord, error) {
+		records := make([]attestedRecord, 0, len(keys))
+		for len(records) < len(keys) {
+			page, err := c.readMessagePage(ctx, target, shard, keys[len(records):])
+			if err != nil {
+				return nil, fmt.Errorf("read collection %q: %w", target.Name, err)
+			}
+			records = append(records, page...)
+		}
+		return records, nil
+	})
+}
+
+// readMessagePage returns the records of the first keys. The work of a page or the leaves of a block may end before the others.
+func (c *Client) readMessagePage(ctx context.Context, target *collectionState, shard uint32, keys [][]byte) (records []attestedRecord, err error) {
+	run := &queryRun{owner: c, target: target, source: target, readsMessages: true}
+	answer, err := run.fetchShardAnswer(ctx, &wire.Query{Shard: shard, Kind: &wire.Query_Get{Get: &wire.GetQuery{Keys: keys}}})
+	if err != nil {
+		return nil, err
+	}
+	rows, err := query.AppendRows(nil, answer.Page)
+	if err != nil || len(rows) > len(keys) {
+		return nil, errUnexpectedResult
+	}
+	signer, statementDigest := c.engine.buildOwnSigner(), ledger.ComputeStatementDigest(answer.Receipts.Statement)
+	for index, row := range rows {
+		found := attestedRecord{record: &wire.MessageRecord{}}
+		if found.record.UnmarshalVTUnsafe(row.Data) != nil {
+			return nil, errUnexpectedResult
+		}
+		if _, hasLeaf := channel.FindLeaf(keys[index], row.Data); hasLeaf {
+			if index >= len(answer.Page.MessagePaths) || len(answer.Page.MessagePaths[index]) == 0 {
+				break
+			}
+			found.attestation = &wire.MessageAttestation{
+				Shard: shard, Path: answer.Page.MessagePaths[index], FirstReleaseKeys: signer.FirstReleaseKeys,
+				StatementDigest: statementDigest[:], Signature: answer.Receipts.Signature,
+			}
+		}
+		records = append(records, found)
+	}
+	return records, nil
+}
+
+type deliveryResult struct {
+	encodedRecord []byte
+	err           error
+}
+
+// submitDelivery returns the message's record after delivery, without its data.
+func (c *Client) submitDelivery(ctx context.Context, end installedEnd, delivery *wire.MessageDelivery) (*wire.MessageRecord, error) {
+	key := messageBatchKey{end.target, delivery.GetAttestation().GetShard(), string(delivery.Address)}
+	result, err := c.messages.deliveries.do(ctx, key, Call(end.contract, contract.DeliveryFunction, wire.Encode(delivery)),
+		func(ctx context.Context, operations []Operation) ([]deliveryResult, error) {
+			results := make([]deliveryResult, len(operations))
+			c.submitDeliveries(ctx, end.target, operations, results)
+			return results, nil
+		})
+	if err == nil {
+		err = result.err
+	}
+	record := &wire.MessageRecord{}
+	if err == nil && record.UnmarshalVTUnsafe(result.encodedRecord) != nil {
+		err = errUnexpectedResult
+	}
+	if err != nil {
+		return nil, fmt.Errorf("deliver to collection %q: %w", end.target.Name, err)
+	}
+	return record, nil
+}
+
+// submitDeliveries sets results, which is aligned with operations. It halves a transaction that fails, since
+// the operations may exceed a limit only together, and one of them must not hold back the others.
+func (c *Client) submitDeliveries(ctx context.Context, target *collectionState, operations []Operation, results []deliveryResult) {
+	receipt, err := c.Submit(ctx, Transaction{Collection: target.Name, Operations: operations})
+	switch {
+	case err == nil && len(receipt.Values) == len(operations):
+		for index, value := range receipt.Values {
+			results[index].encodedRecord = value.Data
+		}
+	case len(operations) > 1:
+		var group sync.WaitGroup
+		half := len(operations) / 2
+		group.Go(func() { c.submitDeliveries(ctx, target, operations[:half], results[:half]) })
+		c.submitDeliveries(ctx, target, operations[half:], results[half:])
+		group.Wait()
+	case err == nil:
+		results[0].err = &RefusedError{receipt}
+	default:
+		// The caller's own transaction has applied, so its error must wrap no *NotSentError or *UnknownError.
+		results[0].err = fmt.Errorf("%v", err) //nolint:errorlint // See above.
+		if ctx.Err() != nil {
+			results[0].err = ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,257 @@
+package contract
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/channel"
+	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A delivery is a call that adds one signer's word of a message, or of its verdict, to the message's record. The delivery that
+// completes the signers runs the contract's handler, and every later one changes nothing. Its last keys are message records.
+
+const (
+	// DeliveryFunction is the function of a delivery. No entry point can have that name.
+	DeliveryFunction = "@deliver"
+	// messageCollection marks a message record in Call.collections. It is even, so no collection has this ID. Such a key is
+	// always written, which makes its transaction malformed in the earlier formats.
+	messageCollection = 2
+	// signatureSteps is the charge for verifying a threshold signature, which a transaction's deliveries can share.
+	signatureSteps = 30_000
+	// deliverySteps is the fixed charge of a delivery. Decoding and hashing add a step for deliveryBytesPerStep bytes.
+	deliverySteps        = 256
+	deliveryBytesPerStep = 8
+	// maxDeliveryFieldCount bounds the memory of decoding a delivery.
+	maxDeliveryFieldCount = 16 + ledger.MaxShardCount
+)
+
+const (
+	undecided = wire.MessageVerdict_MESSAGE_VERDICT_UNSPECIFIED
+	accepted  = wire.MessageVerdict_MESSAGE_VERDICT_ACCEPTED
+	rejected  = wire.MessageVerdict_MESSAGE_VERDICT_REJECTED
+)
+
+// delivery is a decoded, unverified MessageDelivery for one contract.
+type delivery struct {
+	wire.MessageDelivery
+	end       *channel.End
+	messageID []byte
+	recordKey []byte
+	// input has the handler and its argument.
+	input script.Call
+}
+
+func parseDelivery(call *wire.Call, program *script.Program) (*delivery, error) {
+	d := &delivery{}
+	encoded, err := base64.StdEncoding.AppendDecode(nil, bytes.Trim(call.Arguments, `"`))
+	if err != nil || wire.ExceedsFieldLimit(&d.MessageDelivery, encoded, maxDeliveryFieldCount) || d.UnmarshalVTUnsafe(encoded) != nil ||
+		len(d.Data) > channel.MaxDataBytes || d.Verdict < undecided || d.Verdict > rejected {
+		return nil, errors.New("the delivery is malformed")
+	}
+	index := slices.IndexFunc(program.Channels, func(end *channel.End) bool { return bytes.Equal(end.GetAddress(), d.Address) })
+	if index < 0 {
+		return nil, fmt.Errorf("contract %s does not declare the channel of the delivery", call.Contract)
+	}
+	if d.end = program.Channels[index]; d.Verdict == undecided {
+		d.messageID = d.end.ComputeReceivedID(d.Nonce, d.Data)
+		d.recordKey = channel.BuildInboxKey(d.messageID)
+		d.input = script.Call{Handler: script.HandlerOfMessage, Arguments: script.BuildMessageArguments(d.end.Name, d.messageID, d.Data)}
+	} else {
+		d.messageID, d.recordKey = d.end.ComputeSentID(d.Nonce, d.Data), d.end.BuildOutboxKey(d.Name)
+		d.input.Handler, d.input.Arguments = script.HandlerOfVerdict, script.BuildVerdictArguments(d.end.Name, d.Name, d.messageID, d.Data, d.Verdict == accepted)
+	}
+	return d, nil
+}
+
+// listRecordKeys returns the keys that follow the handler's.
+func (d *delivery) listRecordKeys() [][]byte { return [][]byte{d.recordKey} }
+
+// declareDeliveryKeys is DeclareCallKeys for a delivery.
+func declareDeliveryKeys(call *wire.Call, program *script.Program, collection string, resolve ResolveFunc) error {
+	d, err := parseDelivery(call, program)
+	if err != nil {
+		return err
+	}
+	// If the key function fails here, it fails at the executors too, which then reject the message.
+	d.input.Collection = collection
+	keys, _ := program.DeclareKeys(&d.input, &script.Budget{Steps: script.MaxHandlerSteps})
+	if program.CheckChannels(keys) != nil {
+		keys = nil
+	}
+	return setCallKeys(call, program, keys, d.listRecordKeys(), resolve)
+}
+
+// executeDelivery is runOperation for a delivery. It returns the message's record, which does not exist once it is settled.
+func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.Result {
+	if refusal := e.chargeSteps(deliverySteps + len(call.Arguments)/deliveryBytesPerStep); refusal != nil {
+		return refusal
+	}
+	d, err := parseDelivery(call, e.Registry.installed[call.Contract].program)
+	if err != nil {
+		return buildDeliveryRefusal(err)
+	}
+	references, recordKeys := e.consumeKeys(len(call.Keys)), d.listRecordKeys()
+	handlerKeyCount := max(len(references)-len(recordKeys), 0)
+	if !slices.EqualFunc(references[handlerKeyCount:], recordKeys, func(reference uint16, name []byte) bool {
+		return e.keys[reference].isSameRecord(&Key{Name: name, IsMessage: true})
+	}) {
+		return buildDeliveryRefusal(errKeyMismatch)
+	}
+	company := e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company))
+	if refusal := e.verifyDelivery(d, company); refusal != nil {
+		return refusal
+	}
+
+	reference, record := references[handlerKeyCount], &wire.MessageRecord{}
+	_ = record.UnmarshalVTUnsafe(e.records[reference].GetData()) // Only this file and SendMessage write it.
+	runHandler := func() (*script.Error, *wire.Result) {
+		return e.runHandler(call, d.input, references[:handlerKeyCount], result)
+	}
+	apply := e.receiveMessage
+	if d.Verdict != undecided {
+		apply = e.settleMessage
+	}
+	if refusal := apply(d, d.end.GetSignerBit(company.Name), reference, record, runHandler); refusal != nil {
+		return refusal
+	}
+	value := &wire.Value{Exists: e.records[reference].GetExists() && bytes.Equal(record.Id, d.messageID)}
+	if value.Exists {
+		record.Data = nil // The caller has it.
+		value.Data = wire.Encode(record)
+	}
+	result.Values, e.returnedBytes = append(result.Values, value), e.returnedBytes+len(value.Data)
+	return nil
+}
+
+func buildDeliveryRefusal(cause error) *wire.Result {
+	return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, cause.Error())
+}
+
+func (e *execution) chargeSteps(stepCount int) *wire.Result {
+	budget := e.getBudget()
+	isCovered := budget.Consume(stepCount)
+	if e.setBudget(budget); isCovered {
+		return nil
+	}
+	return e.convertFailure(script.NewStepLimitError(), wire.Reason_REASON_CONTRACT_FAILED)
+}
+
+// verifyDelivery returns a refusal unless company is a signer, and its executors have attested d.
+func (e *execution) verifyDelivery(d *delivery, company *ledger.Company) *wire.Result {
+	check, err := d.end.PrepareCheck(company, channel.ComputeLeaf(d.messageID, d.Verdict), d.Attestation)
+	if err != nil {
+		return buildDeliveryRefusal(err)
+	}
+	if slices.Contains(e.verifiedChecks, check) {
+		return nil
+	}
+	if refusal := e.chargeSteps(signatureSteps); refusal != nil {
+		return refusal
+	}
+	if !check.Verify(e.Registry.directory.Suite) {
+		return buildDeliveryRefusal(errors.New("the attestation's signature is invalid"))
+	}
+	e.verifiedChecks = append(e.verifiedChecks, check)
+	return nil
+}
+
+// handlerFunc returns a failure that the message and the records alone have caused, or else any result that ends the transaction.
+type handlerFunc func() (*script.Error, *wire.Result)
+
+func (e *execution) receiveMessage(d *delivery, signerBit uint64, reference uint16, record *wire.MessageRecord, runHandler handlerFunc) *wire.Result {
+	if record.Signers&signerBit != 0 {
+		return nil
+	}
+	record.Id, record.Signers = d.messageID, record.Signers|signerBit
+	if len(d.end.ListMissingSigners(record.Signers)) == 0 {
+		failure, refusal := runHandler()
+		if refusal != nil {
+			return refusal
+		}
+		if record.Verdict = accepted; failure != nil {
+			record.Verdict, record.RejectionReason = rejected, failure.StableMessage
+		}
+	}
+	e.writeMessageRecord(reference, record)
+	return nil
+}
+
+func (e *execution) settleMessage(d *delivery, signerBit uint64, reference uint16, record *wire.MessageRecord, runHandler handlerFunc) *wire.Result {
+	signers := channel.SelectVerdictSigners(record, d.Verdict)
+	if !bytes.Equal(record.Id, d.messageID) || *signers&signerBit != 0 {
+		return nil
+	}
+	if *signers |= signerBit; len(d.end.ListMissingSigners(*signers)) > 0 {
+		e.writeMessageRecord(reference, record)
+		return nil
+	}
+	// The message stays open if the handler fails, so that a later delivery or version can still refund.
+	failure, refusal := runHandler()
+	if failure != nil {
+		return e.convertFailure(failure, wire.Reason_REASON_CONTRACT_FAILED)
+	}
+	e.records[reference] = &wire.Value{Position: e.Position}
+	return refusal
+}
+
+func (e *execution) writeMessageRecord(reference uint16, record *wire.MessageRecord) {
+	e.records[reference] = &wire.Value{Exists: true, Data: wire.Encode(record), Position: e.Position}
+}
+
+// runHandler implements handlerFunc. The handler sees no caller and has a fixed limit, so that the client that
+// delivers a message cannot cause its rejection.
+func (e *execution) runHandler(call *wire.Call, input script.Call, references []uint16, result *wire.Result) (*script.Error, *wire.Result) {
+	if refusal := e.checkProtection(call, references); refusal != nil {
+		return nil, refusal
+	}
+	hasFullBudget := e.getBudget().Steps >= script.MaxHandlerSteps
+	_, failure := e.runCall(call, input, references, script.MaxHandlerSteps, result)
+	switch {
+	case failure == nil:
+	case e.callRecords.hasFalseKeys, failure.Kind == script.KindStepLimit && !hasFullBudget:
+		return nil, e.convertFailure(failure, wire.Reason_REASON_CONTRACT_FAILED)
+	case failure.Kind == script.KindStepLimit:
+		failure = &script.Error{StableMessage: fmt.Sprintf("the handler exceeded the limit of %d steps", script.MaxHandlerSteps)}
+	}
+	return failure, nil
+}
+
+// SendMessage implements script.Records.
+func (r *callRecords) SendMessage(index int, key script.Key, data []byte) script.SentEvent {
+	end, _ := r.program.FindChannel(key.Channel) // BindKeys has found it.
+	record := end.BuildMessage(key.Name, r.input.Position, data)
+	r.PutRecord(index, wire.Encode(record))
+	return script.SentEvent{Channel: key.Channel, Name: key.Name, ID: hex.EncodeToString(record.Id), Address: hex.EncodeToString(end.GetAddress())}
+}
+
+// selectsMessageRecords reports whether query reads only message records.
+func selectsMessageRecords(query *wire.Query) bool {
+	keys := query.GetGet().GetKeys()
+	return query.Collection == 0 && (channel.IsRecordKey(query.GetScan().GetPrefix()) || channel.IsRecordKey(query.GetFeed().GetPrefix()) ||
+		len(keys) > 0 && !slices.ContainsFunc(keys, func(key []byte) bool { return !channel.IsRecordKey(key) }))
+}
+
+// CheckChannels returns an error unless each channel of program was created for the named contract of collection,
+// and its signers are members. An end therefore exists in only one place, whatever its declaration's readers do.
+func CheckChannels(directory *ledger.Directory, collection *ledger.Collection, name string, program *script.Program) error {
+	for _, end := range program.Channels {
+		if !end.BelongsTo(channel.Location{ConsortiumID: directory.ConsortiumID, Collection: collection, Contract: name}) {
+			return fmt.Errorf("channel %+q was created for another collection, another contract or other signers", end.Name)
+		}
+		var memberBits uint64
+		for _, seat := range collection.Committee {
+			memberBits |= end.GetSignerBit(directory.FindCompany(seat.Company).Name)
+		}
+		if missing := end.ListMissingSigners(memberBits); len(missing) > 0 {
+			return fmt.Errorf("signer %+q of channel %+q is listed twice, or is not a member of the collection", missing[0], end.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+# Exactly-once transfer between collections
+
+## Problem
+
+The vaccine example could put one lot into two collections at once. A shared collection reads only larger ones, so
+`distributor+hospital` could not check that the lot had left `maker+distributor`. A receipt would prove that, but it names the source
+collection (a hash of a guessable name), its height and its position, and executors hold no partner's release keys.
+
+## Options
+
+| Who vouches for a message | Why not |
+|---|---|
+| A client of the shared member | A modified client then mints goods |
+| A MAC or a hash lock under a key of the shared member's executors | One faulty executor knows the key |
+| A receipt of the shared member's private collection, which can read both | It shows that collection's height and position, and so the volume of the company's business |
+| A threshold signature of its own for each message | It adds a kind of release to executors, filters and orderers, with its own deadlines and share of the timing budget |
+| **A root inside the bundle's statement** (chosen) | See below |
+
+A bundle that attests messages has `Statement.message_root`. Executors then sign `SHA-256(statement) || root` instead of the statement.
+One function builds that frame for all roles, so filters and orderers are unchanged, and the bundle leaves the firewall as any other does.
+The destination gets the statement's hash, the path and the signature. The statement contains the digest of the bundle's ciphertext, so nobody outside the company can guess it.
+
+An ordinary Merkle path would show how many messages a block has, including those to a rival. The tree therefore always has 256 leaves, padded
+under the collection's key, and sorted. Messages are attested on request, by a query, and not when they are sent. A relay needs that after a crash, and so does a
+second signer, whose executors did not reply to the sending transaction.
+
+| Where a channel is approved | Why not |
+|---|---|
+| A record of its own, with a unanimous approval | It would repeat the proposals, withdrawals and listings of contracts |
+| Nowhere: the handler checks the sender | A handler that forgets the check accepts any contract of the shared member |
+| **A line in the contract's source** (chosen) | Adding a channel is an upgrade |
+
+Message records are system records. A reserved prefix of the user's keys was the first idea, but any client could have
+written a forged message there before the switch to format 3, as could an import.
+
+The first plan was to find the other end by reading the contracts of all of a profile's collections. A rival would have seen that
+query at the time of each transfer. The line now has a hash of the other collection's genesis, which only its members can test, offline.
+
+## Safety argument
+
+An end's *address* hashes a secret salt, the consortium, the names of its collection and contract, and the signers with their first release keys.
+An approval installs a line only where its address matches, so an end exists in one contract of one collection.
+A message's ID hashes both addresses, the signers, the direction, a nonce and the data. The nonce hashes the salt, the name and the position.
+
+Let H be an honest signer. Its approval has checked that the line has its true keys, and g+1 of its executors sign only the leaves of records that exist.
+
+1. **No message is invented.** The destination runs the handler only after every signer has attested the ID. H attests an ID only
+   from an outbox record, which only `ctx.send` at the sending end writes, in the transaction that removes the goods.
+2. **A message has one verdict.** The inbox record is keyed by the ID and never deleted. The delivery that completes its signers writes the verdict
+   with the handler's writes, and every later one finds its bit set.
+3. **The source applies that verdict once.** It needs every signer's attestation of the same verdict, and H attests only the
+   inbox record's. Applying it deletes the outbox record. A later message under the same name has another ID.
+4. **A client cannot cause a rejection.** The handler sees no caller. False keys, or fewer steps than the handler's limit, refuse the transaction, which leaves no verdict.
+5. **All members agree.** Verification uses only the installed source, the delivery and the caller's credential.
+
+In earlier formats, a transaction with a message key or a message query was malformed, and still is. Their approvals do not know the new functions.

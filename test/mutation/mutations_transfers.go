@@ -1,0 +1,19 @@
+package main
+
+func init() {
+	const message, channel = "internal/contract/message.go", "internal/channel/"
+	mutations = append(mutations, []mutation{
+		disable("Transfer: the attestation's signature", message, "!check.Verify(e.Registry.directory.Suite)"),
+		disable("Transfer: the signer's keys", channel+"attestation.go", "!e.HasKeysOf(Signer{company.Name, attestation.GetFirstReleaseKeys()})"),
+		disable("Transfer: a message is received once", message, "record.Signers&signerBit != 0"),
+		{"Transfer: every signer attests a message", message, "len(d.end.ListMissingSigners(record.Signers)) == 0", "true"},
+		disable("Transfer: every signer attests a verdict", message, "len(d.end.ListMissingSigners(*signers)) > 0"),
+		disable("Transfer: a verdict settles only its message", message, "!bytes.Equal(record.Id, d.messageID)"),
+		disable("Transfer: false keys cause no rejection", message, "e.callRecords.hasFalseKeys"),
+		disable("Transfer: a lack of steps causes no rejection", message, "!hasFullBudget"),
+		{"Transfer: an end has one location", channel + "end.go", "return bytes.Equal(e.key.Address, e.computeAddress(location))", "return true"},
+		{"Transfer: an ID covers the direction", channel + "message.go", "e.id[:], recipientAddress, nonce", "e.id[:], nonce"},
+		{"Transfer: an undecided message has no leaf", channel + "message.go", " && record.Verdict != wire.MessageVerdict_MESSAGE_VERDICT_UNSPECIFIED", ""},
+		disable("Transfer: no message record in format 2", "internal/submission/opened.go", "!header.GetRules().HasMessages"),
+	}...)
+}

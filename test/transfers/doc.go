@@ -1,0 +1,2 @@
+// Package transfers tests messages between collections on real processes.
+package transfers
