@@ -139,6 +139,12 @@ func (c *Client) GetCompany() string { return c.engine.company.Name }
 // ListCollections returns the sorted names of the collections that the profile knows.
 func (c *Client) ListCollections() []string { return slices.Sorted(maps.Keys(c.engine.collections)) }
 
+// CanUse reports whether c has a credential for collection, and so can send transactions and queries to it.
+func (c *Client) CanUse(collection string) bool {
+	_, err := c.findTarget(collection)
+	return err == nil
+}
+
 // CountInvalidReceipts returns how many answers failed verification since Open, over
 // all clients that share c's connections. Each was discarded, and shows a faulty orderer.
 func (c *Client) CountInvalidReceipts() uint64 { return c.engine.invalidReceiptCount.Load() }

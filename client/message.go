@@ -47,6 +47,9 @@ type Message struct {
 	Reason string `json:"reason,omitempty"`
 	// WaitingFor names the other signers whose relays a pending message needs next.
 	WaitingFor []string `json:"waiting_for,omitempty"`
+
+	// address is that of the sending end, in hexadecimal.
+	address string
 }
 
 // IsSentMessage reports whether ctx.send has emitted e.
@@ -91,36 +94,38 @@ func (c *Client) SubmitAndDeliver(ctx context.Context, transaction Transaction) 
 // the messages in order, once none is pending or ctx ends. The error is that of the first pending one, a *DeliveryError.
 // A message takes effect once, however many clients deliver it.
 func (c *Client) DeliverMessages(ctx context.Context, receipt *Receipt) ([]Message, error) {
-	var transfers []*transfer
+	var messages []Message
 	for _, event := range receipt.Events {
 		if sent := event.parseSentMessage(); sent.Address != "" {
-			message := Message{Collection: receipt.ID.Collection, Channel: sent.Channel, Name: sent.Name, ID: sent.ID, Status: MessagePending}
-			transfers = append(transfers, &transfer{Message: message, owner: c, address: sent.Address})
+			messages = append(messages, Message{Collection: receipt.ID.Collection, Channel: sent.Channel, Name: sent.Name, ID: sent.ID, address: sent.Address})
 		}
 	}
-	if len(transfers) == 0 {
+	if len(messages) == 0 {
 		return nil, nil
 	}
-	messages, failures := make([]Message, len(transfers)), make([]error, len(transfers))
+	failures := make([]error, len(messages))
 	var group sync.WaitGroup
-	for index, t := range transfers {
-		group.Go(func() {
-			if err := t.complete(ctx); err != nil {
-				failures[index] = &DeliveryError{t.Message, err}
-			}
-			messages[index] = t.Message
-		})
+	for index, message := range messages {
+		group.Go(func() { messages[index], failures[index] = c.DeliverMessage(ctx, message) })
 	}
 	group.Wait()
 	return messages, cmp.Or(failures...)
+}
+
+// DeliverMessage is DeliverMessages for one message that a Client has returned, such as an open one.
+func (c *Client) DeliverMessage(ctx context.Context, message Message) (Message, error) {
+	t := &transfer{Message: message, owner: c}
+	t.Status = MessagePending
+	if err := t.complete(ctx); err != nil {
+		return t.Message, &DeliveryError{t.Message, err}
+	}
+	return t.Message, nil
 }
 
 // transfer is one client's progress with one message. All of it can be derived from the two collections again.
 type transfer struct {
 	Message
 	owner *Client
-	// address is that of the sending end, in hexadecimal.
-	address string
 	// isDelivered is set once the destination has this company's attestation.
 	isDelivered bool
 }

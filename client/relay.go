@@ -47,7 +47,7 @@ func (c *Client) newTransfer(collection string, record Record) *transfer {
 	var stored wire.MessageRecord
 	_ = stored.UnmarshalVTUnsafe(record.Data) // Executors have encoded it.
 	address, name := channel.ParseOutboxKey(record.Key)
-	return &transfer{owner: c, address: address, Message: Message{Collection: collection, Name: name, ID: hex.EncodeToString(stored.Id), Status: MessagePending}}
+	return &transfer{owner: c, Message: Message{address: address, Collection: collection, Name: name, ID: hex.EncodeToString(stored.Id), Status: MessagePending}}
 }
 
 // Relay delivers every open message that c can, and each new one, until ctx ends. It keeps no state, and any number of

@@ -54,3 +54,9 @@ Let H be an honest signer. Its approval has checked that the line has its true k
 5. **All members agree.** Verification uses only the installed source, the delivery and the caller's credential.
 
 In earlier formats, a transaction with a message key or a message query was malformed, and still is. Their approvals do not know the new functions.
+
+## The vaccine example
+
+Its shipments used a digest that any client could compute, a cancellation record, and a list of all receivers that each call had to read
+([why](bug-direct-calls-double-stock.md)). A transfer from the sender's private `inventory` replaces all three. Unpacking needs none, since the
+receiver's private collection can read the shared one.

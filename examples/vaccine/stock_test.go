@@ -1,8 +1,6 @@
 package main
 
 import (
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -38,7 +36,7 @@ func startSupplyChain(t *testing.T, makerCollection string) *testSupplyChain {
 		return supplychain.Company{Client: ledger}
 	}
 	companies := map[string]supplychain.Company{}
-	for _, name := range []string{"supplier-a", "distributor-a", "distributor-b", "maker"} {
+	for _, name := range []string{"maker", "supplier-a", "distributor-a", "distributor-b"} {
 		companies[name] = openCompany(filepath.Join(s.directory, "clients", name, "0.json"))
 		requireNoError(t, companies[name].ApproveContracts(t.Context()))
 	}
@@ -72,30 +70,17 @@ func (s *testSupplyChain) commissionCase(t *testing.T, lotNumber, packCount int)
 	return supplychain.Case{SSCC: lot.Number, Lot: lot, Serials: serials, Sender: "maker", Receiver: "distributor-a", PackedAt: time.Now()}
 }
 
-// shipDirectly ships a case of two packs to distributor-a without dispatch_case. With forgesDigest, that succeeds as it
-// did in the first version.
-func (s *testSupplyChain) shipDirectly(t *testing.T, shipment supplychain.Case, forgesDigest bool) error {
-	const collection = "maker+distributor-a"
-	caseID, lot := "https://id.gs1.org/00/"+shipment.SSCC, shipment.Lot
-	packs := []string{lot.GetPackID(shipment.Serials[0]), lot.GetPackID(shipment.Serials[1])}
-	arguments := map[string]any{"case": caseID, "lot": lot.GetID(), "packs": packs, "override_reason": overrideReason}
-	if forgesDigest {
-		content, err := json.Marshal([]any{collection, caseID, lot.GetID(), packs})
-		requireNoError(t, err)
-		arguments["dispatch"] = fmt.Sprintf("%x", sha256.Sum256(content))
-	}
-	operations := []client.Operation{client.Call("shipping", "ship", arguments)}
-	receipt, err := s.maker.Submit(t.Context(), client.Transaction{Collection: collection, Operations: operations})
-	if err == nil && receipt.Status != client.StatusApplied {
-		return &client.RefusedError{Receipt: receipt}
-	}
-	return err
-}
-
 func requireRefusal(t *testing.T, err error, expected string) {
 	t.Helper()
 	if refusal, isRefusal := errors.AsType[*client.RefusedError](err); !isRefusal || !strings.Contains(refusal.Receipt.Message, expected) {
 		t.Fatalf("the error is %v, expected the refusal %q", err, expected)
+	}
+}
+
+func requireRejection(t *testing.T, err error, expected string) {
+	t.Helper()
+	if text := fmt.Sprint(err); !strings.HasPrefix(text, "the case is rejected") || !strings.Contains(text, expected) {
+		t.Fatalf("the error is %v, expected the rejection %q", err, expected)
 	}
 }
 
@@ -111,9 +96,11 @@ func TestStepsConserveStock(t *testing.T) {
 		otherReceiver.Receiver, supplier.Receiver = "distributor-b", "supplier-a"
 		requireRefusal(t, s.maker.ShipCase(ctx, otherPacks, overrideReason), "contents differ")
 		requireRefusal(t, s.maker.ShipCase(ctx, otherLot, overrideReason), "contents differ")
-		requireRefusal(t, s.maker.ShipCase(ctx, supplier, overrideReason), "cannot ship to supplier-a")
+		if err := s.maker.ShipCase(ctx, supplier, overrideReason); !strings.Contains(fmt.Sprint(err), `declares no channel "supplier-a"`) {
+			t.Fatalf("a shipment to the supplier has the error %v", err)
+		}
 		requireNoError(t, s.maker.ShipCase(ctx, shipment, overrideReason))
-		requireRefusal(t, s.maker.ShipCase(ctx, otherReceiver, overrideReason), "assigned to distributor-a")
+		requireRefusal(t, s.maker.ShipCase(ctx, otherReceiver, overrideReason), "already shipped to distributor-a")
 	})
 
 	t.Run("the largest case that can be packed also ships", func(t *testing.T) {
@@ -121,24 +108,25 @@ func TestStepsConserveStock(t *testing.T) {
 		requireRefusal(t, s.maker.PackCase(ctx, shipment), "at most 80 packs")
 		shipment.Serials = shipment.Serials[:80]
 		requireNoError(t, s.maker.PackCase(ctx, shipment))
-		requireRefusal(t, s.maker.ShipCase(ctx, shipment, ""), "no heartbeat")
+		requireRejection(t, s.maker.ShipCase(ctx, shipment, ""), "no heartbeat")
 		requireNoError(t, s.maker.ShipCase(ctx, shipment, overrideReason))
 		requireNoError(t, s.distributor.ReceiveCase(ctx, shipment))
 		requireNoError(t, s.distributor.UnpackCase(ctx, shipment))
 	})
 
-	t.Run("a case shipped by the contract alone stays shipped", func(t *testing.T) {
-		for index, isAssigned := range []bool{false, true} {
-			shipment := s.commissionCase(t, 4+index, 2)
-			shipment.Receiver = "distributor-b"
-			requireNoError(t, s.maker.PackCase(ctx, shipment))
-			if isAssigned {
-				requireRefusal(t, s.maker.ShipCase(ctx, shipment, ""), "no heartbeat")
-			}
-			requireNoError(t, s.shipDirectly(t, shipment, true))
-			requireRefusal(t, s.maker.ShipCase(ctx, shipment, overrideReason), "already shipped to distributor-a")
-			requireRefusal(t, s.maker.CancelCase(ctx, shipment), "already shipped to distributor-a")
-		}
+	t.Run("an interrupted shipment is completed, also after another approval", func(t *testing.T) {
+		shipment := s.commissionCase(t, 4, 2)
+		requireNoError(t, s.maker.PackCase(ctx, shipment))
+		_, err := s.maker.Submit(ctx, client.Transaction{Collection: "maker", Operations: []client.Operation{client.Call("inventory", "ship", map[string]any{
+			"case": "https://id.gs1.org/00/" + shipment.SSCC, "lot": shipment.Lot.GetID(), "receiver": shipment.Receiver, "override_reason": overrideReason,
+			"packs": []string{shipment.Lot.GetPackID(shipment.Serials[0]), shipment.Lot.GetPackID(shipment.Serials[1])},
+		})}})
+		requireNoError(t, errors.Join(err, s.maker.ApproveContracts(ctx), s.distributor.ApproveContracts(ctx)))
+		requireRefusal(t, s.maker.CancelCase(ctx, shipment), "already sent to distributor-a")
+		requireRefusal(t, s.distributor.ReceiveCase(ctx, shipment), "not in transit")
+		requireNoError(t, s.maker.ShipCase(ctx, shipment, ""))
+		requireRefusal(t, s.maker.ShipCase(ctx, shipment, ""), "already shipped")
+		requireNoError(t, s.distributor.ReceiveCase(ctx, shipment))
 	})
 
 	t.Run("only an unshipped case returns to stock", func(t *testing.T) {
@@ -146,10 +134,9 @@ func TestStepsConserveStock(t *testing.T) {
 		requireNoError(t, s.maker.PackCase(ctx, shipment))
 		requireNoError(t, s.maker.CancelCase(ctx, shipment))
 		requireRefusal(t, s.maker.ShipCase(ctx, shipment, overrideReason), "cancelled")
-		requireRefusal(t, s.shipDirectly(t, shipment, false), "dispatch_case")
 		shipment.SSCC = "31"
 		requireNoError(t, s.maker.PackCase(ctx, shipment))
-		requireRefusal(t, s.maker.ShipCase(ctx, shipment, ""), "no heartbeat")
+		requireRejection(t, s.maker.ShipCase(ctx, shipment, ""), "no heartbeat")
 		requireNoError(t, s.maker.CancelCase(ctx, shipment))
 		shipment.SSCC, shipment.Receiver = "32", "distributor-b"
 		requireNoError(t, s.maker.PackCase(ctx, shipment))

@@ -2,12 +2,13 @@
 
 A pack enters by commission or unpack, and leaves once, by pack or dispense. Only cancel_case returns it, from a case
 that can no longer ship. The rules read shared collections, whose other members do not see these calls.
+Each company adds a channel for each of its receivers.
 """
 
-PROTECTED_PREFIXES = ["pack/", "case/", "dispatch/", "made/", "used/", "override/pack/", "sender/"]
+PROTECTED_PREFIXES = ["pack/", "case/", "dispatch/", "made/", "used/", "override/pack/"]
 MAX_HEARTBEAT_AGE_SECONDS = 60
 
-# A shipment of n packs, with its events, takes 3n+8 of a transaction's 256 keys.
+# A shipment of n packs, with its events, takes about 3n of a transaction's 256 keys.
 MAX_PACKS_PER_CASE = 80
 
 def declare_packs(args):
@@ -83,81 +84,53 @@ def get_shipment(ctx, case, sender, receiver):
         refuse("a supplier receives no cases")
     return ctx.get_json("shipment/" + case, collection)
 
-def declare_shipments(args, case):
-    return [read("shipment/" + case, args["sender"] + "+" + receiver) for receiver in args["receivers"]]
-
-def add_receivers_keys(args):
-    # The reads exclude a receiver without a collection, which no later call could list.
-    return [write("sender/receivers")] + declare_shipments(args, "")
-
-def add_receivers(ctx, args):
-    """Records the companies to which this one can ship, since a contract cannot list collections."""
-    if args["sender"] != ctx.company:
-        refuse("sender must be the caller's company")
-    known = ctx.get_json("sender/receivers") or []
-    ctx.put_json("sender/receivers", known + [receiver for receiver in args["receivers"] if receiver not in known])
-
-def require_all_receivers(ctx, args):
-    known = ctx.get_json("sender/receivers")
-    if known == None:
-        refuse("the company's receivers are unknown; call add_receivers first")
-    for receiver in known:
-        if receiver not in args["receivers"]:
-            refuse("receivers must include " + receiver)
-
 def declare_case(args):
-    keys = [read("case/" + args["case"]), write("dispatch/" + args["case"]), read("sender/receivers")]
-    return keys + declare_shipments(args, args["case"])
+    return [read("case/" + args["case"]), write("dispatch/" + args["case"])]
 
 def check_packed_case(ctx, args):
-    """Requires that args describes a case that this company packed, and returns its assigned receiver or None."""
-    packs, dispatch = ctx.get_json("case/" + args["case"]), ctx.get_json("dispatch/" + args["case"]) or {}
-    if args["sender"] != ctx.company or packs == None:
+    """Requires that args describes a case that this company packed. Returns its dispatch record, which is empty while the case is here."""
+    packs, dispatch = ctx.get_json("case/" + args["case"]), ctx.get_json("dispatch/" + args["case"])
+    if packs == None:
         refuse("this company has not packed the case")
-    if dispatch.get("is_cancelled"):
+    if dispatch != None and dispatch.get("is_cancelled"):
         refuse("the case is cancelled")
+    if dispatch == None or dispatch and "status" not in dispatch:
+        refuse("a version of this contract without channels may have shipped the case")
     if sorted(args["packs"]) != sorted(packs) or any([ctx.get_json("pack/" + pack)["lot"] != args["lot"] for pack in packs]):
         refuse("the contents differ from the packed case")
-    return dispatch.get("receiver")
+    return dispatch
 
-def require_unshipped(ctx, args, receivers):
-    """Also detects a case that was shipped without dispatch_case, as by the first version of this example."""
-    for receiver in receivers:
-        shipment = get_shipment(ctx, args["case"], args["sender"], receiver)
-        if shipment != None and shipment["status"] != "cancelled":
-            refuse("the case is already shipped to " + receiver)
+def ship_keys(args):
+    return declare_case(args) + [send(args["receiver"], args["case"])] + [read("pack/" + pack) for pack in args["packs"]]
 
-def dispatch_case_keys(args):
-    return declare_case(args) + [read("pack/" + pack) for pack in args["packs"]]
+def ship(ctx, args):
+    """Sends a packed case to the receiver's contract shipping, unless it already has. Returns "sent", or "shipped" once that has accepted it."""
+    dispatch = check_packed_case(ctx, args)
+    if not dispatch:
+        dispatch = {"receiver": args["receiver"], "status": "sent"}
+        ctx.put_json("dispatch/" + args["case"], dispatch)
+        case = {"case": args["case"], "lot": args["lot"], "packs": args["packs"], "client": ctx.client, "override_reason": args.get("override_reason")}
+        ctx.send(args["receiver"], args["case"], case)
+    if dispatch["receiver"] != args["receiver"]:
+        refuse("the case is already %s to %s" % (dispatch["status"], dispatch["receiver"]))
+    return dispatch["status"]
 
-def dispatch_case(ctx, args):
-    """Assigns a packed case to its only receiver, and returns the argument "dispatch" of shipping.ship.
+def settle_case_keys(verdict):
+    return [write("dispatch/" + verdict["name"])]
 
-    It is idempotent, so that a failed shipment can be retried.
-    """
-    assigned_receiver = check_packed_case(ctx, args)
-    if ctx.get("dispatch/" + args["case"]) == None:
-        require_all_receivers(ctx, args)  # The first version packed the case, and may have shipped it.
-    if args["receiver"] not in args["receivers"]:
-        refuse("this company cannot ship to " + args["receiver"])
-    if assigned_receiver not in [None, args["receiver"]]:
-        refuse("the case is already assigned to " + assigned_receiver)
-    require_unshipped(ctx, args, [receiver for receiver in args["receivers"] if receiver != args["receiver"]])
-    ctx.put_json("dispatch/" + args["case"], {"receiver": args["receiver"]})
-    return sha256(json.encode([ctx.company + "+" + args["receiver"], args["case"], args["lot"], sorted(args["packs"])]))
+def settle_case(ctx, verdict):
+    ctx.put_json("dispatch/" + verdict["name"], {"receiver": verdict["channel"], "status": "shipped"} if verdict["accepted"] else {})
+
+on_verdict(settle_case)
 
 def cancel_case_keys(args):
     return declare_case(args) + declare_packs(args)
 
 def cancel_case(ctx, args):
     """Returns the packs of an unshipped case to stock."""
-    assigned_receiver = check_packed_case(ctx, args)
-    require_all_receivers(ctx, args)
-    require_unshipped(ctx, args, args["receivers"])
-
-    # An absent record does not exclude a pending shipment, or one after the dependency position.
-    if assigned_receiver != None and get_shipment(ctx, args["case"], args["sender"], assigned_receiver) == None:
-        refuse("the shipment to %s is not cancelled" % assigned_receiver)
+    dispatch = check_packed_case(ctx, args)
+    if dispatch:
+        refuse("the case is already %s to %s" % (dispatch["status"], dispatch["receiver"]))
     for pack in args["packs"]:
         ctx.put_json("pack/" + pack, {"lot": args["lot"], "status": "in_stock"})
     ctx.put_json("dispatch/" + args["case"], {"is_cancelled": True})

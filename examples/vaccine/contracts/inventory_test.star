@@ -94,47 +94,39 @@ def test_supplier_cannot_use_delivered_material(t):
     deliver_material(t)
     t.assert_contains(t.expect_refusal("make_lot", LOT, company = "supplier-a"), "only the maker")
 
-OUTGOING = dict(CASE, sender = "maker", receiver = "distributor-a", receivers = ["distributor-a", "distributor-b"])
+OUTGOING = dict(CASE, sender = "maker", receiver = "distributor-a")
 
 def pack_case(t):
-    t.call("add_receivers", OUTGOING, company = "maker")
     deliver_material(t)
     t.call("make_lot", LOT, company = "maker")
     t.call("commission", OUTGOING)
     t.call("pack", OUTGOING)
 
-def test_case_with_a_pending_shipment_stays_packed(t):
+def require_case_gone(t, status):
+    repeated = t.call("ship", OUTGOING)
+    t.assert_equal((repeated.value, repeated.messages), (status, []))
+    for function in ["cancel_case", "ship"]:
+        t.assert_equal(t.expect_refusal(function, dict(OUTGOING, receiver = "distributor-b")), "the case is already %s to distributor-a" % status)
+
+def test_case_leaves_once(t):
     pack_case(t)
-    digest = t.call("dispatch_case", OUTGOING, company = "maker").value
-    t.assert_equal(digest, "8fca4d406ff3cfba3729a618738d77af5ff34e01956b43990d39ff7d1bb08092")
-    t.assert_contains(t.expect_refusal("cancel_case", OUTGOING, company = "maker"), "not cancelled")
-    t.assert_contains(t.expect_refusal("cancel_case", dict(OUTGOING, receivers = []), company = "maker"), "must include")
-    t.put_json("shipment/C1", {"status": "cancelled"}, collection = "maker+distributor-a")
-    t.call("cancel_case", OUTGOING, company = "maker")
+    t.assert_equal(t.call("ship", OUTGOING).messages[0][2]["packs"], CASE["packs"])
+    require_case_gone(t, "sent")
+    t.settle("distributor-a", "C1", accepted = True)
+    require_case_gone(t, "shipped")
+
+def test_rejected_case_can_return_to_stock(t):
+    pack_case(t)
+    t.call("ship", OUTGOING)
+    t.settle("distributor-a", "C1", accepted = False)
+    t.call("cancel_case", OUTGOING)
     t.call("pack", dict(OUTGOING, case = "C2"))
-    for function in ["cancel_case", "dispatch_case"]:
-        t.assert_equal(t.expect_refusal(function, OUTGOING, company = "maker"), "the case is cancelled")
+    for function in ["cancel_case", "ship"]:
+        t.assert_equal(t.expect_refusal(function, OUTGOING), "the case is cancelled")
 
-def test_case_shipped_before_the_upgrade_stays_shipped(t):
-    pack_case(t)
-    t.put_json("shipment/C1", {"status": "received"}, collection = "maker+distributor-b")
-    for function in ["cancel_case", "dispatch_case"]:
-        t.assert_contains(t.expect_refusal(function, OUTGOING, company = "maker"), "already shipped to distributor-b")
-
-def test_case_of_the_first_version_needs_all_receivers(t):
+def test_case_that_an_earlier_version_may_have_shipped_stays_out_of_stock(t):
     t.put_json("case/C1", CASE["packs"])
-    for pack in CASE["packs"]:
-        t.put_json("pack/" + pack, {"lot": "L1", "status": "packed"})
-    incomplete = dict(OUTGOING, receivers = ["distributor-a"])
-    for expected in ["call add_receivers", "must include distributor-b"]:
-        for function in ["cancel_case", "dispatch_case"]:
-            t.assert_contains(t.expect_refusal(function, incomplete, company = "maker"), expected)
-        for args in [OUTGOING, incomplete]:
-            t.call("add_receivers", args, company = "maker")
-    t.call("cancel_case", OUTGOING, company = "maker")
-
-def test_cancellation_needs_all_receivers(t):
-    pack_case(t)
-    t.put_json("shipment/C1", {"status": "in_transit"}, collection = "maker+distributor-a")
-    incomplete = dict(OUTGOING, receivers = ["distributor-b"])
-    t.assert_equal(t.expect_refusal("cancel_case", incomplete, company = "maker"), "receivers must include distributor-a")
+    for _ in range(2):
+        for function in ["cancel_case", "ship"]:
+            t.assert_contains(t.expect_refusal(function, OUTGOING), "may have shipped")
+        t.put_json("dispatch/C1", {"receiver": "distributor-b"})

@@ -1,8 +1,7 @@
-"""Shipments of cases, in the collection SENDER+RECEIVER."""
+"""Shipments of cases, in the collection SENDER+RECEIVER. A case enters only on the channel from the sender's inventory."""
 
 PROTECTED_PREFIXES = ["shipment/", "override/case/"]
 MAX_HEARTBEAT_AGE_SECONDS = 60
-CANCELLED = {"status": "cancelled"}
 
 def check_lot(ctx, args, override_key):
     """Requires a released lot, and a recent view of the recalls or else a reason, which it records.
@@ -19,42 +18,40 @@ def check_lot(ctx, args, override_key):
     if type(reason) != "string" or not reason.strip():
         refuse(("a recall may be missing: the collection all has no heartbeat of the last %d s here. Check the connection " +
                 "and that 'vaccine heartbeat' runs, or confirm the lot with the maker and pass override_reason") % MAX_HEARTBEAT_AGE_SECONDS)
-    override = {"lot": args["lot"], "reason": reason, "client": ctx.client, "time": ctx.time, "heartbeat_time": heartbeat_time}
+    override = {"lot": args["lot"], "reason": reason, "client": args["client"], "time": ctx.time, "heartbeat_time": heartbeat_time}
     ctx.put_json(override_key, override)
     ctx.emit("recall_check_overridden", override)
 
-def ship_keys(args):
+def accept_case_keys(message):
+    case = message["data"]
     return [
-        write("shipment/" + args["case"]),
-        write("override/case/" + args["case"]),
-        read("lot/" + args["lot"], "all"),
+        write("shipment/" + case["case"]),
+        write("override/case/" + case["case"]),
+        read("lot/" + case["lot"], "all"),
         read("heartbeat/time", "all"),
     ]
 
-def ship(ctx, args):
-    key = "shipment/" + args["case"]
-    if ctx.company != ctx.collection.split("+")[0]:
-        refuse("only the sender ships")
-    if ctx.get(key) != None:
-        refuse("the case is cancelled" if ctx.get_json(key) == CANCELLED else "the case is already shipped")
-    check_lot(ctx, args, "override/case/" + args["case"])
+def accept_case(ctx, message):
+    case = message["data"]
+    if ctx.get("shipment/" + case["case"]) != None:
+        refuse("the case is already shipped")
+    check_lot(ctx, case, "override/case/" + case["case"])
+    ctx.put_json("shipment/" + case["case"], {"lot": case["lot"], "packs": case["packs"], "status": "in_transit"})
 
-    # This collection cannot read the sender's inventory. The digest stops a mistaken call, but a client can compute it.
-    if args.get("dispatch") != sha256(json.encode([ctx.collection, args["case"], args["lot"], sorted(args["packs"])])):
-        refuse("dispatch must be the result of inventory.dispatch_case for this case and receiver")
-    ctx.put_json(key, {"lot": args["lot"], "packs": args["packs"], "status": "in_transit"})
+on_message(accept_case)
 
-def cancel_shipment_keys(args):
+def announce_keys(args):
     return [write("shipment/" + args["case"])]
 
-def cancel_shipment(ctx, args):
-    """Makes every later ship of the case fail, including one that is pending. It is idempotent."""
-    key = "shipment/" + args["case"]
-    if ctx.company != ctx.collection.split("+")[0]:
-        refuse("only the sender cancels")
-    if ctx.get_json(key) not in [None, CANCELLED]:
+def announce(ctx, args):
+    """Accompanies the events of a shipped case, so that they are captured once."""
+    shipment = ctx.get_json("shipment/" + args["case"])
+    if ctx.company != ctx.collection.split("+")[0] or shipment == None:
+        refuse("this company has not shipped the case")
+    if shipment.get("is_announced"):
         refuse("the case is already shipped")
-    ctx.put_json(key, CANCELLED)
+    shipment["is_announced"] = True
+    ctx.put_json("shipment/" + args["case"], shipment)
 
 def receive_keys(args):
     return [write("shipment/" + args["case"])]

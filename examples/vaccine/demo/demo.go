@@ -12,8 +12,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/examples/vaccine/supplychain"
 )
@@ -126,11 +124,10 @@ func (s *story) installContracts(ctx context.Context) {
 		s.companies[name] = supplychain.Company{Client: ledger}
 	}
 	s.quality, s.pharmacist = s.openRole(ctx, "maker", "quality"), s.openRole(ctx, "hospital-a", "pharmacist")
-	var group errgroup.Group
-	for _, company := range s.companies {
-		group.Go(func() error { return company.ApproveContracts(ctx) })
+	// Each sender precedes its receivers.
+	for _, name := range companyNames {
+		s.check(s.companies[name].ApproveContracts(ctx))
 	}
-	s.check(group.Wait())
 	s.printClaim("All %d companies approve the contracts of their collections.", len(s.companies))
 }
 

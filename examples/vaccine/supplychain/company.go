@@ -3,7 +3,6 @@ package supplychain
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,28 +16,28 @@ import (
 // Company acts with the company and role of its client's credential.
 type Company struct{ *client.Client }
 
-// ApproveContracts approves the contracts of each collection that the profile can write, and records its receivers in inventory.
-// A contract takes effect once every member has approved it.
+// ApproveContracts approves the contracts of each collection that the profile can write. A contract takes
+// effect once every member has approved it. A company that ships must approve before its receivers.
 func (c Company) ApproveContracts(ctx context.Context) error {
-	group, groupCtx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.approveShipments(ctx) })
 	for _, collection := range c.ListCollections() {
 		for _, name := range c.listContractNames(collection) {
-			group.Go(func() error {
-				source, err := contracts.ReadSource(name)
-				if err == nil {
-					_, err = c.ApproveContract(groupCtx, collection, client.Contract{Name: name, Source: source})
-				}
-				if errors.Is(err, client.ErrNoCredential) {
-					return nil // A scoped profile also lists the collections that it only reads.
-				}
-				return err
-			})
+			// A scoped profile also lists the collections that it only reads.
+			if c.CanUse(collection) && name != "shipping" && name != "inventory" {
+				group.Go(func() error { return c.approveSource(ctx, collection, name, "") })
+			}
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	return group.Wait()
+}
+
+func (c Company) approveSource(ctx context.Context, collection, name, channelLines string) error {
+	source, err := contracts.ReadSource(name)
+	if err == nil {
+		_, err = c.ApproveContract(ctx, collection, client.Contract{Name: name, Source: append(source, channelLines...)})
 	}
-	return c.recordReceivers(ctx)
+	return err
 }
 
 func (c Company) listContractNames(collection string) []string {
@@ -65,8 +64,8 @@ func (c Company) submitStep(ctx context.Context, s step) error {
 	return err
 }
 
-// executeStep returns the result of the step's call.
-func (c Company) executeStep(ctx context.Context, s step) (result json.RawMessage, err error) {
+// executeStep returns the receipt of an applied step.
+func (c Company) executeStep(ctx context.Context, s step) (_ *client.Receipt, err error) {
 	if s.collection == privateCollection {
 		if s.collection, err = c.GetPrivateCollection(); err != nil {
 			return nil, err
@@ -97,7 +96,7 @@ func (c Company) executeStep(ctx context.Context, s step) (result json.RawMessag
 	if receipt.Status != client.StatusApplied {
 		return nil, &client.RefusedError{Receipt: receipt}
 	}
-	return receipt.Values[len(s.events)].Data, nil
+	return receipt, nil
 }
 
 // newEvent completes fields to an EPCIS 2.0 event.

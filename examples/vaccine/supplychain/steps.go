@@ -116,41 +116,26 @@ func (c Company) PackCase(ctx context.Context, shipment Case) error {
 // ShipCase tells the receiver what is on its way, and repeats the events that say what the case holds.
 // overrideReason is as in [Company.DispensePack].
 //
-// A shared collection cannot read the sender's stock, so a private transaction first checks the case and assigns it
-// to the receiver. After an error, call ShipCase again, or [Company.CancelCase].
+// The case leaves the sender's inventory and enters the shared collection by a transfer, exactly once. If that
+// is rejected, the case is packed again. After any other error, call ShipCase again.
 func (c Company) ShipCase(ctx context.Context, shipment Case, overrideReason string) error {
-	digest, err := c.dispatchCase(ctx, shipment)
-	if err != nil {
+	if err := c.transferCase(ctx, shipment, overrideReason); err != nil {
 		return err
 	}
-	arguments := shipment.buildArguments()
-	arguments["dispatch"], arguments["override_reason"] = digest, overrideReason
 	return c.submitStep(ctx, step{
 		collection: shipment.getCollection(),
-		call:       client.Call("shipping", "ship", arguments),
+		call:       client.Call("shipping", "announce", object{"case": shipment.getID()}),
 		events: append(shipment.Lot.listCommissioningEvents(shipment.Serials), shipment.buildPackingEvent(),
 			newEvent(epcis.ObjectEvent, "shipping", time.Now(), object{"action": "OBSERVE", "epcList": []string{shipment.getID()}})),
 	})
 }
 
 // CancelCase returns the packs of a case that the company has packed and not shipped to its stock. The SSCC cannot be
-// used again. If a ShipCase has assigned the case, CancelCase first cancels it in that receiver's collection, so that
-// no pending shipment can apply. After an error, call it again.
+// used again.
 func (c Company) CancelCase(ctx context.Context, shipment Case) error {
-	dispatch, err := c.readDispatch(ctx, shipment)
-	if err != nil {
-		return err
-	}
-	shipment.Sender, shipment.Receiver = c.GetCompany(), dispatch.Receiver
-	if shipment.Receiver != "" {
-		call := client.Call("shipping", "cancel_shipment", object{"case": shipment.getID()})
-		if err := c.submitStep(ctx, step{collection: shipment.getCollection(), call: call}); err != nil {
-			return err
-		}
-	}
 	return c.submitStep(ctx, step{
 		collection: privateCollection,
-		call:       c.buildCaseCall("cancel_case", shipment),
+		call:       client.Call("inventory", "cancel_case", shipment.buildArguments()),
 		events:     []object{shipment.buildUnpackingEvent()},
 	})
 }
