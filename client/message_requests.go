@@ -53,8 +53,7 @@ func (c *Client) readMessageRecord(ctx context.Context, target *collectionState,
 
 // readMessagePage returns the records of the first keys. The work of a page or the leaves of a block may end before the others.
 func (c *Client) readMessagePage(ctx context.Context, target *collectionState, shard uint32, keys [][]byte) (records []attestedRecord, err error) {
-	run := &queryRun{owner: c, target: target, source: target, readsMessages: true}
-	answer, err := run.fetchShardAnswer(ctx, &wire.Query{Shard: shard, Kind: &wire.Query_Get{Get: &wire.GetQuery{Keys: keys}}})
+	answer, err := c.queryMessageRecords(ctx, target, shard, keys...)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +61,6 @@ func (c *Client) readMessagePage(ctx context.Context, target *collectionState, s
 	if err != nil || len(rows) > len(keys) {
 		return nil, errUnexpectedResult
 	}
-	signer, statementDigest := c.engine.buildOwnSigner(), ledger.ComputeStatementDigest(answer.Receipts.Statement)
 	for index, row := range rows {
 		found := attestedRecord{record: &wire.MessageRecord{}}
 		if found.record.UnmarshalVTUnsafe(row.Data) != nil {
@@ -72,14 +70,42 @@ func (c *Client) readMessagePage(ctx context.Context, target *collectionState, s
 			if index >= len(answer.Page.MessagePaths) || len(answer.Page.MessagePaths[index]) == 0 {
 				break
 			}
-			found.attestation = &wire.MessageAttestation{
-				Shard: shard, Path: answer.Page.MessagePaths[index], FirstReleaseKeys: signer.FirstReleaseKeys,
-				StatementDigest: statementDigest[:], Signature: answer.Receipts.Signature,
-			}
+			found.attestation = c.buildAttestation(shard, answer.Receipts, answer.Page.MessagePaths[index])
 		}
 		records = append(records, found)
 	}
 	return records, nil
+}
+
+func (c *Client) queryMessageRecords(ctx context.Context, target *collectionState, shard uint32, keys ...[]byte) (query.Answer, error) {
+	run := &queryRun{owner: c, target: target, source: target, readsMessages: true}
+	return run.fetchShardAnswer(ctx, &wire.Query{Shard: shard, Kind: &wire.Query_Get{Get: &wire.GetQuery{Keys: keys}}})
+}
+
+func (c *Client) buildAttestation(shard uint32, receipts *wire.Receipts, path []byte) *wire.MessageAttestation {
+	return &wire.MessageAttestation{
+		Company: uint32(c.engine.company.ID), Shard: shard, Path: path, FirstReleaseKeys: c.engine.buildOwnSigner().FirstReleaseKeys,
+		StatementDigest: new(ledger.ComputeStatementDigest(receipts.Statement))[:], Signature: receipts.Signature, KeyCertificate: receipts.KeyCertificate,
+	}
+}
+
+// announceReleaseKeys makes the collection of end refuse the company's replaced release keys, which
+// it otherwise learns from the next delivery. announced holds the certificates that it has already.
+func (c *Client) announceReleaseKeys(ctx context.Context, end installedEnd, announced map[string]bool) error {
+	for shard := range uint32(c.engine.directory.ShardCount) {
+		answer, err := c.queryMessageRecords(ctx, end.target, shard, []byte(channel.KeyPrefix))
+		if err != nil {
+			return err
+		}
+		if certificate := string(answer.Receipts.KeyCertificate); certificate != "" && !announced[certificate] {
+			delivery := &wire.MessageDelivery{Address: end.GetAddress(), Attestation: c.buildAttestation(shard, answer.Receipts, nil)}
+			if _, err := c.submitDelivery(ctx, end, delivery); err != nil {
+				return err
+			}
+			announced[certificate] = true
+		}
+	}
+	return nil
 }
 
 type deliveryResult struct {

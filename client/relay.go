@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// channelSearchInterval is how often a relay looks for a channel in a collection that has none.
+	// channelSearchInterval is how often a relay looks for a channel in a collection that has none, and for new release keys in the others.
 	channelSearchInterval = 30 * time.Second
 	// relayAttemptTimeout bounds one attempt at a message, and a page of the open ones.
 	relayAttemptTimeout = 15 * time.Second
@@ -98,9 +98,7 @@ func (r *relay) followCollection(target *collectionState) {
 		if errors.Is(err, ErrUnknownChannel) {
 			interval = channelSearchInterval
 		} else if r.ctx.Err() == nil {
-			r.mutex.Lock()
-			r.report(Message{Collection: target.Name}, fmt.Errorf("read the open messages of %q: %w", target.Name, err))
-			r.mutex.Unlock()
+			r.reportError(target, fmt.Errorf("read the open messages of %q: %w", target.Name, err))
 		}
 		select {
 		case <-time.After(interval):
@@ -109,14 +107,42 @@ func (r *relay) followCollection(target *collectionState) {
 	}
 }
 
+func (r *relay) reportError(target *collectionState, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report(Message{Collection: target.Name}, err)
+}
+
+func (r *relay) findDeliverableEnd(ctx context.Context, target *collectionState) (installedEnd, error) {
+	return r.owner.findEnd(ctx, target, func(end *channel.End) bool { return r.owner.findPeerCollection(end) != nil })
+}
+
+func (r *relay) followReleaseKeys(ctx context.Context, target *collectionState) {
+	for announced := map[string]bool{}; ctx.Err() == nil; {
+		interval, cancel := context.WithTimeout(ctx, channelSearchInterval)
+		end, err := r.findDeliverableEnd(interval, target)
+		if err == nil {
+			err = r.owner.announceReleaseKeys(interval, end, announced)
+		}
+		if err != nil && ctx.Err() == nil {
+			r.reportError(target, fmt.Errorf("announce the release keys in %q: %w", target.Name, err))
+		}
+		<-interval.Done()
+		cancel()
+	}
+}
+
 // followMessages queues the open messages of target, and then each new one. It always returns an error.
 func (r *relay) followMessages(target *collectionState) error {
 	c := r.owner
 	ctx, cancel := context.WithTimeout(r.ctx, relayAttemptTimeout)
 	defer cancel()
-	if _, err := c.findEnd(ctx, target, func(end *channel.End) bool { return c.findPeerCollection(end) != nil }); err != nil {
+	if _, err := r.findDeliverableEnd(ctx, target); err != nil {
 		return err
 	}
+	following, stopFollowing := context.WithCancel(r.ctx)
+	defer stopFollowing()
+	r.goroutines.Go(func() { r.followReleaseKeys(following, target) })
 	position, err := c.GetPosition(ctx, target.Name)
 	if err != nil {
 		return err

@@ -53,6 +53,12 @@ Let H be an honest signer. Its approval has checked that the line has its true k
 4. **A client cannot cause a rejection.** The handler sees no caller. False keys, or fewer steps than the handler's limit, refuse the transaction, which leaves no verdict.
 5. **All members agree.** Verification uses only the installed source, the delivery and the caller's credential.
 
+A cluster's later release keys carry a certificate of the company's authority. Each collection stores the highest generation that a delivery has shown it, and
+refuses lower ones. A client simply obtains a new attestation.
+
+An independent model-written review of the executors' side found no forgery. It found that a restore with an accepted loss breaks the promise, and that a verdict's handler
+could not send again under the same name.
+
 In earlier formats, a transaction with a message key or a message query was malformed, and still is. Their approvals do not know the new functions.
 
 ## The vaccine example

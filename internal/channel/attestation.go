@@ -49,12 +49,27 @@ func (t *Tree) FindPath(leaf ledger.Hash) []byte {
 // SignatureCheck is the expensive part of verifying an attestation. The leaves of one Tree have equal ones.
 type SignatureCheck struct{ releaseKey, message, signature string }
 
-// PrepareCheck verifies all but the signature of company's attestation of leaf.
-func (e *End) PrepareCheck(company *ledger.Company, leaf ledger.Hash, attestation *wire.MessageAttestation) (SignatureCheck, error) {
-	if !e.HasKeysOf(Signer{company.Name, attestation.GetFirstReleaseKeys()}) {
-		return SignatureCheck{}, errors.New("the caller's company is no signer of the channel, or has other release keys")
+// ResolveKey returns the release key of company that attestation names.
+func (e *End) ResolveKey(company *ledger.Company, attestation *wire.MessageAttestation) (releaseKey []byte, generation uint32, err error) {
+	switch {
+	case attestation.GetCompany() != uint32(company.ID), !e.HasKeysOf(Signer{company.Name, attestation.GetFirstReleaseKeys()}):
+		return nil, 0, errors.New("the caller's company is no signer of the channel, or has other release keys")
+	case int64(attestation.GetShard()) >= int64(len(attestation.GetFirstReleaseKeys())):
+		return nil, 0, errMalformedAttestation
+	case len(attestation.KeyCertificate) == 0:
+		return attestation.FirstReleaseKeys[attestation.Shard], 0, nil
 	}
-	if int64(attestation.GetShard()) >= int64(len(attestation.GetFirstReleaseKeys())) || len(attestation.Path) == 0 {
+	cluster := ledger.ClusterID{Company: company.ID, Shard: int(attestation.Shard)}
+	certificate, err := ledger.VerifyReleaseKeyCertificate(company.Authority, cluster, attestation.KeyCertificate)
+	if err != nil {
+		return nil, 0, errors.New("the attestation's key certificate is invalid")
+	}
+	return certificate.ReleaseKey, certificate.Generation, nil
+}
+
+// BuildCheck returns the check that succeeds if releaseKey has attested leaf.
+func BuildCheck(releaseKey []byte, leaf ledger.Hash, attestation *wire.MessageAttestation) (SignatureCheck, error) {
+	if len(attestation.Path) == 0 {
 		return SignatureCheck{}, errMalformedAttestation
 	}
 	root, err := merkle.ComputeRoot(leaf[:], uint64(attestation.Path[0]), LeafCount, attestation.Path[1:])
@@ -62,7 +77,6 @@ func (e *End) PrepareCheck(company *ledger.Company, leaf ledger.Hash, attestatio
 	if err != nil || !isValid {
 		return SignatureCheck{}, errMalformedAttestation
 	}
-	releaseKey := attestation.FirstReleaseKeys[attestation.Shard]
 	return SignatureCheck{string(releaseKey), string(ledger.FrameMessageRoot(statementDigest, root[:])), string(attestation.Signature)}, nil
 }
 

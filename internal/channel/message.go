@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -51,6 +52,11 @@ func SelectVerdictSigners(record *wire.MessageRecord, verdict wire.MessageVerdic
 
 // BuildInboxKey returns the key of a message at its destination.
 func BuildInboxKey(messageID []byte) []byte { return hex.AppendEncode([]byte(inboxPrefix), messageID) }
+
+// BuildGenerationKey returns the key of the highest generation of cluster's release key that a delivery has shown.
+func BuildGenerationKey(company ledger.CompanyID, shard uint32) []byte {
+	return fmt.Appendf(nil, "%sg%d/%d", KeyPrefix, company, shard)
+}
 
 // BuildMessage returns the record of a message that e sends at position. No name is open twice at one position, so the
 // nonce is unique. The salt hides both from the destination.

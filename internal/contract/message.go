@@ -25,6 +25,8 @@ const (
 	messageCollection = 2
 	// signatureSteps is the charge for verifying a threshold signature, which a transaction's deliveries can share.
 	signatureSteps = 30_000
+	// certificateSteps is the charge for verifying the certificate of a release key.
+	certificateSteps = 1500
 	// deliverySteps is the fixed charge of a delivery. Decoding and hashing add a step for deliveryBytesPerStep bytes.
 	deliverySteps        = 256
 	deliveryBytesPerStep = 8
@@ -71,7 +73,9 @@ func parseDelivery(call *wire.Call, program *script.Program) (*delivery, error) 
 }
 
 // listRecordKeys returns the keys that follow the handler's.
-func (d *delivery) listRecordKeys() [][]byte { return [][]byte{d.recordKey} }
+func (d *delivery) listRecordKeys() [][]byte {
+	return [][]byte{d.recordKey, channel.BuildGenerationKey(ledger.CompanyID(d.Attestation.GetCompany()), d.Attestation.GetShard())}
+}
 
 // declareDeliveryKeys is DeclareCallKeys for a delivery.
 func declareDeliveryKeys(call *wire.Call, program *script.Program, collection string, resolve ResolveFunc) error {
@@ -105,7 +109,21 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 		return buildDeliveryRefusal(errKeyMismatch)
 	}
 	company := e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company))
-	if refusal := e.verifyDelivery(d, company); refusal != nil {
+	if refusal := e.chargeSteps(certificateSteps * min(len(d.Attestation.GetKeyCertificate()), 1)); refusal != nil {
+		return refusal
+	}
+	releaseKey, generation, err := d.end.ResolveKey(company, d.Attestation)
+	if err != nil {
+		return buildDeliveryRefusal(err)
+	}
+	if refusal := e.advanceGeneration(references[len(references)-1], generation); refusal != nil {
+		return refusal
+	}
+	if generation > 0 && len(d.Attestation.Path) == 0 {
+		result.Values = append(result.Values, &wire.Value{})
+		return nil
+	}
+	if refusal := e.verifyDelivery(d, releaseKey); refusal != nil {
 		return refusal
 	}
 
@@ -121,7 +139,9 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	if refusal := apply(d, d.end.GetSignerBit(company.Name), reference, record, runHandler); refusal != nil {
 		return refusal
 	}
-	value := &wire.Value{Exists: e.records[reference].GetExists() && bytes.Equal(record.Id, d.messageID)}
+	record.Reset()
+	_ = record.UnmarshalVTUnsafe(e.records[reference].GetData())
+	value := &wire.Value{Exists: bytes.Equal(record.Id, d.messageID)}
 	if value.Exists {
 		record.Data = nil // The caller has it.
 		value.Data = wire.Encode(record)
@@ -143,9 +163,9 @@ func (e *execution) chargeSteps(stepCount int) *wire.Result {
 	return e.convertFailure(script.NewStepLimitError(), wire.Reason_REASON_CONTRACT_FAILED)
 }
 
-// verifyDelivery returns a refusal unless company is a signer, and its executors have attested d.
-func (e *execution) verifyDelivery(d *delivery, company *ledger.Company) *wire.Result {
-	check, err := d.end.PrepareCheck(company, channel.ComputeLeaf(d.messageID, d.Verdict), d.Attestation)
+// verifyDelivery returns a refusal unless releaseKey has attested d.
+func (e *execution) verifyDelivery(d *delivery, releaseKey []byte) *wire.Result {
+	check, err := channel.BuildCheck(releaseKey, channel.ComputeLeaf(d.messageID, d.Verdict), d.Attestation)
 	if err != nil {
 		return buildDeliveryRefusal(err)
 	}
@@ -192,12 +212,12 @@ func (e *execution) settleMessage(d *delivery, signerBit uint64, reference uint1
 		e.writeMessageRecord(reference, record)
 		return nil
 	}
-	// The message stays open if the handler fails, so that a later delivery or version can still refund.
+	// The handler may send under the same name. If it fails, so does the transaction, and the message stays open for a later refund.
+	e.records[reference] = &wire.Value{Position: e.Position}
 	failure, refusal := runHandler()
 	if failure != nil {
 		return e.convertFailure(failure, wire.Reason_REASON_CONTRACT_FAILED)
 	}
-	e.records[reference] = &wire.Value{Position: e.Position}
 	return refusal
 }
 

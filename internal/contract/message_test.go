@@ -138,7 +138,7 @@ func (c *channelEnd) attest(company uint32, message *wire.MessageRecord, verdict
 	tree := channel.NewTree([]ledger.Hash{leaf}, ledger.Hash{})
 	statement := wire.Encode(&wire.Statement{Sequence: 1, MessageRoot: new(tree.GetRoot())[:]})
 	return &wire.MessageDelivery{Address: c.GetAddress(), Nonce: message.Nonce, Data: message.Data, Name: "name", Verdict: verdict, Attestation: &wire.MessageAttestation{
-		Path: tree.FindPath(leaf), StatementDigest: new(ledger.ComputeStatementDigest(statement))[:], FirstReleaseKeys: [][]byte{keys.GroupKey},
+		Company: company, Path: tree.FindPath(leaf), StatementDigest: new(ledger.ComputeStatementDigest(statement))[:], FirstReleaseKeys: [][]byte{keys.GroupKey},
 		Signature: require.Value(crypto.NewSuite().NewShareSigner(keys.Shares[0])).Sign(ledger.FrameStatement(statement)),
 	}}
 }
@@ -212,6 +212,7 @@ func TestForgedDeliveryChangesNothing(t *testing.T) {
 		"verdict":        func(d *wire.MessageDelivery) { d.Verdict = rejected },
 		"no verdict":     func(d *wire.MessageDelivery) { d.Verdict = 3 },
 		"no attestation": func(d *wire.MessageDelivery) { d.Attestation = nil },
+		"company":        func(d *wire.MessageDelivery) { d.Attestation.Company = 1 },
 		"shard":          func(d *wire.MessageDelivery) { d.Attestation.Shard = 1 },
 		"index":          func(d *wire.MessageDelivery) { d.Attestation.Path[0]++ },
 		"no path":        func(d *wire.MessageDelivery) { d.Attestation.Path = nil },
@@ -253,6 +254,7 @@ func TestDeliveringClientCannotCauseRejectionOrRepetition(t *testing.T) {
 		func(c *wire.Call) { c.Keys[0] = []byte("other") },
 		func(c *wire.Call) { c.Keys[2] = channel.BuildInboxKey([]byte("other")) },
 		func(c *wire.Call) { c.Collections[2] = 0 },
+		func(c *wire.Call) { c.Keys[3] = channel.BuildGenerationKey(2, 1) },
 		func(c *wire.Call) { c.Keys, c.Written, c.Collections = c.Keys[2:], c.Written[2:], c.Collections[2:] },
 		func(c *wire.Call) { c.Keys, c.Written, c.Collections = nil, nil, nil },
 	} {
@@ -275,6 +277,33 @@ func TestDeliveringClientCannotCauseRejectionOrRepetition(t *testing.T) {
 	destination.requireBalance("5")
 	if used := destination.env.UsedSteps; used < signatureSteps || used >= 2*signatureSteps {
 		t.Errorf("two deliveries with one signature used %d steps", used)
+	}
+}
+
+func TestReplacedReleaseKeyAttestsNothing(t *testing.T) {
+	for _, isAnnounced := range []bool{false, true} {
+		source, destination := newChannelEnds(t)
+		message, suite := source.sendAmount(5), crypto.NewSuite()
+		destination.deliver(message, undecided, 1)
+		retired := destination.attest(2, message, undecided)
+		seed, publicKey, err := crypto.GenerateSigningKey(rand.Reader)
+		require.NoError(t, err)
+		destination.env.Registry.directory.FindCompany(2).Authority = require.Value(suite.NewVerifier(publicKey))
+		destination.keys[1] = require.Value(crypto.GenerateThresholdKeys(rand.Reader, 1, 1))
+		submitCertified := func(authoritySeed []byte) string {
+			current := destination.attest(2, source.BuildMessage("other", 1, []byte("1")), undecided)
+			certificate := ledger.CertifyReleaseKey(require.Value(suite.NewSigner(authoritySeed)), ledger.ClusterID{Company: 2},
+				&wire.ClusterKeys{ReleaseKey: destination.keys[1].GroupKey, ShareGeneration: 1})
+			current.Attestation.FirstReleaseKeys, current.Attestation.KeyCertificate = retired.Attestation.FirstReleaseKeys, wire.Encode(certificate)
+			if isAnnounced {
+				current.Nonce, current.Data, current.Attestation.Path = message.Nonce, message.Data, nil
+			}
+			return destination.submit(2, destination.buildCall(DeliveryFunction, wire.Encode(current)))
+		}
+		requirePrefix(t, submitCertified(make([]byte, len(seed))), "REASON_CONTRACT_FAILED the attestation's key certificate")
+		requirePrefix(t, submitCertified(seed), "applied")
+		requirePrefix(t, destination.submit(2, destination.buildCall(DeliveryFunction, wire.Encode(retired))), "REASON_CONTRACT_FAILED "+errRetiredKey.Error())
+		destination.requireBalance("")
 	}
 }
 

@@ -338,8 +338,9 @@ func (x *MessageDelivery) GetAttestation() *MessageAttestation {
 
 // MessageAttestation shows that a cluster of the submitting client's company has released a message or a verdict.
 type MessageAttestation struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Company uint32                 `protobuf:"varint,7,opt,name=company,proto3" json:"company,omitempty"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// An element of QueryPage.message_paths.
 	Path []byte `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	// The digest of the bundle's Statement, and its threshold signature.
@@ -347,8 +348,10 @@ type MessageAttestation struct {
 	Signature       []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The company's first release keys, by shard.
 	FirstReleaseKeys [][]byte `protobuf:"bytes,5,rep,name=first_release_keys,json=firstReleaseKeys,proto3" json:"first_release_keys,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Receipts.key_certificate. A delivery without a path only makes the collection refuse the cluster's earlier keys.
+	KeyCertificate []byte `protobuf:"bytes,6,opt,name=key_certificate,json=keyCertificate,proto3" json:"key_certificate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MessageAttestation) Reset() {
@@ -379,6 +382,13 @@ func (x *MessageAttestation) ProtoReflect() protoreflect.Message {
 // Deprecated: Use MessageAttestation.ProtoReflect.Descriptor instead.
 func (*MessageAttestation) Descriptor() ([]byte, []int) {
 	return file_cordon_v1_channel_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MessageAttestation) GetCompany() uint32 {
+	if x != nil {
+		return x.Company
+	}
+	return 0
 }
 
 func (x *MessageAttestation) GetShard() uint32 {
@@ -416,6 +426,13 @@ func (x *MessageAttestation) GetFirstReleaseKeys() [][]byte {
 	return nil
 }
 
+func (x *MessageAttestation) GetKeyCertificate() []byte {
+	if x != nil {
+		return x.KeyCertificate
+	}
+	return nil
+}
+
 var File_cordon_v1_channel_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_channel_proto_rawDesc = "" +
@@ -442,13 +459,15 @@ const file_cordon_v1_channel_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x123\n" +
 	"\averdict\x18\x05 \x01(\x0e2\x19.cordon.v1.MessageVerdictR\averdict\x12?\n" +
-	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"\xb5\x01\n" +
-	"\x12MessageAttestation\x12\x14\n" +
+	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"\xf8\x01\n" +
+	"\x12MessageAttestation\x12\x18\n" +
+	"\acompany\x18\a \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12)\n" +
 	"\x10statement_digest\x18\x03 \x01(\fR\x0fstatementDigest\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12,\n" +
-	"\x12first_release_keys\x18\x05 \x03(\fR\x10firstReleaseKeys*m\n" +
+	"\x12first_release_keys\x18\x05 \x03(\fR\x10firstReleaseKeys\x12'\n" +
+	"\x0fkey_certificate\x18\x06 \x01(\fR\x0ekeyCertificate*m\n" +
 	"\x0eMessageVerdict\x12\x1f\n" +
 	"\x1bMESSAGE_VERDICT_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MESSAGE_VERDICT_ACCEPTED\x10\x01\x12\x1c\n" +

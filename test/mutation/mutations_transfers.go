@@ -5,6 +5,7 @@ func init() {
 	mutations = append(mutations, []mutation{
 		disable("Transfer: the attestation's signature", message, "!check.Verify(e.Registry.directory.Suite)"),
 		disable("Transfer: the signer's keys", channel+"attestation.go", "!e.HasKeysOf(Signer{company.Name, attestation.GetFirstReleaseKeys()})"),
+		disable("Transfer: a replaced release key", "internal/contract/release_key.go", "uint64(generation) < highest"),
 		disable("Transfer: a message is received once", message, "record.Signers&signerBit != 0"),
 		{"Transfer: every signer attests a message", message, "len(d.end.ListMissingSigners(record.Signers)) == 0", "true"},
 		disable("Transfer: every signer attests a verdict", message, "len(d.end.ListMissingSigners(*signers)) > 0"),

@@ -54,6 +54,7 @@ func TestOperationsReplaceExecutor(t *testing.T) {
 	c.PauseNodes(executors[0])
 	c.expectOutput("released", "get", "maker", "lot", profile, "--receipt", c.getPath("after.json"))
 	c.ResumeNodes(executors[0])
+	checkRelayedTransfer(t, c.Deployment)
 	laterKeysPath := c.writeFile("later-keys.json", harness.RunCommand(t, "receipt", "keys", c.issueClient("maker", "late")))
 	for _, test := range []struct{ receipt, keysPath, expected string }{
 		{"before.json", keysPath, `"key_generation":0,"collection"`},

@@ -47,9 +47,8 @@ func (f *fixture) settleMessage(thread *starlark.Thread, b *starlark.Builtin, po
 	}
 	call.Handler, call.TimestampNs = script.HandlerOfVerdict, unixSeconds*int64(time.Second)
 	call.Arguments = script.BuildVerdictArguments(key.channel, key.name, computeMessageID(key.channel+key.name), []byte(data), isAccepted)
-	result, err := f.runCall(thread, b.Name(), call)
 	delete(f.records, key)
-	return result, err
+	return f.runCall(thread, b.Name(), call)
 }
 
 func computeMessageID(seed string) []byte {

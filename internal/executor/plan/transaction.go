@@ -97,6 +97,9 @@ func admitTransactions(header *ledger.Header, submissions []Submission, position
 					FirstMarkerSlot:  NoSlot,
 					repeatKey:        &entry.repeatKeys[index],
 				}
+				if t.Rejection == wire.Reason_REASON_MALFORMED {
+					t.Body = nil // A later format may parse it.
+				}
 				if isExcluded && t.IsAdmitted() {
 					t.Rejection = wire.Reason_REASON_UNAUTHORIZED
 				}

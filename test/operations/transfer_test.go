@@ -1,0 +1,41 @@
+package operations
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/test/harness"
+)
+
+// checkRelayedTransfer moves a lot from the maker's private collection to one in which the supplier verifies the maker's attestation.
+func checkRelayedTransfer(t *testing.T, d *harness.Deployment) {
+	maker, supplier := harness.OpenClient(t, d.GetClientProfilePath("maker", 0)), harness.OpenClient(t, d.GetClientProfilePath("supplier", 0))
+	ends := [2]client.ChannelEnd{{Collection: "maker", Contract: "lots"}, {Collection: "maker+supplier", Contract: "lots"}}
+	source := string(require.Value(os.ReadFile(harness.GetRepositoryPath(t, "examples/contracts/lots.star"))))
+	for index, line := range require.Value(maker.CreateChannel("c", ends[0], ends[1])) {
+		for _, member := range []*client.Client{maker, supplier}[:1+index] {
+			require.Value(member.ApproveContract(t.Context(), ends[index].Collection, client.Contract{Name: "lots", Source: []byte(source + line)}))
+		}
+	}
+	arguments := map[string]any{"lot": "1", "doses": 1, "channel": "c"}
+	require.Value(maker.Submit(t.Context(), client.Transaction{
+		Collection: "maker", Operations: []client.Operation{client.Call("lots", "produce", arguments), client.Call("lots", "ship", arguments)},
+	}))
+	relay := harness.StartCommand(t, nil, "relay", "--profile", d.GetClientProfilePath("maker", 0))
+	harness.WaitUntil(t, func() error {
+		if log := relay.GetStandardError(); !strings.Contains(log, "settled") {
+			return errors.New(log)
+		}
+		return nil
+	})
+	if !require.Value(supplier.GetAt(t.Context(), client.Query{Collection: "maker+supplier"}, "held/1")).Values[0].Exists || strings.Contains(relay.GetStandardError(), "contract_failed") {
+		t.Errorf("the lot is missing, or the relay was refused: %s", relay.GetStandardError())
+	}
+	relay.SignalGroup(syscall.SIGINT)
+	relay.WaitForSuccess()
+}
