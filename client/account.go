@@ -9,6 +9,8 @@ import (
 type account struct {
 	// position is the highest that the identity has seen in a receipt.
 	position atomic.Uint64
+	// successor is nil, or the account of the client that replaces this one.
+	successor atomic.Pointer[account]
 
 	claimMutex sync.Mutex
 	// ObservePosition raises openClaim. checkedClaim is an earlier one while checkClaims runs. Either may be nil.
@@ -19,9 +21,9 @@ type account struct {
 }
 
 func (a *account) observePosition(position uint64) {
-	for {
+	for a != nil {
 		if current := a.position.Load(); position <= current || a.position.CompareAndSwap(current, position) {
-			return
+			a = a.successor.Load()
 		}
 	}
 }

@@ -156,12 +156,9 @@ func (c *Client) approveSource(ctx context.Context, collection string, approved 
 	if err != nil {
 		return nil, &NotSentError{Cause: err}
 	}
-	program, err := compileProposal(approved, func() bool {
-		installed, err := c.GetContract(ctx, collection, approved.Name)
-		return err == nil && bytes.Equal(installed.Source, approved.Source)
-	})
+	program, err := compileProposal(approved, func() bool { return c.isInstalled(ctx, target, approved) })
 	if err == nil {
-		err = c.checkChannels(target, approved.Name, program)
+		err = cmp.Or(c.checkChannels(target, approved.Name, program), c.checkLiteralReads(ctx, target, approved))
 	}
 	if err != nil {
 		return nil, &NotSentError{Cause: fmt.Errorf("%w: %w", ErrInvalid, err)}
@@ -186,6 +183,22 @@ func (c *Client) approveSource(ctx context.Context, collection string, approved 
 		}
 	}
 	return approval, nil
+}
+
+// checkLiteralReads rejects a new source that reads a collection which can never be a dependency of target.
+// A collection that the profile does not know may be one, or may be created later.
+func (c *Client) checkLiteralReads(ctx context.Context, target *collectionState, approved Contract) error {
+	for _, read := range script.ListLiteralReads(approved.Name+".star", approved.Source) {
+		if _, err := target.resolveSource(read.Collection); err != nil && c.engine.collections[read.Collection] != nil && !c.isInstalled(ctx, target, approved) {
+			return fmt.Errorf("%s: %w", read.Position, err)
+		}
+	}
+	return nil
+}
+
+func (c *Client) isInstalled(ctx context.Context, target *collectionState, approved Contract) bool {
+	installed, err := c.GetContract(ctx, target.Name, approved.Name)
+	return err == nil && bytes.Equal(installed.Source, approved.Source)
 }
 
 // ListContracts returns the contracts that are installed or proposed in collection, sorted by name.

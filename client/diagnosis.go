@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"strings"
+	"time"
+
+	"pinegate.example/cordon/internal/transport"
 )
 
 // explainCause adds to cause, the reason why a call stops, what the route knows about the missing receipt.
@@ -14,6 +18,9 @@ func (t *route) explainCause(cause error, reason Reason) error {
 	}
 	shard := t.cluster.id.Shard
 	if linkErr := t.findLinkError(); linkErr != nil {
+		if err := t.cluster.findCertificateError(); err != nil {
+			return fmt.Errorf("%w; %w: %w", cause, ErrProfileRejected, err)
+		}
 		return fmt.Errorf("%w; %w: every orderer of shard %d failed: %w", cause, ErrUnreachable, shard, linkErr)
 	}
 	if !errors.Is(cause, context.DeadlineExceeded) {
@@ -40,6 +47,22 @@ func (t *route) findLinkError() (err error) {
 		}
 	}
 	return err
+}
+
+// findCertificateError returns an error if the profile's certificate has expired, or if more than f orderers are of another deployment.
+func (c *cluster) findCertificateError() error {
+	if certificate, err := x509.ParseCertificate(c.links[0].engine.profile.Tls.GetCertificate()); err == nil && time.Now().After(certificate.NotAfter) {
+		return fmt.Errorf("its TLS certificate expired at %s", certificate.NotAfter.Format(time.RFC3339))
+	}
+	count := 0
+	for _, candidate := range c.links {
+		if err := candidate.getError(); errors.Is(err, transport.ErrForeignCertificate) {
+			if count++; count > c.faultBound {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (c *cluster) hasResponsiveOrderer() bool {

@@ -18,6 +18,7 @@ var (
 	ErrNotADependency    = errors.New("a transaction reads only its own collection and those with all of its members and more")
 	ErrNoCredential      = errors.New("the profile has no credential for the collection")
 	ErrRetryWindow       = errors.New("the retry window has ended")
+	ErrProfileRejected   = errors.New("the profile cannot connect to these orderers; ask the company for a current one")
 	ErrUnreachable       = errors.New("the orderers are unreachable")
 )
 

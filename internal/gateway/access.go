@@ -3,7 +3,6 @@ package gateway
 import (
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
@@ -14,24 +13,25 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 
 	"pinegate.example/cordon/internal/storage/durable"
 )
 
 const maxTokenFileBytes = 1 << 10
 
-// tokenPattern is the syntax of RFC 6750, and at least as long as the 128 bits of rand.Text.
+// getTokenPattern returns the syntax of RFC 6750, at least as long as the 128 bits of rand.Text.
 // It is compiled on use, since its repetition would add a millisecond to the start of every command.
-const tokenPattern = `^[A-Za-z0-9._~+/-]{26,512}=*$`
+var getTokenPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[A-Za-z0-9._~+/-]{26,512}=*$`) })
 
 // tokenDigest has a fixed length, so that a comparison does not show the token's.
 type tokenDigest [sha256.Size]byte
 
-func loadOrCreateToken(path string) (tokenDigest, error) {
+func loadOrCreateToken(path string, watch func(string) string) (tokenDigest, error) {
 	if err := createToken(path); err != nil {
 		return tokenDigest{}, err
 	}
-	file, err := os.Open(path)
+	file, err := os.Open(watch(path))
 	if err != nil {
 		return tokenDigest{}, err
 	}
@@ -48,7 +48,7 @@ func loadOrCreateToken(path string) (tokenDigest, error) {
 		return tokenDigest{}, err
 	}
 	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
-	if !regexp.MustCompile(tokenPattern).MatchString(token) {
+	if !getTokenPattern().MatchString(token) {
 		return tokenDigest{}, fmt.Errorf("%s does not hold one token of 26 to 512 letters, digits and ._~+/-; remove it to get a new token", path)
 	}
 	return sha256.Sum256([]byte(token)), nil
@@ -66,22 +66,22 @@ func createToken(path string) error {
 	return err
 }
 
-// checkAccess requires the token. That alone defeats cross-site requests and DNS rebinding,
+// authenticateCaller requires a token. That alone defeats cross-site requests and DNS rebinding,
 // since a browser adds it to no request; the other checks hold even if a page learns it.
-func (g *gateway) checkAccess(request *http.Request) *problem {
+func (g *gateway) authenticateCaller(request *http.Request) (caller, *problem) {
 	if request.Header["Origin"] != nil || request.Header["Sec-Fetch-Site"] != nil {
-		return newProblem(codeBrowserRequest, "the gateway serves no browser, and the request has an Origin or a Sec-Fetch-Site header")
+		return caller{}, newProblem(codeBrowserRequest, "the gateway serves no browser, and the request has an Origin or a Sec-Fetch-Site header")
 	}
 	// With TLS, the certificate binds the name.
 	if request.TLS == nil && !isLoopbackHost(request.Host) {
-		return newProblem(codeWrongHost, "without TLS, the Host header must be localhost or a loopback address")
+		return caller{}, newProblem(codeWrongHost, "without TLS, the Host header must be localhost or a loopback address; in nginx, add: proxy_set_header Host localhost")
 	}
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	digest := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	if subtle.ConstantTimeCompare(digest[:], g.tokenDigest[:]) != 1 || !strings.EqualFold(scheme, "Bearer") {
-		return newProblem(codeUnauthenticated, `expected the header "Authorization: Bearer TOKEN", with the content of the gateway's token file`)
+	found, isKnown := g.identities.Load().callers[sha256.Sum256([]byte(strings.TrimSpace(token)))]
+	if !isKnown || !strings.EqualFold(scheme, "Bearer") {
+		return caller{}, newProblem(codeUnauthenticated, `expected the header "Authorization: Bearer TOKEN", with the content of the gateway's token file`)
 	}
-	return nil
+	return found, nil
 }
 
 func isLoopbackHost(hostAndPort string) bool {

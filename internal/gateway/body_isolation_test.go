@@ -30,13 +30,13 @@ func TestUploadsToSilentCollectionBlockNoOther(t *testing.T) {
 	}
 	options := Options{ProfilePath: cluster.WriteProfile(), TokenPath: t.TempDir() + "/token", Timeout: time.Hour}
 	g := require.Value(openGateway(t.Context(), options))
-	defer g.ledger.Close()
+	defer g.closeClient()
 	postTransaction := func(ctx context.Context, collection, idempotencyKey, body string) *httptest.ResponseRecorder {
 		target := "/v1/collections/" + collection + "/transactions"
 		request := httptest.NewRequestWithContext(ctx, http.MethodPost, target, strings.NewReader(body))
 		request.Header.Set("Idempotency-Key", idempotencyKey)
 		recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
-		g.mux.ServeHTTP(recorder, request)
+		g.buildOwnerHandler().ServeHTTP(recorder, request)
 		return recorder.ResponseRecorder
 	}
 	// An admitted body reaches the decoder, which rejects it.
@@ -101,7 +101,7 @@ func TestEvictedTransactionThatWasSentIsUnknown(t *testing.T) {
 		return wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED // The SDK repeats the transaction.
 	}
 	g := require.Value(openGateway(t.Context(), Options{ProfilePath: cluster.WriteProfile(), TokenPath: t.TempDir() + "/token", Timeout: time.Hour}))
-	defer g.ledger.Close()
+	defer g.closeClient()
 	g.byteBudget = pagebudget.NewBudget(int64(len(body)), int64(len(body)))
 	responses := make(chan *httptest.ResponseRecorder)
 	go func() { responses <- postBody(g, strings.NewReader(body)) }()

@@ -30,7 +30,7 @@ func openTestGateway(t *testing.T, timeout time.Duration) *gateway {
 		ProfilePath: submissiontest.StartCluster(t).WriteProfile(), TokenPath: filepath.Join(t.TempDir(), "token"), Timeout: timeout,
 	})
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = g.ledger.Close() })
+	t.Cleanup(g.closeClient)
 	return g
 }
 
@@ -46,7 +46,7 @@ func postBody(g *gateway, body io.Reader) *httptest.ResponseRecorder {
 	request := httptest.NewRequest(http.MethodPost, transactionsPath, body)
 	request.Header.Set("Idempotency-Key", "key")
 	recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
-	g.mux.ServeHTTP(recorder, request)
+	g.buildOwnerHandler().ServeHTTP(recorder, request)
 	return recorder.ResponseRecorder
 }
 
@@ -124,7 +124,7 @@ func TestUploadsPastTheLimitDoNotDeadlock(t *testing.T) {
 
 func TestStalledUploadTimesOut(t *testing.T) {
 	require.SkipIfShort(t)
-	server := httptest.NewServer(openTestGateway(t, time.Minute).mux)
+	server := httptest.NewServer(openTestGateway(t, time.Minute).buildOwnerHandler())
 	defer server.Close()
 	connection := require.Value(net.Dial("tcp", server.Listener.Addr().String()))
 	defer connection.Close()
@@ -181,7 +181,7 @@ func TestBodyIsReadExactlyOrRejected(t *testing.T) {
 			for _, finalErr := range []error{io.EOF, io.ErrUnexpectedEOF} {
 				request := httptest.NewRequest(http.MethodPut, "/", io.MultiReader(strings.NewReader(expected), iotest.ErrReader(finalErr)))
 				request.ContentLength = int64(contentLength)
-				e := g.newExchange(httptest.NewRecorder(), request)
+				e := g.newExchange(newTestCaller(t), httptest.NewRecorder(), request)
 				isValid := size <= maxBytes && errors.Is(finalErr, io.EOF)
 				if err := e.readBody(maxBytes); (err == nil) != isValid || isValid && string(e.body) != expected {
 					t.Errorf("%d bytes with Content-Length %d, ending in %v: read %d bytes with the error %v", size, contentLength, finalErr, len(e.body), err)

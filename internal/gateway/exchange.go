@@ -17,6 +17,7 @@ import (
 // exchange is one authenticated request and its response.
 type exchange struct {
 	*gateway
+	caller
 	writer  http.ResponseWriter
 	request *http.Request
 	// ctx ends when the caller disconnects, at cancelWait, or after the gateway's timeout, which starts after the body.
@@ -33,8 +34,8 @@ type exchange struct {
 	idempotencyKey string
 }
 
-func (g *gateway) newExchange(writer http.ResponseWriter, request *http.Request) *exchange {
-	e := &exchange{gateway: g, writer: writer, request: request, startedAt: time.Now(), collection: request.PathValue("collection")}
+func (g *gateway) newExchange(from caller, writer http.ResponseWriter, request *http.Request) *exchange {
+	e := &exchange{gateway: g, caller: from, writer: writer, request: request, startedAt: time.Now(), collection: request.PathValue("collection")}
 	e.ctx, e.cancel = context.WithCancelCause(request.Context())
 	return e
 }

@@ -14,7 +14,7 @@ func TestResponseCanEndAfterASilenceLongerThanTheWriteTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := &expiringRecorder{httptest.NewRecorder(), time.Now().Add(writeTimeout)}
 		g := newGateway(t.Context(), time.Hour)
-		e := g.newExchange(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
+		e := g.newExchange(newTestCaller(t), recorder, httptest.NewRequest(http.MethodGet, "/", nil))
 		require.NoError(t, e.runRoute(&route{handle: func(*exchange) error {
 			time.Sleep(2 * writeTimeout)
 			return nil
@@ -23,4 +23,16 @@ func TestResponseCanEndAfterASilenceLongerThanTheWriteTimeout(t *testing.T) {
 			t.Errorf("the write deadline is in %s, expected %s", remaining, writeTimeout)
 		}
 	})
+}
+
+func newTestCaller(t *testing.T) caller {
+	return caller{identitySet: &identitySet{replaced: t.Context()}}
+}
+
+// buildOwnerHandler serves every request as the profile's own client.
+func (g *gateway) buildOwnerHandler() http.HandlerFunc {
+	identities := g.identities.Load()
+	return func(writer http.ResponseWriter, request *http.Request) {
+		g.serveCaller(caller{identitySet: identities, ledger: identities.ledger}, writer, request)
+	}
 }

@@ -66,7 +66,7 @@ func (e *exchange) streamFeed() error {
 		return err
 	}
 	failure := convertError(err)
-	if failure.Status != codeOverloaded.status && failure.Status != codeUnavailable.status {
+	if !failure.isTemporary() {
 		return failure
 	}
 	// A connection starts with an empty event ID, so the event repeats the caller's, which sendEvents has validated.
@@ -108,6 +108,8 @@ func (e *exchange) sendEvents() error {
 		_ = events.writeEvent("end", *query.At, feedPosition{*query.At})
 	case e.stopping.Err() != nil:
 		_ = events.writeEvent("problem", position, newProblem(codeUnavailable, "the gateway is shutting down"))
+	case e.replaced.Err() != nil:
+		_ = events.writeEvent("problem", position, newProblem(codeUnavailable, "the gateway has reloaded its profile and tokens; reconnect"))
 	default:
 		_ = events.writeEvent("problem", position, convertError(err))
 	}

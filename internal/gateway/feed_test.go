@@ -72,11 +72,11 @@ func TestFeedPagesCountAgainstBudget(t *testing.T) {
 	cluster.SetQueryHandler(answerWithLargeChange)
 	options := Options{ProfilePath: cluster.WriteProfile(), TokenPath: filepath.Join(t.TempDir(), "token"), Timeout: 5 * time.Minute}
 	g := require.Value(openGateway(t.Context(), options))
-	t.Cleanup(func() { g.ledger.Close() })
+	t.Cleanup(g.closeClient)
 	const limit = pagesPerBudget * (ledger.MaxValueBytes + 1024)
 	g.byteBudget = pagebudget.NewBudget(limit, limit)
 	readFeed := func(writer http.ResponseWriter, until int) {
-		g.mux.ServeHTTP(writer, httptest.NewRequest(http.MethodGet, fmt.Sprint("/v1/collections/all/feed?after=0&until=", until), nil))
+		g.buildOwnerHandler().ServeHTTP(writer, httptest.NewRequest(http.MethodGet, fmt.Sprint("/v1/collections/all/feed?after=0&until=", until), nil))
 	}
 
 	var stalledCount atomic.Int64

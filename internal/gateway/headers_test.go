@@ -29,7 +29,7 @@ func TestWriteWithUnsupportedPreconditionIsNotSent(t *testing.T) {
 		text := fmt.Sprintf("%s /v1/collections/maker/record?key=k HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: %d\r\n%s",
 			test.method, index, test.remainder)
 		recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
-		g.mux.ServeHTTP(recorder, require.Value(http.ReadRequest(bufio.NewReader(strings.NewReader(text)))))
+		g.buildOwnerHandler().ServeHTTP(recorder, require.Value(http.ReadRequest(bufio.NewReader(strings.NewReader(text)))))
 		if recorder.Code != test.expectedStatus {
 			t.Errorf("%q got %d %s, expected %d", text, recorder.Code, recorder.Body, test.expectedStatus)
 		}

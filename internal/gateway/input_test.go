@@ -23,7 +23,7 @@ func sendRequest(g *gateway, method, target string, headers ...string) *httptest
 		request.Header.Add(pair[0], pair[1])
 	}
 	recorder := &unblockedRecorder{httptest.NewRecorder()}
-	g.mux.ServeHTTP(recorder, request)
+	g.buildOwnerHandler().ServeHTTP(recorder, request)
 	return recorder.ResponseRecorder
 }
 
@@ -75,7 +75,7 @@ func TestAcceptSelectsLinesByQuality(t *testing.T) {
 
 func TestUnavailableFeedKeepsEventSourceReconnecting(t *testing.T) {
 	g := openTestGateway(t, time.Minute)
-	require.NoError(t, g.ledger.Close())
+	g.closeClient()
 	response := sendRequest(g, http.MethodGet, "feed", "Accept", eventsContentType, "Last-Event-ID", "7")
 	const expectedPrefix = "retry: 1000\nevent: problem\nid: 7\ndata: {\"status\":503"
 	if body := response.Body.String(); response.Code != http.StatusOK || !strings.HasPrefix(body, expectedPrefix) || !strings.HasSuffix(body, "}\n\n") {

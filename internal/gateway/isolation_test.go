@@ -21,7 +21,7 @@ func TestSilentCollectionTakesNoSlotsOfAnother(t *testing.T) {
 	}
 	options := Options{ProfilePath: cluster.WriteProfile(), TokenPath: t.TempDir() + "/token", Timeout: time.Hour}
 	g := require.Value(openGateway(t.Context(), options))
-	defer g.ledger.Close()
+	defer g.closeClient()
 	var stalled sync.WaitGroup
 	defer stalled.Wait()
 	stalledCtx, cancel := context.WithCancel(t.Context())
@@ -35,7 +35,7 @@ func TestSilentCollectionTakesNoSlotsOfAnother(t *testing.T) {
 			request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/collections/"+target, nil)
 			request.Header.Set("Accept", contentType)
 			recorder := httptest.NewRecorder()
-			g.mux.ServeHTTP(recorder, request)
+			g.buildOwnerHandler().ServeHTTP(recorder, request)
 			return recorder.Code
 		}
 		transporttest.WaitUntil(t, "scans of the silent collection hold all of its slots", func() bool {

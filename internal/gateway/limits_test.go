@@ -20,7 +20,7 @@ import (
 // resolveEndpoint opens no socket.
 func TestOnlyLoopbackServesPlainHTTP(t *testing.T) {
 	for address, isAccepted := range map[string]bool{"127.0.0.1:0": true, "[::1]:0": true, ":0": false, "0.0.0.0:0": false, "[::]:0": false, "192.0.2.1:0": false} {
-		if _, _, err := (&Options{Address: address}).resolveEndpoint(); (err == nil) != isAccepted {
+		if _, err := (&Options{Address: address}).resolveEndpoint(); (err == nil) != isAccepted {
 			t.Errorf("address %s: error %v, expected acceptance %t", address, err, isAccepted)
 		}
 	}
@@ -51,7 +51,7 @@ func TestExhaustedLimitsRejectAndRecover(t *testing.T) {
 		ProfilePath: submissiontest.StartCluster(t).WriteProfile(), TokenPath: filepath.Join(t.TempDir(), "token"), Timeout: time.Millisecond,
 	})
 	require.NoError(t, err)
-	defer g.ledger.Close()
+	defer g.closeClient()
 	for _, test := range []struct {
 		method, target, body string
 		limit                *pagebudget.Budget
@@ -74,7 +74,7 @@ func TestExhaustedLimitsRejectAndRecover(t *testing.T) {
 				request.ContentLength = -1
 			}
 			recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
-			if g.mux.ServeHTTP(recorder, request); recorder.Code != expectedStatus {
+			if g.buildOwnerHandler().ServeHTTP(recorder, request); recorder.Code != expectedStatus {
 				t.Errorf("%s: got %d %s, expected %d", test.target, recorder.Code, recorder.Body, expectedStatus)
 			}
 			if expectedStatus == http.StatusTooManyRequests {
@@ -92,7 +92,7 @@ func TestStreamIsBoundedAndKeptAlive(t *testing.T) {
 		recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
 		g := newGateway(t.Context(), 0)
 		g.streamSlots = pagebudget.NewBudget(1, 1)
-		e := g.newExchange(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
+		e := g.newExchange(newTestCaller(t), recorder, httptest.NewRequest(http.MethodGet, "/", nil))
 		output := require.Value(e.openStream("text/plain", "-"))
 		if _, err := e.openStream("text/plain", ""); err == nil {
 			t.Error("a stream opened past the limit")

@@ -27,9 +27,9 @@ func TestFailedLinesAreNoSuccessOverHTTP10(t *testing.T) {
 	}
 	g := newGateway(t.Context(), 0)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		e := g.newExchange(writer, request)
+		e := g.newExchange(newTestCaller(t), writer, request)
 		if err := sendLines(e, "", iterateUntilError, func(item int) int { return item }); err != nil {
-			sendProblem(writer, convertError(err))
+			g.sendProblem(writer, convertError(err))
 		}
 	}))
 	defer server.Close()

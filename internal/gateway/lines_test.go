@@ -24,7 +24,7 @@ func TestIncompleteLinesBreakTheConnection(t *testing.T) {
 		}
 		g := newGateway(t.Context(), 0)
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			_ = sendLines(g.newExchange(writer, request), "", failLate, func(item int) int { return item })
+			_ = sendLines(g.newExchange(newTestCaller(t), writer, request), "", failLate, func(item int) int { return item })
 		}))
 		response, err := server.Client().Get(server.URL)
 		if err == nil {

@@ -309,12 +309,12 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {properties: {status: {enum: [unknown, applied]}}}}}
     NotSent:
-      description: 400, 401, 403, 404, 413, 429 or 503. This request sent nothing; an earlier one with its key may have.
+      description: 400, 401, 403, 404, 413, 429, 500 or 503. Repeat it only after 429 or 503, or after a correction. An earlier attempt with its key may have applied.
       content:
         application/problem+json:
-          schema: {$ref: "#/components/schemas/Problem", properties: {outcome: {properties: {status: {const: not_sent}}}}}
+          schema: {$ref: "#/components/schemas/Problem", properties: {outcome: {properties: {status: {enum: [not_sent, unknown]}}}}}
     Problem:
-      description: 400, 401, 403, 404, 413, 429 or 503.
+      description: 400, 401, 403, 404, 413, 429, 500 or 503.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Position: {type: integer, format: int64, minimum: 0}
@@ -332,7 +332,7 @@ components:
           type: string
           enum: [invalid_request, not_a_dependency, position_not_reached, unauthenticated, browser_request, wrong_host, no_credential,
             unknown_path, unknown_collection, unknown_contract, record_absent, wrong_method, refused, body_too_large, overloaded,
-            unavailable, unknown_outcome, key_used_before_upgrade, message_rejected, message_pending]
+            unavailable, unknown_outcome, key_used_before_upgrade, message_rejected, message_pending, misconfigured]
         detail: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
     Profile:

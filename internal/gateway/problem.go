@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -33,6 +34,7 @@ var (
 	codeBodyTooLarge         = problemCode{"body_too_large", http.StatusRequestEntityTooLarge}
 	codeKeyUsedBeforeUpgrade = problemCode{"key_used_before_upgrade", http.StatusUnprocessableEntity}
 	codeOverloaded           = problemCode{"overloaded", http.StatusTooManyRequests}
+	codeMisconfigured        = problemCode{"misconfigured", http.StatusInternalServerError}
 	codeUnavailable          = problemCode{"unavailable", http.StatusServiceUnavailable}
 	codeMessagePending       = problemCode{"message_pending", http.StatusGatewayTimeout}
 	codeUnknownOutcome       = problemCode{"unknown_outcome", http.StatusGatewayTimeout}
@@ -50,6 +52,11 @@ type problem struct {
 
 func (p *problem) Error() string { return p.Detail }
 
+// isTemporary reports whether repeating the request can succeed without a correction.
+func (p *problem) isTemporary() bool {
+	return p.Status == codeOverloaded.status || p.Status == codeUnavailable.status
+}
+
 func newProblem(code problemCode, format string, arguments ...any) *problem {
 	return &problem{Status: code.status, Title: http.StatusText(code.status), Code: code.name, Detail: fmt.Sprintf(format, arguments...)}
 }
@@ -63,6 +70,7 @@ var causeCodes = []struct {
 	{client.ErrUnknownContract, codeUnknownContract},
 	{client.ErrNotADependency, codeNotADependency},
 	{client.ErrNoCredential, codeNoCredential},
+	{client.ErrProfileRejected, codeMisconfigured},
 	{client.ErrPositionNotReached, codePositionNotReached},
 	{client.ErrQueueFull, codeOverloaded},
 	{client.ErrInvalid, codeInvalidRequest},
@@ -70,7 +78,19 @@ var causeCodes = []struct {
 	{clientjson.ErrAmbiguousSource, codeInvalidRequest},
 }
 
-// convertError returns the problem for an error after which nothing has changed.
+// permanentReasonCodes has the reasons for a missing receipt that no retry removes.
+var permanentReasonCodes = map[client.Reason]problemCode{
+	client.ReasonUnauthorized:         codeNoCredential,
+	client.ReasonKeyUsedBeforeUpgrade: codeKeyUsedBeforeUpgrade,
+	client.ReasonIdempotencyKeyReused: codeKeyUsedBeforeUpgrade,
+	client.ReasonClientTooOld:         codeMisconfigured,
+	client.ReasonMalformed:            codeMisconfigured,
+	client.ReasonMisplaced:            codeMisconfigured,
+	client.ReasonUnknownCollection:    codeMisconfigured,
+	client.ReasonWrongCluster:         codeMisconfigured,
+}
+
+// convertError returns the problem that describes the cause of err.
 func convertError(err error) *problem {
 	if converted, isProblem := errors.AsType[*problem](err); isProblem {
 		return converted
@@ -80,12 +100,22 @@ func convertError(err error) *problem {
 			return newProblem(entry.code, "%v", err)
 		}
 	}
-	if failure, isQuery := errors.AsType[*client.QueryError](err); isQuery && clientjson.ExplainReason(failure.Reason) != "" {
-		code := codeUnavailable
-		if failure.Reason == client.ReasonUnauthorized {
-			code = codeNoCredential
+	var reason client.Reason
+	if failure, isQuery := errors.AsType[*client.QueryError](err); isQuery {
+		reason = failure.Reason
+	} else if unknown, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown {
+		reason = unknown.Reason
+	}
+	if explanation := clientjson.ExplainReason(reason); explanation != "" {
+		code, isPermanent := permanentReasonCodes[reason]
+		// After a timeout, the reason may be the claim of one faulty orderer.
+		if !isPermanent || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+			code = codeUnavailable
 		}
-		return newProblem(code, "%v: %s", err, clientjson.ExplainReason(failure.Reason))
+		if reason == client.ReasonIdempotencyKeyReused {
+			explanation = "the call may have applied under an earlier version of its contract; query the key's outcome"
+		}
+		return newProblem(code, "%v: %s", err, explanation)
 	}
 	if errors.Is(err, client.ErrUnreachable) {
 		return newProblem(codeUnavailable, "%v: check that the orderers are running", err)

@@ -65,8 +65,8 @@ func (e *exchange) sendJSON(value any) error {
 	return e.sendResult("application/json", encodeLine(value))
 }
 
-func sendProblem(writer http.ResponseWriter, failure *problem) {
-	switch failure.Status {
+func (g *gateway) sendProblem(writer http.ResponseWriter, failure *problem) {
+	switch g.metrics.countProblem(failure).Status {
 	case http.StatusUnauthorized:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"context"
 	_ "embed"
 	"net/http"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/contract/script"
@@ -57,7 +59,8 @@ func (g *gateway) buildMux() *http.ServeMux {
 	for pattern, candidates := range routesByPath {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) { g.dispatchMethod(candidates, writer, request) })
 	}
-	mux.HandleFunc("/", sendUnknownPath)
+	mux.Handle("/metrics", g.metrics.handler)
+	mux.HandleFunc("/", g.sendUnknownPath)
 	return mux
 }
 
@@ -65,20 +68,30 @@ func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header.Set("Cache-Control", "no-store")
 	header.Set("X-Content-Type-Options", "nosniff")
-	switch denial := g.checkAccess(request); {
+	if g.serveProbe(writer, request) {
+		return
+	}
+	switch from, denial := g.authenticateCaller(request); {
 	case denial != nil:
 		header.Set("Connection", "close")
-		sendProblem(writer, denial)
+		g.sendProblem(writer, denial)
 	case request.URL.Path != path.Clean("/"+request.URL.Path):
 		// The mux would answer with a redirect.
-		sendUnknownPath(writer, request)
+		g.sendUnknownPath(writer, request)
 	default:
-		g.mux.ServeHTTP(writer, request)
+		g.serveCaller(from, writer, request)
 	}
 }
 
-func sendUnknownPath(writer http.ResponseWriter, _ *http.Request) {
-	sendProblem(writer, newProblem(codeUnknownPath, "no such path; %s lists them, and a record's key goes in the parameter key", specificationPath))
+// callerKey is the context key of a request's caller.
+type callerKey struct{}
+
+func (g *gateway) serveCaller(from caller, writer http.ResponseWriter, request *http.Request) {
+	g.mux.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, from)))
+}
+
+func (g *gateway) sendUnknownPath(writer http.ResponseWriter, _ *http.Request) {
+	g.sendProblem(writer, newProblem(codeUnknownPath, "no such path; %s lists them, and a record's key goes in the parameter key", specificationPath))
 }
 
 func (g *gateway) dispatchMethod(candidates []route, writer http.ResponseWriter, request *http.Request) {
@@ -93,16 +106,21 @@ func (g *gateway) dispatchMethod(candidates []route, writer http.ResponseWriter,
 			}
 		}
 		writer.Header().Set("Allow", strings.Join(methods, ", "))
-		sendProblem(writer, newProblem(codeWrongMethod, "this path takes %s", strings.Join(methods, ", ")))
+		g.sendProblem(writer, newProblem(codeWrongMethod, "this path takes %s", strings.Join(methods, ", ")))
 		return
 	}
-	e := g.newExchange(writer, request)
-	defer e.close()
+	e := g.newExchange(request.Context().Value(callerKey{}).(caller), writer, request)
+	g.metrics.runningRequests.Inc()
+	defer func() {
+		e.close()
+		g.metrics.runningRequests.Dec()
+		g.metrics.requestSeconds.WithLabelValues(request.Method, candidates[index].path).Observe(time.Since(e.startedAt).Seconds())
+	}()
 	if err := e.runRoute(&candidates[index]); err != nil {
 		failure := convertError(err)
 		if !isReadRequest(request) && failure.Outcome == nil {
 			failure.Outcome = e.buildNotSentOutcome(err)
 		}
-		sendProblem(writer, failure)
+		g.sendProblem(writer, failure)
 	}
 }

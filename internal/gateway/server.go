@@ -9,16 +9,16 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"os"
+	"os/signal"
 	"runtime"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/netutil"
 
-	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/boundedfile"
-	"pinegate.example/cordon/internal/config"
-	"pinegate.example/cordon/internal/crypto"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/logqueue"
 	"pinegate.example/cordon/internal/pagebudget"
 )
@@ -61,9 +61,11 @@ type Options struct {
 }
 
 type gateway struct {
-	ledger      *client.Client
-	directory   *ledger.Directory
-	tokenDigest tokenDigest
+	identities atomic.Pointer[identitySet]
+	// certificate is nil without TLS.
+	certificate atomic.Pointer[tls.Certificate]
+	reloaders   []*reloader
+	metrics     metrics
 	timeout     time.Duration
 	mux         *http.ServeMux
 	// stopping ends when the shutdown begins.
@@ -73,7 +75,7 @@ type gateway struct {
 
 // Run serves until ctx ends, and then finishes the requests in progress. It prints its URL once it listens.
 func Run(ctx context.Context, options Options, stderr io.Writer) error {
-	address, tlsConfig, err := options.resolveEndpoint()
+	address, err := options.resolveEndpoint()
 	if err != nil {
 		return err
 	}
@@ -81,7 +83,10 @@ func Run(ctx context.Context, options Options, stderr io.Writer) error {
 	if err != nil {
 		return err
 	}
-	defer g.ledger.Close()
+	defer g.closeClient()
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	defer signal.Stop(signals)
 	ballast := make([]byte, ballastBytes)
 	defer runtime.KeepAlive(ballast)
 	tcpListener, err := net.ListenTCP("tcp", address)
@@ -89,8 +94,9 @@ func Run(ctx context.Context, options Options, stderr io.Writer) error {
 		return fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	listener, scheme := netutil.LimitListener(tcpListener, maxConnections), "http"
-	if tlsConfig != nil {
-		listener, scheme = tls.NewListener(listener, tlsConfig), "https"
+	if g.certificate.Load() != nil {
+		getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.certificate.Load(), nil }
+		listener, scheme = tls.NewListener(listener, &tls.Config{GetCertificate: getCertificate, MinVersion: tls.VersionTLS13}), "https"
 	}
 	logqueue.IgnoreBrokenPipes()
 	queuedLog := logqueue.NewWriter(stderr, func(lineCount uint64) {
@@ -104,7 +110,8 @@ func Run(ctx context.Context, options Options, stderr io.Writer) error {
 		WriteTimeout: requestTimeout + options.Timeout + writeTimeout,
 	}
 	defer server.Close()
-	fmt.Fprintf(queuedLog, "listening on %s://%s as a client of %s; the bearer token is in %s\n", scheme, listener.Addr(), g.ledger.GetCompany(), options.TokenPath)
+	fmt.Fprintf(queuedLog, "listening on %s://%s as a client of %s; the bearer token is in %s\n", scheme, listener.Addr(), g.identities.Load().ledger.GetCompany(), options.TokenPath)
+	go g.watchFiles(ctx, signals, server.ErrorLog)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	select {
@@ -120,24 +127,17 @@ func Run(ctx context.Context, options Options, stderr io.Writer) error {
 	return nil
 }
 
-// resolveEndpoint returns a nil configuration for plain HTTP.
-func (o *Options) resolveEndpoint() (*net.TCPAddr, *tls.Config, error) {
+func (o *Options) resolveEndpoint() (*net.TCPAddr, error) {
 	address, err := net.ResolveTCPAddr("tcp", o.Address)
 	switch {
 	case err != nil:
-		return nil, nil, fmt.Errorf("--listen: %w", err)
+		return nil, fmt.Errorf("--listen: %w", err)
 	case (o.CertificatePath == "") != (o.KeyPath == ""):
-		return nil, nil, errors.New("--tls-cert and --tls-key need each other")
+		return nil, errors.New("--tls-cert and --tls-key need each other")
 	case o.CertificatePath == "" && !address.IP.IsLoopback():
-		return nil, nil, fmt.Errorf("--listen %s is not a loopback address, so it needs --tls-cert and --tls-key", o.Address)
-	case o.CertificatePath == "":
-		return address, nil, nil
+		return nil, fmt.Errorf("--listen %s is not a loopback address, so it needs --tls-cert and --tls-key", o.Address)
 	}
-	certificate, err := boundedfile.LoadKeyPair(o.CertificatePath, o.KeyPath)
-	if err != nil {
-		return nil, nil, fmt.Errorf("load --tls-cert and --tls-key: %w", err)
-	}
-	return address, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13}, nil
+	return address, nil
 }
 
 func newGateway(stopping context.Context, timeout time.Duration) *gateway {
@@ -145,6 +145,7 @@ func newGateway(stopping context.Context, timeout time.Duration) *gateway {
 		timeout: timeout, stopping: stopping, byteBudget: pagebudget.NewBudget(maxHeldBytes, maxHeldBytes),
 		fetchSlots: pagebudget.NewBudget(maxFetchCount, maxGroupFetchCount), streamSlots: pagebudget.NewBudget(maxConnections, maxGroupStreamCount),
 	}
+	g.metrics = g.buildMetrics()
 	g.mux = g.buildMux()
 	return g
 }
@@ -154,16 +155,21 @@ func openGateway(stopping context.Context, options Options) (*gateway, error) {
 		return nil, fmt.Errorf("--timeout is %s, expected a positive duration such as 30s", options.Timeout)
 	}
 	g := newGateway(stopping, options.Timeout)
-	profile, err := config.LoadClientProfile(options.ProfilePath)
-	if err != nil {
-		return nil, err
+	if options.CertificatePath != "" {
+		g.reloaders = append(g.reloaders, &reloader{subject: "TLS certificate", load: func(watch func(string) string) error {
+			certificate, err := boundedfile.LoadKeyPair(watch(options.CertificatePath), watch(options.KeyPath))
+			if err != nil {
+				return fmt.Errorf("load --tls-cert and --tls-key: %w", err)
+			}
+			g.certificate.Store(&certificate)
+			return nil
+		}})
 	}
-	if g.directory, err = ledger.NewDirectory(profile.Directory, crypto.NewSuite()); err != nil {
-		return nil, fmt.Errorf("profile %s: %w", options.ProfilePath, err)
+	g.reloaders = append(g.reloaders, &reloader{subject: "profile and tokens", load: func(watch func(string) string) error { return g.loadIdentities(&options, watch) }})
+	for _, r := range g.reloaders {
+		if err := r.reload(); err != nil {
+			return nil, err
+		}
 	}
-	if g.tokenDigest, err = loadOrCreateToken(options.TokenPath); err != nil {
-		return nil, fmt.Errorf("--token-file: %w", err)
-	}
-	g.ledger, err = client.Open(options.ProfilePath)
-	return g, err
+	return g, nil
 }

@@ -34,7 +34,7 @@ func openSilentGateway(t *testing.T, shardCount int) *gateway {
 	options := Options{ProfilePath: t.TempDir() + "/profile.json", TokenPath: t.TempDir() + "/token", Timeout: time.Hour}
 	require.NoError(t, config.SaveClientProfile(options.ProfilePath, profile))
 	g := require.Value(openGateway(t.Context(), options))
-	t.Cleanup(func() { g.ledger.Close() })
+	t.Cleanup(g.closeClient)
 	return g
 }
 
@@ -55,7 +55,7 @@ func checkSlotIsFree(t *testing.T, shardCount int, stalledTarget, target, conten
 		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/collections/maker/"+target, nil)
 		request.Header.Set("Accept", contentType)
 		recorder := httptest.NewRecorder()
-		g.mux.ServeHTTP(recorder, request)
+		g.buildOwnerHandler().ServeHTTP(recorder, request)
 		return recorder.Code
 	}
 	var stalled sync.WaitGroup
@@ -109,7 +109,7 @@ func TestQueryOfStoppedShardIsEvictedFromLastSlot(t *testing.T) {
 	g.fetchSlots = pagebudget.NewBudget(1, 1)
 	requireStatus := func(target string, expected int) {
 		recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
-		if g.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/collections/maker/"+target, nil)); recorder.Code != expected {
+		if g.buildOwnerHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/collections/maker/"+target, nil)); recorder.Code != expected {
 			t.Errorf("%s got %s, expected status %d", target, recorder.Body, expected)
 		}
 	}

@@ -23,7 +23,7 @@ import (
 func startSmallServer(t *testing.T, limit int64) (*gateway, func(body string, contentLength int) *bufio.Reader) {
 	g := openTestGateway(t, time.Minute)
 	g.byteBudget = pagebudget.NewBudget(limit, limit)
-	server := httptest.NewUnstartedServer(g.mux)
+	server := httptest.NewUnstartedServer(g.buildOwnerHandler())
 	server.Config.ConnState = func(connection net.Conn, _ http.ConnState) {
 		_ = connection.(*net.TCPConn).SetWriteBuffer(writeChunkBytes) // It fails once the connection is closed.
 	}
@@ -89,7 +89,7 @@ func TestStalledUploadIsEvictedAsNotSent(t *testing.T) {
 // The server flushes a small response after its handler has returned.
 func TestProblemLeavesWriteDeadline(t *testing.T) {
 	recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
-	if sendUnknownPath(recorder, nil); recorder.deadline.IsZero() {
+	if newGateway(t.Context(), 0).sendUnknownPath(recorder, nil); recorder.deadline.IsZero() {
 		t.Error("a caller that never reads could keep its connection")
 	}
 }

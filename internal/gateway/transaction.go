@@ -72,7 +72,7 @@ func (e *exchange) submitOperations(operations ...client.Operation) (err error) 
 	if outcome.Status == client.StatusApplied {
 		if failure := e.deliverMessages(result.Receipt, outcome); failure != nil {
 			failure.Outcome = outcome
-			return e.sendValues(failure.Status, "application/problem+json", failure, &outcome.Values)
+			return e.sendValues(failure.Status, "application/problem+json", e.metrics.countProblem(failure), &outcome.Values)
 		}
 	}
 	return e.sendOutcome(result, outcome)
@@ -96,7 +96,7 @@ func (e *exchange) sendOutcome(result client.Result, outcome *transactionOutcome
 	case client.StatusApplied:
 		return e.sendValues(http.StatusOK, "application/json", outcome, &outcome.Values)
 	case client.StatusRefused:
-		return e.sendValues(codeRefused.status, "application/problem+json", explainOutcome(result, outcome, remedy), nil)
+		return e.sendValues(codeRefused.status, "application/problem+json", e.metrics.countProblem(explainOutcome(result, outcome, remedy)), nil)
 	default:
 		return explainOutcome(result, outcome, remedy)
 	}
@@ -173,9 +173,9 @@ func explainOutcome(result client.Result, outcome *transactionOutcome, remedy st
 		if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown && unknown.IsReadOnly() {
 			failure = newProblem(codeUnknownOutcome, "%v: %s. Nothing has changed; repeat the request", result.Err, explanation)
 		}
-		if outcome.Reason == client.ReasonKeyUsedBeforeUpgrade {
+		if cause := convertError(result.Err); !cause.isTemporary() {
 			// Callers repeat a request after status 504, which would never end.
-			failure = newProblem(codeKeyUsedBeforeUpgrade, "%s", explanation)
+			failure = cause
 		}
 	}
 	failure.Outcome = outcome

@@ -23,7 +23,7 @@ func TestStreamedValuesEqualTheirEncoding(t *testing.T) {
 	var expected bytes.Buffer
 	require.NoError(t, clientjson.WriteLine(&expected, snapshot))
 	recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
-	e := openTestGateway(t, time.Minute).newExchange(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
+	e := openTestGateway(t, time.Minute).newExchange(newTestCaller(t), recorder, httptest.NewRequest(http.MethodGet, "/", nil))
 	require.NoError(t, e.sendValues(http.StatusOK, "application/json", &snapshot, &snapshot.Values))
 	if recorder.Body.String() != expected.String() || recorder.Result().ContentLength != int64(expected.Len()) {
 		t.Errorf("the body of %d bytes or its length differs from the encoding of %d bytes", recorder.Body.Len(), expected.Len())
@@ -62,14 +62,14 @@ func TestLargeResultsAreBounded(t *testing.T) {
 		request := httptest.NewRequest(http.MethodPost, transactionsPath, strings.NewReader("["+strings.Repeat(get+",", 7)+get+"]"))
 		request.Header.Set("Idempotency-Key", "read")
 		recorder := &heapRecorder{deadlineRecorder: &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}}
-		g.mux.ServeHTTP(recorder, request)
+		g.buildOwnerHandler().ServeHTTP(recorder, request)
 		return recorder
 	}
 	holder := holdShare(t, g.byteBudget, waitGroup{}, 2*maxHeldBytes)
 	if readRecords().heapBytes != 0 {
 		t.Error("a result past the overdraft was held for its caller")
 	}
-	query := g.newExchange(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
+	query := g.newExchange(newTestCaller(t), httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
 	if err := query.sendResult(binaryContentType, make([]byte, writeChunkBytes)); err == nil || convertError(err).Status != http.StatusTooManyRequests {
 		t.Errorf("a query past the overdraft has the error %v, expected status 429", err)
 	}
@@ -100,7 +100,7 @@ func TestFeedStreamsLargeChange(t *testing.T) {
 	change := clientjson.Change{Writes: slices.Repeat([]clientjson.Record{{Key: emptyTextJSON, Value: value}}, writeCount)}
 	g := openTestGateway(t, time.Minute)
 	sendChange := func(writer http.ResponseWriter) {
-		e := g.newExchange(writer, httptest.NewRequest(http.MethodGet, "/", nil))
+		e := g.newExchange(newTestCaller(t), writer, httptest.NewRequest(http.MethodGet, "/", nil))
 		output := require.Value(e.openStream("text/event-stream", ""))
 		defer output.close()
 		require.NoError(t, (&eventWriter{stream: output}).writeEvent("message", 1, change))

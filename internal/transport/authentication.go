@@ -131,7 +131,7 @@ func (a *authenticator) checkIssuer(certificate *x509.Certificate, company *ledg
 		return fmt.Errorf("parse TLS authority of %s: %w", company.Name, err)
 	}
 	if err := certificate.CheckSignatureFrom(authority); err != nil {
-		return fmt.Errorf("certificate of %s is not issued by the TLS authority of %s: %w", holder, company.Name, err)
+		return fmt.Errorf("certificate of %s %w of %s: %w", holder, ErrForeignCertificate, company.Name, err)
 	}
 	// Filters and executors have no route to a time source.
 	hasClock := a.self.Role() == ledger.RoleClient || a.self.Role() == ledger.RoleOrderer
@@ -163,3 +163,6 @@ func CheckIdentity(directory *ledger.Directory, node ledger.NodeID, identity *wi
 	_, err := newAuthenticator(directory, node, identity)
 	return err
 }
+
+// ErrForeignCertificate is wrapped by the error for a certificate that its company has not issued.
+var ErrForeignCertificate = errors.New("is not issued by the TLS authority")

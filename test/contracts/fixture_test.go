@@ -41,6 +41,7 @@ func TestContracts(t *testing.T) {
 	t.Run("expensive calls", c.testExpensiveCalls)
 	t.Run("unreached position", c.testUnreachedPositionLosesNoUpdate)
 	t.Run("reviewed approval", c.testReviewedApproval)
+	t.Run("impossible read", c.testImpossibleReadIsNotApproved)
 	// The deployment's methods fail t, so the faults run in no subtest.
 	c.testUpgradesUnderFaults(t)
 }

@@ -1,11 +1,6 @@
 package gateway
 
 import (
-	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -103,27 +98,4 @@ func TestUnsafeTokenFileIsRejected(t *testing.T) {
 			t.Errorf("token %q: the gateway printed %q, expected a failure with %q", test.content, command.GetStandardError(), test.expected)
 		}
 	}
-}
-
-func TestTLS(t *testing.T) {
-	// The server only lends its certificate, which is valid for 127.0.0.1.
-	lender := httptest.NewTLSServer(nil)
-	lender.Close()
-	certificate, directory := lender.TLS.Certificates[0], t.TempDir()
-	writePEM := func(name, blockType string, content []byte) string {
-		path := filepath.Join(directory, name)
-		require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), 0o600))
-		return path
-	}
-	roots := x509.NewCertPool()
-	roots.AddCert(lender.Certificate())
-	process := StartProcess(t, submissiontest.StartCluster(t).WriteProfile(), filepath.Join(directory, "token"),
-		"--tls-cert", writePEM("certificate.pem", "CERTIFICATE", certificate.Certificate[0]),
-		"--tls-key", writePEM("key.pem", "PRIVATE KEY", require.Value(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))))
-	c := newCaller(t, process, &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}})
-	if !strings.HasPrefix(c.URL, "https://") {
-		t.Errorf("the URL is %s, expected https", c.URL)
-	}
-	c.expect(t, 200, `"applied"`, "PUT maker/record?key=k", "v", "Host: gateway.example")
-	c.expect(t, 401, "unauthenticated", "GET /v1/collections", "", "Authorization: ")
 }

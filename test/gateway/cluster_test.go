@@ -34,6 +34,8 @@ func TestOnCluster(t *testing.T) {
 	t.Run("contracts", c.testContracts)
 	t.Run("expired credential", c.testExpiredCredential)
 	t.Run("feed", c.testFeed)
+	t.Run("reload", c.testReloadedProfileAndToken)
+	t.Run("nginx", c.testBehindNginx)
 	// The deployment's methods fail t, so the faults run in no subtest.
 	c.testFeedThroughFailures(t)
 }
@@ -149,7 +151,7 @@ func (c *consortium) testExpiredCredential(t *testing.T) {
 	for _, path := range []string{"all/values", "all/contracts", "all/contracts/greeter", "all/feed"} {
 		expired.expect(t, 403, "no_credential...unauthorized", "GET "+path, "")
 	}
-	expired.expect(t, 504, `unknown_outcome..."reason":"unauthorized"`, "POST all/transactions", `[{"op":"call","key":"greeter","function":"greet","arguments":1}]`)
+	expired.expect(t, 403, `no_credential..."reason":"unauthorized"`, "POST all/transactions", `[{"op":"call","key":"greeter","function":"greet","arguments":1}]`)
 }
 
 func (c *consortium) testContracts(t *testing.T) {
