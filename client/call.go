@@ -224,7 +224,12 @@ func (c *call) abandon(cause error) {
 }
 
 func (c *call) buildUnknownError(reason Reason, cause error, sentAt time.Time) *UnknownError {
+	var denial string
+	if reason == ReasonUnauthorized {
+		denial = c.owner.identity.ExplainDenial(c.target.Collection, c.target.getFormat(), c.transaction, time.Now())
+	}
 	return &UnknownError{
+		denial:         denial,
 		Reason:         reason,
 		Cause:          cause,
 		IdempotencyKey: string(c.transaction.IdempotencyKey),

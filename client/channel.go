@@ -126,9 +126,9 @@ func (c *Client) findEnd(ctx context.Context, target *collectionState, isSelecte
 
 // findPeerCollection returns the collection at the other end, or nil unless c can deliver the messages of end.
 // It sends nothing, so the members of c's other collections do not notice it.
-func (c *Client) findPeerCollection(end *channel.End) *collectionState {
+func (c *Client) findPeerCollection(source *collectionState, end *channel.End) *collectionState {
 	for _, target := range c.engine.collections {
-		if end.GetSignerBit(c.GetCompany()) != 0 && end.LeadsTo(target.Collection) && c.identity.HasCredential(target.Collection) {
+		if end.GetSignerBit(c.GetCompany()) != 0 && end.LeadsTo(target.Collection) && c.identity.CanReadAllKeys(target.Collection) && c.identity.CanReadAllKeys(source.Collection) {
 			return target
 		}
 	}

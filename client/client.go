@@ -51,6 +51,9 @@ type Client struct {
 	// accounts is indexed by collectionState.index.
 	accounts []account
 	messages messageBatchers
+	// parent and grants are set for the result of WithUser.
+	parent *Client
+	grants []*wire.Grant
 }
 
 // Open returns the client of a profile file. It connects to an orderer on first use.
@@ -136,8 +139,10 @@ func (c *Client) Close() error {
 // GetCompany returns the name of the client's company.
 func (c *Client) GetCompany() string { return c.engine.company.Name }
 
-// ListCollections returns the sorted names of the collections that the profile knows.
-func (c *Client) ListCollections() []string { return slices.Sorted(maps.Keys(c.engine.collections)) }
+// ListCollections returns the sorted names of the collections that the profile knows, or in which a user has a prefix.
+func (c *Client) ListCollections() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.engine.collections)), func(name string) bool { return !c.canSee(c.engine.collections[name]) })
+}
 
 // CanUse reports whether c has a credential for collection, and so can send transactions and queries to it.
 func (c *Client) CanUse(collection string) bool {
@@ -167,7 +172,7 @@ func (c *Client) ObservePosition(collection string, position uint64) error {
 }
 
 func (c *Client) findCollection(name string) (*collectionState, error) {
-	if target := c.engine.collections[name]; target != nil {
+	if target := c.engine.collections[name]; target != nil && c.canSee(target) {
 		return target, nil
 	}
 	return nil, fmt.Errorf("%w %q: the profile has %s", ErrUnknownCollection, name, strings.Join(c.ListCollections(), ", "))

@@ -64,7 +64,7 @@ func (c *Client) submitBody(ctx context.Context, target *collectionState, body *
 func (c *Client) inspectContracts(ctx context.Context, target *collectionState, digest []byte) ([]byte, error) {
 	receipt, err := c.submitInspection(ctx, target, digest)
 	if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
-		return nil, fmt.Errorf("read the contracts of %q: %w", target.Name, &QueryError{Reason: unknown.Reason, Cause: unknown.Cause})
+		return nil, fmt.Errorf("read the contracts of %q: %w", target.Name, &QueryError{Reason: unknown.Reason, Cause: unknown.Cause, denial: unknown.denial})
 	}
 	switch {
 	case err != nil:

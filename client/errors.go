@@ -44,6 +44,8 @@ type UnknownError struct {
 	// SentAt is when the transaction first left the client; RetryWindow starts then.
 	SentAt time.Time
 
+	// denial is why the client's own credentials do not permit the transaction, or empty.
+	denial      string
 	owner       *Client
 	target      *collectionState
 	transaction *contract.Transaction
@@ -58,6 +60,9 @@ func (e *UnknownError) Error() string {
 	summary := "transaction outcome unknown"
 	if e.IsReadOnly() {
 		summary = "read not answered"
+	}
+	if e.denial != "" {
+		return fmt.Sprintf("%s (%s): %s", summary, e.Reason, e.denial)
 	}
 	if e.Cause == nil {
 		return fmt.Sprintf("%s (%s)", summary, e.Reason)

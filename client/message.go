@@ -114,10 +114,13 @@ func (c *Client) DeliverMessages(ctx context.Context, receipt *Receipt) ([]Messa
 
 // DeliverMessage is DeliverMessages for one message that a Client has returned, such as an open one.
 func (c *Client) DeliverMessage(ctx context.Context, message Message) (Message, error) {
-	t := &transfer{Message: message, owner: c}
+	t := &transfer{Message: message, owner: c.getProfileClient()}
 	t.Status = MessagePending
 	if err := t.complete(ctx); err != nil {
 		return t.Message, &DeliveryError{t.Message, err}
+	}
+	if t.destination != nil && !c.identity.CanReadAllKeys(t.destination.Collection) {
+		t.Reason = "" // It can quote any record of the destination.
 	}
 	return t.Message, nil
 }
@@ -125,7 +128,8 @@ func (c *Client) DeliverMessage(ctx context.Context, message Message) (Message, 
 // transfer is one client's progress with one message. All of it can be derived from the two collections again.
 type transfer struct {
 	Message
-	owner *Client
+	owner       *Client
+	destination *collectionState
 	// isDelivered is set once the destination has this company's attestation.
 	isDelivered bool
 }
@@ -209,11 +213,10 @@ func (t *transfer) findEnds(ctx context.Context) (source, destination installedE
 	if source, err = t.findSource(ctx); err != nil {
 		return source, destination, err
 	}
-	target := t.owner.findPeerCollection(source.End)
-	if target == nil {
+	if t.destination = t.owner.findPeerCollection(source.target, source.End); t.destination == nil {
 		t.Status = MessageSent
 		return source, destination, nil
 	}
-	destination, err = t.owner.findEnd(ctx, target, source.IsPeerOf)
+	destination, err = t.owner.findEnd(ctx, t.destination, source.IsPeerOf)
 	return source, destination, err
 }

@@ -29,12 +29,16 @@ type QueryError struct {
 	Cause error
 	// isRefusal means that the executors admitted the query, and then refused it with Reason.
 	isRefusal bool
+	// denial is that of an UnknownError.
+	denial string
 }
 
 func (e *QueryError) Error() string {
 	switch {
 	case e.Reason == "":
 		return fmt.Sprintf("query failed: %v", e.Cause)
+	case e.denial != "":
+		return fmt.Sprintf("query failed (%s): %s", e.Reason, e.denial)
 	case e.Cause == nil:
 		return fmt.Sprintf("query failed (%s)", e.Reason)
 	default:
@@ -83,8 +87,9 @@ type Record struct {
 	Value
 }
 
-// Author is the company and the client name in a transaction's credential.
-type Author struct{ Company, Client string }
+// Author is what a transaction's credential says. Client is CLIENT:USER for a user. Roles are separated by commas,
+// and empty before format 3.
+type Author struct{ Company, Client, Roles string }
 
 // Version is one write or delete of a record. A genesis record has only a Value.
 type Version struct {

@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/query"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -206,7 +207,7 @@ func (r *queryRun) fetchShardAnswer(ctx context.Context, request *wire.Query) (q
 		return query.Answer{}, &QueryError{Cause: notSent.Cause}
 	}
 	if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
-		return query.Answer{}, &QueryError{Reason: unknown.Reason, Cause: unknown.Cause}
+		return query.Answer{}, &QueryError{Reason: unknown.Reason, Cause: unknown.Cause, denial: unknown.denial}
 	}
 	return r.parseAnswer(receipt)
 }
@@ -274,7 +275,7 @@ func (r *queryRun) convertOrigin(row *query.Row) (id ID, author Author, blockTim
 	if row.Block == nil {
 		return id, author, blockTime
 	}
-	author.Client = string(row.Author.ClientName)
+	author.Client, author.Roles = submission.ParseAuthor(string(row.Author.ClientName))
 	// An author's company is a member, and a directory has the members of its collections.
 	if company := r.source.directory.FindCompany(ledger.CompanyID(row.Author.Company)); company != nil {
 		author.Company = company.Name

@@ -114,7 +114,7 @@ func (r *relay) reportError(target *collectionState, err error) {
 }
 
 func (r *relay) findDeliverableEnd(ctx context.Context, target *collectionState) (installedEnd, error) {
-	return r.owner.findEnd(ctx, target, func(end *channel.End) bool { return r.owner.findPeerCollection(end) != nil })
+	return r.owner.findEnd(ctx, target, func(end *channel.End) bool { return r.owner.findPeerCollection(target, end) != nil })
 }
 
 func (r *relay) followReleaseKeys(ctx context.Context, target *collectionState) {

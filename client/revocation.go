@@ -98,5 +98,5 @@ func (c *Client) GetExpiry() (credentialEnd, certificateEnd time.Time) {
 	if certificate, err := x509.ParseCertificate(c.engine.profile.Tls.GetCertificate()); err == nil {
 		certificateEnd = certificate.NotAfter
 	}
-	return c.identity.GetExpiry(), certificateEnd
+	return c.getProfileClient().identity.GetExpiry(), certificateEnd
 }

@@ -181,7 +181,10 @@ func newClientCommand() *cobra.Command {
 	addRequiredFlag(issue, &outputPath, "output", "new profile `file`")
 	issue.Flags().StringArrayVar(&scopes, "scope", nil, "allow only `COLLECTION[:DEPENDENCY,...]`; repeatable (default: all of the company's current collections)")
 	issue.Flags().BoolVar(&client.ReadOnly, "read-only", false, "allow no writes")
-	issue.Flags().StringVar(&client.Role, "role", "", "a `label` that contracts see as ctx.role")
+	issue.Flags().StringArrayVar(&client.Roles, "role", nil, "a `label` that contracts see in ctx.roles; repeatable")
+	issue.Flags().StringArrayVar(&client.Readable, "read", nil, "allow reading the keys under `COLLECTION:PREFIX`, and no others; repeatable")
+	issue.Flags().StringArrayVar(&client.Writable, "write", nil, "allow reading and writing the keys under `COLLECTION:PREFIX`, and no others; repeatable")
+	issue.Flags().BoolVar(&client.ServesUsers, "serve-users", false, "allow acting for any user with some of these roles and keys, as a gateway does")
 	issue.Flags().BoolVar(&client.AdministersContracts, "administer-contracts", false, "allow approving contracts for the company")
 	issue.Flags().DurationVar(&client.Lifetime, "lifetime", provision.DefaultCredentialLifetime, "how long the credential is valid")
 	return newGroupCommand("client", "Issue, list and revoke client credentials", issue, newClientReissueCommand(),

@@ -15,9 +15,9 @@ import (
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "gateway",
-		Short: "Serve one client's profile over HTTP and JSON",
+		Short: "Serve a client's profile and its users over HTTP and JSON",
 		Long: "Serve transactions, queries, contracts and the change feed over HTTP, with one client's profile and key.\n" +
-			"Every request needs the bearer token in --token-file. /v1/openapi.yaml specifies the interface.",
+			"Every request needs the bearer token in --token-file, or a user's. /v1/openapi.yaml specifies the interface.",
 		Example: "  cordon gateway --as maker-a --token-file gateway.token",
 		Args:    cobra.NoArgs,
 	}
@@ -27,6 +27,7 @@ func newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Address, "listen", "127.0.0.1:8470", "`address` to listen on; any but a loopback address needs TLS")
 	flags.StringVar(&options.TokenPath, "token-file", "", "`file` of the bearer token, created if absent (default: the profile's name with .token)")
+	flags.StringVar(&options.UsersPath, "users", "", "YAML `file` of roles, and of users with tokens or an OpenID Connect provider")
 	flags.StringVar(&options.CertificatePath, "tls-cert", "", "PEM `file` of the TLS certificate chain")
 	flags.StringVar(&options.KeyPath, "tls-key", "", "PEM `file` of the TLS private key")
 	flags.DurationVar(&options.Timeout, "timeout", 15*time.Second, "how long a request waits for the ledger")

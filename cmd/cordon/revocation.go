@@ -46,6 +46,12 @@ func formatClients(clients []company.IssuedClient) (string, error) {
 		} else if client.AdministersContracts {
 			access = "contracts"
 		}
+		if len(client.Readable)+len(client.Writable) > 0 {
+			access += ",prefixes"
+		}
+		if client.ServesUsers {
+			access += ",users"
+		}
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%q\t%s\t%s\t%s\t%s", cmp.Or(client.Name, "?"), access, cmp.Or(strings.Join(client.Scopes, " "), "*"),
 			client.Role, formatDate(client.IssuedAt), formatDate(client.ExpiresAt), formatDate(client.RevokedAt), client.Key))
 	}

@@ -24,12 +24,12 @@ func appendVersionText(line []byte, version client.Version) []byte {
 		return appendFields(line, "genesis", "-", "-", "-", formatValue(version.Value))
 	}
 	return appendFields(line, version.ID.String(), version.Time.Format(timeLayout),
-		formatText(version.Author.Company), formatText(version.Author.Client), formatValue(version.Value))
+		formatText(version.Author.Company), formatClient(version.Author), formatValue(version.Value))
 }
 
 // appendChangeText appends a line for the transaction, and an indented one per write and event.
 func appendChangeText(lines []byte, change client.Change) []byte {
-	lines = appendFields(lines, change.ID.String(), change.Time.Format(timeLayout), formatText(change.Author.Company), formatText(change.Author.Client))
+	lines = appendFields(lines, change.ID.String(), change.Time.Format(timeLayout), formatText(change.Author.Company), formatClient(change.Author))
 	for _, write := range change.Writes {
 		if write.Exists {
 			lines = appendFields(lines, "", "put", formatText(write.Key), formatValue(write.Value))
@@ -41,4 +41,11 @@ func appendChangeText(lines []byte, change client.Change) []byte {
 		lines = appendFields(lines, "", "event", formatText(event.Contract+"."+event.Name), formatText(string(event.Data)))
 	}
 	return lines
+}
+
+func formatClient(author client.Author) string {
+	if author.Roles == "" {
+		return formatText(author.Client)
+	}
+	return formatText(author.Client + "(" + author.Roles + ")")
 }

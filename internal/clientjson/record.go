@@ -68,6 +68,7 @@ type Origin struct {
 	Time    time.Time `json:"time,omitzero"`
 	Company string    `json:"company,omitempty"`
 	Client  string    `json:"client,omitempty"`
+	Roles   string    `json:"roles,omitempty"`
 }
 
 // Version is one write or delete of a record.
@@ -78,7 +79,7 @@ type Version struct {
 
 // ConvertVersion returns the JSON form of version.
 func ConvertVersion(version client.Version) Version {
-	return Version{Origin{version.ID.String(), version.Time, version.Author.Company, version.Author.Client}, convertValue(version.Value)}
+	return Version{Origin{version.ID.String(), version.Time, version.Author.Company, version.Author.Client, version.Author.Roles}, convertValue(version.Value)}
 }
 
 // Change is what one applied transaction did.
@@ -92,7 +93,7 @@ type Change struct {
 // ConvertChange returns the JSON form of change.
 func ConvertChange(change client.Change) Change {
 	converted := Change{
-		Origin: Origin{change.ID.String(), change.Time, change.Author.Company, change.Author.Client}, Position: change.ID.Position, Events: change.Events,
+		Origin: Origin{change.ID.String(), change.Time, change.Author.Company, change.Author.Client, change.Author.Roles}, Position: change.ID.Position, Events: change.Events,
 	}
 	for _, write := range change.Writes {
 		converted.Writes = append(converted.Writes, ConvertRecord(write))

@@ -52,7 +52,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		return entry.Name == name && bytes.Equal(version.GetSourceDigest(), digest[:]) && !version.HasFormat2Dialect
 	})
 	budget.UsesFormat1Dialect, budget.AllowsLossyJSON = hasFormat1Rules, hasFormat1Rules
-	budget.LacksMessages = !env.Rules.HasMessages
+	budget.UsesFormat2Dialect = !env.Rules.HasMessages || !env.Rules.HasPermissions
 	budget.Consume(ApprovalSteps + len(r.encodedManifest)/8)
 	program, failure := Compile(name, source, &budget)
 	if env.setBudget(budget); failure != nil {

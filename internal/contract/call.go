@@ -139,7 +139,7 @@ func (e *execution) executeCall(call *wire.Call, result *wire.Result) *wire.Resu
 	}
 	value, failure := e.runCall(call, script.Call{
 		Function: call.Function, Arguments: call.Arguments,
-		Caller: script.Caller{Company: e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company)).Name, Client: e.Caller.ClientName, Role: e.Caller.Role},
+		Caller: script.Caller{Company: e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company)).Name, Client: e.Caller.ClientName, Roles: e.CallerRoles},
 	}, references, script.MaxSteps, result)
 	if failure != nil {
 		return e.convertFailure(failure, wire.Reason_REASON_CONTRACT_FAILED)

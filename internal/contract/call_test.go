@@ -29,7 +29,7 @@ func newTestChain() *testChain {
 		Collections: []*ledger.Collection{own, {ID: dependencyID, Name: "all"}, {ID: foreignID, Name: "foreign"}},
 	}
 	return &testChain{
-		env:           Environment{Rules: ledger.CurrentFormat.GetRules(), Registry: NewRegistry(directory, own), Steps: script.MaxSteps, Caller: &wire.Credential{Company: 2, ClientName: "app", Role: "clerk"}},
+		env:           Environment{Rules: ledger.CurrentFormat.GetRules(), Registry: NewRegistry(directory, own), Steps: script.MaxSteps, Caller: &wire.Credential{Company: 2, ClientName: "app"}, CallerRoles: []string{"clerk"}},
 		systemRecords: map[string][]byte{},
 	}
 }

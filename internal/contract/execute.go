@@ -36,8 +36,9 @@ type Environment struct {
 	// RemovedMembers are the companies whose approvals no longer count, ascending.
 	RemovedMembers []uint32
 	// Caller is the credential that signed. Only a metered transaction uses it.
-	Caller   *wire.Credential
-	Registry *Registry
+	Caller      *wire.Credential
+	CallerRoles []string
+	Registry    *Registry
 	// Steps is the most that a metered transaction may use, up to script.MaxSteps. If
 	// that is too little only because it is below script.MaxSteps, it is not executed.
 	Steps int

@@ -56,6 +56,9 @@ func loadOrCreateToken(path string, watch func(string) string) (tokenDigest, err
 
 // createToken does nothing if path exists.
 func createToken(path string) error {
+	if !durable.IsAbsent(path) {
+		return nil
+	}
 	err := durable.CreateFileWith(path, func(file *os.File) error {
 		_, err := fmt.Fprintln(file, rand.Text())
 		return err
@@ -68,20 +71,24 @@ func createToken(path string) error {
 
 // authenticateCaller requires a token. That alone defeats cross-site requests and DNS rebinding,
 // since a browser adds it to no request; the other checks hold even if a page learns it.
-func (g *gateway) authenticateCaller(request *http.Request) (caller, *problem) {
+func (g *gateway) authenticateCaller(request *http.Request) (*caller, *problem) {
 	if request.Header["Origin"] != nil || request.Header["Sec-Fetch-Site"] != nil {
-		return caller{}, newProblem(codeBrowserRequest, "the gateway serves no browser, and the request has an Origin or a Sec-Fetch-Site header")
+		return nil, newProblem(codeBrowserRequest, "the gateway serves no browser, and the request has an Origin or a Sec-Fetch-Site header")
 	}
 	// With TLS, the certificate binds the name.
 	if request.TLS == nil && !isLoopbackHost(request.Host) {
-		return caller{}, newProblem(codeWrongHost, "without TLS, the Host header must be localhost or a loopback address; in nginx, add: proxy_set_header Host localhost")
+		return nil, newProblem(codeWrongHost, "without TLS, the Host header must be localhost or a loopback address; in nginx, add: proxy_set_header Host localhost")
 	}
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	found, isKnown := g.identities.Load().callers[sha256.Sum256([]byte(strings.TrimSpace(token)))]
-	if !isKnown || !strings.EqualFold(scheme, "Bearer") {
-		return caller{}, newProblem(codeUnauthenticated, `expected the header "Authorization: Bearer TOKEN", with the content of the gateway's token file`)
+	identities, token := g.identities.Load(), strings.TrimSpace(token)
+	switch digest := sha256.Sum256([]byte(token)); {
+	case !strings.EqualFold(scheme, "Bearer"):
+	case identities.callers[digest] != nil:
+		return identities.callers[digest], nil
+	case identities.oidc != nil && strings.Count(token, ".") == 2:
+		return identities.oidc.verifyToken(request.Context(), token, digest)
 	}
-	return found, nil
+	return nil, newProblem(codeUnauthenticated, `expected the header "Authorization: Bearer TOKEN", with the content of a token file of the gateway`)
 }
 
 func isLoopbackHost(hostAndPort string) bool {

@@ -17,7 +17,7 @@ import (
 // exchange is one authenticated request and its response.
 type exchange struct {
 	*gateway
-	caller
+	*caller
 	writer  http.ResponseWriter
 	request *http.Request
 	// ctx ends when the caller disconnects, at cancelWait, or after the gateway's timeout, which starts after the body.
@@ -34,7 +34,7 @@ type exchange struct {
 	idempotencyKey string
 }
 
-func (g *gateway) newExchange(from caller, writer http.ResponseWriter, request *http.Request) *exchange {
+func (g *gateway) newExchange(from *caller, writer http.ResponseWriter, request *http.Request) *exchange {
 	e := &exchange{gateway: g, caller: from, writer: writer, request: request, startedAt: time.Now(), collection: request.PathValue("collection")}
 	e.ctx, e.cancel = context.WithCancelCause(request.Context())
 	return e

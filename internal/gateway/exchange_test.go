@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,14 +27,14 @@ func TestResponseCanEndAfterASilenceLongerThanTheWriteTimeout(t *testing.T) {
 	})
 }
 
-func newTestCaller(t *testing.T) caller {
-	return caller{identitySet: &identitySet{replaced: t.Context()}}
+func newTestCaller(t *testing.T) *caller {
+	return &caller{revoked: t.Context()}
 }
 
 // buildOwnerHandler serves every request as the profile's own client.
 func (g *gateway) buildOwnerHandler() http.HandlerFunc {
 	identities := g.identities.Load()
 	return func(writer http.ResponseWriter, request *http.Request) {
-		g.serveCaller(caller{identitySet: identities, ledger: identities.ledger}, writer, request)
+		g.serveCaller(slices.Collect(maps.Values(identities.callers))[0], writer, request)
 	}
 }

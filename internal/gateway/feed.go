@@ -108,8 +108,8 @@ func (e *exchange) sendEvents() error {
 		_ = events.writeEvent("end", *query.At, feedPosition{*query.At})
 	case e.stopping.Err() != nil:
 		_ = events.writeEvent("problem", position, newProblem(codeUnavailable, "the gateway is shutting down"))
-	case e.replaced.Err() != nil:
-		_ = events.writeEvent("problem", position, newProblem(codeUnavailable, "the gateway has reloaded its profile and tokens; reconnect"))
+	case events.ctx.Err() != nil:
+		_ = events.writeEvent("problem", position, newProblem(codeUnavailable, "the caller's token has expired, or its rights were reloaded; reconnect"))
 	default:
 		_ = events.writeEvent("problem", position, convertError(err))
 	}

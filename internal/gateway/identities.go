@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,58 +15,144 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// identitySet is one version of the profile and of the callers. A reload replaces all of it.
-type identitySet struct {
-	profile   *wire.ClientProfile
+// openedProfile is one version of the gateway's profile.
+type openedProfile struct {
+	content   *wire.ClientProfile
 	ledger    *client.Client
 	directory *ledger.Directory
-	// callers is indexed by digests, so the time of a lookup shows nothing about a token.
-	callers   map[tokenDigest]caller
 	readiness readiness
-	// replaced ends at the next reload or at the shutdown. Streams end with it, since their callers may have lost their rights.
-	replaced     context.Context
-	markReplaced context.CancelFunc
 }
 
-// caller is the identity under which a request reaches the ledger.
+// caller is the identity under which a request reaches the ledger. It is immutable.
 type caller struct {
-	*identitySet
+	*openedProfile
 	ledger *client.Client
+	// user has no name for the profile's own client.
+	user client.User
+	// revoked ends when a reload removes or changes the caller, and at the shutdown. So do the caller's streams.
+	revoked context.Context
+	revoke  context.CancelFunc
+	// expiry is zero except for a JWT.
+	expiry time.Time
+}
+
+// identitySet is everyone that the gateway serves. It is immutable, and a reload replaces it.
+type identitySet struct {
+	*openedProfile
+	// callers is indexed by digests, so the time of a lookup shows nothing about a token.
+	callers map[tokenDigest]*caller
+	// oidc is nil unless the gateway accepts JWTs.
+	oidc *oidcVerifier
 }
 
 // loadIdentities implements reloader.load.
-func (g *gateway) loadIdentities(options *Options, watch func(string) string) (err error) {
-	previous, next := g.identities.Load(), &identitySet{}
-	if next.profile, err = config.LoadClientProfile(watch(options.ProfilePath)); err != nil {
+func (g *gateway) loadIdentities(options *Options, watch func(string) string) error {
+	file, users, err := loadUsers(options, watch)
+	if err != nil {
 		return err
 	}
-	if next.directory, err = ledger.NewDirectory(next.profile.Directory, crypto.NewSuite()); err != nil {
-		return fmt.Errorf("profile %s: %w", options.ProfilePath, err)
+	previous, next := g.identities.Load(), &identitySet{callers: map[tokenDigest]*caller{}}
+	if previous == nil {
+		previous = &identitySet{}
 	}
+	if next.openedProfile, err = previous.reopenProfile(watch(options.ProfilePath)); err != nil {
+		return err
+	}
+	if err := g.addCallers(next, previous, file, users); err != nil {
+		g.retireIdentities(next, previous)
+		return fmt.Errorf("--users %s: %w", options.UsersPath, err)
+	}
+	g.identities.Store(next)
+	g.retireIdentities(previous, next)
+	return nil
+}
+
+// loadUsers returns the user of each token. That of the profile's own client has no name.
+func loadUsers(options *Options, watch func(string) string) (*usersFile, map[tokenDigest]client.User, error) {
 	digest, err := loadOrCreateToken(options.TokenPath, watch)
 	if err != nil {
-		return fmt.Errorf("--token-file: %w", err)
+		return nil, nil, fmt.Errorf("--token-file: %w", err)
 	}
-	switch {
-	case previous == nil:
-		next.ledger, err = client.Open(options.ProfilePath)
-	case proto.Equal(previous.profile, next.profile):
-		next.ledger = previous.ledger
-	default:
-		next.ledger, err = previous.ledger.OpenSuccessor(options.ProfilePath)
-	}
-	if err != nil {
-		return err
-	}
-	next.callers = map[tokenDigest]caller{digest: {identitySet: next, ledger: next.ledger}}
-	next.replaced, next.markReplaced = context.WithCancel(g.stopping)
-	if g.identities.Store(next); previous != nil {
-		if previous.markReplaced(); previous.ledger != next.ledger {
-			// By then, every request that has the earlier client has ended its wait for the ledger.
-			time.AfterFunc(requestTimeout+2*g.timeout, func() { _ = previous.ledger.Close() })
+	file, users := &usersFile{}, map[tokenDigest]client.User{digest: {}}
+	if options.UsersPath != "" {
+		if file, err = loadUsersFile(watch(options.UsersPath)); err != nil {
+			return nil, nil, fmt.Errorf("--users %s: %w", options.UsersPath, err)
 		}
 	}
+	for _, user := range file.users {
+		if digest, err = loadOrCreateToken(user.tokenPath, watch); err != nil {
+			return nil, nil, fmt.Errorf("token of user %q: %w", user.name, err)
+		}
+		if _, isTaken := users[digest]; isTaken {
+			return nil, nil, fmt.Errorf("the token of user %q, in %s, is also another user's or the gateway's", user.name, user.tokenPath)
+		}
+		users[digest] = file.buildUser(user.name, user.roles)
+	}
+	return file, users, nil
+}
+
+// reopenProfile returns p, which may be nil, if the file at path is unchanged.
+func (p *openedProfile) reopenProfile(path string) (next *openedProfile, err error) {
+	next = &openedProfile{}
+	if next.content, err = config.LoadClientProfile(path); err != nil || p != nil && proto.Equal(p.content, next.content) {
+		return p, err
+	}
+	if next.directory, err = ledger.NewDirectory(next.content.Directory, crypto.NewSuite()); err != nil {
+		return nil, fmt.Errorf("profile %s: %w", path, err)
+	}
+	if p == nil {
+		next.ledger, err = client.Open(path)
+	} else {
+		next.ledger, err = p.ledger.OpenSuccessor(path)
+	}
+	return next, err
+}
+
+// addCallers reuses the unchanged callers of previous, so that their streams continue.
+func (g *gateway) addCallers(next, previous *identitySet, file *usersFile, users map[tokenDigest]client.User) (err error) {
+	newCaller := func(user client.User) *caller {
+		c := &caller{openedProfile: next.openedProfile, ledger: next.ledger, user: user}
+		c.revoked, c.revoke = context.WithCancel(g.stopping)
+		return c
+	}
+	// A role that the profile lacks would otherwise show only at a user's first request.
+	for role := range file.roles {
+		if _, err := next.ledger.WithUser(file.buildUser("with the role "+role, []string{role})); err != nil {
+			return err
+		}
+	}
+	hasSameProfile := next.openedProfile == previous.openedProfile
+	for digest, user := range users {
+		if c := previous.callers[digest]; c != nil && hasSameProfile && reflect.DeepEqual(c.user, user) {
+			next.callers[digest] = c
+		} else if next.callers[digest] = newCaller(user); user.Name != "" {
+			if next.callers[digest].ledger, err = next.ledger.WithUser(user); err != nil {
+				return err
+			}
+		}
+	}
+	if v := previous.oidc; v != nil && hasSameProfile && reflect.DeepEqual(v.file.oidc, file.oidc) && reflect.DeepEqual(v.file.roles, file.roles) {
+		next.oidc = v
+	} else if file.oidc != nil {
+		next.oidc = newOIDCVerifier(file, newCaller(client.User{}))
+	}
 	return nil
+}
+
+// retireIdentities ends what retired has and kept has not.
+func (g *gateway) retireIdentities(retired, kept *identitySet) {
+	for digest, c := range retired.callers {
+		if kept.callers[digest] != c {
+			c.revoke()
+		}
+	}
+	if retired.oidc != nil && retired.oidc != kept.oidc {
+		retired.oidc.owner.revoke()
+	}
+	if retired.openedProfile != nil && retired.openedProfile != kept.openedProfile {
+		// By then, every request that has this client has ended its wait for the ledger.
+		time.AfterFunc(requestTimeout+2*g.timeout, func() { _ = retired.ledger.Close() })
+	}
 }
 
 func (g *gateway) closeClient() { _ = g.identities.Load().ledger.Close() } // Close never fails.

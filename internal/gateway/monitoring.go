@@ -22,7 +22,7 @@ const (
 	readinessTimeout  = 2 * time.Second
 )
 
-// readiness caches the last probe of one identitySet.
+// readiness caches the last probe of one profile.
 type readiness struct {
 	mutex    sync.Mutex
 	probedAt time.Time
@@ -45,14 +45,14 @@ func (g *gateway) serveProbe(writer http.ResponseWriter, request *http.Request) 
 	return true
 }
 
-func (s *identitySet) checkReadiness() error {
-	s.readiness.mutex.Lock()
-	defer s.readiness.mutex.Unlock()
-	if time.Since(s.readiness.probedAt) > readinessLifetime {
-		s.readiness.err = probeLedger(s.ledger)
-		s.readiness.probedAt = time.Now()
+func (p *openedProfile) checkReadiness() error {
+	p.readiness.mutex.Lock()
+	defer p.readiness.mutex.Unlock()
+	if time.Since(p.readiness.probedAt) > readinessLifetime {
+		p.readiness.err = probeLedger(p.ledger)
+		p.readiness.probedAt = time.Now()
 	}
-	return s.readiness.err
+	return p.readiness.err
 }
 
 // probeLedger returns nil once a collection answers. It prefers the private one, which no partner sees or can stop.

@@ -267,7 +267,7 @@ paths:
         default: {$ref: "#/components/responses/NotSent"}
 components:
   securitySchemes:
-    bearer: {type: http, scheme: bearer, description: The content of the gateway's token file.}
+    bearer: {type: http, scheme: bearer, description: The content of a token file or an OpenID Connect JWT.}
   parameters:
     collection: {name: collection, in: path, required: true, schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
@@ -285,7 +285,7 @@ components:
       required: true
       description: |
         1 to 64 printable ASCII characters without a quote or a backslash, optionally in quotes. Within 24 hours, the
-        same key and body return the first outcome and execute nothing. All callers of one profile share the keys.
+        same key and body return the first outcome and execute nothing. Each user has its own keys.
       schema: {type: string}
     disclose:
       name: disclose
@@ -414,7 +414,8 @@ components:
         id: {type: string}
         time: {type: string, format: date-time}
         company: {type: string}
-        client: {type: string}
+        client: {type: string, description: "CLIENT:USER for a user."}
+        roles: {type: string, description: Separated by commas.}
     Value:
       allOf: [{$ref: "#/components/schemas/ValueFields"}]
       unevaluatedProperties: false

@@ -86,7 +86,7 @@ func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // callerKey is the context key of a request's caller.
 type callerKey struct{}
 
-func (g *gateway) serveCaller(from caller, writer http.ResponseWriter, request *http.Request) {
+func (g *gateway) serveCaller(from *caller, writer http.ResponseWriter, request *http.Request) {
 	g.mux.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, from)))
 }
 
@@ -109,7 +109,7 @@ func (g *gateway) dispatchMethod(candidates []route, writer http.ResponseWriter,
 		g.sendProblem(writer, newProblem(codeWrongMethod, "this path takes %s", strings.Join(methods, ", ")))
 		return
 	}
-	e := g.newExchange(request.Context().Value(callerKey{}).(caller), writer, request)
+	e := g.newExchange(request.Context().Value(callerKey{}).(*caller), writer, request)
 	g.metrics.runningRequests.Inc()
 	defer func() {
 		e.close()

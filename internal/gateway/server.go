@@ -56,6 +56,8 @@ type Options struct {
 	CertificatePath, KeyPath string
 	// TokenPath names the file of the bearer token, which Run creates if it is absent.
 	TokenPath string
+	// UsersPath names the file of further callers, or is empty.
+	UsersPath string
 	// Timeout bounds each request's wait for the ledger.
 	Timeout time.Duration
 }

@@ -19,7 +19,7 @@ const (
 // stream is a response of unknown length. It holds one buffer: a write blocks while
 // the reader is slow, which stops the SDK's iterator from requesting more pages.
 type stream struct {
-	// ctx ends when the caller disconnects, a flush fails, the identities are reloaded or the shutdown begins.
+	// ctx ends when the caller disconnects, a flush fails, the caller's rights end or the shutdown begins.
 	ctx    context.Context
 	cancel context.CancelFunc
 	writer *deadlineWriter
@@ -44,8 +44,12 @@ func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
 	writer := &deadlineWriter{response: e.writer, account: account}
 	account.Disconnect = writer.interruptWrites
 	s := &stream{writer: writer, keepAlive: keepAlive, buffer: bufio.NewWriterSize(writer, writeChunkBytes)}
-	s.ctx, s.cancel = context.WithCancel(pagebudget.WithAccount(e.request.Context(), account))
-	unregister := context.AfterFunc(e.replaced, s.cancel)
+	if ctx := pagebudget.WithAccount(e.request.Context(), account); e.expiry.IsZero() {
+		s.ctx, s.cancel = context.WithCancel(ctx)
+	} else {
+		s.ctx, s.cancel = context.WithDeadline(ctx, e.expiry)
+	}
+	unregister := context.AfterFunc(e.revoked, s.cancel)
 	s.release = func() {
 		unregister()
 		slot.Release()

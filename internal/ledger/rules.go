@@ -35,6 +35,8 @@ type Rules struct {
 
 	// HasSessions: submissions share HPKE sessions, and are signed outside the ciphertext.
 	HasSessions bool
+	// HasPermissions: a credential may have several roles, prefixes and users. Contracts and histories show the roles.
+	HasPermissions bool
 	// RequiresClientFormat: a submission executes only if its envelope names the format of its block, or a later one.
 	RequiresClientFormat bool
 

@@ -13,6 +13,7 @@ func buildFormat3Rules() Rules {
 	rules.HasTimedCheckpoints = true
 
 	// Decryption and authentication.
+	rules.HasPermissions = true
 	rules.RequiresClientFormat = true
 
 	// Outcomes and retries.

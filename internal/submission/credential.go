@@ -20,13 +20,16 @@ const MaxCredentialBytes = 8 << 10
 // IssueCredential signs credential with its company's authority key.
 func IssueCredential(authority crypto.Signer, credential *wire.Credential) *wire.SignedCredential {
 	encoded := wire.Encode(credential)
+	if len(credential.ProtoReflect().GetUnknown()) > 0 { // See SetPermissions.
+		return &wire.SignedCredential{Credential: encoded, Signature: append(authority.Sign(framePermissions(encoded)), permissionsMarker)}
+	}
 	return &wire.SignedCredential{Credential: encoded, Signature: authority.Sign(frameCredential(encoded))}
 }
 
 // VerifyCredential returns the content of signed, or nil unless the authority of its company has signed it.
 func VerifyCredential(directory *ledger.Directory, signed *wire.SignedCredential) *wire.Credential {
 	c, err := parseCredential(wire.Encode(signed))
-	if err != nil || c.buildVerifier(directory) == nil {
+	if err != nil || c.isUser || c.buildVerifier(directory) == nil {
 		return nil
 	}
 	return &c.Credential
@@ -44,6 +47,12 @@ type credential struct {
 	signed  wire.SignedCredential
 	encoded []byte
 	digest  ledger.Hash
+	roles   []string
+	// limits has the grants of the credential and those of its user, for each that is limited to prefixes.
+	limits [][]*wire.Grant
+	isUser bool
+	// permissionsErr invalidates the signature, and leaves the credential well-formed, as it is in the earlier formats.
+	permissionsErr error
 	// lastVector is used only by clients.
 	lastVector atomic.Pointer[decodedVector]
 }
@@ -58,6 +67,7 @@ func parseCredential(encoded []byte) (*credential, error) {
 		len(c.PublicKey) != crypto.PublicKeySize {
 		return nil, errors.New("credential is malformed")
 	}
+	c.permissionsErr = c.parsePermissions()
 	return c, nil
 }
 
@@ -65,7 +75,7 @@ func parseCredential(encoded []byte) (*credential, error) {
 // authority of the credential's company signed it.
 func (c *credential) buildVerifier(directory *ledger.Directory) crypto.Verifier {
 	company := directory.FindCompany(ledger.CompanyID(c.Company))
-	if company == nil || !company.Authority.Verify(frameCredential(c.signed.Credential), c.signed.Signature) {
+	if company == nil || !c.isSignedBy(company.Authority) {
 		return nil
 	}
 	verifier, err := directory.Suite.NewVerifier(c.PublicKey)
@@ -129,5 +139,5 @@ func (c *credential) permitsTransaction(dependencies, descriptorIDs []ledger.Col
 			return false
 		}
 	}
-	return true
+	return c.checkPrefixes(transaction) == nil
 }

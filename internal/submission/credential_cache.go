@@ -32,6 +32,7 @@ type cachedCredential struct {
 	clientHash       ledger.Hash
 	nameHash         ledger.Hash
 	scopeHash        ledger.Hash
+	author           string
 	format1ClientIDs []contract.ClientID
 	getVerifier      func() crypto.Verifier
 	dependencyChecks map[ledger.CollectionID]func() bool
@@ -87,6 +88,7 @@ func (c *credentialCache) loadCredential(digest ledger.Hash, encoded []byte) *ca
 	}
 	cached := &cachedCredential{
 		credential: parsed, clientHash: computeClientHash(parsed.PublicKey), nameHash: parsed.computeNameHash(),
+		author:           parsed.formatAuthor(),
 		scopeHash:        parsed.computeScopeHash(),
 		clientKey:        [crypto.PublicKeySize]byte(parsed.PublicKey),
 		format1ClientIDs: parsed.decodeFormat1ClientIDs(),

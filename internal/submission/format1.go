@@ -80,7 +80,7 @@ func (o *Opener) Authenticate(submissions []*Opened) {
 	var candidates []*Opened
 	var items []crypto.SignedMessage
 	for _, opened := range submissions {
-		if opened == nil || opened.format1 == nil || opened.isAuthentic || opened.credential == nil {
+		if opened == nil || opened.format1 == nil || opened.isAuthentic || opened.credential == nil || opened.credential.hasPermissions() {
 			continue
 		}
 		candidates = append(candidates, opened)

@@ -165,7 +165,7 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 	switch {
 	case o.hasWrongKeyEpoch:
 		return wire.Reason_REASON_WRONG_KEY_EPOCH
-	case o.hasInvalidCertification():
+	case o.hasInvalidCertification(), o.certification != nil && o.credential.hasPermissions() && !header.GetRules().HasPermissions:
 		return wire.Reason_REASON_UNAUTHORIZED
 	case header.GetRules().RequiresClientFormat && o.clientFormat < header.GetFormat():
 		return wire.Reason_REASON_CLIENT_TOO_OLD

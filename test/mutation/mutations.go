@@ -153,7 +153,7 @@ var mutations = []mutation{
 	disable("Submission expiry", "internal/submission/opened.go", "header.IsExpired(envelope)"),
 	disable("Submission in the right section", "internal/submission/opened.go", "shard != int(envelope.Shard) || isCrossShard != envelope.CrossShard"),
 	disable("Credential: of a member", "internal/submission/opened.go", "!collection.HasMember(ledger.CompanyID(envelope.Company))"),
-	disable("Credential: the authority's signature", "internal/submission/credential.go", "!company.Authority.Verify(frameCredential(c.signed.Credential), c.signed.Signature)"),
+	disable("Credential: the authority's signature", "internal/submission/credential.go", "!c.isSignedBy(company.Authority)"),
 	{"Credential: not before", "internal/submission/credential.go", "c.NotBefore <= unixSeconds", "true"},
 	{"Credential: not after", "internal/submission/credential.go", "unixSeconds <= c.NotAfter", "true"},
 	{"Credential: collection", "internal/submission/credential.go", "ledger.CollectionID(s) == collection.ID", "true"},

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -37,7 +38,10 @@ type Records interface {
 }
 
 // Caller is what a credential says about its holder.
-type Caller struct{ Company, Client, Role string }
+type Caller struct {
+	Company, Client string
+	Roles           []string
+}
 
 // Call is the input of one call. DeclareKeys uses only its first four fields.
 type Call struct {
@@ -191,7 +195,17 @@ func (*keyValue) Type() string { return "key" }
 // contextValue is the ctx parameter.
 type contextValue machine
 
-var contextFields = []string{"client", "collection", "company", "position", "role", "time", "time_ns", "timestamp"}
+var (
+	format2ContextFields = []string{"client", "collection", "company", "position", "role", "time", "time_ns", "timestamp"}
+	contextFields        = append(slices.Clip(format2ContextFields), "roles")
+)
+
+func (b *Budget) getContextFields() []string {
+	if b.UsesFormat1Dialect || b.UsesFormat2Dialect {
+		return format2ContextFields
+	}
+	return contextFields
+}
 
 func (*contextValue) Type() string        { return "ctx" }
 func (*contextValue) AttrNames() []string { return contextFields }
@@ -208,7 +222,13 @@ func (c *contextValue) Attr(name string) (starlark.Value, error) {
 	case "position":
 		return starlark.MakeUint64(call.Position), nil
 	case "role":
-		return starlark.String(call.Caller.Role), nil
+		return starlark.String(cmp.Or(call.Caller.Roles...)), nil
+	case "roles":
+		// One tuple serves the whole call, since a field's charge is fixed.
+		for index := len(c.roles); index < len(call.Caller.Roles); index++ {
+			c.roles = append(c.roles, starlark.String(call.Caller.Roles[index]))
+		}
+		return c.roles, nil
 	case "time":
 		return starlark.MakeInt64(call.TimestampNs / int64(time.Second)), nil
 	case "time_ns":

@@ -36,7 +36,7 @@ func wrapBody(body string) string {
 func newCall(arguments string) *Call {
 	return &Call{
 		Collection: "maker", Function: "run", Arguments: []byte(arguments),
-		Caller: Caller{Company: "maker", Client: "app", Role: "clerk"}, TimestampNs: 1893456000_000000007, Position: 9,
+		Caller: Caller{Company: "maker", Client: "app", Roles: []string{"clerk"}}, TimestampNs: 1893456000_000000007, Position: 9,
 		Records: &memoryRecords{stored: map[string]string{":r": `{"a":[1,2]}`, "all:d": "dependency"}},
 	}
 }

@@ -185,7 +185,7 @@ func (b *Budget) getPredeclared() starlark.StringDict {
 	switch {
 	case b.UsesFormat1Dialect:
 		return format1Predeclared
-	case b.LacksMessages:
+	case b.UsesFormat2Dialect:
 		return format2Predeclared
 	default:
 		return predeclared

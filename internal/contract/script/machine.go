@@ -54,8 +54,8 @@ type Budget struct {
 	UsesFormat1Dialect bool
 	// HasFormat2KeyLimit allows a call ledger.MaxFormat2Keys, and charges every lookup for all of its keys.
 	HasFormat2KeyLimit bool
-	// LacksMessages makes Compile omit the functions for messages, as blocks of format 2 do.
-	LacksMessages bool
+	// UsesFormat2Dialect makes Compile omit ctx.roles and the functions for messages.
+	UsesFormat2Dialect bool
 }
 
 // Consume deducts stepCount and reports whether that many steps were left.
@@ -86,8 +86,9 @@ type machineState struct {
 	call   *Call
 	keys   []Key
 	events []Event
-	// keyIndexes is by collection and name. It is set once there are over maxSearchedKeys.
+	// keyIndexes is by Key.getID. It is set once there are over maxSearchedKeys.
 	keyIndexes map[[3]string]int
+	roles      starlark.Tuple
 	// parameters saves the call of an entry point an allocation.
 	parameters [2]starlark.Value
 	// buffer is the scratch space of text.go and json.go.

@@ -80,7 +80,7 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 func parseSource(fileName, source string, budget *Budget) (*syntax.File, *rewriter, starlark.StringDict) {
 	file, err := parseWithFixedLetters(fileName, source)
 	failOnError(err)
-	r := &rewriter{predeclared: budget.getPredeclared()}
+	r := &rewriter{predeclared: budget.getPredeclared(), contextFields: budget.getContextFields()}
 	return file, r, r.rewriteFile(file)
 }
 

@@ -28,7 +28,8 @@ type cost struct{ steps, bytes int }
 // rewriter turns a syntax tree into one whose every operation is metered. It
 // rejects each node type that it does not know, so new syntax is never unmetered.
 type rewriter struct {
-	predeclared starlark.StringDict
+	predeclared   starlark.StringDict
+	contextFields []string
 	// total grows with each node visited. A body's cost is the growth while it is visited.
 	total                cost
 	depth, functionDepth int
@@ -225,7 +226,7 @@ func (r *rewriter) rewriteExpression(expression syntax.Expr) syntax.Expr {
 		}
 	case *syntax.DotExpr:
 		// No type of the interpreter has an attribute with one of these names.
-		if !slices.Contains(contextFields, e.Name.Name) {
+		if !slices.Contains(r.contextFields, e.Name.Name) {
 			failAt(e.Name.NamePos, ".%s is not a field of ctx; call a method, or index a dict with [\"%[1]s\"]", e.Name.Name)
 		}
 		r.total.steps += callSteps

@@ -125,6 +125,25 @@ func (f *fixture) newCall() *script.Call {
 	return &script.Call{Collection: "collection", Position: f.position, Print: func(text string) { f.result.Output = append(f.result.Output, text) }}
 }
 
+// roleList is the argument role: a string, or a list of them.
+type roleList []string
+
+// Unpack implements starlark.Unpacker.
+func (r *roleList) Unpack(value starlark.Value) error {
+	list, isList := value.(*starlark.List)
+	if !isList {
+		list = starlark.NewList([]starlark.Value{value})
+	}
+	for element := range list.Elements() {
+		role, isString := starlark.AsString(element)
+		if !isString {
+			return fmt.Errorf("got %s, expected a string", element.Type())
+		}
+		*r = append(*r, role)
+	}
+	return nil
+}
+
 // callContract implements t.call, t.expect_refusal and t.expect_failure.
 func (f *fixture) callContract(thread *starlark.Thread, b *starlark.Builtin, positional starlark.Tuple, named []starlark.Tuple) (starlark.Value, error) {
 	call := f.newCall()
@@ -132,7 +151,7 @@ func (f *fixture) callContract(thread *starlark.Thread, b *starlark.Builtin, pos
 	var arguments starlark.Value = starlark.None
 	unixSeconds := int64(defaultTime)
 	err := starlark.UnpackArgs(b.Name(), positional, named, "function", &call.Function, "args?", &arguments, "company?", &call.Caller.Company,
-		"role?", &call.Caller.Role, "client?", &call.Caller.Client, "time?", &unixSeconds, "collection?", &call.Collection)
+		"role?", (*roleList)(&call.Caller.Roles), "client?", &call.Caller.Client, "time?", &unixSeconds, "collection?", &call.Collection)
 	if err != nil {
 		return nil, err
 	}

@@ -49,7 +49,7 @@ func (c ceremony) reissueProfile(d *Directory, original profileFile) profileFile
 func TestReissuedProfileKeepsKeyAndPermissions(t *testing.T) {
 	t.Parallel()
 	c, d := foundCompany(t)
-	original := c.issueProfile(d, provision.ClientSpec{Name: "app", Role: "clerk", ReadOnly: true, Scopes: []provision.Scope{ParseScope("a:all")}})
+	original := c.issueProfile(d, provision.ClientSpec{Name: "app", Roles: []string{"clerk"}, ReadOnly: true, Scopes: []provision.Scope{ParseScope("a:all")}})
 	c.requireNoError(os.RemoveAll(filepath.Join(d.path, clientsDirectoryName)))
 	d.env.Now = d.env.Now.Add(time.Minute)
 	if reissued := c.reissueProfile(d, original); len(reissued.Credentials) != 1 || !proto.Equal(reissued.credential, original.credential) {

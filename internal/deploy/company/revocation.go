@@ -35,9 +35,13 @@ type IssuedClient struct {
 	Key  string `json:"key"`
 	Name string `json:"name"`
 	// Scopes is in the syntax of ParseScope, and empty for all collections at IssuedAt.
-	Scopes               []string  `json:"scopes,omitempty"`
-	ReadOnly             bool      `json:"read_only,omitempty"`
+	Scopes   []string `json:"scopes,omitempty"`
+	ReadOnly bool     `json:"read_only,omitempty"`
+	// Role has the roles, separated by commas.
 	Role                 string    `json:"role,omitempty"`
+	Readable             []string  `json:"readable,omitempty"`
+	Writable             []string  `json:"writable,omitempty"`
+	ServesUsers          bool      `json:"serves_users,omitempty"`
 	AdministersContracts bool      `json:"administers_contracts,omitempty"`
 	IssuedAt             time.Time `json:"issued_at,omitzero"`
 	ExpiresAt            time.Time `json:"expires_at,omitzero"`
@@ -62,7 +66,8 @@ func (d *Directory) recordClient(client provision.ClientSpec, profile *wire.Clie
 	}
 	fingerprint := transport.ComputeKeyFingerprint(certificate)
 	record := IssuedClient{
-		Key: hex.EncodeToString(publicKey), Name: client.Name, Scopes: formatScopes(client.Scopes), ReadOnly: client.ReadOnly, Role: client.Role,
+		Key: hex.EncodeToString(publicKey), Name: client.Name, Scopes: formatScopes(client.Scopes), ReadOnly: client.ReadOnly,
+		Role: strings.Join(client.Roles, ","), Readable: client.Readable, Writable: client.Writable, ServesUsers: client.ServesUsers,
 		AdministersContracts: client.AdministersContracts, IssuedAt: d.env.Now.UTC(), ExpiresAt: d.env.Now.Add(client.Lifetime).UTC(),
 		HasNamedOutcomes: true, CertificateFingerprint: fingerprint[:],
 	}

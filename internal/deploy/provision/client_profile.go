@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,8 +21,6 @@ const DefaultCredentialLifetime = 10 * 365 * 24 * time.Hour
 // credentialBackdating tolerates block times that are behind the issuer's clock.
 const credentialBackdating = 24 * time.Hour
 
-const maxRoleBytes = 64
-
 // maxListedDependencies keeps the credentials of a client without scopes below submission.MaxCredentialBytes.
 const maxListedDependencies = ledger.MaxAddedDependencies
 
@@ -34,8 +31,12 @@ type ClientSpec struct {
 	// their current dependencies. No credential covers a later collection, whose log would lack the client's revocation.
 	Scopes   []Scope
 	ReadOnly bool
-	// Role is a label that contracts see.
-	Role string
+	// Roles are labels that contracts see.
+	Roles []string
+	// Readable and Writable list COLLECTION:PREFIX. Unless both are empty, the client reaches no other key.
+	Readable, Writable []string
+	// ServesUsers lets the client act for users, each with some of its roles and keys.
+	ServesUsers bool
 	// AdministersContracts allows approving contracts on the company's behalf.
 	AdministersContracts bool
 	// Lifetime of zero means DefaultCredentialLifetime.
@@ -53,9 +54,6 @@ type Scope struct {
 // BuildClientProfile returns the profile of a new client, with its own keys. The
 // directory of a scoped client holds only its collections and their dependencies.
 func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddress AddressFunc) (*wire.ClientProfile, error) {
-	if len(client.Role) > maxRoleBytes || !utf8.ValidString(client.Role) {
-		return nil, fmt.Errorf("role of client %q must be UTF-8 of at most %d bytes", client.Name, maxRoleBytes)
-	}
 	if client.ReadOnly && client.AdministersContracts {
 		return nil, fmt.Errorf("client %q cannot both be read-only and administer contracts", client.Name)
 	}
@@ -64,11 +62,14 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 		return nil, fmt.Errorf("generate key of client %q: %w", client.Name, err)
 	}
 	credentials, err := m.resolveScopes(client.Scopes)
+	if err == nil {
+		credentials, err = m.applyPermissions(client, credentials)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("scope of client %q: %w", client.Name, err)
 	}
 	for _, credential := range credentials {
-		credential.ReadOnly, credential.Role, credential.AdministersContracts = client.ReadOnly, client.Role, client.AdministersContracts
+		credential.ReadOnly, credential.AdministersContracts = client.ReadOnly, client.AdministersContracts
 		credential.NotBefore = env.Now.Add(-credentialBackdating).Unix()
 		credential.NotAfter = env.Now.Add(cmp.Or(client.Lifetime, DefaultCredentialLifetime)).Unix()
 	}

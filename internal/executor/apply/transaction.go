@@ -130,6 +130,7 @@ func (r *Run) collectArguments(s *sectionRun, t *plan.Transaction) (loadedBytes 
 // executeBody runs an admitted transaction on r.arguments with at most maxSteps, and changes no record.
 func (r *Run) executeBody(s *sectionRun, t *plan.Transaction, maxSteps int) (effect contract.Effect, err error) {
 	env := &r.environment
+	env.CallerRoles = t.Opened.GetRoles()
 	env.Position, env.Caller, env.Steps, env.UsedSteps = t.Position, t.Opened.GetCredential(), min(maxSteps, script.MaxSteps), 0
 	if !env.Rules.DeclaresSteps {
 		env.Steps = min(maxSteps, s.getBlockSteps(t))
@@ -192,7 +193,7 @@ func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.E
 		r.changes.AddTransaction(
 			t.Position,
 			t.Opened.Submission.Envelope.Company,
-			t.Opened.GetCredential().ClientName,
+			t.Opened.GetAuthor(r.environment.Rules),
 			effect.Result.Events,
 		)
 	}

@@ -134,8 +134,14 @@ func (s *queryStorage) LoadChanges(height uint64) (query.BlockChanges, error) {
 		record.Writes,
 		func(write *wire.RecordWrite) bool { return records.Namespace(write.Namespace) != s.namespace },
 	)
+	if !s.canReadAllKeys() {
+		record.Events = nil
+	}
 	return query.BlockChanges{Writes: writes, Events: record.Events, ByteCount: len(encoded)}, err
 }
+
+// canReadAllKeys reports whether the signer may see events and stored results, which do not say from which keys they come.
+func (s *queryStorage) canReadAllKeys() bool { return s.submission.CanReadAllKeys(s.collection.ID) }
 
 func (s *queryStorage) LoadOutcome(idempotencyKey []byte, position uint64) ([]byte, error) {
 	outcome, err := apply.Loader{
@@ -160,6 +166,10 @@ func (s *queryStorage) LoadOutcome(idempotencyKey []byte, position uint64) ([]by
 	if s.header.GetRules().HidesUnreadablePositions {
 		filter := s.submission.NewVectorFilter(s.builder.Collection)
 		disclosed.AddedDependencies, disclosed.DependencyPositions = filter.FilterVector(disclosed.AddedDependencies, positions)
+	}
+	isLimited := func(id uint64) bool { return !s.submission.CanReadAllKeys(ledger.CollectionID(id)) }
+	if result := outcome.Result; result != nil && (!s.canReadAllKeys() || slices.ContainsFunc(outcome.ReadCollections, isLimited)) {
+		disclosed.Result = &wire.Result{Verdict: result.Verdict, Reason: result.Reason, OperationIndex: result.OperationIndex}
 	}
 	if outcome.IsFence {
 		disclosed.IsFence, disclosed.UnboundDigest = true, outcome.UnboundDigest

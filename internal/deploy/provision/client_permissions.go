@@ -1,0 +1,56 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const (
+	maxRoleBytes = 64
+	// maxPermissionBytes keeps a credential with the most dependencies below submission.MaxCredentialBytes.
+	maxPermissionBytes = 3 << 10
+)
+
+// applyPermissions gives credentials the roles and prefixes of client, and omits those that no prefix concerns.
+func (m *Member) applyPermissions(client ClientSpec, credentials []*wire.Credential) (kept []*wire.Credential, _ error) {
+	roles := slices.DeleteFunc(slices.Clone(client.Roles), func(role string) bool { return role == "" })
+	if slices.ContainsFunc(roles, func(role string) bool {
+		return len(role) > maxRoleBytes || !utf8.ValidString(role) || strings.ContainsFunc(role, unicode.IsControl)
+	}) {
+		return nil, fmt.Errorf("a role must be UTF-8 of at most %d bytes, without control characters", maxRoleBytes)
+	}
+	covered := m.listCoveredCollections(credentials)
+	grants, err := submission.ParseGrants(m.Parameters, client.Readable, client.Writable, func(id ledger.CollectionID) bool { return slices.Contains(covered, id) })
+	if err != nil {
+		return nil, err
+	}
+	if client.AdministersContracts && (client.ServesUsers || len(grants) > 0) {
+		return nil, errors.New("it cannot administer contracts if it serves users or is limited to prefixes")
+	}
+	for _, credential := range credentials {
+		permissions := &wire.Permissions{HasPrefixLimit: len(grants) > 0, ServesUsers: client.ServesUsers}
+		if len(roles) > 0 {
+			credential.Role, permissions.FurtherRoles = roles[0], roles[1:]
+		}
+		var isUsable bool
+		permissions.Grants, isUsable = submission.SelectGrants(grants, m.Directory.FindCollection(ledger.CollectionID(credential.Collection)))
+		if size := permissions.SizeVT(); size > maxPermissionBytes {
+			return nil, fmt.Errorf("the roles and prefixes of one collection take %d bytes, expected at most %d", size, maxPermissionBytes)
+		}
+		if submission.SetPermissions(credential, permissions); isUsable || len(grants) == 0 {
+			kept = append(kept, credential)
+		}
+	}
+	if len(kept) == 0 && len(credentials) > 0 {
+		return nil, errors.New("no prefix is in a collection that it may use")
+	}
+	return kept, nil
+}

@@ -1,0 +1,72 @@
+package submission_test
+
+import (
+	"slices"
+	"testing"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// admitWithPermissions seals transaction as a modified client would, after editSignature has changed its credential.
+func (f *fixture) admitWithPermissions(permissions *wire.Permissions, editSignature func([]byte) []byte, transaction *contract.Transaction, format ledger.Format) wire.Reason {
+	seed, publicKey, err := crypto.GenerateSigningKey(f.random)
+	credential := &wire.Credential{
+		Company: uint32(maker), PublicKey: require.Value(publicKey, err), NotAfter: 1 << 40, Collection: uint64(f.private.ID), Role: "clerk", AdministersContracts: true,
+	}
+	submission.SetPermissions(credential, permissions)
+	signed := submission.IssueCredential(require.Value(f.Directory.Suite.NewSigner(f.consortium.GetMember(maker).AuthoritySeed)), credential)
+	signed.Signature = editSignature(signed.Signature)
+	draft := f.newDraft(transaction)
+	draft.Cluster.Shard, draft.IsCrossShard = transaction.Locate(f.Directory.ShardCount)
+	sealed := require.Value(require.Value(submission.NewIdentity(f.Directory.Suite, seed, []*wire.SignedCredential{signed})).Seal(f.session, draft))
+	header := newHeader()
+	header.FormatVersion = format.Encode()
+	return f.Openers[f.private.ID].Open(require.Value(ledger.ParseSubmission(f.private, sealed.Encoded))).Admit(0, header)
+}
+
+func TestUserCannotExceedItsCredential(t *testing.T) {
+	f, write := newFixture(t), buildIncrement("k")
+	approval := require.Value(contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte("k"), Approval: &wire.Approval{Contract: "c"}})))
+	messageScan := require.Value(contract.Parse(wire.Encode(&wire.Transaction{
+		IdempotencyKey: []byte("k"), Inspection: &wire.Inspection{}, Query: &wire.Query{Kind: &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: []byte("mo")}}},
+	})))
+	grant := func(prefix string) []*wire.Grant { return []*wire.Grant{{Prefix: []byte(prefix), AllowsWrites: true}} }
+	addUser := func(name, role, prefix string) func([]byte) []byte {
+		return func(signature []byte) []byte {
+			return wire.AppendEncoded(signature, &wire.User{Name: name, Roles: []string{role}, Grants: grant(prefix)})
+		}
+	}
+	keep, removeMarker := slices.Clone[[]byte], func(signature []byte) []byte { return signature[:crypto.SignatureSize] }
+	delegation, limited := &wire.Permissions{ServesUsers: true}, &wire.Permissions{ServesUsers: true, HasPrefixLimit: true, Grants: grant("other")}
+	for name, test := range map[string]struct {
+		permissions   *wire.Permissions
+		editSignature func([]byte) []byte
+		transaction   *contract.Transaction
+		expected      wire.Reason
+	}{
+		"the user's prefix":        {delegation, addUser("ana", "clerk", "count"), write, admitted},
+		"beyond the user's prefix": {delegation, addUser("ana", "clerk", "counters"), write, unauthorized},
+		"beyond the credential's":  {limited, addUser("ana", "clerk", ""), write, unauthorized},
+		"without the user":         {limited, keep, write, unauthorized},
+		"without the marker":       {limited, removeMarker, write, unauthorized},
+		"another role":             {delegation, addUser("ana", "doctor", ""), write, unauthorized},
+		"a role in the name":       {delegation, addUser("ana\x00doctor", "clerk", ""), write, unauthorized},
+		"no delegation":            {&wire.Permissions{FurtherRoles: []string{"doctor"}}, addUser("ana", "clerk", ""), write, unauthorized},
+		"the client's approval":    {delegation, keep, approval, admitted},
+		"a user's approval":        {delegation, addUser("ana", "clerk", ""), approval, unauthorized},
+		"messages, with all keys":  {delegation, addUser("ana", "clerk", ""), messageScan, admitted},
+		"messages, with prefix m":  {delegation, addUser("ana", "clerk", "m"), messageScan, unauthorized},
+	} {
+		if actual := f.admitWithPermissions(test.permissions, test.editSignature, test.transaction, ledger.Format3); actual != test.expected {
+			t.Errorf("%s: got %s, expected %s", name, actual, test.expected)
+		}
+		if actual := f.admitWithPermissions(test.permissions, test.editSignature, test.transaction, ledger.Format2); actual != unauthorized {
+			t.Errorf("%s: got %s in format 2, expected %s", name, actual, unauthorized)
+		}
+	}
+}
