@@ -49,12 +49,20 @@ func (r *Replica) findLinkedHeader(hash []byte) *ledger.Header {
 func (r *Replica) ListUncommitted(tip *ledger.Header) []*Block { return r.listChain(tip.Hash[:]) }
 
 // listChain returns the known blocks that lead to the one with the given hash, in ascending height.
+// If they extend the committed block, it resolves their vectors.
 func (r *Replica) listChain(hash []byte) []*Block {
 	var chain []*Block
 	for e := r.findEntry(hash); e != nil; e = r.findEntry(e.Header.ParentHash) {
 		chain = append(chain, e.Block)
 	}
 	slices.Reverse(chain)
+	if len(chain) > 0 && ledger.Hash(chain[0].Header.ParentHash) == r.committed.Hash {
+		parent := r.committed
+		for _, block := range chain {
+			_ = block.Header.ResolveVector(parent) // Only a block that fails CheckExtends has an error.
+			parent = block.Header
+		}
+	}
 	return chain
 }
 

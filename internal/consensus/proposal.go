@@ -223,13 +223,14 @@ func (r *Replica) verifyReportSignatures(term uint64, reports ...*wire.Report) e
 
 // checkProposedHeader makes the checks that do not involve the application.
 func (r *Replica) checkProposedHeader(e *entry, parent *ledger.Header) error {
+	ancestors := r.listChain(parent.Hash[:])
 	if r.GetLeader() == r.Self {
-		return nil
+		return e.Header.ResolveVector(parent)
 	}
 	if err := r.Directory.CheckExtends(e.Header, parent); err != nil {
 		return err
 	}
-	if HasEpochEnd(r.listChain(parent.Hash[:])) && (e.Header.Term == parent.Term || e.Header.CountBytes() > 0 || e.Header.Change != nil) {
+	if HasEpochEnd(ancestors) && (e.Header.Term == parent.Term || e.Header.CountBytes() > 0 || e.Header.Change != nil) {
 		return fmt.Errorf("block %d follows the end of the epoch, and is not the empty first block of a term", e.Header.Height)
 	}
 	return r.checkMembershipChange(e.Header, parent)

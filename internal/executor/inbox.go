@@ -65,6 +65,8 @@ type inbox struct {
 	// or that the running state transfer covers. next is the first unprepared one.
 	pending          map[uint64]*pendingBlock
 	baseHeight, next uint64
+	// vectorBase is the last executed self-contained header. It may be nil if baseHeight is a checkpoint.
+	vectorBase *ledger.Header
 	// unsupportedHeight is that of an unverified header that failed worker.canExecute.
 	unsupportedHeight uint64
 	// generation is that of the block before next. Retired keys could attest a later block with a lower one.

@@ -125,6 +125,9 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 	p.exchange = exchange.New(
 		env, w.directory.Parameters, w.collection, w.cluster, exchangeStorage{p}, p.siblingThrottle, p.executed.height)
 	p.inbox = newInbox(env, w, p.filters, p.progress, p.quotas.batches)
+	if p.inbox.vectorBase, err = w.loadVectorBase(p.progress.height); err != nil {
+		return nil, err
+	}
 	p.outbox = release.NewOutbox(
 		env, w.releases, p.filters, p.progress.sequence, p.listStoredEnds, p.quotas.bodies, sessionSource{w, p.sessions}.resolveCommitted)
 	p.stallTimer = env.NewTimer(func() {
@@ -339,6 +342,9 @@ func (p *pipeline) finishStep(run *blockRun) {
 	p.run = nil
 	header := run.Block.Header
 	arrivalTime := p.inbox.getArrivalTime(header.Height)
+	if header.VectorDelta == nil {
+		p.inbox.vectorBase = header
+	}
 	p.dropBlocksThrough(header.Height)
 	p.executed = executedPoint{getLogPoint(header), run.sequence}
 	p.queueExecutedBlock(run, arrivalTime)

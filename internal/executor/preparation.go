@@ -29,6 +29,13 @@ func (p *pipeline) startPreparations() {
 		case pending.block != nil || pending.isPlanning:
 		case pending.preparation == nil:
 			first := pending.copies[0]
+			if err := p.inbox.resolveVector(first.header); err != nil {
+				p.env.ReportMisbehavior(first.filter, err)
+				p.inbox.finishPreparation(height, nil)
+				continue
+			} else if !first.header.HasVector() {
+				return
+			}
 			pending.preparation = p.preparer.AddBlock(first.header, first.delivery, height <= base+urgentBlockCount)
 			pending.byteCount = first.byteCount
 			p.inbox.advanceNext()

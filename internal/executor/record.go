@@ -95,7 +95,9 @@ func (w *worker) getProgress(r *release.Record) progress {
 // addVersions adds a block's encoded writes to batch, with the dependency vector of their transactions.
 func (w *worker) addVersions(batch *records.Batch, header *ledger.Header, writes []byte) {
 	batch.PutEncodedWrites(header.Height, writes)
-	if len(writes) > 0 && len(header.DependencyPositions) > 0 {
+	if len(writes) > 0 && header.VectorDelta != nil {
+		batch.PutVectorDelta(header.FirstPosition, header.VectorDelta)
+	} else if len(writes) > 0 && len(header.DependencyPositions) > 0 {
 		batch.PutDependencyPositions(header.FirstPosition, header.DependencyPositions)
 	}
 }

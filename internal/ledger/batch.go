@@ -88,8 +88,8 @@ func (p Parameters) ParseHashedBatch(collection *Collection, encoded []byte, dig
 		if hasStepsPrefix(encoded) {
 			submission.decodeExtraSteps()
 		}
-		if batch.addSubmission(submission); len(batch.Minimums) > collection.getMaxVectorLength() {
-			return nil, fmt.Errorf("batch has minimum positions for over %d collections", collection.getMaxVectorLength())
+		if batch.addSubmission(submission); len(batch.Minimums) > collection.getMaxMinimumCount() {
+			return nil, fmt.Errorf("batch has minimum positions for over %d collections", collection.getMaxMinimumCount())
 		}
 	}
 	if batch.TransactionCount > MaxTransactionsPerBatch {

@@ -46,7 +46,7 @@ func (s *BatchSummary) EncodeSummary() []byte {
 // ParseBatchSummary decodes the summary of a single-shard batch of collection.
 // Only an availability certificate shows that the summary is true.
 func (p Parameters) ParseBatchSummary(collection *Collection, encoded []byte) (*BatchSummary, error) {
-	if limit := 96 + 24*collection.getMaxVectorLength(); len(encoded) > limit {
+	if limit := 96 + 24*collection.getMaxMinimumCount(); len(encoded) > limit {
 		return nil, fmt.Errorf("batch summary of %d bytes exceeds %d", len(encoded), limit)
 	}
 	var fields wire.BatchSummary
@@ -54,7 +54,7 @@ func (p Parameters) ParseBatchSummary(collection *Collection, encoded []byte) (*
 		return nil, fmt.Errorf("decode batch summary: %w", err)
 	}
 	digest, isDigest := ParseHash(fields.Digest)
-	if !isDigest || len(fields.Minimums) > collection.getMaxVectorLength() {
+	if !isDigest || len(fields.Minimums) > collection.getMaxMinimumCount() {
 		return nil, errors.New("batch summary lacks a digest, or has too many minimum positions")
 	}
 	summary := &BatchSummary{

@@ -25,7 +25,7 @@ func TestParseBatchRejectsInvalidFields(t *testing.T) {
 			b.Submissions = make([][]byte, 2*ledger.MaxTransactionsPerBatch)
 		}},
 		{"envelope of", func(_ *wire.Batch, e *wire.Envelope) {
-			e.Minimums = slices.Repeat([]*wire.MinimumPosition{{Collection: uint64(f.shared.ID)}}, 3*ledger.MaxAddedDependencies)
+			e.Minimums = slices.Repeat([]*wire.MinimumPosition{{Collection: uint64(f.shared.ID)}}, 3*ledger.MaxFormat2AddedDependencies)
 		}},
 		{"another section", func(_ *wire.Batch, e *wire.Envelope) { e.CrossShard = true }},
 		{"another cluster", func(_ *wire.Batch, e *wire.Envelope) { e.Shard = 1 }},
@@ -33,7 +33,7 @@ func TestParseBatchRejectsInvalidFields(t *testing.T) {
 		{"transaction count", func(_ *wire.Batch, e *wire.Envelope) { e.TransactionCount = 0 }},
 		{"transaction count", func(_ *wire.Batch, e *wire.Envelope) { e.TransactionCount = ledger.MaxTransactionsPerSubmission + 1 }},
 		{"minimum positions for over", func(_ *wire.Batch, e *wire.Envelope) {
-			for id := range uint64(ledger.MaxAddedDependencies + 2) {
+			for id := range uint64(ledger.MaxFormat2AddedDependencies + 2) {
 				e.Minimums = append(e.Minimums, &wire.MinimumPosition{Collection: id})
 			}
 		}},

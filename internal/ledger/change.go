@@ -81,6 +81,9 @@ func (c *Change) ListApprovers(members []CompanyID) []CompanyID {
 
 // IsPending reports whether a descendant of parent may carry the change. Once false, it stays false.
 func (c *Change) IsPending(parent *Header) bool {
+	if c.AddedDependency != 0 {
+		return !slices.Contains(parent.Dependencies, CollectionID(c.AddedDependency))
+	}
 	return c.IsApplicable(parent) || c.IsFormatChange() && c.GetFormat() > parent.GetFormat() ||
 		c.membership != nil && parent.GetFormat() < Format2
 }
@@ -100,8 +103,9 @@ func (c *Change) IsApplicable(parent *Header) bool {
 		seat, isMember := parent.collection.FindSeat(CompanyID(c.Seat.Company))
 		return isMember && c.Seat.Revision > parent.getSeatVersion(seat).Revision && c.Seat.Generation >= parent.getSeatVersion(seat).Generation
 	}
-	_, isPresent := parent.FindDependency(CollectionID(c.AddedDependency))
-	return !isPresent && len(parent.AddedDependencies) < MaxAddedDependencies
+	hasRoom := len(parent.AddedDependencies) < MaxFormat2AddedDependencies ||
+		parent.GetRules().HasLongVectors && len(parent.Dependencies) < MaxVectorLength
+	return hasRoom && c.IsPending(parent)
 }
 
 // RequiresEmptyBlock reports whether the block that carries c, which may be nil, holds no batch.

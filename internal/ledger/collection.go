@@ -72,7 +72,10 @@ func (c *Collection) FindDependency(id CollectionID) (index int, found bool) {
 	return slices.BinarySearch(c.Dependencies, id)
 }
 
-func (c *Collection) getMaxVectorLength() int { return len(c.Dependencies) + MaxAddedDependencies }
+// getMaxMinimumCount bounds the dependencies that one batch reads.
+func (c *Collection) getMaxMinimumCount() int {
+	return len(c.Dependencies) + MaxFormat2AddedDependencies
+}
 
 // isStrictSubsetOf reports whether other has all of c's members and more.
 func (c *Collection) isStrictSubsetOf(other *Collection) bool {
@@ -130,9 +133,6 @@ func (d *Directory) resolveDependencies(collection *Collection) error {
 		if collection.isStrictSubsetOf(other) {
 			collection.Supersets = append(collection.Supersets, other.ID)
 		}
-	}
-	if len(collection.Supersets) > collection.getMaxVectorLength() {
-		return fmt.Errorf("collection %q has over %d strict supersets that were created after it", collection.Name, MaxAddedDependencies)
 	}
 	for index, id := range collection.Dependencies {
 		if !collection.HasSuperset(id) || index > 0 && collection.Dependencies[index-1] >= id {

@@ -24,6 +24,8 @@ type Header struct {
 	// Dependencies names the entries of the vector: the descriptor's, and then the added ones.
 	// A directory lacks an added collection until the node has its update.
 	Dependencies []CollectionID
+	// VectorDelta is nil in a self-contained header. See HasVector.
+	VectorDelta *wire.VectorDelta
 	// Change is the decoded SignedChange, or nil.
 	Change *Change
 	// FormatStartLogSeconds is that of wire.HeaderExtension, and zero before format 3.
@@ -38,6 +40,11 @@ type Header struct {
 // NewHeader encodes fields, whose FirstPosition, LogBytes, clock and configuration it derives from parent.
 // fields.SignedChange must be nil or well-formed.
 func (p Parameters) NewHeader(parent *Header, fields *wire.Header) *Header {
+	return p.buildHeader(parent, fields, nil)
+}
+
+// buildHeader encodes delta in place of the vector, unless it is nil.
+func (p Parameters) buildHeader(parent *Header, fields *wire.Header, delta *wire.VectorDelta) *Header {
 	change, err := parseCarriedChange(fields)
 	if err != nil {
 		panic(fmt.Sprintf("decode the change of a new header: %v", err))
@@ -52,7 +59,13 @@ func (p Parameters) NewHeader(parent *Header, fields *wire.Header) *Header {
 	p.deriveCheckpointTimer(fields, parent).encodeTimer(extension)
 	fields.LogBytes = parent.LogBytes + p.computeCharge(fields, extension.TimedCheckpoint)
 	extension.Membership = deriveMembership(parent, change)
+	if extension.VectorDelta = delta; delta != nil {
+		fields.DependencyHeights, fields.DependencyPositions, fields.AddedDependencies = nil, nil, nil
+	}
 	header, err := decodeHeader(parent.collection, wire.AppendEncoded(wire.Encode(fields), extension))
+	if err == nil {
+		err = header.ResolveVector(parent)
+	}
 	if err != nil {
 		panic(fmt.Sprintf("decode a header just encoded: %v", err))
 	}
@@ -86,6 +99,9 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 		header.Membership = extension.Membership
 		header.FormatStartLogSeconds = extension.FormatStartLogSeconds
 		header.CheckpointTimer = decodeCheckpointTimer(&extension)
+		if header.VectorDelta = extension.VectorDelta; header.VectorDelta != nil {
+			header.Dependencies = nil
+		}
 	}
 	for _, id := range header.AddedDependencies {
 		header.Dependencies = append(header.Dependencies, CollectionID(id))
@@ -98,13 +114,18 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 // the other parsers it copies encoded, since headers outlive their messages.
 func (p Parameters) ParseHeader(collection *Collection, encoded []byte) (*Header, error) {
 	changeBytes := maxChangeBytes + 96*len(collection.Committee)
-	if limit := 256 + 64*(p.ShardCount+1) + 28*collection.getMaxVectorLength() + changeBytes; len(encoded) > limit {
+	computeLimit := func(vectorLength int) int { return 256 + 64*(p.ShardCount+1) + 28*vectorLength + changeBytes }
+	if limit := computeLimit(MaxVectorLength); len(encoded) > limit {
 		return nil, fmt.Errorf("header of %d bytes exceeds %d", len(encoded), limit)
 	}
 	header, err := decodeHeader(collection, bytes.Clone(encoded))
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("decode header: %w", err)
+	case len(encoded) > computeLimit(max(collection.getMaxMinimumCount(), header.countEncodedEntries())):
+		return nil, fmt.Errorf("header of %d bytes exceeds the limit for its dependencies", len(encoded))
+	case header.VectorDelta != nil && len(header.AddedDependencies) > 0:
+		return nil, errors.New("header has both added dependencies and a vector delta")
 	case CollectionID(header.Collection) != collection.ID:
 		return nil, errors.New("header names another collection")
 	case header.Height == 0 || header.FirstPosition == 0 || len(header.ParentHash) != len(Hash{}):
@@ -175,7 +196,7 @@ func (p Parameters) IsInWindow(header *Header, checkpointLogBytes uint64) bool {
 	return header.LogBytes-p.computeCharge(&header.Header, header.IsTimedCheckpoint) < checkpointLogBytes+WindowCheckpoints*p.CheckpointBytes
 }
 
-// CheckExtends verifies that header is a valid child of parent, except for the signatures of its change.
+// CheckExtends verifies that header is a valid child of parent, except for the signatures of its change. It resolves the vector of header.
 func (p Parameters) CheckExtends(header, parent *Header) error {
 	switch {
 	case header.Height != parent.Height+1 || Hash(header.ParentHash) != parent.Hash || header.Term < parent.Term:
@@ -186,6 +207,12 @@ func (p Parameters) CheckExtends(header, parent *Header) error {
 	}
 	if err := checkClock(header, parent); err != nil {
 		return err
+	}
+	if err := p.checkVectorDelta(header, parent); err != nil {
+		return err
+	}
+	if limit := parent.ComputeMaxTransactionCount(); header.CountTransactions() > uint64(limit) {
+		return fmt.Errorf("block %d has over %d transactions", header.Height, limit)
 	}
 	if err := checkConfiguration(header, parent); err != nil {
 		return fmt.Errorf("block %d: %w", header.Height, err)

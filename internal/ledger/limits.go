@@ -28,8 +28,10 @@ const (
 	MaxBlockBytes                = 4 << 20
 	MaxTransactionsPerBlock      = 16384
 	MaxBatchesPerBlock           = 2048
-	// MaxAddedDependencies bounds the dependencies that a collection gains after its descriptor.
-	MaxAddedDependencies = 128
+	// MaxFormat2AddedDependencies bounds the dependencies that a collection gains after its descriptor, without Rules.HasLongVectors.
+	MaxFormat2AddedDependencies = 128
+	// MaxVectorLength exceeds the number of collections that a company may have.
+	MaxVectorLength = 4096 + MaxFormat2AddedDependencies
 	// MaxMessageBytes bounds a frame on any link, except for Collection.ComputeMaxReleaseBytes.
 	MaxMessageBytes = 32 << 20
 )

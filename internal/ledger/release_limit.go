@@ -2,12 +2,30 @@ package ledger
 
 import "encoding/binary"
 
+// maxBundleVectorEntries bounds a block's transactions times its dependencies, with Rules.HasLongVectors.
+const maxBundleVectorEntries = 256 * MaxTransactionsPerBlock
+
+// ComputeMaxTransactionCount returns the limit of a child of h. Any batch fits.
+func (h *Header) ComputeMaxTransactionCount() int {
+	if !h.GetRules().HasLongVectors {
+		return MaxTransactionsPerBlock
+	}
+	return min(max(maxBundleVectorEntries/(len(h.Dependencies)+1), MaxTransactionsPerBatch), MaxTransactionsPerBlock)
+}
+
 // ComputeMaxVectorBytes bounds the dependency vectors in one bundle. Every reply has a vector, which no budget charges.
 func (c *Collection) ComputeMaxVectorBytes() int {
-	const collectionIDBytes = 8
-	vectorBytes := c.getMaxVectorLength()*binary.MaxVarintLen64 + MaxAddedDependencies*collectionIDBytes
+	const collectionIDBytes, indexBytes = 8, 2
+	// The executors may have had the update with further supersets first.
+	length := min(max(len(c.Dependencies), len(c.Supersets))+MaxFormat2AddedDependencies, MaxVectorLength)
+	entryCount := min(length*MaxTransactionsPerBlock, max(maxBundleVectorEntries, length*MaxTransactionsPerBatch))
+	byteCount := entryCount * (binary.MaxVarintLen64 + indexBytes)
+	if !c.Format.GetRules().HasLongVectors {
+		vectorBytes := c.getMaxMinimumCount()*binary.MaxVarintLen64 + MaxFormat2AddedDependencies*collectionIDBytes
+		byteCount = max(byteCount, MaxTransactionsPerBlock*vectorBytes)
+	}
 	// Padding and encryption add less than an eighth.
-	return MaxTransactionsPerBlock * (vectorBytes + vectorBytes/8)
+	return byteCount + byteCount/8
 }
 
 // ComputeMaxReleaseBytes replaces MaxMessageBytes for a message with one of the collection's releases.

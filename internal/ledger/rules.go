@@ -24,6 +24,9 @@ type Rules struct {
 	HasDelegationKeys bool
 	// AdvancesOnlyReadDependencies: a minimum declares a read. Only such entries of the vector must be fresh and may be raised.
 	AdvancesOnlyReadDependencies bool
+	// HasLongVectors: a collection may add any number of dependencies, a header may omit
+	// the unchanged entries, and a block has fewer transactions if it has many dependencies.
+	HasLongVectors bool
 	// HasBlockBudget: overloaded clusters request block intervals, which leaders obey and timeouts include.
 	HasBlockBudget bool
 	// ChargesWork: a block's declared work counts towards the checkpoint interval, and delays votes during a backlog.

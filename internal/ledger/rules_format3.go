@@ -8,6 +8,7 @@ func buildFormat3Rules() Rules {
 	rules.HasHeaderExtension = true
 	rules.HasMembershipChanges = true
 	rules.AdvancesOnlyReadDependencies = true
+	rules.HasLongVectors = true
 	rules.HasBlockBudget = true
 	rules.ChargesWork = true
 	rules.HasTimedCheckpoints = true

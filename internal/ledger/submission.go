@@ -58,6 +58,15 @@ func (s *Submission) DecodeClientFormat() Format {
 	return max(Format(extension.FormatVersion), Format2)
 }
 
+// DecodeKnownPosition returns wire.EnvelopeExtension.KnownPosition. A malformed extension counts as absent.
+func (s *Submission) DecodeKnownPosition() uint64 {
+	var extension wire.EnvelopeExtension
+	if extension.UnmarshalVTUnsafe(s.Body.Envelope) != nil {
+		return 0
+	}
+	return extension.KnownPosition
+}
+
 // EncodeEnvelope returns the encoding of envelope in a submission for format.
 func EncodeEnvelope(envelope *wire.Envelope, format Format, extraSteps int) ([]byte, error) {
 	var extension wire.EnvelopeExtension
@@ -111,7 +120,7 @@ func (s *Submission) decodeFields(collection *Collection, encoded []byte) error 
 		return fmt.Errorf("decode submission: %w", err)
 	}
 	// The limit has room for one minimum per dependency.
-	if limit := 64 + 24*collection.getMaxVectorLength(); len(s.Body.Envelope) > limit {
+	if limit := 64 + 24*collection.getMaxMinimumCount(); len(s.Body.Envelope) > limit {
 		return fmt.Errorf("envelope of %d bytes exceeds %d", len(s.Body.Envelope), limit)
 	}
 	envelope := &s.Envelope

@@ -18,8 +18,8 @@ func (c *Collection) NewVector(namedIDs, positions []uint64) (Vector, error) {
 	if len(namedIDs) < len(positions) {
 		vector.Dependencies = slices.Clip(c.Dependencies)
 	}
-	if expectedCount := len(vector.Dependencies) + len(namedIDs); len(positions) != expectedCount || expectedCount > c.getMaxVectorLength() {
-		return Vector{}, fmt.Errorf("%d dependency positions, expected %d and at most %d", len(positions), expectedCount, c.getMaxVectorLength())
+	if expectedCount := len(vector.Dependencies) + len(namedIDs); len(positions) != expectedCount || expectedCount > MaxVectorLength {
+		return Vector{}, fmt.Errorf("%d dependency positions, expected %d and at most %d", len(positions), expectedCount, MaxVectorLength)
 	}
 	for _, id := range namedIDs {
 		vector.Dependencies = append(vector.Dependencies, CollectionID(id))

@@ -106,7 +106,8 @@ func checkConverted(t *testing.T, original, converted kv.Store, collection uint6
 		record, _, err := store.GetBlock(collection, height)
 		checkEntry(buildFormat1BlockKey(collection, height), record, err)
 		releaseHeight, _, _ := store.GetReleaseHeight(collection, 2*height-1)
-		if vector := require.Value(store.GetDependencyPositions(collection, height)); releaseHeight != height || !slices.Equal(vector, []uint64{9 * height}) {
+		if vector := require.Value(store.GetDependencyVector(collection, height)).DependencyPositions; releaseHeight != height ||
+			!slices.Equal(vector, []uint64{9 * height}) {
 			t.Fatalf("block %d has the release height %d and the vector %v", height, releaseHeight, vector)
 		}
 	}

@@ -70,6 +70,9 @@ func loadHistory(store *logStore) (*history, error) {
 
 // appendCommitted adds a block that the store has just recorded as committed.
 func (h *history) appendCommitted(block *consensus.Block) {
+	if err := block.Header.ResolveVector(h.committed); err != nil {
+		h.fail(block.Header.Height, err)
+	}
 	h.committed = block.Header
 	cached := &committedBlock{
 		Block: consensus.Block{Header: block.Header, Batches: block.Batches, RemoteDigests: block.RemoteDigests},
@@ -85,6 +88,9 @@ func (h *history) appendCommitted(block *consensus.Block) {
 
 // markDelivered records the attestations of the next block.
 func (h *history) markDelivered(header *ledger.Header, attestations []*wire.Signature) {
+	if err := header.ResolveVector(h.delivered); err != nil {
+		h.fail(header.Height, err)
+	}
 	h.delivered = header
 	h.store.saveAttestations(header.Height, attestations)
 	if block := h.findCached(header.Height); block != nil {

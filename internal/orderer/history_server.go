@@ -40,8 +40,10 @@ func (l *collectionLog) selectAnchorHeight() uint64 {
 		return 0
 	}
 	height := l.history.delivered.Height - min(l.history.delivered.Height, ledger.BatchLifetimeBlocks)
-	for height > 0 && l.findCommittee(height+1).Genesis.Height == height {
-		height--
+	for ; height > 0; height-- {
+		if height, _ = l.history.getHeader(height).GetVectorBase(); l.findCommittee(height+1).Genesis.Height != height {
+			break
+		}
 	}
 	if l.store.isDamaged(height) {
 		return 0

@@ -142,6 +142,7 @@ func (s *logStore) readLastHeight(kind byte) (uint64, error) {
 	return entry.Version, err
 }
 
+// readHeader returns a committed header. It lacks its vector if the base of that precedes the first stored block.
 func (r recordReader) readHeader(height uint64) (*ledger.Header, error) {
 	if height == 0 {
 		return ledger.NewGenesisHeader(r.collection), nil
@@ -151,6 +152,18 @@ func (r recordReader) readHeader(height uint64) (*ledger.Header, error) {
 		return nil, err
 	}
 	header, err := r.parameters.ParseHeader(r.collection, encoded)
+	if err != nil || header.HasVector() {
+		return header, markCorrupt(err)
+	}
+	baseHeight, _ := header.GetVectorBase()
+	encoded, found, err := r.source.GetRecord(r.buildKey(keyCommit), baseHeight)
+	if err != nil || !found {
+		return header, err
+	}
+	base, err := r.parameters.ParseHeader(r.collection, encoded)
+	if err == nil {
+		err = header.ResolveVector(base)
+	}
 	return header, markCorrupt(err)
 }
 

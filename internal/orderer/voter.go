@@ -194,7 +194,7 @@ func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempoo
 	v.log.frontiers.ChooseVector(fields, parent, change, content.Reads)
 	fields.TimestampLeadMs = ledger.ComputeTimestampLeadMs(parent, now)
 	fields.PeriodMs = v.log.schedule.NoteProposal()
-	content.Block.Header = v.log.directory.NewHeader(parent, fields)
+	content.Block.Header = v.log.directory.NewCompactHeader(parent, fields)
 	v.log.budgetShare.Work.NoteProposal(content.Block.Header.ComputeWork())
 	return &content.Block
 }

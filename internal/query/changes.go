@@ -67,9 +67,12 @@ func (c *ChangeLog) BuildSummary(header *ledger.Header) (key, data []byte) {
 	if len(c.authors) == 0 {
 		return nil, nil
 	}
-	stamp := wire.Encode(&wire.BlockStamp{TimestampNs: header.TimestampNs, DependencyPositions: header.DependencyPositions, AddedDependencies: header.AddedDependencies})
+	stamp := &wire.BlockStamp{TimestampNs: header.TimestampNs, VectorDelta: header.VectorDelta}
+	if header.VectorDelta == nil {
+		stamp.DependencyPositions, stamp.AddedDependencies = header.DependencyPositions, header.AddedDependencies
+	}
 	return buildSummaryKey(header.GetLastPosition()),
-		wire.Encode(&wire.BlockSummary{Height: header.Height, FirstPosition: header.FirstPosition, Stamp: stamp, Authors: c.authors})
+		wire.Encode(&wire.BlockSummary{Height: header.Height, FirstPosition: header.FirstPosition, Stamp: wire.Encode(stamp), Authors: c.authors})
 }
 
 func buildSummaryKey(position uint64) []byte { return binary.BigEndian.AppendUint64(nil, position) }
@@ -146,6 +149,11 @@ func (p *pageBuilder) addOrigin(summary *blockSummary, position uint64) (origin,
 		stamp := &wire.BlockStamp{}
 		if stamp.UnmarshalVT(summary.stamp) != nil {
 			return origin{}, fmt.Errorf("%w: stamp of block %d", kv.ErrCorrupt, summary.height)
+		}
+		if stamp.VectorDelta != nil {
+			if err := p.ResolveStamp(stamp); err != nil {
+				return origin{}, err
+			}
 		}
 		if p.FilterVector != nil {
 			stamp.AddedDependencies, stamp.DependencyPositions = p.FilterVector(stamp.AddedDependencies, stamp.DependencyPositions)

@@ -51,6 +51,8 @@ type Source struct {
 	// TimestampNs and KeyOwnership are those of the query's own block.
 	TimestampNs  int64
 	KeyOwnership wire.KeyOwnership
+	// ResolveStamp replaces the VectorDelta of a stored stamp by the whole vector.
+	ResolveStamp func(*wire.BlockStamp) error
 	// FilterVector, unless nil, returns the part of a vector in a BlockStamp that the page may show.
 	FilterVector func(addedIDs, positions []uint64) (namedIDs, shownPositions []uint64)
 }

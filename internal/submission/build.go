@@ -61,6 +61,8 @@ type Sealed struct {
 	keys         seal.SessionList
 	reservations reservationTable
 	seed         seal.SaltSeed
+	// known is the vector on which the replies may build, or nil.
+	known *knownVector
 }
 
 // Seal signs draft and encrypts it in session. The result retains draft.Transactions.
@@ -100,6 +102,7 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 	if _, err := request.MarshalToSizedBufferVT(buffers.plaintext[len(prefix):]); err != nil {
 		return nil, err
 	}
+	known := session.Roots.findKnownVector(selected)
 	sealed, err := session.sealRequest(key.signer, buffers, draft.Format, extraSteps, &wire.Envelope{
 		Collection:       uint64(session.collection.ID),
 		Company:          uint32(draft.Cluster.Company),
@@ -112,12 +115,12 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 		KeyEpoch:         session.Key.Epoch,
 		SigningKey:       key.publicKey,
 		ResultBytes:      uint32(reservations.totalBytes),
-	})
+	}, known)
 	if err != nil {
 		return nil, err
 	}
 	sealed.Cluster, sealed.credential, sealed.transactions = draft.Cluster, selected, draft.Transactions
-	sealed.reservations.sizes = reservations.sizes
+	sealed.reservations.sizes, sealed.known = reservations.sizes, known
 	return sealed, nil
 }
 
@@ -131,7 +134,7 @@ var sealingBufferPool = sync.Pool{New: func() any { return new(sealingBuffers) }
 
 // sealRequest encrypts buffers.plaintext under envelope, and signs the submission.
 func (s *Session) sealRequest(
-	signer crypto.Signer, buffers *sealingBuffers, format ledger.Format, extraSteps int, envelope *wire.Envelope,
+	signer crypto.Signer, buffers *sealingBuffers, format ledger.Format, extraSteps int, envelope *wire.Envelope, known *knownVector,
 ) (*Sealed, error) {
 	reservations := reservationTable{ciphertextBytes: seal.ComputeRequestSize(len(buffers.plaintext)), totalBytes: int(envelope.ResultBytes)}
 	if reservations.ciphertextBytes > ledger.MaxSubmissionBytes {
@@ -144,6 +147,9 @@ func (s *Session) sealRequest(
 	encodedEnvelope, err := ledger.EncodeEnvelope(envelope, max(format, s.collection.Format), extraSteps)
 	if err != nil {
 		return nil, err
+	}
+	if position := known.getNamedPosition(); position > 0 {
+		encodedEnvelope = wire.AppendEncoded(encodedEnvelope, &wire.EnvelopeExtension{KnownPosition: position})
 	}
 	encoded := ledger.SignSubmission(signer, &wire.Submission{
 		Envelope:      encodedEnvelope,

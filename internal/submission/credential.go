@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/crypto"
@@ -53,8 +52,7 @@ type credential struct {
 	isUser bool
 	// permissionsErr invalidates the signature, and leaves the credential well-formed, as it is in the earlier formats.
 	permissionsErr error
-	// lastVector is used only by clients.
-	lastVector atomic.Pointer[decodedVector]
+	scopeHash      ledger.Hash
 }
 
 // parseCredential decodes a copy of an encoded SignedCredential.
@@ -68,6 +66,7 @@ func parseCredential(encoded []byte) (*credential, error) {
 		return nil, errors.New("credential is malformed")
 	}
 	c.permissionsErr = c.parsePermissions()
+	c.scopeHash = c.computeScopeHash()
 	return c, nil
 }
 

@@ -31,7 +31,6 @@ type cachedCredential struct {
 	clientKey        [crypto.PublicKeySize]byte
 	clientHash       ledger.Hash
 	nameHash         ledger.Hash
-	scopeHash        ledger.Hash
 	author           string
 	format1ClientIDs []contract.ClientID
 	getVerifier      func() crypto.Verifier
@@ -89,7 +88,6 @@ func (c *credentialCache) loadCredential(digest ledger.Hash, encoded []byte) *ca
 	cached := &cachedCredential{
 		credential: parsed, clientHash: computeClientHash(parsed.PublicKey), nameHash: parsed.computeNameHash(),
 		author:           parsed.formatAuthor(),
-		scopeHash:        parsed.computeScopeHash(),
 		clientKey:        [crypto.PublicKeySize]byte(parsed.PublicKey),
 		format1ClientIDs: parsed.decodeFormat1ClientIDs(),
 		dependencyChecks: parsed.buildDependencyChecks(c.directory),

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"sync"
 	"sync/atomic"
 
 	"pinegate.example/cordon/internal/contract"
@@ -171,7 +171,7 @@ func (s *Sealed) parseVector(verdict wire.Verdict, body *wire.ReplyBody) (ledger
 	switch {
 	case verdict == wire.Verdict_VERDICT_APPLIED, verdict == wire.Verdict_VERDICT_REFUSED:
 		if body.ScopedVector != nil {
-			return s.credential.decodeVector(s.session.collection, body.ScopedVector)
+			return s.decodeVector(body)
 		}
 		return s.session.collection.NewVector(body.AddedDependencies, body.DependencyPositions)
 	case verdict != wire.Verdict_VERDICT_NOT_EXECUTED:
@@ -187,6 +187,8 @@ func (s *Sealed) parseVector(verdict wire.Verdict, body *wire.ReplyBody) (ledger
 type DependencyRoots struct {
 	// entries is indexed by the first byte of the seed.
 	entries [16]atomic.Pointer[dependencyCommitment]
+	// knownByScope holds a client's last knownVector, by the scope hash of its credential.
+	knownByScope sync.Map
 }
 
 func (r *DependencyRoots) computeRoot(seed []byte, vector ledger.Vector) ledger.Hash {
@@ -196,7 +198,7 @@ func (r *DependencyRoots) computeRoot(seed []byte, vector ledger.Vector) ledger.
 	}
 	entry := slot.Load()
 	if entry == nil || !bytes.Equal(entry.seed, seed) ||
-		!slices.Equal(entry.DependencyPositions, vector.DependencyPositions) || !slices.Equal(entry.Dependencies, vector.Dependencies) {
+		!isEqualSlice(entry.DependencyPositions, vector.DependencyPositions) || !isEqualSlice(entry.Dependencies, vector.Dependencies) {
 		entry = &dependencyCommitment{vector, bytes.Clone(seed), buildDependencyTree(seed, vector).GetRoot()}
 		slot.Store(entry)
 	}

@@ -107,7 +107,7 @@ func (s *ReplySealer) AppendReply(buffer []byte, opened *Opened, index int, posi
 	s.body = wire.ReplyBody{
 		Result: s.encodedResult, Position: executedPosition, ClientKey: executingKey,
 		DependencyPositions: dependencies.encodedPositions, AddedDependencies: dependencies.namedIDs,
-		ScopedVector: dependencies.scoped, DependencySeed: dependencies.seed,
+		ScopedVector: s.selectScopedVector(opened, dependencies), DependencySeed: dependencies.seed,
 	}
 	s.encodedBody = wire.AppendEncoded(s.encodedBody[:0], &s.body)
 	s.reply.Position, s.reply.Commitment = position, s.commitment[:]

@@ -22,8 +22,8 @@ func TestBundleOfFullBlockWithLongestVectorFitsARelease(t *testing.T) {
 	opened := opener.Open(require.Value(ledger.ParseSubmission(f.private, sealed.Encoded)))
 	result := &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{{Exists: true, Data: make([]byte, valueBytes)}}}
 	for _, descriptorCount := range []int{0, 100, 2047, provision.MaxCollectionCount} {
-		header, length := newHeader(), descriptorCount+ledger.MaxAddedDependencies
-		header.Dependencies, header.AddedDependencies = make([]ledger.CollectionID, length), make([]uint64, ledger.MaxAddedDependencies)
+		header, length := newHeader(), descriptorCount+ledger.MaxFormat2AddedDependencies
+		header.Dependencies, header.AddedDependencies = make([]ledger.CollectionID, length), make([]uint64, ledger.MaxFormat2AddedDependencies)
 		header.DependencyPositions = slices.Repeat([]uint64{math.MaxUint64}, length)
 		outcome := &wire.Outcome{Position: math.MaxUint64, Result: result, DependencyPositions: header.DependencyPositions}
 		reply := opener.NewReplySealer(header).SealReply(opened, 0, math.MaxUint64, outcome)

@@ -66,7 +66,8 @@ func (f *VectorFilter) FilterVector(addedIDs, positions []uint64) (namedIDs, rea
 type replyVector struct {
 	dependencyCommitment
 	encodedPositions, namedIDs []uint64
-	scoped                     *wire.ScopedVector
+	// delta is set only for the vector of a header that is not self-contained.
+	scoped, delta *wire.ScopedVector
 }
 
 // selectVector returns the part of positions that the reply to opened shows. positions is the
@@ -77,13 +78,13 @@ func (s *ReplySealer) selectVector(opened *Opened, positions []uint64) *replyVec
 	if isScoped {
 		scopeHash = opened.credential.scopeHash
 	}
-	isCurrent := slices.Equal(positions, s.header.DependencyPositions)
+	isCurrent := isEqualSlice(positions, s.header.DependencyPositions)
 	if cached := s.vectors[scopeHash]; cached != nil && isCurrent {
 		return cached
 	}
 	selected := &replyVector{encodedPositions: positions, namedIDs: s.header.ListAddedDependencies(len(positions))}
 	if isScoped {
-		selected = s.buildScopedVector(opened, selected.namedIDs, positions)
+		selected = s.buildScopedVector(opened, selected.namedIDs, positions, isCurrent)
 	} else {
 		selected.dependencyCommitment = s.opener.commitDependencies(s.header, positions)
 	}
@@ -93,7 +94,7 @@ func (s *ReplySealer) selectVector(opened *Opened, positions []uint64) *replyVec
 	return selected
 }
 
-func (s *ReplySealer) buildScopedVector(opened *Opened, addedIDs, positions []uint64) *replyVector {
+func (s *ReplySealer) buildScopedVector(opened *Opened, addedIDs, positions []uint64, isCurrent bool) *replyVector {
 	selected, collection := &replyVector{}, s.opener.collection
 	if opened.credential.hasWildcard() {
 		selected.namedIDs, selected.encodedPositions = opened.NewVectorFilter(collection).FilterVector(addedIDs, positions)
@@ -102,6 +103,9 @@ func (s *ReplySealer) buildScopedVector(opened *Opened, addedIDs, positions []ui
 		readable := opened.credential.listReadableDependencies(collection)
 		selected.scoped = s.encodeScopedVector(readable, positions)
 		selected.Vector, _ = decodeScopedVector(readable, selected.scoped) // It was just encoded.
+		if isCurrent {
+			selected.delta = s.selectChangedEntries(readable, selected.scoped)
+		}
 	}
 	// The seed depends only on what the client sees, so it does not show when another entry changes.
 	encoded := make([]byte, 0, 16*len(selected.Dependencies))
@@ -152,21 +156,7 @@ func decodeScopedVector(readable []ledger.CollectionID, scoped *wire.ScopedVecto
 	return vector, nil
 }
 
-// decodedVector is a result of decodeScopedVector, which the replies of a block share.
-type decodedVector struct {
-	ledger.Vector
-	scoped *wire.ScopedVector
-}
-
-// decodeVector takes the vector of a reply to a submission under c.
-func (c *credential) decodeVector(collection *ledger.Collection, scoped *wire.ScopedVector) (ledger.Vector, error) {
-	if last := c.lastVector.Load(); last != nil && slices.Equal(last.scoped.Positions, scoped.Positions) &&
-		slices.Equal(last.scoped.Indexes, scoped.Indexes) && slices.Equal(last.scoped.AbsentIndexes, scoped.AbsentIndexes) {
-		return last.Vector, nil
-	}
-	vector, err := decodeScopedVector(c.listReadableDependencies(collection), scoped)
-	if err == nil {
-		c.lastVector.Store(&decodedVector{vector, scoped})
-	}
-	return vector, err
+// isEqualSlice is slices.Equal, which takes constant time if a and b share their memory.
+func isEqualSlice[T comparable](a, b []T) bool {
+	return len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] || slices.Equal(a, b)
 }

@@ -23,7 +23,7 @@ import (
 const (
 	maxOrdererCount = 3*ledger.MaxFaultBound + 1
 	maxVoterCount   = ledger.MaxCompanyID * maxOrdererCount
-	maxVectorLength = provision.MaxCollectionCount + ledger.MaxAddedDependencies
+	maxVectorLength = provision.MaxCollectionCount + ledger.MaxFormat2AddedDependencies
 	// maxHeaderBytes exceeds what ParseHeader accepts.
 	maxHeaderBytes = 256 << 10
 	digestBytes    = len(ledger.Hash{})
@@ -123,7 +123,7 @@ func listLargestBetweenExecutors() []proto.Message {
 		&wire.SliceProbeAnswer{Height: math.MaxUint64, ProbeNumber: math.MaxUint64},
 		&wire.SliceRequest{
 			DependencyPositions: repeatElement[uint64](math.MaxUint64, maxVectorLength),
-			AddedDependencies:   make([]uint64, ledger.MaxAddedDependencies), LoadList: buildLargestLoadList(),
+			AddedDependencies:   make([]uint64, ledger.MaxFormat2AddedDependencies), LoadList: buildLargestLoadList(),
 		},
 		&wire.RecordPage{Fragments: splitBytes(1<<20, 1<<20/digestBytes)},
 		&wire.StatePart{Data: make([]byte, ledger.MaxMessageBytes-1<<10)},

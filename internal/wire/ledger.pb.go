@@ -159,7 +159,9 @@ type EnvelopeExtension struct {
 	// The format whose rules the client expects. A block of a later format does not execute the submission.
 	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The contract steps that each transaction may use beyond the free ones.
-	ExtraSteps    uint32 `protobuf:"varint,21,opt,name=extra_steps,json=extraSteps,proto3" json:"extra_steps,omitempty"`
+	ExtraSteps uint32 `protobuf:"varint,21,opt,name=extra_steps,json=extraSteps,proto3" json:"extra_steps,omitempty"`
+	// Zero, or a position of this collection whose dependency vector the client has received under the same scope.
+	KnownPosition uint64 `protobuf:"varint,23,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *EnvelopeExtension) GetFormatVersion() uint32 {
 func (x *EnvelopeExtension) GetExtraSteps() uint32 {
 	if x != nil {
 		return x.ExtraSteps
+	}
+	return 0
+}
+
+func (x *EnvelopeExtension) GetKnownPosition() uint64 {
+	if x != nil {
+		return x.KnownPosition
 	}
 	return 0
 }
@@ -645,7 +654,9 @@ type HeaderExtension struct {
 	// Zero, or 10 s after the log time at which pinned_bytes reached its maximum.
 	CheckpointDueNs int64 `protobuf:"varint,37,opt,name=checkpoint_due_ns,json=checkpointDueNs,proto3" json:"checkpoint_due_ns,omitempty"`
 	// Absent while the collection is open and has the members of its descriptor.
-	Membership    *Membership `protobuf:"bytes,33,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *Membership `protobuf:"bytes,33,opt,name=membership,proto3" json:"membership,omitempty"`
+	// In place of dependency_heights, dependency_positions and added_dependencies. A header without it is self-contained.
+	VectorDelta   *VectorDelta `protobuf:"bytes,38,opt,name=vector_delta,json=vectorDelta,proto3" json:"vector_delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +726,13 @@ func (x *HeaderExtension) GetMembership() *Membership {
 	return nil
 }
 
+func (x *HeaderExtension) GetVectorDelta() *VectorDelta {
+	if x != nil {
+		return x.VectorDelta
+	}
+	return nil
+}
+
 // Membership is the result of the MembershipChanges through a block.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -770,6 +788,85 @@ func (x *Membership) GetClosed() bool {
 	return false
 }
 
+// VectorDelta has the entries of a dependency vector that have changed since the last self-contained header.
+type VectorDelta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The height and the first position of that header.
+	BaseHeight   uint64 `protobuf:"varint,1,opt,name=base_height,json=baseHeight,proto3" json:"base_height,omitempty"`
+	BasePosition uint64 `protobuf:"varint,2,opt,name=base_position,json=basePosition,proto3" json:"base_position,omitempty"`
+	// Ascending, and aligned with the other two.
+	Indexes       []uint32 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Heights       []uint64 `protobuf:"varint,4,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	Positions     []uint64 `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VectorDelta) Reset() {
+	*x = VectorDelta{}
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VectorDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VectorDelta) ProtoMessage() {}
+
+func (x *VectorDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VectorDelta.ProtoReflect.Descriptor instead.
+func (*VectorDelta) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *VectorDelta) GetBaseHeight() uint64 {
+	if x != nil {
+		return x.BaseHeight
+	}
+	return 0
+}
+
+func (x *VectorDelta) GetBasePosition() uint64 {
+	if x != nil {
+		return x.BasePosition
+	}
+	return 0
+}
+
+func (x *VectorDelta) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *VectorDelta) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+func (x *VectorDelta) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 // SeatVersion holds the numbers of a Seat.
 type SeatVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -781,7 +878,7 @@ type SeatVersion struct {
 
 func (x *SeatVersion) Reset() {
 	*x = SeatVersion{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +890,7 @@ func (x *SeatVersion) String() string {
 func (*SeatVersion) ProtoMessage() {}
 
 func (x *SeatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +903,7 @@ func (x *SeatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatVersion.ProtoReflect.Descriptor instead.
 func (*SeatVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SeatVersion) GetRevision() uint32 {
@@ -835,7 +932,7 @@ type SignedChange struct {
 
 func (x *SignedChange) Reset() {
 	*x = SignedChange{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +944,7 @@ func (x *SignedChange) String() string {
 func (*SignedChange) ProtoMessage() {}
 
 func (x *SignedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +957,7 @@ func (x *SignedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedChange.ProtoReflect.Descriptor instead.
 func (*SignedChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SignedChange) GetChange() []byte {
@@ -891,7 +988,7 @@ type SectionSummary struct {
 
 func (x *SectionSummary) Reset() {
 	*x = SectionSummary{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1000,7 @@ func (x *SectionSummary) String() string {
 func (*SectionSummary) ProtoMessage() {}
 
 func (x *SectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1013,7 @@ func (x *SectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SectionSummary.ProtoReflect.Descriptor instead.
 func (*SectionSummary) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SectionSummary) GetTransactionCount() uint32 {
@@ -958,7 +1055,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1067,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1080,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Signature) GetSigner() uint32 {
@@ -1020,7 +1117,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1129,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1142,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Delivery) GetHeader() []byte {
@@ -1104,7 +1201,7 @@ type StreamedBatch struct {
 
 func (x *StreamedBatch) Reset() {
 	*x = StreamedBatch{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1213,7 @@ func (x *StreamedBatch) String() string {
 func (*StreamedBatch) ProtoMessage() {}
 
 func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1226,7 @@ func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedBatch.ProtoReflect.Descriptor instead.
 func (*StreamedBatch) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamedBatch) GetBatch() []byte {
@@ -1182,7 +1279,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1291,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1304,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Statement) GetCollection() uint64 {
@@ -1319,7 +1416,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1428,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1441,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Release) GetStatement() []byte {
@@ -1392,7 +1489,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1501,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1514,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Bundle) GetSubmissions() []*SubmissionReplies {
@@ -1439,7 +1536,7 @@ type SubmissionReplies struct {
 
 func (x *SubmissionReplies) Reset() {
 	*x = SubmissionReplies{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1548,7 @@ func (x *SubmissionReplies) String() string {
 func (*SubmissionReplies) ProtoMessage() {}
 
 func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1561,7 @@ func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReplies.ProtoReflect.Descriptor instead.
 func (*SubmissionReplies) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SubmissionReplies) GetSubmissionId() []byte {
@@ -1497,7 +1594,7 @@ type StableCheckpoint struct {
 
 func (x *StableCheckpoint) Reset() {
 	*x = StableCheckpoint{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1606,7 @@ func (x *StableCheckpoint) String() string {
 func (*StableCheckpoint) ProtoMessage() {}
 
 func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1619,7 @@ func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StableCheckpoint.ProtoReflect.Descriptor instead.
 func (*StableCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StableCheckpoint) GetStatement() []byte {
@@ -1574,11 +1671,12 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"signingKey\x12!\n" +
 	"\fresult_bytes\x18\n" +
 	" \x01(\rR\vresultBytes\x12\x1b\n" +
-	"\tclock_era\x18\x0e \x01(\rR\bclockEraJ\x04\b\x0f\x10\x18\"[\n" +
+	"\tclock_era\x18\x0e \x01(\rR\bclockEraJ\x04\b\x0f\x10\x18\"\x82\x01\n" +
 	"\x11EnvelopeExtension\x12%\n" +
 	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vextra_steps\x18\x15 \x01(\rR\n" +
-	"extraSteps\"M\n" +
+	"extraSteps\x12%\n" +
+	"\x0eknown_position\x18\x17 \x01(\x04R\rknownPosition\"M\n" +
 	"\x0fMinimumPosition\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1625,7 +1723,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
 	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
 	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\x12*\n" +
-	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"\xfb\x01\n" +
+	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"\xb6\x02\n" +
 	"\x0fHeaderExtension\x127\n" +
 	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\x12)\n" +
 	"\x10timed_checkpoint\x18# \x01(\bR\x0ftimedCheckpoint\x12!\n" +
@@ -1633,11 +1731,19 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x11checkpoint_due_ns\x18% \x01(\x03R\x0fcheckpointDueNs\x125\n" +
 	"\n" +
 	"membership\x18! \x01(\v2\x15.cordon.v1.MembershipR\n" +
-	"membership\"M\n" +
+	"membership\x129\n" +
+	"\fvector_delta\x18& \x01(\v2\x16.cordon.v1.VectorDeltaR\vvectorDelta\"M\n" +
 	"\n" +
 	"Membership\x12'\n" +
 	"\x0fremoved_members\x18\x01 \x03(\rR\x0eremovedMembers\x12\x16\n" +
-	"\x06closed\x18\x02 \x01(\bR\x06closed\"I\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\"\xa5\x01\n" +
+	"\vVectorDelta\x12\x1f\n" +
+	"\vbase_height\x18\x01 \x01(\x04R\n" +
+	"baseHeight\x12#\n" +
+	"\rbase_position\x18\x02 \x01(\x04R\fbasePosition\x12\x18\n" +
+	"\aindexes\x18\x03 \x03(\rR\aindexes\x12\x18\n" +
+	"\aheights\x18\x04 \x03(\x04R\aheights\x12\x1c\n" +
+	"\tpositions\x18\x05 \x03(\x04R\tpositions\"I\n" +
 	"\vSeatVersion\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x1e\n" +
 	"\n" +
@@ -1720,7 +1826,7 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
 	(*EnvelopeExtension)(nil), // 1: cordon.v1.EnvelopeExtension
@@ -1730,32 +1836,34 @@ var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Header)(nil),            // 5: cordon.v1.Header
 	(*HeaderExtension)(nil),   // 6: cordon.v1.HeaderExtension
 	(*Membership)(nil),        // 7: cordon.v1.Membership
-	(*SeatVersion)(nil),       // 8: cordon.v1.SeatVersion
-	(*SignedChange)(nil),      // 9: cordon.v1.SignedChange
-	(*SectionSummary)(nil),    // 10: cordon.v1.SectionSummary
-	(*Signature)(nil),         // 11: cordon.v1.Signature
-	(*Delivery)(nil),          // 12: cordon.v1.Delivery
-	(*StreamedBatch)(nil),     // 13: cordon.v1.StreamedBatch
-	(*Statement)(nil),         // 14: cordon.v1.Statement
-	(*Release)(nil),           // 15: cordon.v1.Release
-	(*Bundle)(nil),            // 16: cordon.v1.Bundle
-	(*SubmissionReplies)(nil), // 17: cordon.v1.SubmissionReplies
-	(*StableCheckpoint)(nil),  // 18: cordon.v1.StableCheckpoint
+	(*VectorDelta)(nil),       // 8: cordon.v1.VectorDelta
+	(*SeatVersion)(nil),       // 9: cordon.v1.SeatVersion
+	(*SignedChange)(nil),      // 10: cordon.v1.SignedChange
+	(*SectionSummary)(nil),    // 11: cordon.v1.SectionSummary
+	(*Signature)(nil),         // 12: cordon.v1.Signature
+	(*Delivery)(nil),          // 13: cordon.v1.Delivery
+	(*StreamedBatch)(nil),     // 14: cordon.v1.StreamedBatch
+	(*Statement)(nil),         // 15: cordon.v1.Statement
+	(*Release)(nil),           // 16: cordon.v1.Release
+	(*Bundle)(nil),            // 17: cordon.v1.Bundle
+	(*SubmissionReplies)(nil), // 18: cordon.v1.SubmissionReplies
+	(*StableCheckpoint)(nil),  // 19: cordon.v1.StableCheckpoint
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
-	10, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
-	9,  // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
-	8,  // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
+	11, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
+	10, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
+	9,  // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
 	7,  // 4: cordon.v1.HeaderExtension.membership:type_name -> cordon.v1.Membership
-	11, // 5: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	17, // 6: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
-	11, // 7: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 5: cordon.v1.HeaderExtension.vector_delta:type_name -> cordon.v1.VectorDelta
+	12, // 6: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
+	18, // 7: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	12, // 8: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_ledger_proto_init() }
@@ -1769,7 +1877,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

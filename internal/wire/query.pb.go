@@ -647,8 +647,10 @@ type BlockStamp struct {
 	// As in the block's Header. If a page omits entries that the client may not read, added_dependencies names all others.
 	DependencyPositions []uint64 `protobuf:"varint,2,rep,packed,name=dependency_positions,json=dependencyPositions,proto3" json:"dependency_positions,omitempty"`
 	AddedDependencies   []uint64 `protobuf:"fixed64,3,rep,packed,name=added_dependencies,json=addedDependencies,proto3" json:"added_dependencies,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only in a stored stamp, and as in the block's header.
+	VectorDelta   *VectorDelta `protobuf:"bytes,4,opt,name=vector_delta,json=vectorDelta,proto3" json:"vector_delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockStamp) Reset() {
@@ -698,6 +700,13 @@ func (x *BlockStamp) GetDependencyPositions() []uint64 {
 func (x *BlockStamp) GetAddedDependencies() []uint64 {
 	if x != nil {
 		return x.AddedDependencies
+	}
+	return nil
+}
+
+func (x *BlockStamp) GetVectorDelta() *VectorDelta {
+	if x != nil {
+		return x.VectorDelta
 	}
 	return nil
 }
@@ -831,7 +840,7 @@ var File_cordon_v1_query_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15cordon/v1/query.proto\x12\tcordon.v1\"\xfb\x02\n" +
+	"\x15cordon/v1/query.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\"\xfb\x02\n" +
 	"\x05Query\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -873,12 +882,13 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	" \x01(\x03R\vtimestampNs\x12\x1b\n" +
 	"\trow_count\x18\v \x01(\rR\browCount\x12<\n" +
 	"\rkey_ownership\x18\f \x01(\x0e2\x17.cordon.v1.KeyOwnershipR\fkeyOwnership\x12#\n" +
-	"\rmessage_paths\x18\r \x03(\fR\fmessagePaths\"\x91\x01\n" +
+	"\rmessage_paths\x18\r \x03(\fR\fmessagePaths\"\xcc\x01\n" +
 	"\n" +
 	"BlockStamp\x12!\n" +
 	"\ftimestamp_ns\x18\x01 \x01(\x03R\vtimestampNs\x121\n" +
 	"\x14dependency_positions\x18\x02 \x03(\x04R\x13dependencyPositions\x12-\n" +
-	"\x12added_dependencies\x18\x03 \x03(\x06R\x11addedDependencies\"C\n" +
+	"\x12added_dependencies\x18\x03 \x03(\x06R\x11addedDependencies\x129\n" +
+	"\fvector_delta\x18\x04 \x01(\v2\x16.cordon.v1.VectorDeltaR\vvectorDelta\"C\n" +
 	"\x06Author\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1f\n" +
 	"\vclient_name\x18\x02 \x01(\fR\n" +
@@ -919,21 +929,23 @@ var file_cordon_v1_query_proto_goTypes = []any{
 	(*BlockStamp)(nil),   // 8: cordon.v1.BlockStamp
 	(*Author)(nil),       // 9: cordon.v1.Author
 	(*BlockSummary)(nil), // 10: cordon.v1.BlockSummary
+	(*VectorDelta)(nil),  // 11: cordon.v1.VectorDelta
 }
 var file_cordon_v1_query_proto_depIdxs = []int32{
-	2, // 0: cordon.v1.Query.get:type_name -> cordon.v1.GetQuery
-	3, // 1: cordon.v1.Query.scan:type_name -> cordon.v1.ScanQuery
-	4, // 2: cordon.v1.Query.history:type_name -> cordon.v1.HistoryQuery
-	5, // 3: cordon.v1.Query.feed:type_name -> cordon.v1.FeedQuery
-	6, // 4: cordon.v1.Query.outcome:type_name -> cordon.v1.OutcomeQuery
-	8, // 5: cordon.v1.QueryPage.blocks:type_name -> cordon.v1.BlockStamp
-	9, // 6: cordon.v1.QueryPage.authors:type_name -> cordon.v1.Author
-	0, // 7: cordon.v1.QueryPage.key_ownership:type_name -> cordon.v1.KeyOwnership
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: cordon.v1.Query.get:type_name -> cordon.v1.GetQuery
+	3,  // 1: cordon.v1.Query.scan:type_name -> cordon.v1.ScanQuery
+	4,  // 2: cordon.v1.Query.history:type_name -> cordon.v1.HistoryQuery
+	5,  // 3: cordon.v1.Query.feed:type_name -> cordon.v1.FeedQuery
+	6,  // 4: cordon.v1.Query.outcome:type_name -> cordon.v1.OutcomeQuery
+	8,  // 5: cordon.v1.QueryPage.blocks:type_name -> cordon.v1.BlockStamp
+	9,  // 6: cordon.v1.QueryPage.authors:type_name -> cordon.v1.Author
+	0,  // 7: cordon.v1.QueryPage.key_ownership:type_name -> cordon.v1.KeyOwnership
+	11, // 8: cordon.v1.BlockStamp.vector_delta:type_name -> cordon.v1.VectorDelta
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_query_proto_init() }
@@ -941,6 +953,7 @@ func file_cordon_v1_query_proto_init() {
 	if File_cordon_v1_query_proto != nil {
 		return
 	}
+	file_cordon_v1_ledger_proto_init()
 	file_cordon_v1_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*Query_Get)(nil),
 		(*Query_Scan)(nil),

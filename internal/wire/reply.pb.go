@@ -738,6 +738,8 @@ type ScopedVector struct {
 	Positions []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
 	// The collections that are no dependency in the transaction's block.
 	AbsentIndexes []uint32 `protobuf:"varint,3,rep,packed,name=absent_indexes,json=absentIndexes,proto3" json:"absent_indexes,omitempty"`
+	// The other entries, and the absent ones, are those at the envelope's known_position.
+	IsDelta       bool `protobuf:"varint,4,opt,name=is_delta,json=isDelta,proto3" json:"is_delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +793,13 @@ func (x *ScopedVector) GetAbsentIndexes() []uint32 {
 		return x.AbsentIndexes
 	}
 	return nil
+}
+
+func (x *ScopedVector) GetIsDelta() bool {
+	if x != nil {
+		return x.IsDelta
+	}
+	return false
 }
 
 // ReceiptProof shows a third party chosen parts of a receipt.
@@ -1117,11 +1126,12 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x12added_dependencies\x18\x05 \x03(\x06R\x11addedDependencies\x12\x1d\n" +
 	"\n" +
 	"client_key\x18\x06 \x01(\fR\tclientKey\x12<\n" +
-	"\rscoped_vector\x18\a \x01(\v2\x17.cordon.v1.ScopedVectorR\fscopedVector\"m\n" +
+	"\rscoped_vector\x18\a \x01(\v2\x17.cordon.v1.ScopedVectorR\fscopedVector\"\x88\x01\n" +
 	"\fScopedVector\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12%\n" +
-	"\x0eabsent_indexes\x18\x03 \x03(\rR\rabsentIndexes\"\xf1\x02\n" +
+	"\x0eabsent_indexes\x18\x03 \x03(\rR\rabsentIndexes\x12\x19\n" +
+	"\bis_delta\x18\x04 \x01(\bR\aisDelta\"\xf1\x02\n" +
 	"\fReceiptProof\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +

@@ -76,7 +76,7 @@ func TestLostSignatureIsResent(t *testing.T) {
 	c.runSteps("b", c.accept)
 }
 
-func TestCollectionOverDependencyLimitIsNotProposed(t *testing.T) {
+func TestCollectionOverFormat2DependencyLimitIsProposed(t *testing.T) {
 	t.Parallel()
 	const partners = "bcdefghi"
 	c := ceremony{T: t, root: t.TempDir(), exchange: t.TempDir()}
@@ -84,7 +84,7 @@ func TestCollectionOverDependencyLimitIsNotProposed(t *testing.T) {
 	c.requireNoError(Initialize(filepath.Join(c.root, "a"), require.Value(specfile.Parse("", []byte(content))), ComputeConsortiumID("test"), "a"))
 	c.runSteps("a", c.propose, c.sign, c.accept)
 	content += "collections:\n"
-	for mask := 1; mask <= ledger.MaxAddedDependencies+1; mask++ {
+	for mask := 1; mask <= ledger.MaxFormat2AddedDependencies+1; mask++ {
 		members := []string{"a"}
 		for index, partner := range partners {
 			if mask&(1<<index) != 0 {
@@ -92,13 +92,12 @@ func TestCollectionOverDependencyLimitIsNotProposed(t *testing.T) {
 			}
 		}
 		content += fmt.Sprintf("  - members: [%s]\n", strings.Join(members, ", "))
-		if expected := map[int]string{ledger.MaxAddedDependencies: "no manifest", ledger.MaxAddedDependencies + 1: "over 128"}[mask]; expected != "" {
-			c.requireError(c.runStep("a", func(d *Directory) error {
-				c.requireNoError(d.ReplaceCollections(require.Value(specfile.Parse("", []byte(content)))))
-				return c.propose(d)
-			}), expected)
-		}
 	}
+	// The terms are checked before the partners' manifests are needed.
+	c.requireError(c.runStep("a", func(d *Directory) error {
+		c.requireNoError(d.ReplaceCollections(require.Value(specfile.Parse("", []byte(content)))))
+		return c.propose(d)
+	}), "no manifest")
 }
 
 func TestPartnerRefusesSeatWithTooManyRetiredKeys(t *testing.T) {

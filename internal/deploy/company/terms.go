@@ -21,6 +21,17 @@ func (c *collectionState) decodeDescriptor() (*wire.Descriptor, error) {
 	return descriptor, descriptor.UnmarshalVT(c.Agreement.Descriptor.EncodedDescriptor)
 }
 
+// getApprovedFormat returns the highest format of the collection's descriptor and approvals.
+func (c *collectionState) getApprovedFormat(descriptor *wire.Descriptor) ledger.Format {
+	format := ledger.DecodeFormat(descriptor.FormatVersion)
+	for _, approval := range c.Agreement.Approvals {
+		if change, err := ledger.ParseChange(approval.Change); err == nil {
+			format = max(format, change.GetFormat())
+		}
+	}
+	return format
+}
+
 // checkSignedTerms requires that every signed descriptor is valid among the collections of the consortium file.
 // Accept verifies that too, but only after the other members have this company's signatures.
 func (d *Directory) checkSignedTerms() error {
@@ -41,8 +52,9 @@ func (d *Directory) checkSignedTerms() error {
 		if !c.IsAccepted && (lacksDependency || !collection.IsEquivalent(provision.Collection{Name: collection.Name, Members: c.Offer.Members})) {
 			return fmt.Errorf("collection %q: %w", collection.Name, errOtherTerms)
 		}
-		if len(supersets)-len(descriptor.Dependencies) > ledger.MaxAddedDependencies {
-			return fmt.Errorf("collection %q would have over %d strict supersets that were created after it", collection.Name, ledger.MaxAddedDependencies)
+		if len(supersets)-len(descriptor.Dependencies) > ledger.MaxFormat2AddedDependencies && !c.getApprovedFormat(descriptor).GetRules().HasLongVectors {
+			return fmt.Errorf("collection %q would have over %d strict supersets that were created after it, which needs format 3",
+				collection.Name, ledger.MaxFormat2AddedDependencies)
 		}
 	}
 	return nil

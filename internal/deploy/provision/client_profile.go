@@ -21,8 +21,8 @@ const DefaultCredentialLifetime = 10 * 365 * 24 * time.Hour
 // credentialBackdating tolerates block times that are behind the issuer's clock.
 const credentialBackdating = 24 * time.Hour
 
-// maxListedDependencies keeps the credentials of a client without scopes below submission.MaxCredentialBytes.
-const maxListedDependencies = ledger.MaxAddedDependencies
+// maxFormat1ListedDependencies keeps the credentials of a client without scopes below submission.MaxCredentialBytes.
+const maxFormat1ListedDependencies = 128
 
 // ClientSpec describes what a client may do.
 type ClientSpec struct {
@@ -113,7 +113,12 @@ func (m *Member) buildProfile(
 	for _, credential := range credentials {
 		credential.Company, credential.ClientName, credential.PublicKey = profile.Company, name, publicKey
 		credential.Format1ClientIds = submission.EncodeFormat1ClientIDs(format1Keys)
-		profile.Credentials = append(profile.Credentials, submission.IssueCredential(authority, credential))
+		signed := submission.IssueCredential(authority, credential)
+		if signed.SizeVT() > submission.MaxCredentialBytes {
+			return nil, fmt.Errorf("credential of client %q for %s lists %d dependencies and exceeds %d bytes; give the client scopes with fewer",
+				name, m.Directory.FormatCollectionName(ledger.CollectionID(credential.Collection)), len(credential.ReadableDependencies), submission.MaxCredentialBytes)
+		}
+		profile.Credentials = append(profile.Credentials, signed)
 	}
 	for _, node := range m.Parameters.ListCompanyNodes(m.GetID()) {
 		if clientID := ledger.NewClientID(m.GetID(), 0); m.Parameters.IsPathAllowed(clientID, node) {
@@ -167,7 +172,9 @@ func (m *Member) listKnownCollections(credentials []*wire.Credential) []*ledger.
 
 // buildUnscopedCredential returns the scope of collection with the dependencies in its descriptor, and the later ones that satisfy isReadable.
 func buildUnscopedCredential(collection *ledger.Collection, isReadable func(ledger.CollectionID) bool) *wire.Credential {
-	credential := &wire.Credential{Collection: uint64(collection.ID), ReadsDescriptorDependencies: len(collection.Supersets) > maxListedDependencies}
+	// Every submission has its credential, so that should be short. But format 1 ignores the flag.
+	usesFlag := collection.Format != ledger.Format1 && len(collection.Dependencies) > 1 || len(collection.Supersets) > maxFormat1ListedDependencies
+	credential := &wire.Credential{Collection: uint64(collection.ID), ReadsDescriptorDependencies: usesFlag}
 	for _, id := range collection.Supersets {
 		if _, isInDescriptor := collection.FindDependency(id); isInDescriptor && !credential.ReadsDescriptorDependencies || !isInDescriptor && isReadable(id) {
 			credential.ReadableDependencies = append(credential.ReadableDependencies, uint64(id))

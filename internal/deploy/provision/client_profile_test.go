@@ -35,7 +35,7 @@ func TestProfileOpensWithMaximumDependencyCount(t *testing.T) {
 	member := provisiontest.NewConsortium(env.Suite, provisiontest.NewPairSpec(1, 1<<30)).Members[0]
 	collection := member.Directory.Collections[0]
 	collection.Supersets = nil
-	for id := range ledger.CollectionID(provision.MaxCollectionCount + ledger.MaxAddedDependencies) {
+	for id := range ledger.CollectionID(provision.MaxCollectionCount + ledger.MaxFormat2AddedDependencies) {
 		collection.Supersets = append(collection.Supersets, id+1)
 	}
 	collection.Dependencies = collection.Supersets[:provision.MaxCollectionCount]

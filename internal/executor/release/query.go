@@ -71,6 +71,7 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 				header.Dependencies[index],
 			), header.DependencyPositions[index]
 		}
+		source.ResolveStamp = (&stampResolver{builder: b, collection: storage.collection}).resolveStamp
 		if header.GetRules().HidesUnreadablePositions {
 			source.FilterVector = a.Transaction.Opened.NewVectorFilter(storage.collection).FilterVector
 		}

@@ -175,7 +175,11 @@ func (b *Builder) loadDependencyPositions(position uint64, header *ledger.Header
 	if len(header.Dependencies) == 0 {
 		return nil, nil
 	}
-	positions, err := b.Store.GetDependencyPositions(uint64(b.Collection.ID), position)
+	stamp, err := b.Store.GetDependencyVector(uint64(b.Collection.ID), position)
+	if err == nil {
+		err = (&stampResolver{builder: b, collection: b.Collection}).resolveStamp(stamp)
+	}
+	positions := stamp.GetDependencyPositions()
 	if err == nil && (len(positions) < len(b.Collection.Dependencies) || len(positions) > len(header.Dependencies)) {
 		return nil, fmt.Errorf("%w: dependency vector of position %d", kv.ErrCorrupt, position)
 	}

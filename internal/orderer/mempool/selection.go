@@ -79,7 +79,7 @@ func (p *pool) selectEntries(ancestors chain, allowsReads bool) (selected []*ent
 			inlineBytes += c.ByteCount
 		}
 		byteCount, transactionCount = byteCount+c.ByteCount, transactionCount+c.TransactionCount
-		if byteCount > ledger.MaxBlockBytes || transactionCount > ledger.MaxTransactionsPerBlock {
+		if byteCount > ledger.MaxBlockBytes || transactionCount > ancestors.tip.ComputeMaxTransactionCount() {
 			break
 		}
 		selected = append(selected, c.entry)

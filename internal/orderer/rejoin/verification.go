@@ -153,6 +153,9 @@ func (v verifier) verifyAnchor(encoded *wire.Anchor) (*Anchor, error) {
 	if tip.Header.Height < block.Header.Height+ledger.BatchLifetimeBlocks {
 		return nil, fmt.Errorf("block %d is less than %d blocks below the tip", block.Header.Height, ledger.BatchLifetimeBlocks)
 	}
+	if !block.Header.HasVector() {
+		return nil, fmt.Errorf("block %d is not self-contained", block.Header.Height)
+	}
 	if block.Header.EndsEpoch() || len(encoded.EpochEnds) != int(consensus.GetEpoch(block.Header.Term)) {
 		return nil, fmt.Errorf("block %d ends an epoch, or does not follow %d epochs", block.Header.Height, len(encoded.EpochEnds))
 	}

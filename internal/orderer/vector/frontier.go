@@ -42,6 +42,8 @@ type Frontier struct {
 	startHeight uint64
 	// samples holds, oldest first, every advance within sampleRetention of the last one, and one before those.
 	samples []heightSample
+	// firstVectorHeight is the result of getFirstHeight while the log starts at firstStoredHeight.
+	firstStoredHeight, firstVectorHeight uint64
 }
 
 type heightSample struct {
@@ -52,6 +54,20 @@ type heightSample struct {
 // NewFrontier returns the frontier of collection at its genesis.
 func NewFrontier(collection *ledger.Collection, log Log) *Frontier {
 	return &Frontier{collection: collection, log: log, usable: ledger.NewGenesisHeader(collection), startHeight: log.GetDelivered().Height}
+}
+
+// getFirstHeight returns the lowest stored block whose vector is known, or 1 if no block is missing.
+func (f *Frontier) getFirstHeight() uint64 {
+	first := f.log.GetFirstHeight()
+	if first == 1 {
+		return 1
+	}
+	if first != f.firstStoredHeight {
+		storedCount := int(max(f.log.GetDelivered().Height, first) - first)
+		offset := sort.Search(storedCount, func(offset int) bool { return f.log.GetHeader(first + uint64(offset)).HasVector() })
+		f.firstStoredHeight, f.firstVectorHeight = first, first+uint64(offset)
+	}
+	return f.firstVectorHeight
 }
 
 func (f *Frontier) countSamplesThrough(moment time.Time) int {
@@ -87,7 +103,7 @@ func (all Frontiers) getUsable(id ledger.CollectionID) *ledger.Header {
 // IsUsable reports whether header's vector names only usable blocks.
 func (all Frontiers) IsUsable(header *ledger.Header) bool {
 	for index, id := range header.Dependencies {
-		if header.DependencyHeights[index] > all.getUsable(id).Height {
+		if height := header.DependencyHeights[index]; height > 0 && height > all.getUsable(id).Height {
 			return false
 		}
 	}
@@ -98,7 +114,7 @@ func (all Frontiers) IsUsable(header *ledger.Header) bool {
 // reports true, the frontiers of that collection's dependents may move too.
 func (all Frontiers) AdvanceFrontier(id ledger.CollectionID, now time.Time) bool {
 	f := all[id]
-	first, delivered := max(f.usable.Height+1, f.log.GetFirstHeight()), f.log.GetDelivered()
+	first, delivered := max(f.usable.Height+1, f.getFirstHeight()), f.log.GetDelivered()
 	if first > delivered.Height || !all.IsUsable(f.log.GetHeader(first)) {
 		return false
 	}

@@ -129,7 +129,7 @@ func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyI
 // canExecuteNamedBlocks reports whether the entries of a dependency's own vector are executable at cluster.
 // If that dependency's quorum can omit a member, it may have ordered a read that has stalled it there.
 func (g *ReadGate) canExecuteNamedBlocks(table *progressTable, cluster ledger.ClusterID, height uint64) bool {
-	if memberCount := len(table.collection.Committee); consensus.CountQuorumClusters(memberCount) == memberCount || height < table.log.GetFirstHeight() {
+	if memberCount := len(table.collection.Committee); consensus.CountQuorumClusters(memberCount) == memberCount || height < table.getFirstHeight() {
 		return true
 	}
 	header := table.log.GetHeader(height)

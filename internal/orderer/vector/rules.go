@@ -2,6 +2,7 @@ package vector
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ func (all Frontiers) ChooseVector(header *wire.Header, parent *ledger.Header, ch
 			builder.setEntry(index, parent.DependencyHeights[index])
 		}
 	}
-	for _, id := range parent.Dependencies {
+	for _, id := range slices.Sorted(maps.Keys(reads)) {
 		builder.raiseEntry(id, max(reads[id].Low, reads[id].High))
 	}
 	return !builder.lacksBlock
@@ -70,12 +71,12 @@ func (b *vectorBuilder) setEntry(index int, height uint64) {
 	if height == 0 {
 		return
 	}
-	log := b.frontiers[b.dependencies[index]].log
-	if height < log.GetFirstHeight() {
+	frontier := b.frontiers[b.dependencies[index]]
+	if height < frontier.getFirstHeight() {
 		b.lacksBlock = true
 		return
 	}
-	named := log.GetHeader(height)
+	named := frontier.log.GetHeader(height)
 	b.header.DependencyHeights[index], b.header.DependencyPositions[index] = height, named.GetLastPosition()
 	for namedIndex, id := range named.Dependencies {
 		b.raiseEntry(id, named.DependencyHeights[namedIndex])
@@ -88,6 +89,9 @@ func (b *vectorBuilder) setEntry(index int, height uint64) {
 func (all Frontiers) CheckVector(header, parent *ledger.Header, reads []ledger.CollectionID, receivedAt time.Time) error {
 	if !header.GetRules().AdvancesOnlyReadDependencies {
 		return all.checkFormat2Vector(header, parent, receivedAt)
+	}
+	if !header.HasVector() || !parent.HasVector() {
+		return fmt.Errorf("vector of block %d or of its parent is unknown", header.Height)
 	}
 	for _, id := range reads {
 		if all.IsClosedTo(id, all.listMembers(header)) {
@@ -163,7 +167,7 @@ func (all Frontiers) holdsBlock(id ledger.CollectionID, height uint64) bool {
 		target.log.DemandNextBlock()
 		return false
 	}
-	return height == 0 || height >= target.log.GetFirstHeight()
+	return height == 0 || height >= target.getFirstHeight()
 }
 
 // holdsOmittedEntries covers the dependencies that named's collection has added and header's has not.

@@ -37,13 +37,14 @@ var leaderVariants = []Variant{
 func NewHeaderForgery(edit func(*ledger.Collection, *wire.Header)) Variant {
 	return Variant{"forge-headers", func(n *Node) {
 		var original, forged []byte
+		expander := &vectorExpander{node: n, bases: map[ledger.CollectionID]*ledger.Header{}}
 		n.OnSend = func(to ledger.NodeID, message *wire.Message) bool {
 			proposal, collection := message.GetProposal(), n.findCollection(message)
 			if proposal == nil {
 				return true
 			}
 			if !bytes.Equal(original, proposal.Header) {
-				original, forged = proposal.Header, editHeader(proposal.Header, func(header *wire.Header) { edit(collection, header) })
+				original, forged = proposal.Header, expander.forgeHeader(collection, proposal.Header, func(header *wire.Header) { edit(collection, header) })
 			}
 			if proposal.Header = forged; !bytes.Equal(forged, original) {
 				n.injectBlockVotes(collection, forged, to)

@@ -69,6 +69,7 @@ func (s *scenario) recordDeliveries(collection *ledger.Collection) {
 			return
 		}
 		if header, err := s.Parameters.ParseHeader(collection, message.GetDelivery().Header); err == nil && header.Height == s.getTip(collection).Height+1 {
+			s.requireNoError(header.ResolveVector(s.getTip(collection)))
 			s.delivered[collection.ID] = append(s.delivered[collection.ID], header)
 		}
 	})

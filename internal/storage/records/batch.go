@@ -131,6 +131,14 @@ func (b *Batch) PutDependencyPositions(firstPosition uint64, positions []uint64)
 	b.appendEntry(namespaceDependencies, nil, firstPosition, encoded)
 }
 
+// vectorDeltaPrefix is an overlong varint, with which no vector of PutDependencyPositions begins.
+const vectorDeltaPrefix = "\x80\x00"
+
+// PutVectorDelta is PutDependencyPositions for a block whose header is not self-contained.
+func (b *Batch) PutVectorDelta(firstPosition uint64, delta *wire.VectorDelta) {
+	b.appendEntry(namespaceDependencies, nil, firstPosition, wire.AppendEncoded([]byte(vectorDeltaPrefix), delta))
+}
+
 // PutProgress replaces the collection's opaque progress record, which must not be empty.
 func (b *Batch) PutProgress(progress []byte) { b.appendEntry(namespaceProgress, nil, 0, progress) }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // GetBlock returns the encoded block record at height, with its writes. The error may be ErrHistoryMissing.
@@ -44,18 +45,24 @@ func (s *Store) GetReleaseHeight(collection, sequence uint64) (height uint64, fo
 	return binary.BigEndian.Uint64(value.Data), true, nil
 }
 
-// GetDependencyPositions returns the last dependency vector that was written at
-// or before position, or nil if there is none.
-func (s *Store) GetDependencyPositions(collection, position uint64) (positions []uint64, err error) {
+// GetDependencyVector returns a stamp with the last dependency vector or delta that was written at
+// or before position. The stamp is empty if there is none.
+func (s *Store) GetDependencyVector(collection, position uint64) (*wire.BlockStamp, error) {
 	vector, err := s.GetRecord(collection, namespaceDependencies, nil, position)
-	for encoded := vector.Data; len(encoded) > 0; {
-		value, length := binary.Uvarint(encoded)
-		if length <= 0 {
-			return nil, fmt.Errorf("%w: dependency vector of position %d", kv.ErrCorrupt, vector.Position)
-		}
-		positions, encoded = append(positions, value), encoded[length:]
+	stamp, isValid := &wire.BlockStamp{}, true
+	encoded, isDelta := bytes.CutPrefix(vector.Data, []byte(vectorDeltaPrefix))
+	if isDelta {
+		stamp.VectorDelta = &wire.VectorDelta{}
+		isValid, encoded = stamp.VectorDelta.UnmarshalVT(encoded) == nil, nil
 	}
-	return positions, err
+	for isValid && len(encoded) > 0 {
+		value, length := binary.Uvarint(encoded)
+		stamp.DependencyPositions, encoded, isValid = append(stamp.DependencyPositions, value), encoded[max(length, 0):], length > 0
+	}
+	if !isValid {
+		return nil, fmt.Errorf("%w: dependency vector of position %d", kv.ErrCorrupt, vector.Position)
+	}
+	return stamp, err
 }
 
 // GetProgress returns the collection's progress record.

@@ -129,8 +129,8 @@ func (f *recoveryFixture) checkReads(store *Store, sampleCount int) {
 		if blockHeight := target.Position / positionsPerBlock; blockHeight > 0 {
 			isMissing := blockHeight > gap.GetBase().GetHeight() && blockHeight <= gap.GetLast().GetHeight()
 			checkRead(modelBatch{height: blockHeight}.checkBatch(store, 0), isMissing)
-			vector, err := store.GetDependencyPositions(testCollection, target.Position)
-			if checkRead(err, isMissing); err == nil && !slices.Contains(vector, blockHeight) {
+			vector, err := store.GetDependencyVector(testCollection, target.Position)
+			if checkRead(err, isMissing); err == nil && !slices.Contains(vector.DependencyPositions, blockHeight) {
 				f.t.Fatalf("the dependency vector of block %d is %v", blockHeight, vector)
 			}
 		}

@@ -168,7 +168,8 @@ func (b modelBatch) checkBatch(store *Store, firstBundleHeight uint64) error {
 	expected := generateBlock(b.height)
 	record, _, blockError := store.GetBlock(testCollection, b.height)
 	height, _, releaseError := store.GetReleaseHeight(testCollection, 10*b.height)
-	vector, vectorError := store.GetDependencyPositions(testCollection, b.height*positionsPerBlock+1)
+	stamp, vectorError := store.GetDependencyVector(testCollection, b.height*positionsPerBlock+1)
+	vector := stamp.GetDependencyPositions()
 	bundle, hasBundle, bundleError := store.GetBundle(testCollection, b.height)
 	switch err := cmp.Or(blockError, releaseError, vectorError, bundleError); {
 	case err != nil:
