@@ -40,6 +40,7 @@ In a profile on one core, 75% of its time was in the kernel.
 - **The loop must not block in a system call.** With `poll(2)` and a wake-up pipe, an empty job raised the cost to 73 to 95 us.
   So the epoll instance is registered with the runtime's poller, and the loop parks like any goroutine. The read
   deadline of that file is the only runtime timer, and other goroutines wake the loop by moving it into the past.
+  A [timerfd](block-cost.md) has since taken over the loop's timers.
 - **Delayed acknowledgements** (`TCP_QUICKACK` cleared before each read) looked promising, since the read takes 16% of the
   profile. It measured 19, 20 and 24 us against 18, 21 and 23. Rejected.
 

@@ -1,0 +1,76 @@
+# What a block costs
+
+**Problem.** In v0.2.0, a block of `smoke` cost each cluster about 20 ms of CPU time, whatever it held. The target was a third of that, on half of the cores.
+**It is missed:** the changes below and [the log tail](vote-log.md) give 14.2 ms. The pacer spends that gain on more blocks, so the nodes still use 17 cores.
+
+## The roofline
+
+Counts are per block and cluster, averaged over the voting and the following clusters of `smoke` at 1,000 tx/s. Socket writes and releases are from the nodes'
+counters, and the other counts are estimates from the protocol. Two thirds of the blocks have a release.
+
+| Operation | Least cost, µs | 4 orderers | 4 filters | 3 executors |
+|---|---|---|---|---|
+| A socket write, with its read and one wake-up | 20 | 39 | 20 | 10 |
+| A sync | 125 | 6 | | |
+| An Ed25519 signature | 12 | 6 | | |
+| An Ed25519 verification | 25 | 25 | 8 | 6 |
+| A BLS share | 240 | | | 2 |
+| Combining unanimous shares | 75 | | 1.3 | |
+| A pairing | 700 | | 1.3 | |
+| **Sum, ms** | **4.5** | **2.2** | **1.6** | **0.8** |
+| Measured at 422e48a, with about one transaction, ms | 14.2 | 6.9 | 4.0 | 3.3 |
+
+A private transaction crosses 13 links and waits for three syncs and two pairings, counting the client's.
+
+The unit costs are those of hot loops. A node instead runs for about 100 µs after each wake-up, with cold caches: a verification then takes 40 µs, and a
+message about 50. In a `perf` profile of 10.4 ms per block, BLS had 22%, Ed25519 14%, sockets, polling and TLS 21%, handoffs and the monitor thread 7%, disks and Pebble 8%, and
+allocation 8%. No function in the remaining 19% reached 1%.
+
+## Each change by itself
+
+One company with two shards, at 20 to 70 tx/s, with two Go processors per node. Each variant ran beside its baseline, on the same four cores of a busy AMD EPYC virtual
+machine, and every history passed. A cell is one pair, in ms per block and cluster.
+
+| Change | Before, after | Decision |
+|---|---|---|
+| The log tail | 16.9, 15.4 | Kept |
+| A timerfd instead of Go's timer. A filter no longer polls for a millisecond before each tick | 13.8, 13.0 | Kept |
+| A timer slack of 1 ms for the runtime's monitor thread only | 14.4, 13.3 and 14.5, 13.7 | Kept |
+| That slack for every thread | 14.4, 13.0 and 14.5, 13.4 | Rejected: the scheduler sleeps before it moves a job to an idle thread, so jobs can start 1 ms late |
+| The program mapped as huge pages | 12.9, 12.6 | Kept. It needs a kernel that supports `MADV_COLLAPSE` on files |
+| The heap as huge pages on a shared machine | 13.4, 13.0 | Rejected for its memory. A node with its own machine already has them |
+| One sync per round, bodies written beside it, and up to four client signatures verified on the loop | Orderers: 7.3, 7.1 | Kept. The three were not separated |
+| The loop blocks in a raw `epoll_wait` for up to 8 or 100 ms, instead of parking | 12.8, 14.1 and 13.9, 15.0 | Rejected. The probable cause is that the runtime keeps preempting it |
+| Delayed TCP acknowledgements | 13.9, 14.1 and 12.7, 12.9 | Rejected. They saved only 3% of the segments |
+| One Go processor, as a bound on removing every remaining handoff | 14.2, 12.9 | Rejected: a compaction or a snapshot would stall the loop for 10 ms at a time |
+
+The kept changes other than the log tail also ran together, on `smoke` with 32 cores, alternately. The host's interference hides part of the difference.
+
+| Version | Local p50, ms | Local p99, ms | CPU per block, ms | Node cores | Wait for the host, s |
+|---|---|---|---|---|---|
+| The log tail only | 67, 51, 40 | 98, 93, 62 | 17.8, 15.7, 14.1 | 19.9, 18.3, 17.0 | 11, 27, 0.4 |
+| All, at 422e48a | 34, 66, 37 | 52, 130, 57 | 14.2, 16.0, 14.3 | 17.2, 16.7, 17.1 | 6, 79, 14 |
+
+`BenchmarkFlood` ran in the same runs, with the probe as receiver, three floods, two leads and 3 s each. Its 18 estimates were 0 to 0.7 bit/s before the timerfd, and 0 to 2.1 with it. The
+three above 0.1 were all with messages of 512 KiB. Such short runs cannot tell that from noise. An ordinary timer [carried over 130](timing-channel.md#the-precise-timer).
+An independent model-written review read the timer and the group commit, and found no lost wake-up and no overlap of flushes.
+
+## Rounds across collections
+
+We expected that a node which handles all collections in one round would pay for its wake-ups, writes and syncs once. A loop already drains its input before it
+writes, but at 200 blocks per second it rarely finds two blocks at once. `experiments/blockcost/aligned-rounds.patch`, against 115d145, forces them together.
+These are single runs of `smoke`, slowed to 120 tx/s and blocks every 160 ms so that it fits four cores. A cluster has three or four collections.
+
+| Variant | Socket writes per block | CPU per block, ms |
+|---|---|---|
+| Each collection has its own phase | 116 | 18.2 |
+| All leaders propose at the same time | 112 | 17.1 |
+| Orderers also write to filters only four times per interval | 99 | 15.4 |
+
+The guess was wrong. Different leaders and committees use different links and finish at different times, and signatures are not shared. A longer interval saves far
+more for the same latency. Alignment was not kept.
+
+## What would close the gap
+
+These are estimates. Fewer blocks are the only way to half of the cores. Fewer votes would need a relay, which adds a hop to each phase. Row 0 could share a pairing among
+releases if it waited for them. Asynchronous disk writes from the loop would save about 4%.
