@@ -16,6 +16,8 @@ import (
 var (
 	ErrInvalidQuery       = errors.New("invalid query")
 	ErrPositionNotReached = query.ErrPositionNotReached
+	// ErrPositionLost means that the query or its cursor names a position whose transactions a disaster has lost.
+	ErrPositionLost = errors.New("the position was lost when the collection was restored; read the current records again")
 )
 
 // MaxGetKeys is the most keys of one GetAt. Further calls can pass its Position as Query.At.

@@ -242,6 +242,9 @@ func (c *call) getBudgetShortageTime() time.Time {
 }
 
 func (r *queryRun) parseAnswer(receipt *Receipt) (query.Answer, error) {
+	if receipt.Reason == ReasonPositionLost {
+		return query.Answer{}, &QueryError{Reason: receipt.Reason, Cause: ErrPositionLost, isRefusal: true}
+	}
 	if receipt.Status != StatusApplied {
 		return query.Answer{}, &QueryError{Reason: receipt.Reason, isRefusal: true}
 	}

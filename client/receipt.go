@@ -43,6 +43,8 @@ const (
 	ReasonPositionNotReached Reason = "position_not_reached"
 	// ReasonCollectionClosed refuses a write to a collection that the company has closed.
 	ReasonCollectionClosed Reason = "collection_closed"
+	// ReasonPositionLost refuses a RequireUnchangedSince with a position whose transactions a disaster has lost.
+	ReasonPositionLost Reason = "position_lost"
 	// ReasonContractInvalid refuses an approval.
 	ReasonContractInvalid Reason = "contract_invalid"
 )

@@ -1,46 +1,110 @@
 package main
 
 import (
+	"fmt"
+	"strings"
+	"time"
+
 	"github.com/spf13/cobra"
 
+	"pinegate.example/cordon/internal/backup"
+	"pinegate.example/cordon/internal/clientcli"
 	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/deploy/keybackup"
+	"pinegate.example/cordon/internal/wire"
 )
 
-func newBackupCommand() *cobra.Command {
+func describeBackup(report *wire.StoreReport, storeBytes int64) string {
+	var positions []string
+	for _, collection := range report.Collections {
+		positions = append(positions, fmt.Sprintf("%s:%d", collection.Name, collection.Position))
+	}
+	return fmt.Sprintf("%.1f MiB of %s from %s, through %s", float64(storeBytes)/(1<<20), report.NodeName,
+		time.Unix(0, report.TimeNs).UTC().Format(time.RFC3339), strings.Join(positions, ", "))
+}
+
+func newNodeBackupCommand() *cobra.Command {
 	var configPath, outputPath string
 	command := &cobra.Command{
-		Use:   "backup --config FILE --output FILE",
-		Short: "Write a consistent copy of this running node's store",
+		Use:   "backup --config FILE --output DIRECTORY",
+		Short: "Create or update the backup of this node's cluster and tier",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return daemon.FetchBackup(command.Context(), configPath, outputPath)
+			result, err := daemon.UpdateBackup(command.Context(), configPath, outputPath)
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %.1f MiB. %s has %s.\n",
+					float64(result.WrittenBytes)/(1<<20), outputPath, describeBackup(result.Report, result.StoreBytes))
+			}
+			return err
 		},
 	}
 	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
-	addRequiredFlag(command, &outputPath, "output", "new backup `file`; an executor's holds its records unencrypted")
+	addRequiredFlag(command, &outputPath, "output", "the backup `directory`; an executor's holds its records unencrypted")
 	return command
 }
 
-func newRestoreCommand() *cobra.Command {
-	var configPath string
+func newBackupKeysCommand() *cobra.Command {
+	var configPath, publicKeyPath, outputPath string
 	command := &cobra.Command{
-		Use:   "restore --config FILE BACKUP",
-		Short: "Fill this stopped node's empty data directory from its backup",
-		Args:  cobra.ExactArgs(1),
-		RunE:  func(_ *cobra.Command, arguments []string) error { return daemon.Restore(configPath, arguments[0]) },
-	}
-	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
-	return command
-}
-
-func newReplayCommand() *cobra.Command {
-	var configPath string
-	command := &cobra.Command{
-		Use:   "replay --config FILE",
-		Short: "Prepare this stopped node for its cluster to compute lost records again from the log",
+		Use:   "backup-keys --config FILE --public-key FILE --output FILE",
+		Short: "Encrypt this node's configuration and keys to the company's recovery key",
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return daemon.PrepareReplay(configPath) },
+		RunE: func(*cobra.Command, []string) error {
+			return keybackup.SaveNodeKeys(configPath, publicKeyPath, outputPath)
+		},
 	}
 	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
+	addRequiredFlag(command, &publicKeyPath, "public-key", "the public `file` from \"cordon backup create-key\"")
+	addRequiredFlag(command, &outputPath, "output", "new `file`, whose name ends in "+nodeKeysSuffix)
+	return command
+}
+
+func newBackupCommand() *cobra.Command {
+	return newGroupCommand("backup", "Work with backups, without a node", newBackupVerifyCommand(), newBackupExportCommand(), newCreateKeyCommand())
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify DIRECTORY",
+		Short: "Check every byte of a backup against its hashes, and print its positions",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			directory, err := backup.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer directory.Close()
+			if err = directory.VerifyChunks(command.Context()); err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "%s is intact. It has %s.\n", arguments[0], describeBackup(directory.GetReport(), directory.CountBytes()))
+			}
+			return err
+		},
+	}
+}
+
+func newBackupExportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "export COLLECTION FILE DIRECTORY...",
+		Short: "Write a collection's records from an executor's backup of each shard, as JSON Lines that \"cordon import\" reads",
+		Args:  cobra.MinimumNArgs(3),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			name, path := arguments[0], arguments[1]
+			return clientcli.WriteExport(command.OutOrStdout(), name, path, func(writeRecord func(key, value []byte) error) (uint64, error) {
+				return daemon.ScanBackups(command.Context(), arguments[2:], name, path+".cordon-store", writeRecord)
+			})
+		},
+	}
+}
+
+func newCreateKeyCommand() *cobra.Command {
+	var secretPath, publicPath string
+	command := &cobra.Command{
+		Use:   "create-key --secret-key FILE --public-key FILE",
+		Short: "Create the recovery key, to which nodes encrypt their keys",
+		Args:  cobra.NoArgs,
+		RunE:  func(*cobra.Command, []string) error { return keybackup.CreateRecoveryKey(secretPath, publicPath) },
+	}
+	addRequiredFlag(command, &secretPath, "secret-key", "new `file`; keep it offline, and apart from the backups")
+	addRequiredFlag(command, &publicPath, "public-key", "new `file` for \"cordon node backup-keys\"")
 	return command
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/storage/durable"
 )
@@ -23,36 +24,49 @@ type exportedRecord struct {
 
 // Export replaces the file at path with the collection's records as JSON Lines, once it has all of them.
 func (q *QueryCommand) Export(ctx context.Context, path string) error {
+	return WriteExport(q.stdout, q.query.Collection, path, func(writeRecord func(key, value []byte) error) (uint64, error) {
+		if q.query.At == nil {
+			snapshot, err := q.ledger.GetAt(ctx, q.query)
+			if err != nil {
+				return 0, err
+			}
+			q.query.At = &snapshot.Position
+		}
+		for record, err := range q.ledger.Scan(ctx, q.query, "") {
+			if err == nil {
+				err = writeRecord([]byte(record.Key), record.Value.Data)
+			}
+			if err != nil {
+				return 0, err
+			}
+		}
+		return *q.query.At, nil
+	})
+}
+
+// WriteExport replaces the file at path with the records of scanRecords, which returns their position.
+func WriteExport(stdout io.Writer, collection, path string, scanRecords func(writeRecord func(key, value []byte) error) (uint64, error)) error {
 	targetPath, err := resolveExportPath(path)
 	if err != nil {
 		return err
 	}
-	if q.query.At == nil {
-		snapshot, err := q.ledger.GetAt(ctx, q.query)
-		if err != nil {
-			return err
-		}
-		q.query.At = &snapshot.Position
-	}
-	recordCount := 0
-	err = durable.ReplaceFileWith(targetPath, 0o600, func(file io.Writer) error {
+	var recordCount, position uint64
+	err = durable.ReplaceFileWith(targetPath, 0o600, func(file io.Writer) (err error) {
 		buffer := bufio.NewWriterSize(file, outputBufferBytes)
 		encoder := json.NewEncoder(buffer)
 		encoder.SetEscapeHTML(false)
-		for record, err := range q.ledger.Scan(ctx, q.query, "") {
-			if err == nil {
-				converted := clientjson.ConvertRecord(record)
-				err = encoder.Encode(exportedRecord{converted.Key, converted.BinaryKey, converted.Text, converted.Binary})
-			}
-			if err != nil {
-				return err
-			}
+		position, err = scanRecords(func(key, value []byte) error {
 			recordCount++
+			converted := clientjson.ConvertRecord(client.Record{Key: string(key), Value: client.Value{Exists: true, Data: value}})
+			return encoder.Encode(exportedRecord{converted.Key, converted.BinaryKey, converted.Text, converted.Binary})
+		})
+		if err != nil {
+			return err
 		}
 		return buffer.Flush()
 	})
 	if err == nil {
-		_, err = fmt.Fprintf(q.stdout, "Exported %d records as of %s:%d to %s.\n", recordCount, q.query.Collection, *q.query.At, path)
+		_, err = fmt.Fprintf(stdout, "Exported %d records as of %s:%d to %s.\n", recordCount, collection, position, path)
 	}
 	return err
 }

@@ -19,6 +19,9 @@ func (c *Committee) VerifyBlockCertificate(directory *ledger.Directory, header *
 	if ballot.Round != getHeaderRound(header) || ballot.Hash != header.Hash {
 		return false, errors.New("the certificate is of another block")
 	}
+	if isRestartCertificate(certificate) {
+		return true, c.verifyRestartCertificate(directory, ballot, certificate)
+	}
 	signers, err := c.collectSigners(certificate.Signatures)
 	if err != nil {
 		return false, err
@@ -30,7 +33,7 @@ func (c *Committee) VerifyBlockCertificate(directory *ledger.Directory, header *
 }
 
 func (c *Committee) verifyVotes(suite crypto.Suite, ballot Ballot, signatures []*wire.Signature) error {
-	message := ballot.Frame(c.collection.ID)
+	message := ballot.Frame(c.getSigningID())
 	return c.verifySignatures(suite, ballot.Term, signatures, func(int) []byte { return message })
 }
 

@@ -218,7 +218,7 @@ func (r *Replica) verifyReportSignatures(term uint64, reports ...*wire.Report) e
 	for index, report := range reports {
 		signatures[index] = report.Signature
 	}
-	return r.committee.verifySignatures(r.Directory.Suite, term, signatures, func(index int) []byte { return FrameReport(r.Collection.ID, reports[index]) })
+	return r.committee.verifySignatures(r.Directory.Suite, term, signatures, func(index int) []byte { return FrameReport(r.committee.getSigningID(), reports[index]) })
 }
 
 // checkProposedHeader makes the checks that do not involve the application.
@@ -229,6 +229,9 @@ func (r *Replica) checkProposedHeader(e *entry, parent *ledger.Header) error {
 	}
 	if err := r.Directory.CheckExtends(e.Header, parent); err != nil {
 		return err
+	}
+	if e.Header.IsRestart() {
+		return fmt.Errorf("block %d is a restart, which only the authority certifies", e.Header.Height)
 	}
 	if HasEpochEnd(ancestors) && (e.Header.Term == parent.Term || e.Header.CountBytes() > 0 || e.Header.Change != nil) {
 		return fmt.Errorf("block %d follows the end of the epoch, and is not the empty first block of a term", e.Header.Height)

@@ -298,6 +298,9 @@ func (r *Replica) newTimer(run func()) node.Timer { return r.env.NewTimer(r.skip
 
 // holdsCommitteeKey is false in the epochs before this orderer replaced another, and after it was replaced.
 func (r *Replica) holdsCommitteeKey() bool {
+	if r.committee.precedesRestart() {
+		return false
+	}
 	message := ledger.FrameMessage("key-check", nil)
 	signatures := []*wire.Signature{r.sign(message)}
 	return r.committee.verifySignatures(r.Directory.Suite, r.committee.GetFirstTerm(), signatures, func(int) []byte { return message }) == nil

@@ -163,6 +163,12 @@ func (r *Replica) verifyCertificate(votes *wire.Votes) (*wire.Votes, error) {
 	if known := r.notarization; known != nil && ballot.Kind == known.Kind && ballot.Round == getRound(known) && bytes.Equal(known.BlockHash, votes.BlockHash) {
 		return known, nil
 	}
+	if isRestartCertificate(votes) {
+		if err := r.committee.verifyRestartCertificate(r.Directory, ballot, votes); err != nil {
+			return nil, err
+		}
+		return ballot.BuildVotes(ledger.CopySignatures(votes.Signatures)...), nil
+	}
 	signers, err := r.committee.collectSigners(votes.Signatures)
 	if err != nil {
 		return nil, err

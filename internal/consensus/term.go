@@ -40,7 +40,7 @@ func (r *Replica) sendComplaint() {
 	}
 	r.complainedAt = now
 	r.saveRecord(func() {
-		signature := r.sign(ballot.Frame(r.Collection.ID))
+		signature := r.sign(ballot.Frame(r.committee.getSigningID()))
 		r.ownComplaint = buildDirectVote(ballot, signature)
 		r.sendVotes(r.ownComplaint, r.peers...)
 		r.addVotes(ballot, []*wire.Signature{signature}, false)
@@ -82,7 +82,7 @@ func (r *Replica) sendReport() {
 	report := &wire.Report{Term: term, NotarizedTerm: r.rules.Notarized.Term, NotarizedHeight: r.rules.Notarized.Height}
 	message := &wire.TermStart{Report: report, Certificate: r.notarization}
 	r.saveRecord(func() {
-		report.Signature = r.sign(FrameReport(r.Collection.ID, report))
+		report.Signature = r.sign(FrameReport(r.committee.getSigningID(), report))
 		leader := r.committee.GetLeader(term)
 		if leader == r.Self {
 			r.addReport(report)

@@ -74,7 +74,7 @@ func (r *Replica) sendVote(ballot Ballot) {
 	if ballot.Kind == kindNotarize {
 		vote.close()
 	}
-	vote.ballot, vote.signature, vote.sentAt = ballot, r.sign(ballot.Frame(r.Collection.ID)), r.env.Now()
+	vote.ballot, vote.signature, vote.sentAt = ballot, r.sign(ballot.Frame(r.committee.getSigningID())), r.env.Now()
 	node.StartTimer(vote.timer, r.timeouts.getRelayTimeout())
 	relay := r.getRelay(r.seat)
 	isRelayed := r.committee.usesRelays() && (relay == r.Self || !r.shouldBypassRelay(relay, ballot.Round))

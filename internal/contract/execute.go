@@ -31,6 +31,8 @@ type Environment struct {
 	TimestampNs int64
 	// Vector holds the positions at which the transaction reads its dependencies.
 	Vector ledger.Vector
+	// Restarts are those of the transaction's block. A dependency is shared, and so has none.
+	Restarts ledger.Restarts
 	// LogTimeOffsetNs is the block's log time minus TimestampNs.
 	LogTimeOffsetNs int64
 	// RemovedMembers are the companies whose approvals no longer count, ascending.
@@ -182,6 +184,9 @@ func (e *execution) executeOperation(operation *wire.Operation) (returned []uint
 		if e.Rules.RefusesUnreachedPositions && e.namesUnreachedPosition(kind.Require) {
 			return nil, wire.Reason_REASON_POSITION_NOT_REACHED
 		}
+		if e.namesLostPosition(kind.Require) {
+			return nil, wire.Reason_REASON_POSITION_LOST
+		}
 		if !isConditionMet(kind.Require, e.records[e.consumeKeys(1)[0]]) {
 			return nil, wire.Reason_REASON_CONDITION_FAILED
 		}
@@ -206,6 +211,10 @@ func (e *Environment) namesUnreachedPosition(require *wire.Require) bool {
 		lastPosition, _ = e.Vector.FindPosition(ledger.CollectionID(require.Collection))
 	}
 	return require.Condition == wire.Condition_CONDITION_UNCHANGED_SINCE && require.Position > lastPosition
+}
+
+func (e *Environment) namesLostPosition(require *wire.Require) bool {
+	return require.Condition == wire.Condition_CONDITION_UNCHANGED_SINCE && require.Collection == 0 && e.Restarts.IsLost(require.Position)
 }
 
 func isConditionMet(require *wire.Require, record *wire.Value) bool {

@@ -1,115 +1,119 @@
 package daemon
 
 import (
-	"archive/zip"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
+	"slices"
 	"sync"
 
-	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
-	"pinegate.example/cordon/internal/storage/durable"
-	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
-	"pinegate.example/cordon/internal/storage/votelog"
+	"pinegate.example/cordon/internal/wire"
 )
 
-// backupPath is the request on the administration socket that returns a ZIP archive of the store.
-const backupPath = "/backup"
-
-// backupServer serves one backup of a store at a time.
-type backupServer struct {
-	mutex sync.Mutex
-	store *pebblekv.Store
-	// directory holds the copy while it is sent. It is inside the data directory, where hard links work.
-	directory string
-	// owner is the archive's comment.
-	owner string
+// BackupResult describes a backup that was updated.
+type BackupResult struct {
+	Report *wire.StoreReport
+	// WrittenBytes is the part of StoreBytes that the backup lacked.
+	StoreBytes, WrittenBytes int64
 }
 
-// ServeHTTP implements http.Handler.
-func (s *backupServer) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
-	if !s.mutex.TryLock() {
-		http.Error(writer, "another backup is running", http.StatusConflict)
-		return
-	}
-	defer s.mutex.Unlock()
-	defer func() { _ = os.RemoveAll(s.directory) }() // The next start removes a leftover.
-	if err := s.store.WriteBackup(s.directory); err != nil {
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	// After a failure the archive lacks its central directory, so no reader accepts it.
-	_ = s.writeArchive(zip.NewWriter(writer))
-}
-
-func (s *backupServer) writeArchive(archive *zip.Writer) error {
-	entries, err := os.ReadDir(s.directory)
-	if err = errors.Join(err, archive.SetComment(s.owner)); err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		// Tables are compressed already.
-		member, err := archive.CreateHeader(&zip.FileHeader{Name: entry.Name(), Method: zip.Store})
-		if err != nil {
-			return err
-		}
-		file, err := os.Open(filepath.Join(s.directory, entry.Name()))
-		if err != nil {
-			return err
-		}
-		copiedBytes, err := io.Copy(member, file)
-		if files.IsDiskDamage(err) && votelog.CopySegmentAroundGaps(member, s.store, entry.Name(), copiedBytes) {
-			err = nil
-		}
-		if err = errors.Join(err, file.Close()); err != nil {
-			return err
-		}
-	}
-	return archive.Close()
-}
-
-// FetchBackup writes a backup of the running node at configPath to outputPath, which must not exist.
-func FetchBackup(ctx context.Context, configPath, outputPath string) (err error) {
-	nodeConfig, err := config.LoadNodeConfig(configPath)
+// UpdateBackup brings the backup directory at outputPath up to the store of the node at configPath, which may be running.
+func UpdateBackup(ctx context.Context, configPath, outputPath string) (result BackupResult, _ error) {
+	c, err := loadConfiguration(configPath)
 	if err != nil {
-		return err
+		return result, err
 	}
-	if ledger.NodeID(nodeConfig.Node).Role() == ledger.RoleFilter {
-		return errors.New("a filter has no store to back up")
+	if ledger.NodeID(c.config.Node).Role() == ledger.RoleFilter {
+		return result, errors.New("a filter has no store to back up")
 	}
-	return durable.CreateFileWith(outputPath, func(file *os.File) error {
-		return downloadBackup(ctx, nodeConfig.AdminSocket, file)
+	pid, err := FindLockHolder(c.config.DataDirectory)
+	if err != nil {
+		return result, err
+	}
+	directory, err := backup.OpenForUpdate(outputPath)
+	if err != nil {
+		return result, err
+	}
+	defer directory.Close()
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	result.WrittenBytes, err = directory.Update(ctx, func(request io.Reader) (io.ReadCloser, error) {
+		if pid != 0 {
+			return requestBackupStream(ctx, c.config.AdminSocket, request)
+		}
+		reader, writer := io.Pipe()
+		sender.Go(func() { writer.CloseWithError(c.writeStoppedStream(writer, request)) })
+		return reader, nil
+	}, func(report *wire.StoreReport) error { return c.checkReplacement(directory.GetReport(), report) })
+	if err != nil {
+		return result, fmt.Errorf("update backup %s: %w", outputPath, err)
+	}
+	result.Report, result.StoreBytes = directory.GetReport(), directory.CountBytes()
+	return result, nil
+}
+
+func (c configuration) writeStoppedStream(output io.Writer, request io.Reader) error {
+	return c.useStoppedStore(func(store *pebblekv.Store) error {
+		return c.useStoreCopy(store, nil, func(source backup.Source) error { return backup.WriteStream(output, request, source) })
 	})
 }
 
-func downloadBackup(ctx context.Context, socketPath string, file *os.File) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://node"+backupPath, nil)
+func requestBackupStream(ctx context.Context, socketPath string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://node"+backupPath, body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := host.NewAdminClient(socketPath).Do(request)
 	if err != nil {
-		return fmt.Errorf("the node must be running: %w", err)
+		return nil, fmt.Errorf("the running node does not answer: %w", err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
 	}
 	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		cause, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("the node made no backup: %s", bytes.TrimSpace(cause))
+	if response.StatusCode == http.StatusNotFound {
+		return nil, errors.New("the node runs an earlier version of the program; restart it with this one")
 	}
-	size, err := io.Copy(file, response.Body)
-	if err == nil {
-		_, err = zip.NewReader(file, size)
+	cause, _ := io.ReadAll(response.Body)
+	return nil, fmt.Errorf("the node made no backup: %s", bytes.TrimSpace(cause))
+}
+
+// checkBackupTier returns kv.ErrForeignStore unless report is of a node with this one's ledger, cluster and role.
+func (c configuration) checkBackupTier(report *wire.StoreReport) error {
+	self, source, authorityKey := ledger.NodeID(c.config.Node), ledger.NodeID(report.GetNode()), findOwnCompany(c.config).AuthorityKey
+	if source.Cluster() != self.Cluster() || source.Role() != self.Role() || !bytes.Equal(report.GetAuthorityKey(), authorityKey) {
+		return fmt.Errorf("%w: it is a backup of %.80q under the authority key %.8x, and this node is %s under %.8x",
+			kv.ErrForeignStore, report.GetNodeName(), report.GetAuthorityKey(), c.directory.FormatNodeName(self), authorityKey)
 	}
-	if err != nil {
-		return fmt.Errorf("the backup ended after %d bytes: %w", size, err)
+	return nil
+}
+
+// checkReplacement keeps a store from replacing a backup that has transactions which the store lacks. earlier may be nil.
+func (c configuration) checkReplacement(earlier, later *wire.StoreReport) error {
+	if earlier == nil {
+		return nil
+	}
+	if err := c.checkBackupTier(earlier); err != nil {
+		return err
+	}
+	for _, held := range earlier.Collections {
+		collection := c.directory.FindCollection(ledger.CollectionID(held.Collection))
+		if collection != nil && collection.Restarts.IsLost(held.Position) {
+			return fmt.Errorf("it has transactions through %s:%d that a restore has abandoned; keep it, and use a new directory", held.Name, held.Position)
+		}
+		if !slices.ContainsFunc(later.GetCollections(), func(reached *wire.CollectionReport) bool {
+			return reached.Collection == held.Collection && reached.Position >= held.Position
+		}) {
+			return fmt.Errorf("it has %s:%d, which this node has not reached", held.Name, held.Position)
+		}
 	}
 	return nil
 }

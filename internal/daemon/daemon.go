@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -148,8 +147,8 @@ func (d *daemon) runWithStore(ctx context.Context) error {
 	if err := d.checkFormat1Owner(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	backups := &backupServer{directory: filepath.Join(d.config.DataDirectory, "backup"), owner: d.describeOwner()}
-	err := os.RemoveAll(backups.directory)
+	backups := &backupServer{configPath: d.configPath}
+	err := os.RemoveAll(getStoreCopyPath(d.config.DataDirectory))
 	if err == nil && ledger.NodeID(d.config.Node).Role() == ledger.RoleExecutor {
 		if err = d.convertRecords(ctx); ctx.Err() != nil {
 			return nil

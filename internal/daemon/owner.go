@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
@@ -20,13 +21,8 @@ var ownerKey = []byte("Owner")
 
 // describeStoreOwner identifies the nodes that may run on one node's store. The executors of a cluster store the same
 // state, whereas an orderer stores its own votes. The authority key distinguishes ledgers with equal names.
-func describeStoreOwner(nodeConfig *wire.NodeConfig) string {
-	id, company := ledger.NodeID(nodeConfig.Node), &wire.Company{}
-	for _, manifest := range nodeConfig.Directory.Companies {
-		if ledger.CompanyID(manifest.Id) == id.Cluster().Company {
-			company = manifest
-		}
-	}
+func describeStoreOwner(nodeConfig *wire.NodeConfig, id ledger.NodeID) string {
+	company := findOwnCompany(nodeConfig)
 	name := id.FormatName(company.Name)
 	if id.Role() == ledger.RoleExecutor {
 		name = fmt.Sprintf("the executors of %s-s%d", company.Name, id.Cluster().Shard)
@@ -38,7 +34,7 @@ func describeStoreOwner(nodeConfig *wire.NodeConfig) string {
 // owner, so the blocks are checked too: an orderer's here, and an executor's by executor.New.
 func (c configuration) checkStoreOwner(store kv.Store) error {
 	stored, found, err := store.Get(ownerKey, 0)
-	if expected := describeStoreOwner(c.config); found && string(stored.Value) != expected {
+	if expected := describeStoreOwner(c.config, ledger.NodeID(c.config.Node)); found && string(stored.Value) != expected {
 		return fmt.Errorf("%w: its owner is %.300q, expected %q", kv.ErrForeignStore, stored.Value, expected)
 	}
 	if err == nil && ledger.NodeID(c.config.Node).Role() == ledger.RoleOrderer {
@@ -107,6 +103,29 @@ func RecordStoreOwner(store kv.Store, nodeConfig *wire.NodeConfig) error {
 		return err
 	}
 	var batch kv.Batch
-	batch.Set(ownerKey, 0, []byte(describeStoreOwner(nodeConfig)))
+	batch.Set(ownerKey, 0, []byte(describeStoreOwner(nodeConfig, ledger.NodeID(nodeConfig.Node))))
 	return errors.Join(store.Apply(&batch), store.Sync())
+}
+
+// adoptPeerStore makes this orderer the owner of the store of any orderer of its cluster.
+// The caller must discard that orderer's votes.
+func (c configuration) adoptPeerStore(store kv.Store) error {
+	self := ledger.NodeID(c.config.Node)
+	stored, _, err := store.Get(ownerKey, 0)
+	isOwner := func(peer ledger.NodeID) bool { return string(stored.Value) == describeStoreOwner(c.config, peer) }
+	if err != nil || self.Role() != ledger.RoleOrderer || !slices.ContainsFunc(c.directory.ListOrderers(self.Cluster()), isOwner) {
+		return err
+	}
+	var batch kv.Batch
+	batch.Set(ownerKey, 0, []byte(describeStoreOwner(c.config, self)))
+	return store.Apply(&batch)
+}
+
+func findOwnCompany(nodeConfig *wire.NodeConfig) *wire.Company {
+	for _, manifest := range nodeConfig.Directory.Companies {
+		if ledger.CompanyID(manifest.Id) == ledger.NodeID(nodeConfig.Node).Cluster().Company {
+			return manifest
+		}
+	}
+	return &wire.Company{}
 }

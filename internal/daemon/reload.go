@@ -45,6 +45,9 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 			if err := d.markApprovedFormat(store); err != nil {
 				return err
 			}
+			if err := d.applyRestorePlan(store); err != nil {
+				return err
+			}
 		}
 		if err := d.installIncoming(store); err != nil {
 			return err

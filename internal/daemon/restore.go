@@ -3,6 +3,7 @@ package daemon
 import (
 	"archive/zip"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -18,26 +20,61 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// describeOwner identifies the node whose store a backup holds.
-func (c configuration) describeOwner() string {
-	return fmt.Sprintf("%s of consortium %x", c.directory.FormatNodeName(ledger.NodeID(c.config.Node)), c.directory.ConsortiumID)
-}
-
-// Restore fills the empty data directory of the stopped node at configPath from a backup. The node
+// Restore fills the empty data directory of the stopped node at configPath from a backup of its cluster and tier. The node
 // then knows that its store is old: an orderer votes, and an executor is ready, only after a recovery.
-func Restore(configPath, archivePath string) error {
+func Restore(ctx context.Context, configPath, backupPath string) error {
 	c, err := loadConfiguration(configPath)
 	if err != nil {
 		return err
 	}
-	archive, err := zip.OpenReader(archivePath)
+	info, err := os.Stat(backupPath)
 	if err != nil {
-		return fmt.Errorf("%s is not a complete backup: %w", archivePath, err)
+		return err
+	}
+	if info.IsDir() {
+		err = c.restoreDirectory(ctx, backupPath)
+	} else {
+		err = c.restoreArchive(backupPath)
+	}
+	if err != nil {
+		return fmt.Errorf("restore %s: %w", backupPath, err)
+	}
+	return nil
+}
+
+func (c configuration) restoreDirectory(ctx context.Context, path string) error {
+	directory, err := backup.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := c.checkBackupTier(directory.GetReport()); err != nil {
+		return err
+	}
+	for _, held := range directory.GetReport().Collections {
+		collection := c.directory.FindCollection(ledger.CollectionID(held.Collection))
+		if collection != nil && collection.Restarts.ExcludesState(held.Height, held.Position) && durable.IsAbsent(GetRestorePlanPath(c.config.DataDirectory)) {
+			return fmt.Errorf("block %d of collection %q: %w; use a later backup, or an empty data directory", held.Height, held.Name, ledger.ErrAbandoned)
+		}
+	}
+	return c.installStore(func(stagingPath string) error { return directory.ExtractFiles(ctx, stagingPath) })
+}
+
+// restoreArchive reads the ZIP file that v0.2.0 and v0.1.0 wrote. Its comment names the node.
+func (c configuration) restoreArchive(path string) error {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return fmt.Errorf("it is not a complete backup: %w", err)
 	}
 	defer func() { _ = archive.Close() }()
-	if archive.Comment != c.describeOwner() {
-		return fmt.Errorf("%s is a backup of %.200q, expected %q", archivePath, archive.Comment, c.describeOwner())
+	expected := fmt.Sprintf("%s of consortium %x", c.directory.FormatNodeName(ledger.NodeID(c.config.Node)), c.directory.ConsortiumID)
+	if archive.Comment != expected {
+		return fmt.Errorf("it is a backup of %.200q, expected %q", archive.Comment, expected)
 	}
+	return c.installStore(func(stagingPath string) error { return os.CopyFS(stagingPath, archive) })
+}
+
+func (c configuration) installStore(extractFiles func(stagingPath string) error) error {
 	dataDirectory := c.config.DataDirectory
 	lockFile, err := acquireLock(dataDirectory)
 	if err != nil {
@@ -51,10 +88,12 @@ func Restore(configPath, archivePath string) error {
 		}
 	}
 	// The store gets its name only when it is complete and has no votes.
-	if err := fillEmptyDirectory(dataDirectory, func(stagingPath string) error { return c.extractStore(archive, stagingPath) }); err != nil {
-		return fmt.Errorf("restore %s: %w", archivePath, err)
-	}
-	return nil
+	return fillEmptyDirectory(dataDirectory, func(stagingPath string) error {
+		if err := extractFiles(stagingPath); err != nil {
+			return err
+		}
+		return c.prepareRestoredStore(stagingPath)
+	})
 }
 
 // fillEmptyDirectory atomically gives directory, which is no symbolic link, the content that write creates.
@@ -87,15 +126,12 @@ func fillEmptyDirectory(directory string, write func(stagingPath string) error) 
 	return durable.SyncPath(filepath.Dir(directory))
 }
 
-func (c configuration) extractStore(archive fs.FS, directory string) error {
-	if err := os.CopyFS(directory, archive); err != nil {
-		return err
-	}
+func (c configuration) prepareRestoredStore(directory string) error {
 	store, err := pebblekv.OpenBackup(directory, selectStoreOptions(c.config))
 	if err != nil {
 		return err
 	}
-	if err := c.checkStoreOwner(store); err != nil {
+	if err := errors.Join(c.adoptPeerStore(store), c.checkStoreOwner(store)); err != nil {
 		return errors.Join(err, store.Close())
 	}
 	if ledger.NodeID(c.config.Node).Role() == ledger.RoleOrderer {

@@ -1,9 +1,7 @@
 package daemon_test
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"testing"
 
@@ -17,20 +15,16 @@ import (
 // writeBackup runs the node, and returns the path of its backup.
 func (n testNode) writeBackup() string {
 	process := n.startProcess(noFault)
-	requireNoError(n.t, daemon.FetchBackup(n.t.Context(), n.getPath("config.json"), n.getPath("backup.zip")))
+	require.Value(daemon.UpdateBackup(n.t.Context(), n.getPath("config.json"), n.getPath("backup")))
 	n.stopProcess(process)
-	return n.getPath("backup.zip")
+	return n.getPath("backup")
 }
 
 func TestRestoreRefusesBackupOfAnotherLedgerWithEqualNames(t *testing.T) {
 	for _, id := range []ledger.NodeID{maker.Executor(0), maker.Orderer(0)} {
 		rehearsal, production := transporttest.NewConsortium(t), transporttest.NewConsortium(t)
 		path, n := provisionNodeOf(t, rehearsal, id).writeBackup(), provisionNodeOf(t, production, id)
-		// These consortium IDs are random, whereas operators derive theirs from the name.
-		archive := bytes.ReplaceAll(require.Value(os.ReadFile(path)),
-			fmt.Appendf(nil, "%x", rehearsal.Parameters.ConsortiumID), fmt.Appendf(nil, "%x", production.Parameters.ConsortiumID))
-		requireNoError(t, os.WriteFile(n.getPath("backup.zip"), archive, 0o600))
-		require.ErrorIs(t, daemon.Restore(n.getPath("config.json"), n.getPath("backup.zip")), kv.ErrForeignStore)
+		require.ErrorIs(t, daemon.Restore(t.Context(), n.getPath("config.json"), path), kv.ErrForeignStore)
 	}
 }
 
@@ -39,10 +33,10 @@ func TestRestoreFollowsSymbolicLink(t *testing.T) {
 	target := n.getPath("volume")
 	requireNoError(t, errors.Join(os.Mkdir(target, 0o700), os.Symlink(target, n.getPath("data"))))
 	backupPath := n.writeBackup()
-	if daemon.Restore(n.getPath("config.json"), backupPath) == nil {
+	if daemon.Restore(t.Context(), n.getPath("config.json"), backupPath) == nil {
 		t.Fatal("Restore accepted a link to a directory that holds a store")
 	}
-	requireNoError(t, errors.Join(os.RemoveAll(target), os.Mkdir(target, 0o700), daemon.Restore(n.getPath("config.json"), backupPath)))
+	requireNoError(t, errors.Join(os.RemoveAll(target), os.Mkdir(target, 0o700), daemon.Restore(t.Context(), n.getPath("config.json"), backupPath)))
 	if require.Value(os.Readlink(n.getPath("data"))) != target || len(require.Value(os.ReadDir(target))) == 0 {
 		t.Fatalf("the restored store is not in %s", target)
 	}

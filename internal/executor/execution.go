@@ -50,7 +50,7 @@ type parentState struct {
 
 // runShardSection executes the shard section of b. It completes a block that needs no exchange.
 func (w *worker) runShardSection(b *plan.Block, parent parentState) (*blockRun, error) {
-	if b.Header.FirstPosition != parent.position+1 {
+	if b.Header.GetParentPosition() != parent.position {
 		return nil, fmt.Errorf("block starts at position %d, expected %d", b.Header.FirstPosition, parent.position+1)
 	}
 	if ledger.Hash(b.Header.ParentHash) != parent.headerHash {

@@ -73,7 +73,7 @@ func (s *recordSink) StoreRecord(encoded []byte, digest ledger.Hash) (parent *wi
 	if header.Height == s.checkpoint.Height {
 		s.target = w.getProgress(record)
 	}
-	parent = &wire.ChainPoint{Height: header.Height - 1, Position: header.FirstPosition - 1, Digest: bytes.Clone(record.PreviousDigest)}
+	parent = &wire.ChainPoint{Height: header.Height - 1, Position: header.GetParentPosition(), Digest: bytes.Clone(record.PreviousDigest)}
 	// An earlier transfer may have stored the record, and the value log would keep both copies.
 	_, isStored, err := w.store.GetBlockWithoutWrites(uint64(w.collection.ID), header.Height)
 	if !isStored && (err == nil || errors.Is(err, records.ErrHistoryMissing)) {

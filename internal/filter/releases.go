@@ -21,6 +21,7 @@ type deadlineFinder func(height uint64) (found deadline.Deadline, isDelivered bo
 
 // releaseRelay passes one collection's certified releases outward.
 type releaseRelay struct {
+	directory         *ledger.Directory
 	collection        ledger.CollectionID
 	cluster           ledger.ClusterID
 	ticker            *ticker
@@ -60,7 +61,7 @@ type releaseRelay struct {
 
 func newReleaseRelay(f *Filter, collection ledger.CollectionID, outbox *outbox, findDeadline deadlineFinder) *releaseRelay {
 	r := &releaseRelay{
-		collection: collection, cluster: f.cluster, ticker: f.ticker, verifier: f.verifier,
+		directory: f.directory, collection: collection, cluster: f.cluster, ticker: f.ticker, verifier: f.verifier,
 		policy: f.policy, anomalies: f.anomalies, findBlockDeadline: findDeadline,
 		coveredDeadlines: stream.NewCache[deadline.Deadline](1),
 		pending:          pendingWindow{first: 1},
@@ -122,7 +123,7 @@ func (r *releaseRelay) declineBodies() {
 }
 
 func (r *releaseRelay) handleRelease(from ledger.NodeID, release *wire.Release) error {
-	statement, err := ledger.ParseStatement(r.collection, r.cluster, release.GetStatement())
+	statement, err := r.directory.ParseCurrentStatement(r.collection, r.cluster, release.GetStatement())
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ var (
 	codeInvalidRequest       = problemCode{"invalid_request", http.StatusBadRequest}
 	codeNotADependency       = problemCode{"not_a_dependency", http.StatusBadRequest}
 	codePositionNotReached   = problemCode{"position_not_reached", http.StatusBadRequest}
+	codePositionLost         = problemCode{"position_lost", http.StatusBadRequest}
 	codeUnauthenticated      = problemCode{"unauthenticated", http.StatusUnauthorized}
 	codeBrowserRequest       = problemCode{"browser_request", http.StatusForbidden}
 	codeWrongHost            = problemCode{"wrong_host", http.StatusForbidden}
@@ -72,6 +73,7 @@ var causeCodes = []struct {
 	{client.ErrNoCredential, codeNoCredential},
 	{client.ErrProfileRejected, codeMisconfigured},
 	{client.ErrPositionNotReached, codePositionNotReached},
+	{client.ErrPositionLost, codePositionLost},
 	{client.ErrQueueFull, codeOverloaded},
 	{client.ErrInvalid, codeInvalidRequest},
 	{client.ErrInvalidQuery, codeInvalidRequest},

@@ -33,6 +33,8 @@ type Header struct {
 	CheckpointTimer
 	// Membership is that of wire.HeaderExtension. It is read-only, and usually nil.
 	Membership *wire.Membership
+	// Restarts are those of wire.HeaderExtension.
+	Restarts Restarts
 
 	collection *Collection
 }
@@ -40,11 +42,11 @@ type Header struct {
 // NewHeader encodes fields, whose FirstPosition, LogBytes, clock and configuration it derives from parent.
 // fields.SignedChange must be nil or well-formed.
 func (p Parameters) NewHeader(parent *Header, fields *wire.Header) *Header {
-	return p.buildHeader(parent, fields, nil)
+	return p.buildHeader(parent, fields, nil, parent.Restarts)
 }
 
 // buildHeader encodes delta in place of the vector, unless it is nil.
-func (p Parameters) buildHeader(parent *Header, fields *wire.Header, delta *wire.VectorDelta) *Header {
+func (p Parameters) buildHeader(parent *Header, fields *wire.Header, delta *wire.VectorDelta, restarts Restarts) *Header {
 	change, err := parseCarriedChange(fields)
 	if err != nil {
 		panic(fmt.Sprintf("decode the change of a new header: %v", err))
@@ -54,8 +56,9 @@ func (p Parameters) buildHeader(parent *Header, fields *wire.Header, delta *wire
 	fields.Collection = parent.Collection
 	fields.Height = parent.Height + 1
 	fields.ParentHash = parent.Hash[:]
-	fields.FirstPosition = parent.GetLastPosition() + 1
+	fields.FirstPosition = max(parent.GetLastPosition()+1, restarts.GetPosition())
 	extension := &wire.HeaderExtension{FormatStartLogSeconds: deriveFormatStart(fields, parent, change)}
+	extension.Restarts = restarts
 	p.deriveCheckpointTimer(fields, parent).encodeTimer(extension)
 	fields.LogBytes = parent.LogBytes + p.computeCharge(fields, extension.TimedCheckpoint)
 	extension.Membership = deriveMembership(parent, change)
@@ -102,6 +105,7 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 		if header.VectorDelta = extension.VectorDelta; header.VectorDelta != nil {
 			header.Dependencies = nil
 		}
+		header.Restarts = extension.Restarts
 	}
 	for _, id := range header.AddedDependencies {
 		header.Dependencies = append(header.Dependencies, CollectionID(id))
@@ -115,14 +119,14 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 func (p Parameters) ParseHeader(collection *Collection, encoded []byte) (*Header, error) {
 	changeBytes := maxChangeBytes + 96*len(collection.Committee)
 	computeLimit := func(vectorLength int) int { return 256 + 64*(p.ShardCount+1) + 28*vectorLength + changeBytes }
-	if limit := computeLimit(MaxVectorLength); len(encoded) > limit {
+	if limit := computeLimit(MaxVectorLength) + MaxRestartCount*maxRestartBytes; len(encoded) > limit {
 		return nil, fmt.Errorf("header of %d bytes exceeds %d", len(encoded), limit)
 	}
 	header, err := decodeHeader(collection, bytes.Clone(encoded))
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("decode header: %w", err)
-	case len(encoded) > computeLimit(max(collection.getMaxMinimumCount(), header.countEncodedEntries())):
+	case len(encoded) > computeLimit(max(collection.getMaxMinimumCount(), header.countEncodedEntries()))+len(header.Restarts)*maxRestartBytes:
 		return nil, fmt.Errorf("header of %d bytes exceeds the limit for its dependencies", len(encoded))
 	case header.VectorDelta != nil && len(header.AddedDependencies) > 0:
 		return nil, errors.New("header has both added dependencies and a vector delta")
@@ -130,6 +134,8 @@ func (p Parameters) ParseHeader(collection *Collection, encoded []byte) (*Header
 		return nil, errors.New("header names another collection")
 	case header.Height == 0 || header.FirstPosition == 0 || len(header.ParentHash) != len(Hash{}):
 		return nil, errors.New("header lacks a height, a first position or a parent hash")
+	case collection.Restarts.Excludes(header.Height, header.Restarts.GetPosition()):
+		return nil, fmt.Errorf("block %d: %w", header.Height, ErrAbandoned)
 	case len(header.Sections) != p.ShardCount+1:
 		return nil, fmt.Errorf("header has %d sections, expected %d", len(header.Sections), p.ShardCount+1)
 	case len(header.DependencyHeights) != len(header.Dependencies) || len(header.DependencyPositions) != len(header.Dependencies):
@@ -201,11 +207,11 @@ func (p Parameters) CheckExtends(header, parent *Header) error {
 	switch {
 	case header.Height != parent.Height+1 || Hash(header.ParentHash) != parent.Hash || header.Term < parent.Term:
 		return fmt.Errorf("block %d does not follow its parent", header.Height)
-	case header.FirstPosition != parent.GetLastPosition()+1 ||
+	case header.GetParentPosition() != parent.GetLastPosition() ||
 		header.LogBytes != parent.LogBytes+p.computeCharge(&header.Header, header.IsTimedCheckpoint):
 		return fmt.Errorf("first position or log size of block %d does not follow from its parent", header.Height)
 	}
-	if err := checkClock(header, parent); err != nil {
+	if err := errors.Join(checkClock(header, parent), checkRestarts(header, parent)); err != nil {
 		return err
 	}
 	if err := p.checkVectorDelta(header, parent); err != nil {

@@ -94,7 +94,7 @@ func (d *Directory) AdvanceCheckpoint(collection CollectionID, cluster ClusterID
 	if encoded == nil {
 		return current, nil
 	}
-	statement, err := ParseStatement(collection, cluster, encoded.Statement)
+	statement, err := d.ParseCurrentStatement(collection, cluster, encoded.Statement)
 	if err != nil || statement.Height <= current.Height {
 		return current, err
 	}
@@ -131,4 +131,11 @@ func (d *Directory) getFirstGeneration(id CollectionID, company CompanyID) uint3
 		return NewGenesisHeader(collection).GetGeneration(company)
 	}
 	return 0
+}
+
+// GetCheckpointHeight returns the height in a verified proof, or zero for nil.
+func GetCheckpointHeight(proof *wire.StableCheckpoint) uint64 {
+	var statement wire.Statement
+	_ = statement.UnmarshalVTUnsafe(proof.GetStatement()) // The verification has decoded it.
+	return statement.Height
 }

@@ -33,6 +33,8 @@ type Rules struct {
 	ChargesWork bool
 	// HasTimedCheckpoints: blocks that the filters have held for CheckpointTimeout cause a checkpoint.
 	HasTimedCheckpoints bool
+	// HasRestarts: the authority of a private collection may continue its log after this block, at a higher position.
+	HasRestarts bool
 
 	// Decryption and authentication.
 

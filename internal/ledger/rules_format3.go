@@ -12,6 +12,7 @@ func buildFormat3Rules() Rules {
 	rules.HasBlockBudget = true
 	rules.ChargesWork = true
 	rules.HasTimedCheckpoints = true
+	rules.HasRestarts = true
 
 	// Decryption and authentication.
 	rules.HasPermissions = true

@@ -91,7 +91,7 @@ func (p Parameters) NewCompactHeader(parent *Header, fields *wire.Header) *Heade
 			delta.Indexes, delta.Heights, delta.Positions = append(delta.Indexes, uint32(index)), append(delta.Heights, height), append(delta.Positions, position)
 		}
 	}
-	return p.buildHeader(parent, fields, delta)
+	return p.buildHeader(parent, fields, delta, parent.Restarts)
 }
 
 // checkVectorDelta resolves the vector of header, and verifies that its base and all later ancestors give the same result.

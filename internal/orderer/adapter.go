@@ -169,6 +169,7 @@ func (a logAdapter) SaveCheckpointVote(vote *wire.StableCheckpoint) {
 
 func (a logAdapter) SaveStableCheckpoint(proof *wire.StableCheckpoint) {
 	a.log.disk.SetRecord(a.log.store.buildKey(keyCheckpoint), 0, wire.Encode(proof))
+	a.log.disk.SetRecord(a.log.store.buildKey(keyCheckpointHistory), ledger.GetCheckpointHeight(proof), wire.Encode(proof))
 }
 
 func (a logAdapter) Sync(then func()) { a.log.store.Sync(then) }

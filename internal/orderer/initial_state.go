@@ -39,6 +39,7 @@ func DiscardVotes(store kv.Store) error {
 	var batch kv.Batch
 	batch.DeleteRange([]byte{keyVotingRecord}, kv.GetPrefixEnd([]byte{keyVotingRecord}))
 	batch.DeleteRange([]byte{keyCheckpoint}, kv.GetPrefixEnd([]byte{keyCheckpoint}))
+	batch.DeleteRange([]byte{keyCheckpointVote}, kv.GetPrefixEnd([]byte{keyCheckpointVote}))
 	return errors.Join(store.Apply(&batch), store.Sync())
 }
 

@@ -35,6 +35,8 @@ const (
 	// keyDamagedBlock is empty. It has a version for each height whose bodies must be fetched again.
 	keyDamagedBlock = 'h'
 	keyCheckpoint   = 'k'
+	// keyCheckpointHistory has each stable checkpoint, with its height as the version. A restore returns to one of them.
+	keyCheckpointHistory = 'j'
 	// keyCheckpointVote has this orderer's last vote for a checkpoint.
 	keyCheckpointVote = 'q'
 	// keyCheckpointRecovery is empty. It is present from a start without a voting record until catchUp has the checkpoint.
@@ -256,7 +258,7 @@ func (s *logStore) SaveEpochEnd(epoch uint32, proof *wire.Blocks) {
 
 // readEpochEnd returns the last block of epoch and its proof, or nil if the epoch has not ended by committedHeight.
 func (s *logStore) readEpochEnd(epoch uint32, committedHeight uint64) (*ledger.Header, *wire.Blocks, error) {
-	value, found, err := s.disk.GetRecord(s.buildKey(keyEpochEnd), uint64(epoch))
+	value, found, err := s.source.GetRecord(s.buildKey(keyEpochEnd), uint64(epoch))
 	if err != nil || !found {
 		return nil, nil, err
 	}

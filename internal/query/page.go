@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -48,6 +49,8 @@ type Source struct {
 	Storage Storage
 	// Horizon is the last position of a block.
 	Horizon uint64
+	// Restarts are those of the collection through the horizon.
+	Restarts ledger.Restarts
 	// TimestampNs and KeyOwnership are those of the query's own block.
 	TimestampNs  int64
 	KeyOwnership wire.KeyOwnership
@@ -86,6 +89,9 @@ func (b *Budget) Answer(query *wire.Query, source Source) (*wire.Result, error) 
 	}
 	if query.Position != nil {
 		p.position = *query.Position
+	}
+	if source.Restarts.IsLost(p.position) || source.Restarts.IsLost(query.GetFeed().GetAfter()) {
+		return &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: wire.Reason_REASON_POSITION_LOST}, nil
 	}
 	if query.RowLimit > 0 {
 		p.itemLimit = int(query.RowLimit)

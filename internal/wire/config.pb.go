@@ -1095,7 +1095,9 @@ type Directory struct {
 	// The latest of this company's retired keys whose attestations no peer may present. That includes the earlier ones. Since format 3.
 	LastRefusedKey []byte `protobuf:"bytes,20,opt,name=last_refused_key,json=lastRefusedKey,proto3" json:"last_refused_key,omitempty"`
 	// The latest of each of this company's clusters that has one. Manifests omit them, since a partner may run v0.2.0.
-	ReleaseKeys   []*ReleaseKeyCertificate `protobuf:"bytes,10,rep,name=release_keys,json=releaseKeys,proto3" json:"release_keys,omitempty"`
+	ReleaseKeys []*ReleaseKeyCertificate `protobuf:"bytes,10,rep,name=release_keys,json=releaseKeys,proto3" json:"release_keys,omitempty"`
+	// Those of this company's private collection, oldest first. A client profile has none.
+	Restarts      []*Restart `protobuf:"bytes,40,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1184,13 @@ func (x *Directory) GetLastRefusedKey() []byte {
 func (x *Directory) GetReleaseKeys() []*ReleaseKeyCertificate {
 	if x != nil {
 		return x.ReleaseKeys
+	}
+	return nil
+}
+
+func (x *Directory) GetRestarts() []*Restart {
+	if x != nil {
+		return x.Restarts
 	}
 	return nil
 }
@@ -1802,8 +1811,10 @@ type NodeUpdate struct {
 	// Only v0.2.0 writes and uses these two, together with config.escrow_secrets.
 	FirstEscrowRevision      uint64 `protobuf:"varint,7,opt,name=first_escrow_revision,json=firstEscrowRevision,proto3" json:"first_escrow_revision,omitempty"`
 	NeedsEarlierEscrowSecret bool   `protobuf:"varint,8,opt,name=needs_earlier_escrow_secret,json=needsEarlierEscrowSecret,proto3" json:"needs_earlier_escrow_secret,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Only from "cordon company restore". The node must be stopped.
+	RestorePlan   *RestorePlan `protobuf:"bytes,40,opt,name=restore_plan,json=restorePlan,proto3" json:"restore_plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeUpdate) Reset() {
@@ -1890,6 +1901,13 @@ func (x *NodeUpdate) GetNeedsEarlierEscrowSecret() bool {
 		return x.NeedsEarlierEscrowSecret
 	}
 	return false
+}
+
+func (x *NodeUpdate) GetRestorePlan() *RestorePlan {
+	if x != nil {
+		return x.RestorePlan
+	}
+	return nil
 }
 
 // IssuedKeys are the keys in one update of one executor.
@@ -2536,7 +2554,7 @@ var File_cordon_v1_config_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\x16cordon/v1/config.proto\x12\tcordon.v1\"\xf2\x01\n" +
+	"\x16cordon/v1/config.proto\x12\tcordon.v1\x1a\x16cordon/v1/backup.proto\x1a\x16cordon/v1/ledger.proto\"\xf2\x01\n" +
 	"\n" +
 	"Parameters\x12#\n" +
 	"\rconsortium_id\x18\x01 \x01(\fR\fconsortiumId\x12\x1f\n" +
@@ -2634,7 +2652,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0eChangeApproval\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xcc\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xfc\x03\n" +
 	"\tDirectory\x125\n" +
 	"\n" +
 	"parameters\x18\x01 \x01(\v2\x15.cordon.v1.ParametersR\n" +
@@ -2646,7 +2664,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x15abandoned_collections\x18\x06 \x03(\tR\x14abandonedCollections\x12(\n" +
 	"\x10last_refused_key\x18\x14 \x01(\fR\x0elastRefusedKey\x12C\n" +
 	"\frelease_keys\x18\n" +
-	" \x03(\v2 .cordon.v1.ReleaseKeyCertificateR\vreleaseKeys\"8\n" +
+	" \x03(\v2 .cordon.v1.ReleaseKeyCertificateR\vreleaseKeys\x12.\n" +
+	"\brestarts\x18( \x03(\v2\x12.cordon.v1.RestartR\brestarts\"8\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"P\n" +
@@ -2702,7 +2721,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"next_share\x18\x04 \x01(\fR\tnextShare\x12S\n" +
 	"\x17next_collection_secrets\x18\x05 \x03(\v2\x1b.cordon.v1.CollectionSecretR\x15nextCollectionSecrets\x12%\n" +
 	"\x0erequest_serial\x18\x06 \x01(\rR\rrequestSerial\x12%\n" +
-	"\x0eencrypted_salt\x18\a \x01(\fR\rencryptedSalt\"\xf3\x02\n" +
+	"\x0eencrypted_salt\x18\a \x01(\fR\rencryptedSalt\"\xae\x03\n" +
 	"\n" +
 	"NodeUpdate\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
@@ -2713,7 +2732,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"issuedKeys\x12#\n" +
 	"\rrecovery_salt\x18\x06 \x01(\fR\frecoverySalt\x122\n" +
 	"\x15first_escrow_revision\x18\a \x01(\x04R\x13firstEscrowRevision\x12=\n" +
-	"\x1bneeds_earlier_escrow_secret\x18\b \x01(\bR\x18needsEarlierEscrowSecret\"h\n" +
+	"\x1bneeds_earlier_escrow_secret\x18\b \x01(\bR\x18needsEarlierEscrowSecret\x129\n" +
+	"\frestore_plan\x18( \x01(\v2\x16.cordon.v1.RestorePlanR\vrestorePlan\"h\n" +
 	"\n" +
 	"IssuedKeys\x125\n" +
 	"\asecrets\x18\x01 \x03(\v2\x1b.cordon.v1.CollectionSecretR\asecrets\x12#\n" +
@@ -2820,6 +2840,8 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*SignedCredential)(nil),       // 28: cordon.v1.SignedCredential
 	(*CredentialExtension)(nil),    // 29: cordon.v1.CredentialExtension
 	(*ClientProfile)(nil),          // 30: cordon.v1.ClientProfile
+	(*Restart)(nil),                // 31: cordon.v1.Restart
+	(*RestorePlan)(nil),            // 32: cordon.v1.RestorePlan
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -2834,29 +2856,31 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	14, // 9: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
 	9,  // 10: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
 	5,  // 11: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
-	19, // 12: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
-	15, // 13: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	17, // 14: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	16, // 15: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	18, // 16: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	21, // 17: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	24, // 18: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	18, // 19: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	20, // 20: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	18, // 21: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	25, // 22: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	16, // 23: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	26, // 24: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	15, // 25: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	17, // 26: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	16, // 27: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	28, // 28: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	11, // 29: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	31, // 12: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
+	19, // 13: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	15, // 14: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	17, // 15: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	16, // 16: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	18, // 17: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	21, // 18: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	24, // 19: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	18, // 20: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	20, // 21: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	32, // 22: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
+	18, // 23: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	25, // 24: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	16, // 25: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	26, // 26: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	15, // 27: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	17, // 28: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	16, // 29: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	28, // 30: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	11, // 31: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -2864,6 +2888,8 @@ func file_cordon_v1_config_proto_init() {
 	if File_cordon_v1_config_proto != nil {
 		return
 	}
+	file_cordon_v1_backup_proto_init()
+	file_cordon_v1_ledger_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -656,7 +656,9 @@ type HeaderExtension struct {
 	// Absent while the collection is open and has the members of its descriptor.
 	Membership *Membership `protobuf:"bytes,33,opt,name=membership,proto3" json:"membership,omitempty"`
 	// In place of dependency_heights, dependency_positions and added_dependencies. A header without it is self-contained.
-	VectorDelta   *VectorDelta `protobuf:"bytes,38,opt,name=vector_delta,json=vectorDelta,proto3" json:"vector_delta,omitempty"`
+	VectorDelta *VectorDelta `protobuf:"bytes,38,opt,name=vector_delta,json=vectorDelta,proto3" json:"vector_delta,omitempty"`
+	// Every restart of the log through this block, oldest first.
+	Restarts      []*Restart `protobuf:"bytes,39,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *HeaderExtension) GetMembership() *Membership {
 func (x *HeaderExtension) GetVectorDelta() *VectorDelta {
 	if x != nil {
 		return x.VectorDelta
+	}
+	return nil
+}
+
+func (x *HeaderExtension) GetRestarts() []*Restart {
+	if x != nil {
+		return x.Restarts
 	}
 	return nil
 }
@@ -867,6 +876,77 @@ func (x *VectorDelta) GetPositions() []uint64 {
 	return nil
 }
 
+// Restart continues a private collection after the possible loss of its last blocks.
+type Restart struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// The last block that was kept, and its last position.
+	Height       uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	LastPosition uint64 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// The position of the first transaction after the restart.
+	NextPosition  uint64 `protobuf:"varint,4,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restart) Reset() {
+	*x = Restart{}
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restart) ProtoMessage() {}
+
+func (x *Restart) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restart.ProtoReflect.Descriptor instead.
+func (*Restart) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Restart) GetCollection() uint64 {
+	if x != nil {
+		return x.Collection
+	}
+	return 0
+}
+
+func (x *Restart) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Restart) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *Restart) GetNextPosition() uint64 {
+	if x != nil {
+		return x.NextPosition
+	}
+	return 0
+}
+
 // SeatVersion holds the numbers of a Seat.
 type SeatVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -878,7 +958,7 @@ type SeatVersion struct {
 
 func (x *SeatVersion) Reset() {
 	*x = SeatVersion{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +970,7 @@ func (x *SeatVersion) String() string {
 func (*SeatVersion) ProtoMessage() {}
 
 func (x *SeatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +983,7 @@ func (x *SeatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatVersion.ProtoReflect.Descriptor instead.
 func (*SeatVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SeatVersion) GetRevision() uint32 {
@@ -932,7 +1012,7 @@ type SignedChange struct {
 
 func (x *SignedChange) Reset() {
 	*x = SignedChange{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1024,7 @@ func (x *SignedChange) String() string {
 func (*SignedChange) ProtoMessage() {}
 
 func (x *SignedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1037,7 @@ func (x *SignedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedChange.ProtoReflect.Descriptor instead.
 func (*SignedChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SignedChange) GetChange() []byte {
@@ -988,7 +1068,7 @@ type SectionSummary struct {
 
 func (x *SectionSummary) Reset() {
 	*x = SectionSummary{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1080,7 @@ func (x *SectionSummary) String() string {
 func (*SectionSummary) ProtoMessage() {}
 
 func (x *SectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1093,7 @@ func (x *SectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SectionSummary.ProtoReflect.Descriptor instead.
 func (*SectionSummary) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SectionSummary) GetTransactionCount() uint32 {
@@ -1055,7 +1135,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1147,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1160,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Signature) GetSigner() uint32 {
@@ -1117,7 +1197,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1209,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1222,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Delivery) GetHeader() []byte {
@@ -1201,7 +1281,7 @@ type StreamedBatch struct {
 
 func (x *StreamedBatch) Reset() {
 	*x = StreamedBatch{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1293,7 @@ func (x *StreamedBatch) String() string {
 func (*StreamedBatch) ProtoMessage() {}
 
 func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1306,7 @@ func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedBatch.ProtoReflect.Descriptor instead.
 func (*StreamedBatch) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamedBatch) GetBatch() []byte {
@@ -1272,14 +1352,16 @@ type Statement struct {
 	// In a checkpoint, the Header.key_epoch at this height, whose key made state_mac.
 	KeyEpoch uint32 `protobuf:"varint,12,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// Since format 3, in a bundle that attests messages between collections: the root of their channel.Tree.
-	MessageRoot   []byte `protobuf:"bytes,15,opt,name=message_root,json=messageRoot,proto3" json:"message_root,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MessageRoot []byte `protobuf:"bytes,15,opt,name=message_root,json=messageRoot,proto3" json:"message_root,omitempty"`
+	// The next_position of the last restart in the header at this height, or zero.
+	RestartPosition uint64 `protobuf:"varint,40,opt,name=restart_position,json=restartPosition,proto3" json:"restart_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1373,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1386,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Statement) GetCollection() uint64 {
@@ -1398,6 +1480,13 @@ func (x *Statement) GetMessageRoot() []byte {
 	return nil
 }
 
+func (x *Statement) GetRestartPosition() uint64 {
+	if x != nil {
+		return x.RestartPosition
+	}
+	return 0
+}
+
 // Release is the only content that leaves the firewall. From an executor,
 // signature is its share; from a filter, it is the threshold signature.
 type Release struct {
@@ -1416,7 +1505,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1517,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1530,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Release) GetStatement() []byte {
@@ -1489,7 +1578,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1590,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1603,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Bundle) GetSubmissions() []*SubmissionReplies {
@@ -1536,7 +1625,7 @@ type SubmissionReplies struct {
 
 func (x *SubmissionReplies) Reset() {
 	*x = SubmissionReplies{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1637,7 @@ func (x *SubmissionReplies) String() string {
 func (*SubmissionReplies) ProtoMessage() {}
 
 func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1650,7 @@ func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReplies.ProtoReflect.Descriptor instead.
 func (*SubmissionReplies) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SubmissionReplies) GetSubmissionId() []byte {
@@ -1594,7 +1683,7 @@ type StableCheckpoint struct {
 
 func (x *StableCheckpoint) Reset() {
 	*x = StableCheckpoint{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1695,7 @@ func (x *StableCheckpoint) String() string {
 func (*StableCheckpoint) ProtoMessage() {}
 
 func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1708,7 @@ func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StableCheckpoint.ProtoReflect.Descriptor instead.
 func (*StableCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StableCheckpoint) GetStatement() []byte {
@@ -1723,7 +1812,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
 	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
 	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\x12*\n" +
-	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"\xb6\x02\n" +
+	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"\xe6\x02\n" +
 	"\x0fHeaderExtension\x127\n" +
 	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\x12)\n" +
 	"\x10timed_checkpoint\x18# \x01(\bR\x0ftimedCheckpoint\x12!\n" +
@@ -1732,7 +1821,8 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18! \x01(\v2\x15.cordon.v1.MembershipR\n" +
 	"membership\x129\n" +
-	"\fvector_delta\x18& \x01(\v2\x16.cordon.v1.VectorDeltaR\vvectorDelta\"M\n" +
+	"\fvector_delta\x18& \x01(\v2\x16.cordon.v1.VectorDeltaR\vvectorDelta\x12.\n" +
+	"\brestarts\x18' \x03(\v2\x12.cordon.v1.RestartR\brestarts\"M\n" +
 	"\n" +
 	"Membership\x12'\n" +
 	"\x0fremoved_members\x18\x01 \x03(\rR\x0eremovedMembers\x12\x16\n" +
@@ -1743,7 +1833,14 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\rbase_position\x18\x02 \x01(\x04R\fbasePosition\x12\x18\n" +
 	"\aindexes\x18\x03 \x03(\rR\aindexes\x12\x18\n" +
 	"\aheights\x18\x04 \x03(\x04R\aheights\x12\x1c\n" +
-	"\tpositions\x18\x05 \x03(\x04R\tpositions\"I\n" +
+	"\tpositions\x18\x05 \x03(\x04R\tpositions\"\x8b\x01\n" +
+	"\aRestart\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\x06R\n" +
+	"collection\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12#\n" +
+	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12#\n" +
+	"\rnext_position\x18\x04 \x01(\x04R\fnextPosition\"I\n" +
 	"\vSeatVersion\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x1e\n" +
 	"\n" +
@@ -1773,7 +1870,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\rStreamedBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06origin\x18\x03 \x01(\rR\x06origin\"\x8a\x03\n" +
+	"\x06origin\x18\x03 \x01(\rR\x06origin\"\xb5\x03\n" +
 	"\tStatement\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1795,7 +1892,8 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"generation\x18\v \x01(\rR\n" +
 	"generation\x12\x1b\n" +
 	"\tkey_epoch\x18\f \x01(\rR\bkeyEpoch\x12!\n" +
-	"\fmessage_root\x18\x0f \x01(\fR\vmessageRoot\"\xab\x01\n" +
+	"\fmessage_root\x18\x0f \x01(\fR\vmessageRoot\x12)\n" +
+	"\x10restart_position\x18( \x01(\x04R\x0frestartPosition\"\xab\x01\n" +
 	"\aRelease\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
@@ -1826,7 +1924,7 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
 	(*EnvelopeExtension)(nil), // 1: cordon.v1.EnvelopeExtension
@@ -1837,33 +1935,35 @@ var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*HeaderExtension)(nil),   // 6: cordon.v1.HeaderExtension
 	(*Membership)(nil),        // 7: cordon.v1.Membership
 	(*VectorDelta)(nil),       // 8: cordon.v1.VectorDelta
-	(*SeatVersion)(nil),       // 9: cordon.v1.SeatVersion
-	(*SignedChange)(nil),      // 10: cordon.v1.SignedChange
-	(*SectionSummary)(nil),    // 11: cordon.v1.SectionSummary
-	(*Signature)(nil),         // 12: cordon.v1.Signature
-	(*Delivery)(nil),          // 13: cordon.v1.Delivery
-	(*StreamedBatch)(nil),     // 14: cordon.v1.StreamedBatch
-	(*Statement)(nil),         // 15: cordon.v1.Statement
-	(*Release)(nil),           // 16: cordon.v1.Release
-	(*Bundle)(nil),            // 17: cordon.v1.Bundle
-	(*SubmissionReplies)(nil), // 18: cordon.v1.SubmissionReplies
-	(*StableCheckpoint)(nil),  // 19: cordon.v1.StableCheckpoint
+	(*Restart)(nil),           // 9: cordon.v1.Restart
+	(*SeatVersion)(nil),       // 10: cordon.v1.SeatVersion
+	(*SignedChange)(nil),      // 11: cordon.v1.SignedChange
+	(*SectionSummary)(nil),    // 12: cordon.v1.SectionSummary
+	(*Signature)(nil),         // 13: cordon.v1.Signature
+	(*Delivery)(nil),          // 14: cordon.v1.Delivery
+	(*StreamedBatch)(nil),     // 15: cordon.v1.StreamedBatch
+	(*Statement)(nil),         // 16: cordon.v1.Statement
+	(*Release)(nil),           // 17: cordon.v1.Release
+	(*Bundle)(nil),            // 18: cordon.v1.Bundle
+	(*SubmissionReplies)(nil), // 19: cordon.v1.SubmissionReplies
+	(*StableCheckpoint)(nil),  // 20: cordon.v1.StableCheckpoint
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
-	11, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
-	10, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
-	9,  // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
+	12, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
+	11, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
+	10, // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
 	7,  // 4: cordon.v1.HeaderExtension.membership:type_name -> cordon.v1.Membership
 	8,  // 5: cordon.v1.HeaderExtension.vector_delta:type_name -> cordon.v1.VectorDelta
-	12, // 6: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	18, // 7: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
-	12, // 8: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 6: cordon.v1.HeaderExtension.restarts:type_name -> cordon.v1.Restart
+	13, // 7: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
+	19, // 8: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	13, // 9: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_ledger_proto_init() }
@@ -1877,7 +1977,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

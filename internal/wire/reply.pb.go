@@ -103,6 +103,8 @@ const (
 	Reason_REASON_KEY_PROTECTED     Reason = 18
 	// Since format 3: a condition names a position after the state that the transaction reads.
 	Reason_REASON_POSITION_NOT_REACHED Reason = 36
+	// Since format 3: a condition or a query names a position that a restart has skipped.
+	Reason_REASON_POSITION_LOST Reason = 60
 	// The block had too few steps for this copy.
 	Reason_REASON_BLOCK_STEPS_EXHAUSTED Reason = 19
 	// The copy reads a collection for which its envelope has a minimum, and its block no entry yet.
@@ -149,6 +151,7 @@ var (
 		17:  "REASON_CONTRACT_INVALID",
 		18:  "REASON_KEY_PROTECTED",
 		36:  "REASON_POSITION_NOT_REACHED",
+		60:  "REASON_POSITION_LOST",
 		19:  "REASON_BLOCK_STEPS_EXHAUSTED",
 		24:  "REASON_DEPENDENCY_PENDING",
 		25:  "REASON_WRONG_KEY_EPOCH",
@@ -181,6 +184,7 @@ var (
 		"REASON_CONTRACT_INVALID":        17,
 		"REASON_KEY_PROTECTED":           18,
 		"REASON_POSITION_NOT_REACHED":    36,
+		"REASON_POSITION_LOST":           60,
 		"REASON_BLOCK_STEPS_EXHAUSTED":   19,
 		"REASON_DEPENDENCY_PENDING":      24,
 		"REASON_WRONG_KEY_EPOCH":         25,
@@ -1163,7 +1167,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x18\n" +
-	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xda\x06\n" +
+	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xf4\x06\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x18\n" +
@@ -1185,7 +1189,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x18REASON_CONTRACT_UPGRADED\x10\x10\x12\x1b\n" +
 	"\x17REASON_CONTRACT_INVALID\x10\x11\x12\x18\n" +
 	"\x14REASON_KEY_PROTECTED\x10\x12\x12\x1f\n" +
-	"\x1bREASON_POSITION_NOT_REACHED\x10$\x12 \n" +
+	"\x1bREASON_POSITION_NOT_REACHED\x10$\x12\x18\n" +
+	"\x14REASON_POSITION_LOST\x10<\x12 \n" +
 	"\x1cREASON_BLOCK_STEPS_EXHAUSTED\x10\x13\x12\x1d\n" +
 	"\x19REASON_DEPENDENCY_PENDING\x10\x18\x12\x1a\n" +
 	"\x16REASON_WRONG_KEY_EPOCH\x10\x19\x12\x1f\n" +

@@ -99,13 +99,19 @@ func (l *Load) FinishAndCheck(exemptNodes ...local.Node) {
 	l.deployment.CheckLogs(exemptNodes...)
 }
 
-// Finish ends the arrivals, drains them, reads the written keys back and requires a passing history.
+// Stop ends the arrivals, drains them and reads the written keys back.
+func (l *Load) Stop() {
+	l.deployment.t.Helper()
+	close(l.endPhases)
+	<-l.ended
+	require.NoError(l.deployment.t, l.runError)
+}
+
+// Finish calls Stop, and requires a passing history.
 func (l *Load) Finish() {
 	d := l.deployment
 	d.t.Helper()
-	close(l.endPhases)
-	<-l.ended
-	require.NoError(d.t, l.runError)
+	l.Stop()
 	_, err := bench.CheckFile(d.t.Context(), d.Workload, l.HistoryPath, check.Options{})
 	require.NoError(d.t, err)
 }

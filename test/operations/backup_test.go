@@ -1,12 +1,13 @@
 package operations
 
 import (
-	"archive/zip"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
@@ -18,18 +19,18 @@ func TestOperationsBackUpAndRestore(t *testing.T) {
 	nodes := []local.Node{orderer, executor}
 	backedUpHeight := c.GetCollectionStatuses(orderer)["maker"].Height
 	for _, node := range nodes {
-		harness.RunCommand(t, "node", "backup", "--config", node.GetConfigPath(), "--output", c.getPath(node.Name+".zip"))
+		harness.RunCommand(t, "node", "backup", "--config", node.GetConfigPath(), "--output", c.getPath(node.Name))
 	}
 	restoreOrderer := []string{"node", "restore", "--config", orderer.GetConfigPath()}
-	expectFailure(t, "already running", append(restoreOrderer, c.getPath(orderer.Name+".zip"))...)
+	expectFailure(t, "already running", append(restoreOrderer, c.getPath(orderer.Name))...)
 	c.WaitForCheckpoints(executor, 2)
 
 	c.KillNodes(nodes...)
-	expectFailure(t, "must be empty", append(restoreOrderer, c.getPath(orderer.Name+".zip"))...)
-	c.checkInvalidBackups(orderer, c.getPath(executor.Name+".zip"))
+	expectFailure(t, "must be empty", append(restoreOrderer, c.getPath(orderer.Name))...)
+	c.checkInvalidBackups(orderer, c.getPath(executor.Name))
 	for _, node := range nodes {
 		harness.EraseDisk(t, node.GetDataDirectory())
-		harness.RunCommand(t, "node", "restore", "--config", node.GetConfigPath(), c.getPath(node.Name+".zip"))
+		harness.RunCommand(t, "node", "restore", "--config", node.GetConfigPath(), c.getPath(node.Name))
 	}
 	c.StartNodes(nodes...)
 	c.load.WaitForReceipts()
@@ -40,7 +41,7 @@ func TestOperationsBackUpAndRestore(t *testing.T) {
 	peers := []local.Node{c.FindNode("maker-s0-orderer0"), c.FindNode("maker-s0-orderer2")}
 	c.KillNodes(append(peers, orderer, c.FindNode("maker-s0-orderer3"))...)
 	harness.EraseDisk(t, orderer.GetDataDirectory())
-	harness.RunCommand(t, append(restoreOrderer, c.getPath(orderer.Name+".zip"))...)
+	harness.RunCommand(t, append(restoreOrderer, c.getPath(orderer.Name))...)
 	c.LaunchNodes(orderer)
 	if height := c.GetCollectionStatuses(orderer)["maker"].Height; height < backedUpHeight {
 		t.Errorf("the restored orderer is at height %d, expected at least %d", height, backedUpHeight)
@@ -59,20 +60,27 @@ func TestOperationsBackUpAndRestore(t *testing.T) {
 
 // checkInvalidBackups requires that neither a foreign, truncated or altered backup nor an unpacked one starts node.
 func (c *consortium) checkInvalidBackups(node local.Node, foreignPath string) {
-	path := c.getPath(node.Name + ".zip")
-	content, err := os.ReadFile(path)
-	require.NoError(c.t, err)
-	truncatedPath := c.writeFile("truncated.zip", string(content[:len(content)/2]))
-	content[len(content)/2] ^= 1
-	for invalidPath, expected := range map[string]string{
-		foreignPath: "is a backup of", truncatedPath: "not a complete backup", c.writeFile("altered.zip", string(content)): "checksum",
-	} {
+	expectRefusal := func(expected, path string) {
 		harness.EraseDisk(c.t, node.GetDataDirectory())
-		expectFailure(c.t, expected, "node", "restore", "--config", node.GetConfigPath(), invalidPath)
+		expectFailure(c.t, expected, "node", "restore", "--config", node.GetConfigPath(), path)
 	}
-	archive, err := zip.OpenReader(path)
-	require.NoError(c.t, err)
-	defer func() { _ = archive.Close() }()
-	require.NoError(c.t, os.CopyFS(node.GetDataDirectory(), archive))
+	expectRefusal("is a backup of", foreignPath)
+	expectFailure(c.t, "holds no store", "node", "backup", "--config", node.GetConfigPath(), "--output", c.getPath(node.Name))
+
+	damagedPath := c.getPath("damaged")
+	require.NoError(c.t, os.CopyFS(damagedPath, os.DirFS(c.getPath(node.Name))))
+	chunkPath := require.Value(filepath.Glob(filepath.Join(damagedPath, "chunks", "*", "*")))[0]
+	content := require.Value(os.ReadFile(chunkPath))
+	content[len(content)/2] ^= 1
+	require.NoError(c.t, os.WriteFile(chunkPath, content, 0o600))
+	expectRefusal("checksum", damagedPath)
+	require.NoError(c.t, os.Truncate(chunkPath, int64(len(content)/2)))
+	expectRefusal("is damaged", damagedPath)
+	require.NoError(c.t, os.Remove(filepath.Join(damagedPath, "manifest")))
+	expectRefusal("not a complete backup", damagedPath)
+
+	directory := require.Value(backup.Open(c.getPath(node.Name)))
+	defer directory.Close()
+	require.NoError(c.t, directory.ExtractFiles(c.t.Context(), node.GetDataDirectory()))
 	expectFailure(c.t, `found version "2-backup"`, "node", "--config", node.GetConfigPath())
 }

@@ -42,7 +42,7 @@ func TestOperationsInRandomOrder(t *testing.T) {
 	c.expectOutput("applied", "put", "maker+supplier", "lot", "released", profile, "--receipt", c.getPath("first.json"))
 	for _, name := range []string{"maker-s0-orderer1", "maker-s1-orderer2", "maker-s0-executor1", "supplier-s1-orderer0"} {
 		m.backedUp = append(m.backedUp, c.FindNode(name))
-		harness.RunCommand(t, "node", "backup", "--config", c.FindNode(name).GetConfigPath(), "--output", c.getPath(name+".zip"))
+		harness.RunCommand(t, "node", "backup", "--config", c.FindNode(name).GetConfigPath(), "--output", c.getPath(name+".backup"))
 	}
 	operations := []func(){m.moveSeat, m.replaceOrderer, m.replaceExecutor, m.rotateKeys, m.revokeClient, m.restoreBackups, m.eraseDisks}
 	for round := range *mixedRoundCount {
@@ -155,7 +155,7 @@ func (m *mixedRun) restoreBackups() {
 	m.KillNodes(m.backedUp...)
 	for _, node := range m.backedUp {
 		harness.EraseDisk(m.t, node.GetDataDirectory())
-		harness.RunCommand(m.t, "node", "restore", "--config", node.GetConfigPath(), m.getPath(node.Name+".zip"))
+		harness.RunCommand(m.t, "node", "restore", "--config", node.GetConfigPath(), m.getPath(node.Name+".backup"))
 	}
 	m.StartNodes(m.backedUp...)
 	m.restarted = slices.Concat(m.restarted, m.backedUp)

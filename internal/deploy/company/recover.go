@@ -145,7 +145,8 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 		collection.IsAbandoned = slices.Contains(encoded.AbandonedCollections, collection.Name) ||
 			slices.ContainsFunc(earlierSpec, func(c provision.Collection) bool { return c.IsAbandoned && c.Name == collection.Name })
 		d.addRecoveredCollection(collection)
-		agreement.Delegations = directory.FindCollection(directory.ComputeCollectionID(descriptor.Name)).Delegations
+		recovered := directory.FindCollection(directory.ComputeCollectionID(descriptor.Name))
+		agreement.Delegations, agreement.Restarts = recovered.Delegations, recovered.Restarts
 		adopted := &collectionState{Agreement: agreement, IsAccepted: true}
 		lastKeyEpoch := adopted.getLastKeyEpoch()
 		if c := earlier[descriptor.Name]; c.isSigned() && bytes.Equal(c.Agreement.Descriptor.EncodedDescriptor, signed.EncodedDescriptor) {

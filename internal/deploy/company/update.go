@@ -33,6 +33,8 @@ type UpdateOptions struct {
 	// replaced gets the files of writeBundle instead of an update, unless it is zero.
 	replaced    ledger.NodeID
 	writeBundle func(stagingDirectory string) error
+	// extendUpdate, unless nil, may modify each update, and add files to its directory.
+	extendUpdate func(path string, update *wire.NodeUpdate) error
 }
 
 // WriteUpdates writes, for each node, the company's collections and partners, the secrets that it
@@ -110,7 +112,11 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			if err == nil {
 				err = d.saveIssuedKeys(update.Config)
 			}
-			if path := filepath.Join(stagingDirectory, node.FormatName(d.getName())); err == nil {
+			path := filepath.Join(stagingDirectory, node.FormatName(d.getName()))
+			if err == nil && options.extendUpdate != nil {
+				err = options.extendUpdate(path, update)
+			}
+			if err == nil {
 				getGenesisPath := func(id ledger.CollectionID) string { return config.GetUpdateGenesisPath(path, uint64(id)) }
 				err = errors.Join(config.SaveNodeUpdate(path, update), d.copyArtifacts(member, node, getGenesisPath))
 			}

@@ -132,7 +132,7 @@ func (m *Member) buildProfile(
 func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.Directory {
 	directory := proto.CloneOf(m.encodeDirectory(collections, false))
 	directory.LastRefusedKey = nil
-	directory.Delegations = nil
+	directory.Delegations, directory.Restarts = nil, nil
 	for _, company := range directory.Companies {
 		company.CertificateGenerations = slices.DeleteFunc(company.CertificateGenerations, func(entry *wire.CertificateGeneration) bool {
 			return ledger.NodeID(entry.Node).Role() != ledger.RoleOrderer

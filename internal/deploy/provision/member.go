@@ -18,6 +18,8 @@ type Agreement struct {
 	Approvals []*wire.ChangeApproval `json:",omitempty"`
 	// Delegations are those of this company's orderers.
 	Delegations []*wire.KeyDelegation `json:",omitempty"`
+	// Restarts are those of a private collection, oldest first.
+	Restarts []*wire.Restart `json:",omitempty"`
 	// IsAbandoned is Collection.IsAbandoned, which the specification stores.
 	IsAbandoned bool `json:"-"`
 	// WithheldKeyEpochs are those of the rotations in Approvals whose signatures no node may get yet.
@@ -72,6 +74,7 @@ func (c *Company) Join(env Environment, manifests []*wire.Company, agreements []
 		encoded.Collections = append(encoded.Collections, agreement.Descriptor)
 		encoded.Approvals = append(encoded.Approvals, agreement.Approvals...)
 		encoded.Delegations = append(encoded.Delegations, agreement.Delegations...)
+		encoded.Restarts = append(encoded.Restarts, agreement.Restarts...)
 		if agreement.IsAbandoned {
 			encoded.AbandonedCollections = append(encoded.AbandonedCollections, descriptor.Name)
 		}
@@ -116,6 +119,7 @@ func (m *Member) encodeDirectory(collections []*ledger.Collection, isForOrderer 
 		}
 		// Only orderers use these, but a lost company directory may have to recover them from an executor.
 		directory.Delegations = append(directory.Delegations, collection.Delegations...)
+		directory.Restarts = append(directory.Restarts, collection.Restarts...)
 	}
 	for _, company := range m.Directory.Companies {
 		manifest := m.manifests[company.ID]

@@ -92,6 +92,9 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		if err == nil {
 			newCollections, err = listNewCollections(stored, update, paths.DataDirectory, isAfterLoss)
 		}
+		if err == nil {
+			err = installRestorePlan(update, paths.DataDirectory)
+		}
 		if err != nil {
 			return "", fmt.Errorf("update %s: %w", updateDirectory, err)
 		}

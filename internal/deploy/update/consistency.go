@@ -50,6 +50,9 @@ func checkCollectionsKept(earlier, later *ledger.Directory) error {
 		if updated == nil || updated.GenesisHash != held.GenesisHash {
 			return fmt.Errorf("it lacks the node's descriptor of collection %q", held.Name)
 		}
+		if updated.Restarts.GetPosition() < held.Restarts.GetPosition() {
+			return fmt.Errorf("it lacks the restart of collection %q at position %d", held.Name, held.Restarts.GetPosition())
+		}
 		for _, approval := range held.Approvals {
 			isKept := slices.ContainsFunc(updated.Approvals, func(other *ledger.Approval) bool {
 				isLaterSeat := approval.Seat != nil && other.Seat.GetRevision() > approval.Seat.Revision

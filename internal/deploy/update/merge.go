@@ -46,6 +46,9 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 	if err := checkConsistency(current, changes, directory); err != nil {
 		return nil, err
 	}
+	if update.RestorePlan == nil && ledger.Restarts(changes.Directory.Restarts).GetPosition() != ledger.Restarts(current.Directory.Restarts).GetPosition() {
+		return nil, errors.New("it follows an update from \"cordon company restore\" that this node lacks; apply that first, or replace the node")
+	}
 	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, cmp.Or(changes.Tls, merged.Tls)
 	// A recovered or restored company directory lacks some revocations, so the node keeps its own.
 	revoked, err := transport.ParseFingerprints(slices.Concat(merged.RevokedCertificates, changes.RevokedCertificates))

@@ -109,6 +109,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 		Rules:           parent.Rules,
 		TimestampNs:     header.TimestampNs,
 		Vector:          parent.Vector,
+		Restarts:        header.Restarts,
 		LogTimeOffsetNs: header.LogTimeOffsetNs,
 		Registry:        s.registry,
 		RemovedMembers:  header.Membership.GetRemovedMembers(),

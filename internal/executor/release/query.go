@@ -70,6 +70,8 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 			storage.collection, source.Horizon = b.Directory.FindCollection(
 				header.Dependencies[index],
 			), header.DependencyPositions[index]
+		} else {
+			source.Restarts = header.Restarts
 		}
 		source.ResolveStamp = (&stampResolver{builder: b, collection: storage.collection}).resolveStamp
 		if header.GetRules().HidesUnreadablePositions {

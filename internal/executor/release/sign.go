@@ -19,7 +19,7 @@ func (b *Builder) CountReleases(header *ledger.Header, hasBundle bool) (count ui
 func (b *Builder) newStatement(header *ledger.Header, sequence uint64) *wire.Statement {
 	return &wire.Statement{
 		Collection: uint64(b.Collection.ID), Company: uint32(b.Cluster.Company), Shard: uint32(b.Cluster.Shard),
-		Sequence: sequence, Height: header.Height,
+		Sequence: sequence, Height: header.Height, RestartPosition: header.Restarts.GetPosition(),
 	}
 }
 

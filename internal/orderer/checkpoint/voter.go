@@ -176,7 +176,7 @@ func (v *Voter) failIfReplayDiverged(height uint64, stateMAC []byte) (hasFailed 
 
 // NeedsVote reports whether this orderer has yet to attest the checkpoint.
 func (v *Voter) NeedsVote(statement *ledger.Statement) bool {
-	return statement.Height > v.GetHeldHeight()
+	return statement.Height > v.GetHeldHeight() && !v.Directory.IsAbandoned(statement)
 }
 
 // AttestCheckpoint votes for a checkpoint whose threshold signature is valid.
@@ -270,7 +270,7 @@ func (v *Voter) HandleCheckpoint(from ledger.NodeID, message *wire.StableCheckpo
 	if len(message.Attestations) > 1 {
 		return v.AdoptCheckpoint(message)
 	}
-	statement, err := ledger.ParseStatement(v.Collection, from.Cluster(), message.Statement)
+	statement, err := v.Directory.ParseCurrentStatement(v.Collection, from.Cluster(), message.Statement)
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func SignVote(config Config, height uint64, summaries [][]byte) *wire.Availabili
 		hash := computeSummaryHash(encoded)
 		vote.SummaryHashes = append(vote.SummaryHashes, hash[:]...)
 	}
-	signature := config.Signer.Sign(frameVote(config.Collection.ID, vote))
+	signature := config.Signer.Sign(frameVote(config.Collection.GetSigningID(), vote))
 	vote.Signature = &wire.Signature{Signer: uint32(config.Self), Signature: signature}
 	return &wire.Availability{Summaries: summaries, Votes: []*wire.AvailabilityVote{vote}}
 }
@@ -110,7 +110,7 @@ func (m *member) verifyVotes(votes []*wire.AvailabilityVote, tip *ledger.Header)
 	}
 	generation := tip.GetGeneration(m.Self.Cluster().Company)
 	err := m.Directory.VerifyOrdererMessages(generation, signatures, func(index int) []byte {
-		return frameVote(m.Collection.ID, votes[index])
+		return frameVote(m.Collection.GetSigningID(), votes[index])
 	})
 	if err != nil {
 		return fmt.Errorf("availability vote: %w", err)

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pinegate.example/cordon/internal/backup"
+	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/deploy/company"
+	"pinegate.example/cordon/internal/deploy/keybackup"
+	"pinegate.example/cordon/internal/deploy/restoreplan"
+)
+
+const nodeKeysSuffix = ".keys"
+
+func newCompanyRestoreCommand() *cobra.Command {
+	var inventoryPath, secretKeyPath string
+	var options company.RestoreOptions
+	var command *cobra.Command
+	const summary = "Write the updates that bring the company back from the backup of its cluster and tiers and stopped nodes"
+	command = newDirectoryCommand("restore (REPORT | BACKUP | NODE"+nodeKeysSuffix+")...", summary, func(directory *company.Directory) (_ string, err error) {
+		if options.Inventory, err = loadOptionalInventory(inventoryPath); err != nil {
+			return "", err
+		}
+		reportPaths, err := loadRestoreInputs(command.Flags().Args(), secretKeyPath, &options)
+		if err != nil {
+			return "", err
+		}
+		plans, err := directory.PlanRestore(reportPaths)
+		if err == nil {
+			_, err = fmt.Fprint(command.OutOrStdout(), restoreplan.Describe(plans))
+		}
+		if err == nil {
+			err = directory.WriteRestore(plans, options)
+		}
+		return fmt.Sprintf("Wrote %s. Next, on each lost orderer and executor: cordon node restore. Then, on every node: cordon node apply", options.OutputDirectory), err
+	})
+	command.Args = cobra.MinimumNArgs(1)
+	addRequiredFlag(command, &options.OutputDirectory, "output", "new `directory` for the updates")
+	command.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file`, if a machine is new")
+	command.Flags().StringVar(&secretKeyPath, "secret-key", "", "the recovery key's secret `file`, which decrypts the keys of lost machines")
+	command.Flags().StringVar(&options.AcceptedLoss, "accept-loss-after", "",
+		"give up the private transactions after this `ID`, and assert that the lost machines stay disconnected")
+	return command
+}
+
+// loadRestoreInputs decrypts the files of keys among paths into options, and returns the paths of the reports.
+func loadRestoreInputs(paths []string, secretKeyPath string, options *company.RestoreOptions) (reportPaths []string, _ error) {
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		switch {
+		case err != nil:
+			return nil, err
+		case info.IsDir():
+			reportPaths = append(reportPaths, filepath.Join(path, backup.ReportName))
+		case !strings.HasSuffix(path, nodeKeysSuffix):
+			reportPaths = append(reportPaths, path)
+		case secretKeyPath == "":
+			return nil, errors.New("--secret-key is required to read " + path)
+		default:
+			nodeConfig, err := keybackup.LoadNodeKeys(path, secretKeyPath)
+			if err != nil {
+				return nil, err
+			}
+			options.LostConfigs = append(options.LostConfigs, nodeConfig)
+		}
+	}
+	return reportPaths, nil
+}
+
+func newReportCommand() *cobra.Command {
+	var configPath, outputPath string
+	command := &cobra.Command{
+		Use:   "report --config FILE --output FILE",
+		Short: "Write what this stopped node's store holds, for \"cordon company restore\"",
+		Args:  cobra.NoArgs,
+		RunE:  func(*cobra.Command, []string) error { return daemon.WriteReport(configPath, outputPath) },
+	}
+	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
+	addRequiredFlag(command, &outputPath, "output", "the report's `file`")
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "restore --config FILE BACKUP",
+		Short: "Fill this stopped node's empty data directory from its backup",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return daemon.Restore(command.Context(), configPath, arguments[0])
+		},
+	}
+	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
+	return command
+}
+
+func newReplayCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "replay --config FILE",
+		Short: "Prepare this stopped node for its cluster to compute lost records again from the log",
+		Args:  cobra.NoArgs,
+		RunE:  func(*cobra.Command, []string) error { return daemon.PrepareReplay(configPath) },
+	}
+	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
+	return command
+}

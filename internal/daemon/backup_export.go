@@ -1,0 +1,80 @@
+package daemon
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+
+	"pinegate.example/cordon/internal/backup"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// ScanBackups visits the records of the named collection in one executor backup of each shard, as of the highest position
+// that all of them have reached, and returns that position. It extracts one backup at a time into workPath, which it replaces and deletes.
+func ScanBackups(ctx context.Context, paths []string, name, workPath string, visit func(key, value []byte) error) (position uint64, _ error) {
+	var directories []*backup.Directory
+	var reports []*wire.StoreReport
+	for _, path := range paths {
+		directory, err := backup.Open(path)
+		if err != nil {
+			return 0, err
+		}
+		defer directory.Close()
+		directories, reports = append(directories, directory), append(reports, directory.GetReport())
+	}
+	collection, position, err := findCommonPosition(paths, reports, name)
+	for index := 0; err == nil && index < len(directories); index++ {
+		err = scanBackup(ctx, directories[index], workPath, collection, position, visit)
+	}
+	return position, err
+}
+
+func findCommonPosition(paths []string, reports []*wire.StoreReport, name string) (collection, position uint64, _ error) {
+	position = math.MaxUint64
+	for index, report := range reports {
+		id := ledger.NodeID(report.Node)
+		found := slices.IndexFunc(report.Collections, func(held *wire.CollectionReport) bool { return held.Name == name })
+		switch {
+		case id.Role() != ledger.RoleExecutor:
+			return 0, 0, fmt.Errorf("%s is the backup of an orderer, which holds only ciphertext", paths[index])
+		case !bytes.Equal(report.AuthorityKey, reports[0].AuthorityKey) || report.RestartPosition != reports[0].RestartPosition:
+			return 0, 0, fmt.Errorf("%s and %s are backups of different companies, or from before and after a restore", paths[0], paths[index])
+		case slices.ContainsFunc(reports[:index], func(other *wire.StoreReport) bool { return ledger.NodeID(other.Node).Cluster() == id.Cluster() }):
+			return 0, 0, fmt.Errorf("%s is a second backup of shard %d", paths[index], id.Cluster().Shard)
+		case int(report.ShardCount) != len(reports):
+			return 0, 0, fmt.Errorf("%d backups, expected an executor's of each of the %d shards", len(reports), report.ShardCount)
+		case found < 0:
+			return 0, 0, fmt.Errorf("%s has no collection %q", paths[index], name)
+		}
+		collection, position = report.Collections[found].Collection, min(position, report.Collections[found].Position)
+	}
+	return collection, position, nil
+}
+
+func scanBackup(ctx context.Context, directory *backup.Directory, workPath string, collection, position uint64, visit func(key, value []byte) error) (err error) {
+	if err := errors.Join(os.RemoveAll(workPath), os.Mkdir(workPath, 0o700)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(workPath)) }()
+	if err := directory.ExtractFiles(ctx, workPath); err != nil {
+		return err
+	}
+	store, err := pebblekv.OpenBackup(workPath, pebblekv.RecordOptions())
+	if err != nil {
+		return err
+	}
+	var visitErr error
+	err = records.NewStore(store).ScanRecords(collection, records.NamespaceUser, nil, nil, position, func(key []byte, value records.Value) bool {
+		visitErr = cmp.Or(ctx.Err(), visit(key, value.Data))
+		return visitErr == nil
+	})
+	return errors.Join(err, visitErr, store.Close())
+}

@@ -1,0 +1,85 @@
+package daemon
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"pinegate.example/cordon/internal/backup"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/node/host"
+	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/votelog"
+)
+
+// backupPath is the request on the administration socket that returns the result of backup.WriteStream.
+const backupPath = "/backup-stream"
+
+// getStoreCopyPath returns the directory that holds a copy while it is sent. It is inside the data directory, where hard links work.
+func getStoreCopyPath(dataDirectory string) string { return filepath.Join(dataDirectory, "backup") }
+
+// backupServer serves one backup of a running node's store at a time.
+type backupServer struct {
+	mutex      sync.Mutex
+	store      *pebblekv.Store
+	configPath string
+}
+
+// ServeHTTP implements http.Handler.
+func (s *backupServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// The server of a killed command may not have noticed its end yet.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c, err := loadConfiguration(s.configPath)
+	var status *host.Status
+	if err == nil {
+		status, err = host.FetchStatus(request.Context(), c.config.AdminSocket)
+	}
+	if err == nil {
+		err = c.useStoreCopy(s.store, &status.Status, func(source backup.Source) error {
+			_ = backup.WriteStream(writer, request.Body, source) // After a failure the stream is short, which its reader reports.
+			return nil
+		})
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+	}
+}
+
+// useStoreCopy calls use with a consistent copy of store. The report precedes the copy, which so holds at least what it states.
+func (c configuration) useStoreCopy(store *pebblekv.Store, status *node.Status, use func(backup.Source) error) error {
+	report, err := c.buildReport(store, status)
+	path := getStoreCopyPath(c.config.DataDirectory)
+	if err = errors.Join(err, os.RemoveAll(path)); err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(path) }() // The next start removes a leftover.
+	if err := store.WriteBackup(path); err != nil {
+		return err
+	}
+	return use(backup.Source{Path: path, Report: report, CopyFile: func(output io.Writer, name string, byteCount int64) error {
+		return copyStoreFile(output, store, filepath.Join(path, name), byteCount)
+	}})
+}
+
+func copyStoreFile(output io.Writer, store *pebblekv.Store, path string, byteCount int64) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	copiedBytes, err := io.CopyN(output, file, byteCount)
+	var rest bytes.Buffer
+	if files.IsDiskDamage(err) && votelog.CopySegmentAroundGaps(&rest, store, filepath.Base(path), copiedBytes) {
+		// No record refers to the bytes after the last intact body.
+		padded := make([]byte, byteCount-copiedBytes)
+		copy(padded, rest.Bytes())
+		_, err = output.Write(padded)
+	}
+	return err
+}

@@ -1,0 +1,126 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/executor"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/orderer"
+	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// WriteReport writes what the store of the stopped node at configPath holds, for "cordon company restore".
+func WriteReport(configPath, outputPath string) error {
+	c, err := loadConfiguration(configPath)
+	if err != nil {
+		return err
+	}
+	if _, err := config.LoadStoreReport(outputPath); err != nil && !durable.IsAbsent(outputPath) {
+		return fmt.Errorf("%s exists, and is not an earlier report", outputPath)
+	}
+	return c.useStoppedStore(func(store *pebblekv.Store) error {
+		report, err := c.buildReport(store, nil)
+		if err != nil {
+			return err
+		}
+		isCopy, err := isCopiedDirectory(c.config.DataDirectory)
+		if err != nil {
+			return err
+		}
+		report.IsSurvivor = true
+		for _, collection := range report.Collections {
+			collection.HasVotes = collection.HasVotes && !isCopy
+		}
+		return config.SaveStoreReport(outputPath, report)
+	})
+}
+
+// useStoppedStore calls use with the store of a node that is not running, and keeps that node from starting meanwhile.
+func (c configuration) useStoppedStore(use func(*pebblekv.Store) error) error {
+	if ledger.NodeID(c.config.Node).Role() == ledger.RoleFilter {
+		return errors.New("a filter has no store")
+	}
+	if err := checkUser(c.config.DataDirectory); err != nil {
+		return err
+	}
+	lockFile, err := acquireLock(c.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lockFile.Close() }()
+	store, err := pebblekv.Open(c.config.DataDirectory, selectStoreOptions(c.config))
+	if err != nil {
+		return err
+	}
+	if err = c.checkStoreOwner(store); err == nil {
+		err = use(store)
+	}
+	return errors.Join(err, store.Close())
+}
+
+// checkUser refuses a data directory of another user, who could not open the files that this process creates.
+// It also refuses an empty one, in which a store would keep "cordon node restore" from running.
+func checkUser(dataDirectory string) error {
+	info, err := os.Stat(dataDirectory)
+	if err != nil {
+		return err
+	}
+	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() && os.Geteuid() == 0 {
+		return fmt.Errorf("%s belongs to the user with ID %d; run this command as that user", dataDirectory, owner)
+	}
+	names, err := listStoreEntries(dataDirectory)
+	if err == nil && len(names) == 0 {
+		err = fmt.Errorf("%s holds no store", dataDirectory)
+	}
+	return err
+}
+
+// buildReport describes store. A running executor passes its status, since only its machine may read the value log.
+func (c configuration) buildReport(store kv.Store, status *node.Status) (*wire.StoreReport, error) {
+	self := ledger.NodeID(c.config.Node)
+	report := &wire.StoreReport{Node: c.config.Node, AuthorityKey: findOwnCompany(c.config).AuthorityKey, TimeNs: time.Now().UnixNano()}
+	for _, collection := range c.directory.Collections {
+		var part *wire.CollectionReport
+		var err error
+		if self.Role() == ledger.RoleOrderer {
+			part, err = orderer.ReportCollection(store, c.directory, self, collection)
+		} else {
+			part, err = reportRecords(records.NewStore(store), collection, status)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("collection %q: %w; use another node of this cluster and tier", collection.Name, err)
+		}
+		part.Name, report.Collections = collection.Name, append(report.Collections, part)
+	}
+	report.NodeName, report.ShardCount = c.directory.FormatNodeName(self), uint32(c.directory.ShardCount)
+	report.RestartPosition = ledger.Restarts(c.config.Directory.Restarts).GetPosition()
+	return report, nil
+}
+
+func reportRecords(store *records.Store, collection *ledger.Collection, status *node.Status) (*wire.CollectionReport, error) {
+	report := &wire.CollectionReport{Collection: uint64(collection.ID)}
+	if status == nil {
+		progress, err := executor.ReadProgress(store, collection.ID)
+		if err != nil {
+			return nil, err
+		}
+		report.Height, report.Position = progress.Height, progress.Position
+	} else {
+		for _, reached := range status.Collections {
+			if reached.Name == collection.Name {
+				report.Height, report.Position = reached.Height, reached.Position
+			}
+		}
+	}
+	return report, store.CheckComplete(report.Collection)
+}

@@ -1,0 +1,196 @@
+package company
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/restoreplan"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/transport"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// PlanRestore returns a plan for each of the company's collections. reportPaths are the reports of its backups and stopped nodes.
+func (d *Directory) PlanRestore(reportPaths []string) (plans []*restoreplan.Plan, _ error) {
+	member, err := d.join()
+	if err != nil {
+		return nil, err
+	}
+	reports, err := d.loadReports(reportPaths)
+	if err != nil {
+		return nil, err
+	}
+	for _, collection := range member.Directory.Collections {
+		authorized := collection.Restarts
+		collection.Restarts = nil
+		plan, err := restoreplan.Build(member.Directory.TrustRetiredKeys(), collection, reports)
+		if err != nil {
+			return nil, err
+		}
+		// Some nodes may have the restart of an unfinished restore, and only a later one can supersede that.
+		plan.NeedsRestart = plan.NeedsRestart || authorized.GetPosition() > plan.Tip.Restarts.GetPosition()
+		plans = append(plans, plan)
+	}
+	return plans, nil
+}
+
+func (d *Directory) loadReports(paths []string) (reports []restoreplan.Report, _ error) {
+	nodes := slices.DeleteFunc(d.company.Parameters.ListCompanyNodes(d.company.GetID()), func(node ledger.NodeID) bool { return node.Role() == ledger.RoleFilter })
+	for _, path := range paths {
+		report, err := config.LoadStoreReport(path)
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(report.AuthorityKey, d.company.Manifest.AuthorityKey) || !slices.Contains(nodes, ledger.NodeID(report.Node)) {
+			return nil, fmt.Errorf("%s is not the report of an orderer or executor from this company directory", path)
+		}
+		reports = append(reports, restoreplan.Report{StoreReport: report, Path: path})
+	}
+	for _, node := range nodes {
+		isInTier := func(report restoreplan.Report) bool {
+			return ledger.NodeID(report.Node).Cluster() == node.Cluster() && ledger.NodeID(report.Node).Role() == node.Role()
+		}
+		if node.Index() == 0 && !slices.ContainsFunc(reports, isInTier) {
+			d.warnings = append(d.warnings, fmt.Sprintf("no report covers the %ss of shard %d, so their stores count as empty", node.Role(), node.Cluster().Shard))
+		}
+	}
+	return reports, nil
+}
+
+// RestoreOptions are the inputs of WriteRestore.
+type RestoreOptions struct {
+	UpdateOptions
+	// AcceptedLoss must be FormatRecoveryPoint of the plan that needs a restart, if there is one.
+	AcceptedLoss string
+	// LostConfigs are the last configurations of nodes that get a new machine. Their directories also get that and the system files.
+	LostConfigs []*wire.NodeConfig
+}
+
+// FormatRecoveryPoint names the last position that plan recovers from the company's own stores.
+func FormatRecoveryPoint(plan *restoreplan.Plan) string {
+	return fmt.Sprintf("%s:%d", plan.Collection.Name, plan.Tip.GetLastPosition())
+}
+
+// WriteRestore writes an update for each node, with its part of plans. The updates retire every earlier TLS certificate
+// of the company's nodes, so no machine that has missed the restore can reach one that has not.
+func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptions) error {
+	member, err := d.join()
+	if err != nil {
+		return err
+	}
+	for _, nodeConfig := range options.LostConfigs {
+		if err := checkConfigOrigin(member.Directory, nodeConfig); err != nil {
+			return err
+		}
+	}
+	restarts := make([]*wire.Block, len(plans))
+	for index, plan := range plans {
+		if !plan.NeedsRestart {
+			continue
+		}
+		if point := FormatRecoveryPoint(plan); options.AcceptedLoss != point {
+			return fmt.Errorf("nothing was written, because transactions after %s may be lost; add the reports of further stores or, "+
+				"once every machine that does not take part is disconnected for good, pass --accept-loss-after %s", point, point)
+		}
+		if restarts[index], err = d.authorizeRestart(member, plan); err != nil {
+			return fmt.Errorf("collection %q: %w", plan.Collection.Name, err)
+		}
+	}
+	if err := d.retireAllCertificates(); err != nil {
+		return err
+	}
+	options.extendUpdate = func(path string, update *wire.NodeUpdate) error {
+		node := ledger.NodeID(update.Config.Node)
+		update.RestorePlan = &wire.RestorePlan{Revision: d.state.Revision}
+		for index, plan := range plans {
+			if node.Role() != ledger.RoleFilter {
+				update.RestorePlan.Collections = append(update.RestorePlan.Collections, plan.BuildNodePlan(node, restarts[index]))
+			}
+		}
+		return d.writeLostConfig(path, node, options)
+	}
+	_, err = d.WriteUpdates(options.UpdateOptions)
+	return err
+}
+
+// authorizeRestart signs the block that follows plan.Tip, and records it in the state.
+func (d *Directory) authorizeRestart(member *provision.Member, plan *restoreplan.Plan) (*wire.Block, error) {
+	authority, err := d.env.Suite.NewSigner(d.state.AuthoritySeed)
+	if err != nil {
+		return nil, err
+	}
+	seat := ledger.BuildSeat(member.Manifest, plan.SeatShard)
+	if seat.Generation < plan.Tip.GetGeneration(member.GetID()) {
+		return nil, errors.New("the company directory predates the replacement of an orderer; run \"cordon company recover\" first")
+	}
+	seat.Revision = member.GetSeat(plan.Collection).Revision + 1
+	for _, version := range plan.Tip.SeatVersions {
+		seat.Revision = max(seat.Revision, version.Revision+1)
+	}
+	change, agreement := &wire.Change{Collection: uint64(plan.Collection.ID), Seat: seat}, &d.state.Collections[plan.Collection.Name].Agreement
+	signed := &wire.SignedChange{Change: wire.Encode(change)}
+	signed.Signatures = [][]byte{authority.Sign(plan.Collection.FrameChange(signed.Change))}
+	usedPosition := max(plan.Tip.GetLastPosition(), ledger.Restarts(agreement.Restarts).GetPosition())
+	header, err := member.Parameters.NewRestartHeader(plan.Tip, consensus.GetRestartTerm(plan.Tip), signed, usedPosition, d.env.Now)
+	if err != nil {
+		return nil, err
+	}
+	agreement.Restarts = header.Restarts
+	return &wire.Block{Header: header.Encoded, Certificate: consensus.SignRestartCertificate(authority, header)}, d.ApproveChanges(change)
+}
+
+// retireAllCertificates uses the time as the generation, which also exceeds those that a lost copy of the directory has issued.
+func (d *Directory) retireAllCertificates() error {
+	manifest := d.company.Manifest
+	d.state.ReshareSerial = max(d.state.ReshareSerial+1, uint32(d.env.Now.Unix()))
+	for _, entry := range manifest.CertificateGenerations {
+		d.state.ReshareSerial = max(d.state.ReshareSerial, entry.Generation+1)
+	}
+	for _, node := range d.company.Parameters.ListCompanyNodes(d.company.GetID()) {
+		setCertificateGeneration(manifest, node, d.state.ReshareSerial)
+	}
+	return d.signManifest()
+}
+
+// checkConfigOrigin requires that nodeConfig has its node's TLS key, of any generation, since anyone can encrypt to the recovery key.
+func checkConfigOrigin(directory *ledger.Directory, nodeConfig *wire.NodeConfig) error {
+	node := ledger.NodeID(nodeConfig.Node)
+	own, err := ledger.NewDirectory(nodeConfig.Directory, directory.Suite)
+	if err == nil {
+		err = transport.CheckIdentity(own, node, nodeConfig.Tls)
+	}
+	if company := directory.FindCompany(node.Cluster().Company); err == nil && (company == nil || !bytes.Equal(own.FindCompany(company.ID).TLSAuthority, company.TLSAuthority)) {
+		err = errors.New("they are from another company directory")
+	}
+	if err != nil {
+		return fmt.Errorf("keys of %s: %w", directory.FormatNodeName(node), err)
+	}
+	return nil
+}
+
+func (d *Directory) writeLostConfig(path string, node ledger.NodeID, options RestoreOptions) error {
+	var latest *wire.NodeConfig
+	for _, nodeConfig := range options.LostConfigs {
+		if ledger.NodeID(nodeConfig.Node) == node && (latest == nil || nodeConfig.Revision > latest.Revision) {
+			latest = nodeConfig
+		}
+	}
+	if latest == nil {
+		return nil
+	}
+	if err := config.SaveNodeConfig(filepath.Join(path, provision.ConfigName), latest); err != nil || options.Inventory == nil {
+		return err
+	}
+	plan, planErr := d.buildPublishedPlan(options.Inventory)
+	member, err := d.join()
+	if err = errors.Join(planErr, err); err != nil {
+		return err
+	}
+	return writeSystemFiles(filepath.Join(path, "etc"), plan.FindMachine(node), plan.IsVirtual, member.GetApprovedFormat())
+}

@@ -1,0 +1,95 @@
+package keybackup
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"pinegate.example/cordon/internal/boundedfile"
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto/seal"
+	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// Each file is one PEM block of these types, whose content ends with the SHA-256 of the rest.
+const (
+	secretKeyType = "CORDON RECOVERY SECRET KEY"
+	publicKeyType = "CORDON RECOVERY PUBLIC KEY"
+	nodeKeysType  = "CORDON NODE KEYS"
+
+	maxFileBytes = 64 << 20
+)
+
+// CreateRecoveryKey writes a new key pair to two files, which must not exist.
+func CreateRecoveryKey(secretPath, publicPath string) error {
+	secret, publicKey, err := seal.GenerateMessageKey(rand.Reader)
+	if err = errors.Join(err, durable.CheckCreatable(secretPath), durable.CheckCreatable(publicPath)); err != nil {
+		return err
+	}
+	if err := createFile(secretPath, encodeBlock(secretKeyType, secret)); err != nil {
+		return err
+	}
+	return createFile(publicPath, encodeBlock(publicKeyType, publicKey))
+}
+
+// SaveNodeKeys creates outputPath with the encrypted configuration at configPath.
+func SaveNodeKeys(configPath, publicKeyPath, outputPath string) error {
+	nodeConfig, configErr := config.ReadNodeConfig(configPath)
+	publicKey, keyErr := readBlock(publicKeyPath, publicKeyType)
+	if err := errors.Join(configErr, keyErr); err != nil {
+		return err
+	}
+	ciphertext, err := seal.EncryptMessage(rand.Reader, publicKey, []byte(nodeKeysType), wire.Encode(nodeConfig))
+	if err != nil {
+		return err
+	}
+	return createFile(outputPath, encodeBlock(nodeKeysType, ciphertext))
+}
+
+// LoadNodeKeys decrypts a file of SaveNodeKeys. Anyone with the public key can write one, so the caller must authenticate the result.
+func LoadNodeKeys(path, secretKeyPath string) (*wire.NodeConfig, error) {
+	ciphertext, fileErr := readBlock(path, nodeKeysType)
+	secret, keyErr := readBlock(secretKeyPath, secretKeyType)
+	if err := errors.Join(fileErr, keyErr); err != nil {
+		return nil, err
+	}
+	plaintext, err := seal.DecryptMessage(secret, []byte(nodeKeysType), ciphertext)
+	nodeConfig := &wire.NodeConfig{}
+	if err != nil || nodeConfig.UnmarshalVT(plaintext) != nil {
+		return nil, fmt.Errorf("%s was not encrypted to the recovery key %s", path, secretKeyPath)
+	}
+	return nodeConfig, nil
+}
+
+func createFile(path string, content []byte) error {
+	return durable.CreateFileWith(path, func(file *os.File) error {
+		_, err := file.Write(content)
+		return err
+	})
+}
+
+func encodeBlock(blockType string, content []byte) []byte {
+	checksum := sha256.Sum256(content)
+	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: slices.Concat(content, checksum[:])})
+}
+
+func readBlock(path, blockType string) ([]byte, error) {
+	text, err := boundedfile.Read(path, maxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil || block.Type != blockType {
+		return nil, fmt.Errorf("%s has no PEM block of the type %s", path, blockType)
+	}
+	content := block.Bytes[:max(len(block.Bytes)-sha256.Size, 0)]
+	if checksum := sha256.Sum256(content); !slices.Equal(checksum[:], block.Bytes[len(content):]) {
+		return nil, fmt.Errorf("%s fails its checksum", path)
+	}
+	return content, nil
+}

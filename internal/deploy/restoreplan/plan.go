@@ -1,0 +1,123 @@
+package restoreplan
+
+import (
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// Plan says how one collection continues.
+type Plan struct {
+	Collection *ledger.Collection
+	// Tip is the last block that the company's own stores supply, and SeatShard the shard that has a private collection's seat after it.
+	Tip       *ledger.Header
+	SeatShard int
+	// NeedsRestart means that blocks after Tip may have been committed, and are lost.
+	NeedsRestart bool
+	// ReportedPosition is the highest position in any report.
+	ReportedPosition uint64
+	// Checkpoints has, by shard, the checkpoint from which the executors execute the log again.
+	Checkpoints []ledger.Checkpoint
+
+	orderers, executors sourceList
+}
+
+// Build returns the plan of collection. directory must have no restarts, since a restore may supersede an unfinished one.
+func Build(directory *ledger.Directory, collection *ledger.Collection, reports []Report) (*Plan, error) {
+	sources, err := listSources(directory, collection, reports)
+	if err != nil {
+		return nil, fmt.Errorf("collection %q: %w", collection.Name, err)
+	}
+	p := &Plan{
+		Collection: collection, Tip: ledger.NewGenesisHeader(collection), SeatShard: collection.Committee[0].Shard,
+		orderers: sources.selectRole(ledger.RoleOrderer), executors: sources.selectRole(ledger.RoleExecutor),
+	}
+	if len(sources) > 0 {
+		p.ReportedPosition = sources[0].Position
+	}
+	isPrivate := len(collection.Committee) == 1
+	if index := slices.IndexFunc(p.orderers, func(s *source) bool { return !isPrivate || p.isComplete(s) }); index >= 0 {
+		p.Tip, p.SeatShard = p.orderers[index].tip, int(p.orderers[index].SeatShard)
+	}
+	p.NeedsRestart = isPrivate && !p.excludesLoss(2*directory.OrdererFaults+1)
+	for shard := range directory.ShardCount {
+		p.Checkpoints = append(p.Checkpoints, p.selectCheckpoint(shard))
+	}
+	return p, nil
+}
+
+// isComplete reports whether every shard can get its batches of all blocks through the tip of candidate.
+func (p *Plan) isComplete(candidate *source) bool {
+	for shard, height := range candidate.RequiredHeights {
+		if p.orderers.selectShard(shard).getMaxHeight() < height {
+			return false
+		}
+	}
+	return true
+}
+
+// excludesLoss reports whether every block that may be committed is complete. Any quorum of the seat's witnesses holds
+// all of those blocks, and any quorum of another cluster's witnesses holds that cluster's batches in them.
+func (p *Plan) excludesLoss(quorumSize int) bool {
+	if len(p.orderers) == 0 {
+		return false
+	}
+	highest := p.orderers[0]
+	voters := slices.DeleteFunc(p.orderers.selectShard(int(highest.SeatShard)).selectWitnesses(), func(s *source) bool {
+		return consensus.GetNextEpoch(s.tip) != consensus.GetNextEpoch(highest.tip)
+	})
+	if len(voters) < quorumSize {
+		return false
+	}
+	// A store with a later block shows that the voters run on old disks.
+	if height := max(highest.Height, p.executors.getMaxHeight()); !slices.ContainsFunc(voters, func(s *source) bool { return s.StoredHeight >= height }) {
+		return false
+	}
+	for _, voter := range voters {
+		for shard, height := range voter.PendingHeights {
+			if cluster := p.orderers.selectShard(shard); len(cluster.selectWitnesses()) < quorumSize && cluster.getMaxHeight() < height {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// selectCheckpoint returns the highest checkpoint that the log keeps and an executor of shard has reached.
+func (p *Plan) selectCheckpoint(shard int) (selected ledger.Checkpoint) {
+	maxHeight := min(p.executors.selectShard(shard).getMaxHeight(), p.Tip.Height)
+	for _, orderer := range p.orderers.selectShard(shard) {
+		for _, checkpoint := range orderer.checkpoints {
+			if checkpoint.Height <= maxHeight && checkpoint.Height > selected.Height {
+				selected = checkpoint
+			}
+		}
+	}
+	return selected
+}
+
+// BuildNodePlan returns the part of an orderer or an executor. restart is nil unless the plan needs one.
+func (p *Plan) BuildNodePlan(node ledger.NodeID, restart *wire.Block) *wire.CollectionPlan {
+	shard := node.Cluster().Shard
+	plan := &wire.CollectionPlan{Collection: uint64(p.Collection.ID), Checkpoint: p.Checkpoints[shard].Proof, Restart: restart}
+	tier, neededHeight := p.executors.selectShard(shard), p.Checkpoints[shard].Height
+	if node.Role() == ledger.RoleOrderer {
+		tier = p.orderers.selectShard(shard)
+		neededHeight = min(tier.getMaxHeight(), p.Tip.Height)
+	}
+	// A node that has not reported may start empty, unless only a backup has the needed blocks.
+	if !slices.ContainsFunc(tier, func(s *source) bool { return s.isSurvivor && s.Height >= neededHeight }) {
+		plan.MinHeight = neededHeight
+	}
+	for _, s := range tier {
+		if s.isSurvivor && s.node == node {
+			if plan.MinHeight = min(s.Height, neededHeight); s.HasVotes && restart == nil {
+				plan.MaxStoredHeight = &s.StoredHeight
+			}
+		}
+	}
+	return plan
+}

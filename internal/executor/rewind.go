@@ -1,0 +1,64 @@
+package executor
+
+import (
+	"errors"
+	"fmt"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// ReadProgress returns the last stored block of a collection.
+func ReadProgress(store *records.Store, collection ledger.CollectionID) (*wire.ExecutorProgress, error) {
+	stored := &wire.ExecutorProgress{}
+	encoded, _, err := store.GetProgress(uint64(collection))
+	return stored, errors.Join(err, stored.UnmarshalVT(encoded))
+}
+
+// CheckRestorePlan returns an error unless the store of a stopped executor is what plan relies on.
+func CheckRestorePlan(backend kv.Store, plan *wire.CollectionPlan) error {
+	if plan.MinHeight == 0 {
+		return nil
+	}
+	store := records.NewStore(backend)
+	stored, err := ReadProgress(store, ledger.CollectionID(plan.Collection))
+	if err == nil && stored.Height < plan.MinHeight {
+		err = fmt.Errorf("the store ends at block %d, expected at least %d", stored.Height, plan.MinHeight)
+	}
+	return err
+}
+
+// ApplyRestorePlan lets a stopped executor resume from the checkpoint of plan. It may be repeated until the executor runs.
+func ApplyRestorePlan(backend kv.Store, directory *ledger.Directory, plan *wire.CollectionPlan) error {
+	store, collection := records.NewStore(backend), directory.FindCollection(ledger.CollectionID(plan.Collection))
+	stored, err := ReadProgress(store, collection.ID)
+	if err != nil {
+		return err
+	}
+	keptHeight := ledger.GetCheckpointHeight(plan.Checkpoint)
+	canResume, err := canRepeatReleases(store, plan.Collection, keptHeight+1, stored.Height)
+	if err != nil || canResume && plan.Restart == nil {
+		return err
+	}
+	if plan.Restart != nil {
+		if err := store.DiscardReplayTarget(plan.Collection); err != nil {
+			return err
+		}
+		// Even then, an interrupted state transfer may have left abandoned blocks above the stored progress.
+		if canResume && stored.Height <= collection.Restarts.GetLast().GetHeight() {
+			keptHeight = max(keptHeight, stored.Height)
+		}
+	}
+	return records.DiscardBlocksAfter(backend, plan.Collection, keptHeight)
+}
+
+// canRepeatReleases reports whether store has its whole history, and the bundles that the filters will ask for.
+func canRepeatReleases(store *records.Store, collection, firstHeight, lastHeight uint64) (found bool, err error) {
+	found = store.GetHistoryGap(collection) == nil
+	for height := firstHeight; found && height <= lastHeight; height++ {
+		_, found, err = store.GetBundle(collection, height)
+	}
+	return found, err
+}

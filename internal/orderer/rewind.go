@@ -1,0 +1,101 @@
+package orderer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// rewinder collects the writes of one wire.CollectionPlan.
+type rewinder struct {
+	*logStore
+	batch kv.Batch
+}
+
+// CheckRestorePlan returns an error unless the store of a stopped orderer is what plan relies on.
+func CheckRestorePlan(store kv.Store, directory *ledger.Directory, self ledger.NodeID, plan *wire.CollectionPlan) error {
+	if plan.MinHeight == 0 && plan.MaxStoredHeight == nil {
+		return nil
+	}
+	report, err := ReportCollection(store, directory, self, directory.FindCollection(ledger.CollectionID(plan.Collection)))
+	switch {
+	case err != nil:
+		return err
+	case report.Height < plan.MinHeight:
+		return fmt.Errorf("the store ends at block %d, expected at least %d", report.Height, plan.MinHeight)
+	case plan.MaxStoredHeight != nil && (report.StoredHeight > *plan.MaxStoredHeight || !report.HasVotes):
+		return errors.New("the orderer has run or lost its votes since \"cordon node report\"")
+	}
+	return nil
+}
+
+// ApplyRestorePlan atomically gives a stopped orderer the checkpoint and the restart of plan. It may be repeated until the orderer runs.
+func ApplyRestorePlan(store kv.Store, directory *ledger.Directory, self ledger.NodeID, plan *wire.CollectionPlan) error {
+	collection := directory.FindCollection(ledger.CollectionID(plan.Collection))
+	r := &rewinder{logStore: newFlushedStore(store, directory.Parameters, collection)}
+	r.batch.Delete(r.buildKey(keyCheckpointVote), 0)
+	if plan.Checkpoint != nil {
+		r.batch.Set(r.buildKey(keyCheckpoint), 0, wire.Encode(plan.Checkpoint))
+	} else {
+		r.batch.Delete(r.buildKey(keyCheckpoint), 0)
+	}
+	if plan.Restart != nil {
+		if err := r.restartLog(self, plan.Restart); err != nil {
+			return err
+		}
+	}
+	return errors.Join(store.Apply(&r.batch), store.Sync())
+}
+
+// restartLog deletes the abandoned blocks. An orderer of the seat that has the restart's parent also commits the
+// restart. Any other orderer fetches it like an ordinary block.
+func (r *rewinder) restartLog(self ledger.NodeID, block *wire.Block) error {
+	header, err := r.parameters.ParseHeader(r.collection, block.Header)
+	if err != nil || !header.IsRestart() || !header.EndsEpoch() {
+		return errors.Join(errors.New("the plan's block is no restart of this log"), err)
+	}
+	committedHeight, err := r.readLastHeight(keyCommit)
+	if err != nil {
+		return err
+	}
+	kept, err := r.readHeader(min(committedHeight, header.Height-1))
+	if err != nil {
+		return err
+	}
+	if err := r.deleteBlocksAfter(kept); err != nil {
+		return err
+	}
+	// Nobody has voted in the epoch after the restart, and the orderer's configuration keeps it from voting in earlier ones.
+	r.batch.Set(r.buildKey(keyVotingRecord), 0, wire.Encode(&wire.VotingRecord{Term: consensus.FirstTerm}))
+	if kept.Height+1 < header.Height || int(header.Change.Seat.Shard) != self.Cluster().Shard {
+		return nil
+	}
+	r.batch.Set(r.buildBlockKey(header), versionBlockContent, wire.Encode(&wire.StoredBlock{Header: header.Encoded}))
+	r.batch.Set(r.buildBlockKey(header), versionBlockCertificate, wire.Encode(block.Certificate))
+	r.batch.Set(r.buildKey(keyEpochEnd), uint64(consensus.GetEpoch(header.Term)), wire.Encode(&wire.Blocks{Blocks: []*wire.Block{block}}))
+	r.batch.Set(r.buildKey(keyCommit), header.Height, header.Encoded)
+	return r.parameters.CheckExtends(header, kept)
+}
+
+func (r *rewinder) deleteBlocksAfter(kept *ledger.Header) (err error) {
+	r.batch.DeleteRange(binary.BigEndian.AppendUint64(r.buildKey(keyBlock), kept.Height+1), kv.GetPrefixEnd(r.buildKey(keyBlock)))
+	r.batch.DeleteRange(r.buildKey(keyUnordered), kv.GetPrefixEnd(r.buildKey(keyUnordered)))
+	for _, kind := range [...]byte{keyCommit, keyAttestations, keyDigests, keyDamagedBlock, keyCheckpointHistory, keyReplayHeight} {
+		err = errors.Join(err, r.deleteVersionsFrom(kind, kept.Height+1))
+	}
+	return errors.Join(err, r.deleteVersionsFrom(keyEpochEnd, uint64(consensus.GetNextEpoch(kept))))
+}
+
+func (r *rewinder) deleteVersionsFrom(kind byte, firstVersion uint64) error {
+	return r.scanRecords(kind, nil, func(entry kv.Entry) (bool, error) {
+		if entry.Version >= firstVersion {
+			r.batch.Delete(entry.Key, entry.Version)
+		}
+		return entry.Version >= firstVersion, nil
+	})
+}

@@ -1,0 +1,145 @@
+package orderer
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// maxScannedHeaders bounds the search for each shard's last batch.
+const maxScannedHeaders = 1 << 14
+
+// newFlushedStore returns a logStore that can only read records, and needs no event loop.
+func newFlushedStore(store kv.Store, parameters ledger.Parameters, collection *ledger.Collection) *logStore {
+	return &logStore{recordReader: recordReader{flushedRecords{store}, parameters, collection}, records: store}
+}
+
+// ReportCollection describes what the store of the orderer self holds of collection. It may run beside the machine.
+func ReportCollection(store kv.Store, directory *ledger.Directory, self ledger.NodeID, collection *ledger.Collection) (*wire.CollectionReport, error) {
+	s := newFlushedStore(store, directory.Parameters, collection.CopyWithoutRestarts())
+	tip, err := s.readCompleteTip()
+	if err != nil {
+		return nil, err
+	}
+	report := &wire.CollectionReport{Collection: uint64(collection.ID), Height: tip.Height, Position: tip.GetLastPosition(), Header: tip.Encoded}
+	if tip.Height > 0 {
+		if report.Attestations, err = s.readAttestations(tip.Height); err != nil {
+			return nil, err
+		}
+	}
+	if report.Checkpoints, err = s.sampleCheckpoints(tip.Height); err != nil || len(collection.Committee) > 1 {
+		return report, err
+	}
+	record := &wire.VotingRecord{}
+	found, err := s.readOptional(keyVotingRecord, record)
+	report.HasVotes = found && !record.Recovering && !record.Copied && (record.Voter == 0 || ledger.NodeID(record.Voter) == self)
+	return report, errors.Join(err, s.reportVectorBase(report, tip), s.reportSeat(report, tip),
+		s.reportRequiredHeights(report, tip), s.reportPendingHeights(report))
+}
+
+// readCompleteTip returns the last delivered block, or an error if an earlier one is missing.
+func (s *logStore) readCompleteTip() (*ledger.Header, error) {
+	height, heightErr := s.readLastHeight(keyAttestations)
+	firstHeight, firstHeightErr := s.readFirstHeight()
+	if err := errors.Join(heightErr, firstHeightErr, s.loadDamagedHeights()); err != nil {
+		return nil, err
+	}
+	if firstHeight > 1 || len(s.damagedHeights) > 0 {
+		return nil, errors.New("the orderer lacks blocks that it has yet to fetch from its cluster")
+	}
+	return s.readHeader(height)
+}
+
+// sampleCheckpoints returns stable checkpoints through lastHeight. For any earlier height, one of them
+// is lower by at most a checkpoint interval and an eighth of the distance to lastHeight.
+func (s *logStore) sampleCheckpoints(lastHeight uint64) (checkpoints []*wire.StableCheckpoint, _ error) {
+	// A store of v0.2.0 has no history of checkpoints.
+	current := &wire.StableCheckpoint{}
+	if found, err := s.readOptional(keyCheckpoint, current); err != nil {
+		return nil, err
+	} else if found {
+		checkpoints = append(checkpoints, current)
+	}
+	for height := lastHeight; height > 0; {
+		entry, found, err := s.records.Get(s.buildKey(keyCheckpointHistory), height)
+		if err != nil || !found {
+			return checkpoints, err
+		}
+		checkpoint := &wire.StableCheckpoint{}
+		if err := checkpoint.UnmarshalVT(entry.Value); err != nil {
+			return nil, markCorrupt(err)
+		}
+		checkpoints, height = append(checkpoints, checkpoint), entry.Version-min(entry.Version, 1+(lastHeight-entry.Version)/8)
+	}
+	return checkpoints, nil
+}
+
+func (s *logStore) reportVectorBase(report *wire.CollectionReport, tip *ledger.Header) error {
+	if tip.VectorDelta == nil {
+		return nil
+	}
+	height, _ := tip.GetVectorBase()
+	header, headerErr := s.read(s.buildKey(keyCommit), height)
+	attestations, err := s.readAttestations(height)
+	report.VectorBase = &wire.Delivery{Header: header, Attestations: attestations}
+	return errors.Join(headerErr, err)
+}
+
+func (s *logStore) reportSeat(report *wire.CollectionReport, tip *ledger.Header) error {
+	report.SeatShard = uint32(s.collection.Committee[0].Shard)
+	if epoch := consensus.GetNextEpoch(tip); epoch > 0 {
+		end, _, err := s.readEpochEnd(epoch-1, tip.Height)
+		if end == nil {
+			return errors.Join(err, errors.New("the store lacks the end of the last epoch"))
+		}
+		report.SeatShard = end.Change.Seat.Shard
+	}
+	return nil
+}
+
+func (s *logStore) reportRequiredHeights(report *wire.CollectionReport, tip *ledger.Header) (err error) {
+	heights := make([]uint64, s.parameters.ShardCount)
+	report.RequiredHeights, heights[report.SeatShard] = heights, tip.Height
+	for header, openCount := tip, len(heights)-1; openCount > 0 && header.Height > 0; {
+		// An earlier epoch may have had another seat.
+		isLast := header.EndsEpoch() || tip.Height-header.Height == maxScannedHeaders
+		for shard := range heights {
+			if heights[shard] == 0 && (isLast || header.Sections[shard].ByteCount > 0) {
+				heights[shard] = header.Height
+				openCount--
+			}
+		}
+		if header, err = s.readHeader(header.Height - 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *logStore) reportPendingHeights(report *wire.CollectionReport) error {
+	report.PendingHeights, report.StoredHeight = append([]uint64(nil), report.RequiredHeights...), report.Height
+	return s.scanRecords(keyBlock, binary.BigEndian.AppendUint64(nil, report.Height+1), func(entry kv.Entry) (bool, error) {
+		if entry.Version != versionBlockContent {
+			return true, nil
+		}
+		var content wire.StoredBlock
+		if err := content.UnmarshalVTUnsafe(entry.Value); err != nil {
+			return false, markCorrupt(err)
+		}
+		header, err := s.parameters.ParseHeader(s.collection, content.Header)
+		if err != nil {
+			return false, markCorrupt(err)
+		}
+		report.StoredHeight = header.Height
+		for shard := range report.PendingHeights {
+			if header.EndsEpoch() || header.Sections[shard].ByteCount > 0 {
+				report.PendingHeights[shard] = header.Height
+			}
+		}
+		return true, nil
+	})
+}
