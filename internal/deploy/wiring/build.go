@@ -35,7 +35,11 @@ func BuildPlan(parameters ledger.Parameters, companies []Company, inventory *Inv
 		}
 	}
 	b := &builder{Inventory: inventory, plan: plan, ownerByAddress: map[netip.Addr]string{}}
-	err := b.assignMachines()
+	tiers := plan.listTiers(companies)
+	err := b.assignMachines(tiers)
+	if err == nil {
+		err = b.describeZones(tiers)
+	}
 	if err == nil && plan.IsVirtual {
 		err = b.attachToVirtualNetwork()
 	} else if err == nil {
@@ -47,7 +51,7 @@ func BuildPlan(parameters ledger.Parameters, companies []Company, inventory *Inv
 	return plan, nil
 }
 
-func (b *builder) assignMachines() error {
+func (b *builder) assignMachines(tiers []tier) error {
 	b.entries = make([]nodeEntry, len(b.plan.Machines))
 	for _, entry := range b.nodes {
 		index := slices.IndexFunc(b.plan.Machines, func(machine *Machine) bool { return machine.NodeName == entry.node })
@@ -57,8 +61,17 @@ func (b *builder) assignMachines() error {
 		}
 		b.entries[index] = entry
 	}
-	if expectedCount := len(b.entries) - len(b.nodes); len(b.machines) > 0 && len(b.machines) != expectedCount {
-		return b.newError(b.machines[0].line, "machines has %d items, expected %d: one for each node without an entry in nodes", len(b.machines), expectedCount)
+	field, listed := "machines", b.machines
+	if len(b.zones) > 0 {
+		if field, listed = "zones", slices.Concat(b.zones...); len(b.machines) > 0 {
+			return b.newError(b.machines[0].line, "an inventory has either machines or zones")
+		}
+	}
+	if expectedCount := len(b.entries) - len(b.nodes); len(listed) > 0 && len(listed) != expectedCount {
+		return b.newError(listed[0].line, "%s has %d items, expected %d: one for each node without an entry in nodes", field, len(listed), expectedCount)
+	}
+	if len(b.zones) > 0 {
+		b.spreadMachines(tiers)
 	}
 	remaining, indexByName := b.machines, map[string]int{}
 	for index, machine := range b.plan.Machines {

@@ -33,6 +33,8 @@ type Inventory struct {
 	operatorPort int
 	// machines serves, in order, the nodes that have no entry in nodes.
 	machines []nodeEntry
+	// zones, instead of machines, holds the machines of each zone. The plan chooses their nodes.
+	zones    [][]nodeEntry
 	nodes    []nodeEntry
 	segments []segmentEntry
 }
@@ -40,6 +42,7 @@ type Inventory struct {
 type nodeEntry struct {
 	line          int
 	node, machine string
+	zone          string
 	port          int
 	address       netip.Addr
 	// interfaces is indexed by outerSide and innerSide.
@@ -83,6 +86,9 @@ func ParseInventory(fileName string, content []byte) (*Inventory, error) {
 			"nodes": func(_ string, value *yaml.Node) error {
 				return yamlfile.ParseMap("node", value, inventory.parseNode)
 			},
+			"zones": func(_ string, value *yaml.Node) error {
+				return yamlfile.ParseMap("zone", value, inventory.parseZone)
+			},
 			"segments": func(_ string, value *yaml.Node) error {
 				return yamlfile.ParseMap("segment", value, inventory.parseSegment)
 			},
@@ -109,6 +115,27 @@ func (i *Inventory) parseMachines(field string, list *yaml.Node) error {
 	})
 }
 
+func (i *Inventory) parseZone(key, list *yaml.Node) error {
+	var zone string
+	if err := parseMatchInto(&zone, getNamePattern())("zone", key); err != nil {
+		return err
+	}
+	var machines []nodeEntry
+	err := yamlfile.ParseList("zone "+zone, list, func(item *yaml.Node) error {
+		entry, err := parseMachine(item)
+		if err == nil && entry.zone != "" && entry.zone != zone {
+			err = yamlfile.NewLineError(item, "a machine of zone %s is listed under zone %s", entry.zone, zone)
+		}
+		entry.zone = zone
+		machines = append(machines, entry)
+		return err
+	})
+	if i.zones = append(i.zones, machines); err == nil && len(machines) == 0 {
+		return yamlfile.NewLineError(key, "zone %s has no machine", zone)
+	}
+	return err
+}
+
 func (i *Inventory) parseNode(key, value *yaml.Node) error {
 	entry, err := parseMachine(value)
 	entry.node, entry.line = key.Value, key.Line
@@ -130,6 +157,7 @@ func parseMachine(value *yaml.Node) (entry nodeEntry, err error) {
 	}
 	err = yamlfile.ParseFields(value, map[string]yamlfile.FieldParser{
 		"machine": parseMachineName,
+		"zone":    parseMatchInto(&entry.zone, getNamePattern()),
 		"address": parseAddressInto(&entry.address),
 		"port":    parsePortInto(&entry.port),
 		"outer":   parseInterfaceInto(&entry.interfaces[outerSide]),

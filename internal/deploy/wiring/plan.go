@@ -46,6 +46,8 @@ type Plan struct {
 	Machines []*Machine `json:"machines"`
 	// PartnerOrderers have only their consortium interface.
 	PartnerOrderers []*Machine `json:"partner_orderers,omitempty"`
+	// Zones is empty unless the inventory has them.
+	Zones []Zone `json:"zones,omitempty"`
 
 	parameters    ledger.Parameters
 	machineByNode map[ledger.NodeID]*Machine
@@ -63,6 +65,7 @@ type Machine struct {
 	Name     string        `json:"name,omitempty"`
 	Node     ledger.NodeID `json:"node_id"`
 	NodeName string        `json:"node"`
+	Zone     string        `json:"zone,omitempty"`
 	Port     uint16        `json:"port"`
 	// OperatorPort is zero if the node serves no operator host.
 	OperatorPort uint16 `json:"operator_port,omitempty"`

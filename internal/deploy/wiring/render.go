@@ -90,7 +90,7 @@ func (p *Plan) renderTable() ([]byte, error) {
 	}
 	var table bytes.Buffer
 	writer := tabwriter.NewWriter(&table, 0, 0, 2, ' ', 0)
-	_, _ = writer.Write(rows) // Writes to a bytes.Buffer do not fail.
+	_, _ = writer.Write(p.appendZoneRows(rows)) // Writes to a bytes.Buffer do not fail.
 	err := writer.Flush()
 	return table.Bytes(), err
 }
