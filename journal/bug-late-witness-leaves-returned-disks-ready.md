@@ -15,5 +15,5 @@ Reading the incarnations in the answers to checkpoint holder requests was reject
 **Test.** `TestLateWitnessMakesReturnedFollowersRecoverBeforeSeatMove`. The original script passes.
 
 **Open.** The collection still halts if the seat moves before the three have heard from the witness and recovered
-(`TestKnownBugSeatMoveBeforeWitnessReturnsHaltsReturnedDisks`). They cannot wait for it, since it may be faulty. Nor can they ignore it afterwards:
+(`TestSeatMoveBeforeWitnessReturnsNeedsLaterDisksOrRestart`). They cannot wait for it, since it may be faulty. Nor can they ignore it afterwards:
 the later disks are a quorum, which may have voted in the new epoch. Returning to the later disks ends the halt.

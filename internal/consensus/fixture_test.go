@@ -32,6 +32,7 @@ const (
 
 // fixture holds the keys of one collection's committee, and signs for any voter.
 type fixture struct {
+	member     *provision.Member
 	directory  *ledger.Directory
 	collection *ledger.Collection
 	committee  *consensus.Committee
@@ -47,7 +48,7 @@ func newFixture(clusterCount int) *fixture {
 	}
 	spec.Collections = []provision.Collection{{Name: "all", Members: spec.Companies}}
 	consortium := provisiontest.NewConsortium(fastcrypto.NewSuite(), spec)
-	f := &fixture{directory: consortium.GetMember(1).Directory, signers: map[ledger.NodeID]crypto.Signer{}}
+	f := &fixture{member: consortium.GetMember(1), directory: consortium.GetMember(1).Directory, signers: map[ledger.NodeID]crypto.Signer{}}
 	f.collection = f.directory.FindCollection(f.directory.ComputeCollectionID("all"))
 	f.committee = consensus.NewCommittee(f.directory.Parameters, f.collection)
 	for _, id := range f.committee.Voters {

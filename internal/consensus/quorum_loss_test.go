@@ -1,12 +1,10 @@
 package consensus_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -57,25 +55,6 @@ func TestVotersRecoverOnlyIfEveryQuorumHasWitness(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The votes of the three could have finalized a block that the fourth has never seen, so no continuation is safe.
-func TestKnownBugQuorumWithoutRecordsStaysHalted(t *testing.T) {
-	w := newWorld(t, newFixture(1))
-	w.commitBatch(w.getLeader(1), w.buildBatch(1))
-	lost := w.committee.Voters[:3]
-	for _, id := range lost {
-		w.FindHost(id).Crash()
-	}
-	for _, id := range lost {
-		w.restartVoter(id, nil)
-	}
-	w.RunFor(20 * time.Second)
-	var violation error
-	if !w.voters[lost[0]].IsVoting() {
-		violation = errors.New("the restarted voters do not vote after 20 s, although all four run")
-	}
-	require.ExpectFailure(t, violation, "the restarted voters do not vote after 20 s, although all four run")
 }
 
 // The forgotten finalize votes reach a witness after its first answer, and it commits their block alone.

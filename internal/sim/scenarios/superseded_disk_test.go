@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/deploy/restoreplan"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
@@ -249,7 +251,7 @@ func TestUnfinishedRecoveriesOfFollowersBlockNoLaterReplacement(t *testing.T) {
 }
 
 // The later disks were a quorum, which may have voted in epoch 1 without the witness.
-func TestKnownBugSeatMoveBeforeWitnessReturnsHaltsReturnedDisks(t *testing.T) {
+func TestSeatMoveBeforeWitnessReturnsNeedsLaterDisksOrRestart(t *testing.T) {
 	runSeed(t, 0, newTopology(2, "a"), func(s *scenario) {
 		collection := s.FindCollection("a")
 		cluster := getFollowingCluster(collection)
@@ -271,7 +273,12 @@ func TestKnownBugSeatMoveBeforeWitnessReturnsHaltsReturnedDisks(t *testing.T) {
 		for _, id := range slices.Backward(orderers) {
 			s.restartOnStore(id, s.GetNode(id).Store)
 		}
-		require.ExpectFailure(t, s.RunUntil(20*time.Second, "readiness", func() bool { return s.GetNode(orderers[0]).GetStatus().Ready }), "timeout after 20s waiting for readiness")
+		if s.runFor(20 * time.Second); s.GetNode(orderers[0]).GetStatus().Ready {
+			t.Fatal("a superseded disk is ready")
+		}
+		if plan := s.planRestore(collection); !plan.NeedsRestart || !plan.Tip.EndsEpoch() {
+			t.Errorf("a restore continues after block %d, and NeedsRestart is %t; expected a restart after the seat's move", plan.Tip.Height, plan.NeedsRestart)
+		}
 		restartReturned(laterStores)
 	})
 }
@@ -295,4 +302,15 @@ func TestSeatMoveWaitsForRecoveryOfEmptiedFollowers(t *testing.T) {
 		s.awaitEpoch(collection, 1)
 		s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
 	})
+}
+
+// planRestore returns what "cordon company restore" decides from the reports of all orderers.
+func (s *scenario) planRestore(collection *ledger.Collection) *restoreplan.Plan {
+	var reports []restoreplan.Report
+	orderers := s.ListNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleOrderer })
+	for _, n := range orderers {
+		held := require.Value(orderer.ReportCollection(n.Store, n.Directory, n.ID, collection))
+		reports = append(reports, restoreplan.Report{StoreReport: &wire.StoreReport{Node: uint32(n.ID), IsSurvivor: true, Collections: []*wire.CollectionReport{held}}})
+	}
+	return require.Value(restoreplan.Build(orderers[0].Directory, collection, reports))
 }
