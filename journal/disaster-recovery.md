@@ -41,3 +41,9 @@ repair does. The cut segments serve as salvage, so the existing state transfer r
 own batch looked simpler, but an executor that passed it in a state transfer has no progress record there.
 
 The plan travels in an ordinary update and runs at the node's next start. A separate command would have let a node start with the update and without the cut.
+
+## Review
+
+An independent model-written review found three faults. Positions started at the larger of a fixed jump and the clock, so after one
+restart the clock no longer counted, and two later restores from one backup got equal positions. A single report could name a false seat or claim
+completeness. An executor kept blocks below the recovery point even if they followed a superseded restart.

@@ -34,7 +34,7 @@ func (q *QueryCommand) Export(ctx context.Context, path string) error {
 		}
 		for record, err := range q.ledger.Scan(ctx, q.query, "") {
 			if err == nil {
-				err = writeRecord([]byte(record.Key), record.Value.Data)
+				err = writeRecord([]byte(record.Key), record.Data)
 			}
 			if err != nil {
 				return 0, err

@@ -25,7 +25,7 @@ func TestQuorumWithoutRecordsStaysHaltedUntilRestart(t *testing.T) {
 	w.commitBatch(w.getLeader(1), w.buildBatch(1))
 	lost := w.committee.Voters[:3]
 	for _, id := range lost {
-		w.FindHost(id).Crash()
+		w.crashVoter(id)
 	}
 	for _, id := range lost {
 		w.restartVoter(id, nil)
@@ -37,7 +37,7 @@ func TestQuorumWithoutRecordsStaysHaltedUntilRestart(t *testing.T) {
 	restart := w.buildRestart(w.getGenesis(), consensus.GetRestartTerm(w.getGenesis()))
 	w.collection.Restarts, w.committee = restart.Header.Restarts, w.committee.BuildNext(w.directory, 1, restart.Header)
 	for _, id := range w.committee.Voters {
-		w.FindHost(id).Crash()
+		w.crashVoter(id)
 	}
 	for _, id := range w.committee.Voters {
 		w.restartVoter(id, &wire.VotingRecord{Term: consensus.FirstTerm})
@@ -105,5 +105,16 @@ func TestLeaderCannotDeclarePositionsLost(t *testing.T) {
 	forged := require.Value(f.directory.ParseHeader(f.collection, wire.AppendEncoded(f.buildBlock(1, f.getGenesis()).Header.Encoded, extension)))
 	if f.directory.CheckExtends(forged, f.getGenesis()) == nil {
 		t.Error("a block lists a restart that its parent lacks")
+	}
+}
+
+func TestRestartsThatIgnoreEachOtherUseDifferentPositions(t *testing.T) {
+	f := newFixture(1)
+	parent := f.buildRestart(f.getGenesis(), consensus.GetRestartTerm(f.getGenesis())).Header
+	getPosition := func(seconds int64) uint64 {
+		return require.Value(f.directory.NewRestartHeader(parent, consensus.GetRestartTerm(parent), parent.SignedChange, 0, time.Unix(seconds, 0))).FirstPosition
+	}
+	if distance := getPosition(62) - getPosition(2); distance != 60_000_000 {
+		t.Errorf("restarts a minute apart start %d positions apart, expected 60 million", distance)
 	}
 }

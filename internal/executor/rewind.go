@@ -50,8 +50,29 @@ func ApplyRestorePlan(backend kv.Store, directory *ledger.Directory, plan *wire.
 		if canResume && stored.Height <= collection.Restarts.GetLast().GetHeight() {
 			keptHeight = max(keptHeight, stored.Height)
 		}
+		if err := checkKeptBlock(store, directory, collection, min(keptHeight, stored.Height)); err != nil {
+			return err
+		}
 	}
 	return records.DiscardBlocksAfter(backend, plan.Collection, keptHeight)
+}
+
+// checkKeptBlock returns kv.ErrCorrupt if the block at height follows a restart that the plan supersedes, so that the store is quarantined.
+func checkKeptBlock(store *records.Store, directory *ledger.Directory, collection *ledger.Collection, height uint64) error {
+	encoded, found, err := store.GetBlockWithoutWrites(uint64(collection.ID), height)
+	if errors.Is(err, records.ErrHistoryMissing) {
+		return nil // The cut undoes that snapshot, and a state transfer verifies the remaining blocks.
+	} else if err != nil || !found {
+		return err
+	}
+	var record wire.BlockRecord
+	if err = record.UnmarshalVTUnsafe(encoded); err == nil {
+		_, err = directory.ParseHeader(collection, record.Header)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
+	}
+	return nil
 }
 
 // canRepeatReleases reports whether store has its whole history, and the bundles that the filters will ask for.

@@ -14,11 +14,13 @@ import (
 // A restart continues a private collection from an earlier block after a disaster. The blocks that followed that one are
 // abandoned. Their heights are used again, and their positions never are. See docs/protocol.md, "Restarts".
 const (
-	// MaxRestartCount keeps every position below 2^53, so that it stays exact as a JSON number.
+	// MaxRestartCount bounds the size of a header.
 	MaxRestartCount = 32
 	maxRestartBytes = 48
 	// minSkippedPositions is what a log reaches in three years at a million transactions per second.
 	minSkippedPositions = 100_000_000_000_000
+	// maxRestartPosition keeps positions below 2^53, so that they stay exact as JSON numbers.
+	maxRestartPosition = 1<<53 - 10*minSkippedPositions
 )
 
 // ErrAbandoned marks a block or a statement that is not on the log that the last restart continues.
@@ -91,15 +93,19 @@ func (h *Header) GetParentPosition() uint64 {
 }
 
 // NewRestartHeader returns the empty block of term that continues the log after parent, and ends its epoch with seatChange.
-// usedPosition is the highest position that the caller knows of. Positions also start above the Unix time in microseconds,
-// which separates two restarts that know nothing of each other.
+// usedPosition is the highest position that the caller knows of. The next position is congruent to the Unix time in
+// microseconds, which separates two restarts that know nothing of each other.
 func (p Parameters) NewRestartHeader(parent *Header, term uint64, seatChange *wire.SignedChange, usedPosition uint64, now time.Time) (*Header, error) {
 	if !parent.GetRules().HasRestarts || len(parent.Restarts) >= MaxRestartCount {
 		return nil, fmt.Errorf("block %d has format %d and follows %d restarts; a restart needs format 3 and fewer than %d earlier ones",
 			parent.Height, parent.GetFormat(), len(parent.Restarts), MaxRestartCount)
 	}
 	restart := &wire.Restart{Collection: parent.Collection, Height: parent.Height, LastPosition: parent.GetLastPosition()}
-	restart.NextPosition = max(max(usedPosition, restart.LastPosition)+minSkippedPositions, uint64(max(now.UnixMicro(), 0)))
+	lowestPosition := max(usedPosition, restart.LastPosition) + minSkippedPositions
+	restart.NextPosition = lowestPosition + (uint64(now.UnixMicro())+minSkippedPositions-lowestPosition%minSkippedPositions)%minSkippedPositions
+	if restart.NextPosition > maxRestartPosition {
+		return nil, fmt.Errorf("earlier restarts have used up the positions: the next one, %d, exceeds %d", restart.NextPosition, uint64(maxRestartPosition))
+	}
 	fields := &wire.Header{
 		Term: term, SignedChange: seatChange, TimestampNs: parent.TimestampNs + 1,
 		DependencyHeights: parent.DependencyHeights, DependencyPositions: parent.DependencyPositions,

@@ -89,3 +89,13 @@ func TestReportsFromBothSidesOfRestartAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOneReportCannotOverruleItsPeers(t *testing.T) {
+	sources := buildSurvivors(seat, 2, 10, 8)
+	if sources[0].RequiredHeights[1] = 0; sources.reconcileClaims() != nil || sources[0].RequiredHeights[1] != 8 {
+		t.Errorf("the required heights are %v, expected the peer's", sources[0].RequiredHeights)
+	}
+	if sources[0].SeatShard = 1; sources.reconcileClaims() == nil {
+		t.Error("two seats for one epoch were accepted")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -56,7 +57,7 @@ func listSources(directory *ledger.Directory, collection *ledger.Collection, rep
 	slices.SortStableFunc(sources, func(a, b *source) int {
 		return cmp.Or(cmp.Compare(b.Position, a.Position), cmp.Compare(b.Height, a.Height))
 	})
-	return sources, sources.checkOneLog()
+	return sources, cmp.Or(sources.checkOneLog(), sources.selectRole(ledger.RoleOrderer).reconcileClaims())
 }
 
 func (s *source) verifyOrdererReport(directory *ledger.Directory, collection *ledger.Collection) (err error) {
@@ -106,6 +107,22 @@ func (l sourceList) checkOneLog() error {
 	for _, s := range l {
 		if restarts.ExcludesState(s.Height, s.Position) {
 			return fmt.Errorf("%s has blocks that were abandoned by the restore that %s follows; omit one of them", s.path, orderers[0].path)
+		}
+	}
+	return nil
+}
+
+// reconcileClaims compares what orderers' reports state without a proof. It refuses two seats for one epoch, and
+// gives the reports of one block the highest of their required heights.
+func (l sourceList) reconcileClaims() error {
+	for _, s := range l {
+		for _, other := range l {
+			if consensus.GetNextEpoch(s.tip) == consensus.GetNextEpoch(other.tip) && s.SeatShard != other.SeatShard {
+				return fmt.Errorf("%s and %s name different seats for one epoch; omit the report of the faulty orderer", s.path, other.path)
+			}
+			for shard := 0; s.Height == other.Height && shard < min(len(s.RequiredHeights), len(other.RequiredHeights)); shard++ {
+				s.RequiredHeights[shard] = max(s.RequiredHeights[shard], other.RequiredHeights[shard])
+			}
 		}
 	}
 	return nil
