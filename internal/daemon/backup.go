@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/wire"
@@ -33,6 +37,9 @@ func UpdateBackup(ctx context.Context, configPath, outputPath string) (result Ba
 	}
 	if ledger.NodeID(c.config.Node).Role() == ledger.RoleFilter {
 		return result, errors.New("a filter has no store to back up")
+	}
+	if err := checkUser(c.config.DataDirectory); err != nil {
+		return result, err
 	}
 	pid, err := FindLockHolder(c.config.DataDirectory)
 	if err != nil {
@@ -57,7 +64,19 @@ func UpdateBackup(ctx context.Context, configPath, outputPath string) (result Ba
 		return result, fmt.Errorf("update backup %s: %w", outputPath, err)
 	}
 	result.Report, result.StoreBytes = directory.GetReport(), directory.CountBytes()
+	markerPath, startedAt := c.getBackupMarkerPath(), time.Unix(0, result.Report.TimeNs)
+	if err := errors.Join(durable.ReplaceFile(markerPath, nil, 0o600), os.Chtimes(markerPath, startedAt, startedAt)); err != nil {
+		return result, fmt.Errorf("the backup is complete, but the node's metrics will not show it: %w", err)
+	}
 	return result, nil
+}
+
+// getBackupMarkerPath returns the empty file whose modification time is that of the node's last backup, or "" for a filter.
+func (c configuration) getBackupMarkerPath() string {
+	if ledger.NodeID(c.config.Node).Role() == ledger.RoleFilter {
+		return ""
+	}
+	return filepath.Clean(c.config.DataDirectory) + ".last-backup"
 }
 
 func (c configuration) writeStoppedStream(output io.Writer, request io.Reader) error {

@@ -91,6 +91,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} cannot reserve the disk space for a repair. Enlarge its disk, or delete its kept corrupt stores."
+      - alert: CordonBackupOld
+        expr: time() - max by(tier) (label_replace(last_over_time(cordon_backup_timestamp_seconds[26h]), "tier", "${1}s", "node", "(.*[a-z])[0-9]+")) > 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "None of {{ $labels.tier }} has been backed up for 26 hours. A disaster would lose the private transactions since then."
       - alert: CordonCertificateExpiring
         expr: (last_over_time(cordon_certificate_expiry_timestamp_seconds[1h]) - time() >= 0) < 90 * 86400
         labels: {severity: warning}

@@ -56,3 +56,14 @@ tests:
           - {labels: '{alertname="CordonDiskFilling",node="full in 7 days"}', value: 1}
           - {labels: '{alertname="CordonDiskAlmostFull",node="almost full"}', value: 1}
           - {labels: '{alertname="CordonRepairReserveMissing",node="almost full"}', value: 1}
+  - name: one recent backup covers a tier
+    interval: 1h
+    input_series:
+      - {series: 'cordon_backup_timestamp_seconds{node="a-s0-orderer0"}', values: 0+0x28}
+      - {series: 'cordon_backup_timestamp_seconds{node="a-s0-orderer1"}', values: 0+3600x28}
+      - {series: 'cordon_backup_timestamp_seconds{node="a-s0-executor0"}', values: 0+0x28}
+    promql_expr_test:
+      - expr: count by(alertname, tier) (ALERTS{alertstate="firing"})
+        eval_time: 28h
+        exp_samples:
+          - {labels: '{alertname="CordonBackupOld",tier="a-s0-executors"}', value: 1}

@@ -33,6 +33,7 @@ type host struct {
 
 	adminHandlers, operatorHandlers map[string]http.Handler
 	missingReserveBytes             *atomic.Uint64
+	backupMarkerPath                string
 
 	idleWorkers []*worker
 	workerGroup sync.WaitGroup
@@ -63,6 +64,9 @@ func WithOperatorHandlers(handlers map[string]http.Handler) Option {
 func WithMissingReserveBytes(byteCount *atomic.Uint64) Option {
 	return func(h *host) { h.missingReserveBytes = byteCount }
 }
+
+// WithBackupMarker exports the modification time of the file at path, unless that is empty, as the time of the last backup.
+func WithBackupMarker(path string) Option { return func(h *host) { h.backupMarkerPath = path } }
 
 // Run runs the machine that newMachine returns until ctx is done, and then
 // returns nil, or until the machine calls Env.Fail, and then returns the cause.

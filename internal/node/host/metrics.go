@@ -2,6 +2,7 @@ package host
 
 import (
 	"net/http"
+	"os"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,10 +21,12 @@ type snapshot struct {
 	// dataDirectory is measured in Collect, outside the event loop.
 	dataDirectory       string
 	missingReserveBytes uint64
+	backupMarkerPath    string
 }
 
 func (h *host) takeSnapshot() snapshot {
 	s := snapshot{status: h.getStatus(), stages: make(map[node.Stage]stageTotals, len(h.latencies)), dataDirectory: h.dataDirectory}
+	s.backupMarkerPath = h.backupMarkerPath
 	if h.missingReserveBytes != nil {
 		s.missingReserveBytes = h.missingReserveBytes.Load()
 	}
@@ -54,6 +57,13 @@ func (s snapshot) Collect(metrics chan<- prometheus.Metric) {
 	if freeBytes, err := files.NewDiskDirectory(s.dataDirectory).MeasureFreeBytes(); err == nil {
 		sink.addGauge("disk_free_bytes", "The space that the node may still use in the file system of its data directory.", freeBytes, nil)
 		sink.addGauge("repair_reserve_missing_bytes", "The disk space that a repair needs, and that the node could not reserve.", s.missingReserveBytes, nil)
+	}
+	if s.backupMarkerPath != "" {
+		var backupSeconds uint64
+		if info, err := os.Stat(s.backupMarkerPath); err == nil {
+			backupSeconds = uint64(info.ModTime().Unix())
+		}
+		sink.addGauge("backup_timestamp_seconds", "When the last complete backup of this node began, or 0.", backupSeconds, nil)
 	}
 	for _, peer := range network.DownPeers {
 		sink.addGauge("peer_down", "1 while the link to the peer is down.", 1, prometheus.Labels{"peer": peer})
