@@ -47,8 +47,8 @@ func formatReceiveArguments(tag string) string { return `{"lot":"{` + tag + `}",
 
 var increments = []increment{{
 	"add",
-	func(tag string) client.Operation { return client.Add("stock/{"+tag+"}", 1) },
-	func(tag string) string { return `[{"op":"add","key":"stock/{` + tag + `}","amount":1}]` },
+	func(tag string) client.Operation { return client.Add("stock-total/{"+tag+"}", 1) },
+	func(tag string) string { return `[{"op":"add","key":"stock-total/{` + tag + `}","amount":1}]` },
 }, {
 	"call",
 	func(tag string) client.Operation {
@@ -99,7 +99,7 @@ func measureKeys(b *testing.B, shardCount int) {
 		}
 	}
 	sum := 0
-	for record, err := range e.ledger.Scan(b.Context(), client.Query{Collection: queryCollection}, "stock/") {
+	for record, err := range e.ledger.Scan(b.Context(), client.Query{Collection: queryCollection}, "stock") {
 		require.NoError(b, err)
 		sum += require.Value(strconv.Atoi(string(record.Data)))
 	}
