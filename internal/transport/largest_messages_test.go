@@ -141,6 +141,9 @@ func listLargestToClients() []proto.Message {
 	return []proto.Message{&wire.Rejection{}, &wire.Receipts{
 		Replies: splitBytes(apply.ReplyBudgetBytes*9/8+replyCount*(vectorBytes+512), replyCount),
 		Paths:   splitBytes(replyCount*14*digestBytes, replyCount),
+	}, &wire.BundleReceipts{
+		Answers:    []*wire.Receipts{{Replies: splitBytes(apply.ReplyBudgetBytes*9/8+replyCount*(vectorBytes+512), replyCount)}},
+		Multiproof: make([]byte, replyCount*14*digestBytes),
 	}}
 }
 
