@@ -42,7 +42,7 @@ type windowEntry struct {
 
 func countTransferBytes(calls ...*call) (byteCount int) {
 	for _, pending := range calls {
-		byteCount += len(pending.transaction.Encoded) + pending.reservedBytes
+		byteCount += len(pending.getEncoding().Encoded) + pending.reservedBytes
 	}
 	return byteCount
 }

@@ -40,6 +40,8 @@ type call struct {
 	// reservedBytes is the size that the next submission reserves for the result.
 	reservedBytes          int
 	hasEnlargedReservation bool
+	// staged is the form of transaction without its large values, while the shards are expected to have those.
+	staged atomic.Pointer[contract.Transaction]
 	// probedPosition is the position of a key probe, once it has its reply.
 	probedPosition atomic.Uint64
 
@@ -70,7 +72,9 @@ func (c *call) start() {
 		c.abandon(ErrQueueFull)
 	default:
 		c.setDependencies()
-		c.route.addCall(c, c.buildBatchKey(isCrossShard))
+		if !isCrossShard || !c.stageValues() {
+			c.route.addCall(c, c.buildBatchKey(isCrossShard))
+		}
 	}
 }
 

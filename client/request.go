@@ -79,13 +79,13 @@ func (r *request) renew(calls []*call) *request {
 
 func (r *request) hasRoomFor(pending *call) bool {
 	return len(r.calls) < computeMaxCallCount(r.extraSteps) &&
-		r.byteCount+len(pending.transaction.Encoded) <= submission.MaxPayloadBytes &&
+		r.byteCount+len(pending.getEncoding().Encoded) <= submission.MaxPayloadBytes &&
 		r.reservedBytes+pending.reservedBytes <= ledger.MaxReservedBytes
 }
 
 func (r *request) appendCall(pending *call) {
 	r.calls = append(r.calls, pending)
-	r.byteCount += len(pending.transaction.Encoded)
+	r.byteCount += len(pending.getEncoding().Encoded)
 	r.reservedBytes += pending.reservedBytes
 }
 
@@ -139,7 +139,7 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 	}
 	draft.FirstCredentialIndex = r.firstCredentialIndex
 	for index, pending := range r.calls {
-		draft.Transactions[index], draft.ResultBytes[index] = pending.transaction, pending.reservedBytes
+		draft.Transactions[index], draft.ResultBytes[index] = pending.getEncoding(), pending.reservedBytes
 	}
 	return draft
 }
@@ -183,6 +183,9 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 		if result.Reason == wire.Reason_REASON_CLIENT_TOO_OLD {
 			r.route.target.format.isCurrent.Store(true)
 			needsOnlyNewSubmission = r.format < ledger.CurrentFormat
+		}
+		if result.Reason == wire.Reason_REASON_VALUES_NOT_STAGED {
+			needsOnlyNewSubmission = pending.staged.Swap(nil) != nil
 		}
 		if needsOnlyNewSubmission && r.immediateRetryCount < maxImmediateRetryCount {
 			immediateRetries = append(immediateRetries, pending)

@@ -22,7 +22,7 @@ func parseClaim(encoded []byte) (*Transaction, error) {
 
 // GetClaimDigest returns the digest that a claim for t names. It is the same under all contract versions.
 func (t *Transaction) GetClaimDigest() []byte {
-	if t.UnboundDigest != nil {
+	if t.UnboundDigest != nil || t.Staging != nil {
 		return t.Canonical.UnboundDigest
 	}
 	return t.Digest[:]

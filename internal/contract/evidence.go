@@ -36,3 +36,12 @@ func IsNormalEncoding(encoded []byte) bool {
 	var body wire.Transaction
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, &body) == nil && bytes.Equal(wire.Encode(&body), encoded)
 }
+
+// IsDigestOf reports whether digest is that of an encoded transaction, or of its staged form.
+func IsDigestOf(digest, encoded []byte) bool {
+	if actual := ComputeDigest(encoded); bytes.Equal(actual[:], digest) {
+		return true
+	}
+	t, err := Parse(encoded)
+	return err == nil && t.HasStagedDigest(digest)
+}

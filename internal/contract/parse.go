@@ -25,6 +25,9 @@ func Parse(encoded []byte) (*Transaction, error) {
 	}
 	t, err := parseTransaction(encoded, encoded)
 	if errors.Is(err, errNoOperations) {
+		if t, err = parseStaging(encoded); !errors.Is(err, errNoOperations) {
+			return t, err
+		}
 		return parseClaim(encoded)
 	}
 	if err == nil && t.hasCall {

@@ -53,12 +53,16 @@ type Transaction struct {
 	// UsesMessages is set if one of Keys is a message record, or if Query reads those.
 	UsesMessages bool
 	// At most one of these is set. The transaction then has no operations, and is not for Execute.
-	Approval   *wire.Approval
-	Inspection *wire.Inspection
-	Revocation *Revocation
-	Query      *wire.Query
-	FenceShard *uint32
-	Claim      *wire.KeyClaim
+	Approval     *wire.Approval
+	Inspection   *wire.Inspection
+	Revocation   *Revocation
+	Query        *wire.Query
+	FenceShard   *uint32
+	Claim        *wire.KeyClaim
+	StagedValues *StagedValues
+
+	// Staging is set if the values of some puts are staged. Execute then writes empty ones.
+	Staging *Staging
 
 	operations []*wire.Operation
 	// references holds the index in Keys of each key that the operations name, in order.
@@ -86,7 +90,7 @@ func (t *Transaction) findFirstWrite() int {
 
 // IsReadOnly reports whether the transaction has no write, approval, fence, claim or unbound call, and so has no outcome record.
 func (t *Transaction) IsReadOnly() bool {
-	return t.Approval == nil && t.FenceShard == nil && t.Claim == nil && !t.hasUnboundCall && t.findFirstWrite() < 0
+	return t.Approval == nil && t.FenceShard == nil && t.Claim == nil && t.StagedValues == nil && !t.hasUnboundCall && t.findFirstWrite() < 0
 }
 
 // ConcernsAllShards reports whether every shard executes the transaction.
@@ -122,10 +126,13 @@ func (t *Transaction) Locate(shardCount int) (homeShard int, isCrossShard bool) 
 	if t.FenceShard != nil {
 		return int(*t.FenceShard % uint32(shardCount)), false
 	}
+	if t.StagedValues != nil {
+		return int(t.StagedValues.Shard % uint32(shardCount)), false
+	}
 	if t.Claim.GetIsCopy() {
 		return t.GetClaimedShard(shardCount), false
 	}
-	spansAllShards := (t.ConcernsAllShards() || t.hasUnboundCall) && shardCount > 1
+	spansAllShards := (t.ConcernsAllShards() || t.hasUnboundCall) && shardCount > 1 || t.Staging != nil
 	if len(t.Keys) == 0 {
 		return ledger.ComputeShard(t.IdempotencyKey, shardCount), spansAllShards
 	}

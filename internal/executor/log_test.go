@@ -172,6 +172,9 @@ func (l *testLog) appendBlock(requests []*request) (batches []*ledger.Batch) {
 }
 
 func (l *testLog) executeSerially(draft *submission.Draft, keyEpoch uint32, transaction *contract.Transaction, position uint64) *wire.Outcome {
+	if transaction.Staging != nil {
+		transaction = transaction.Staging.Complete
+	}
 	outcome := &wire.Outcome{TransactionDigest: transaction.Digest[:], Position: position}
 	shard, isCrossShard := transaction.Locate(l.Parameters.ShardCount)
 	switch {
@@ -190,6 +193,10 @@ func (l *testLog) executeSerially(draft *submission.Draft, keyEpoch uint32, tran
 		return outcome
 	}
 	outcome.DependencyPositions = l.header.DependencyPositions
+	if transaction.StagedValues != nil {
+		outcome.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Provisional: true}
+		return outcome
+	}
 	if transaction.Revocation != nil {
 		outcome.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}
 		l.isRevoked[draft.Cluster.Company] = l.identities[draft.Cluster.Company].IsNamedIn(transaction.Revocation)

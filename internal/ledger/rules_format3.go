@@ -28,6 +28,7 @@ func buildFormat3Rules() Rules {
 	// Budgets.
 	rules.DeclaresSteps = true
 	rules.AllowsWideTransactions = true
+	rules.StagesValues = true
 
 	// Contracts.
 	rules.HasMessages = true

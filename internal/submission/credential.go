@@ -124,7 +124,7 @@ func (c *credential) permitsTransaction(dependencies, descriptorIDs []ledger.Col
 	if transaction.Approval != nil {
 		return c.AdministersContracts && !c.ReadOnly
 	}
-	if transaction.FenceShard != nil || transaction.Claim != nil {
+	if transaction.FenceShard != nil || transaction.Claim != nil || transaction.StagedValues != nil {
 		return !c.ReadOnly
 	}
 	for _, key := range transaction.Keys {

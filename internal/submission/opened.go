@@ -53,13 +53,13 @@ type Opened struct {
 // CopyID identifies one transaction of one submission, and so of all replays of that submission.
 type CopyID [len(ledger.SubmissionID{}) + 1]byte
 
-// ApplyLimits makes the transactions malformed that are too wide for a block with rules. o may be nil.
+// ApplyLimits makes the transactions malformed that a block with rules does not allow. o may be nil.
 func (o *Opened) ApplyLimits(rules *ledger.Rules) {
 	if o == nil {
 		return
 	}
 	for index, transaction := range o.Transactions {
-		if transaction != nil && transaction.IsTooWide(rules) {
+		if transaction != nil && (transaction.IsTooWide(rules) || transaction.UsesStaging() && !rules.StagesValues) {
 			o.Transactions[index] = nil
 		}
 	}

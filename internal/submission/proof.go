@@ -39,6 +39,9 @@ func (r *Receipt) BuildProof(disclosure Disclosure) []byte {
 	}
 	if disclosure.Request {
 		proof.ClientKey, proof.Transaction = r.input.clientKey, r.transaction.Encoded
+		if staging := r.transaction.Staging; staging != nil && staging.Complete != nil {
+			proof.Transaction = staging.Complete.Encoded
+		}
 	}
 	tree := buildDependencyTree(r.dependencySeed, r.Vector)
 	for index, position := range r.DependencyPositions {
@@ -177,8 +180,8 @@ func (d *Disclosed) hasCall() bool {
 // readParts fills d from the opened parts of proof, which passed checkParts.
 func (d *Disclosed) readParts(proof *wire.ReceiptProof) error {
 	if part := proof.Parts[partRequest]; isPartOpened(part) && string(proof.ClientKey) != withheldRequestKey {
-		digest := contract.ComputeDigest(proof.Transaction)
-		if len(proof.ClientKey) != crypto.PublicKeySize || !bytes.Equal(part.Data, slices.Concat(proof.ClientKey, digest[:])) {
+		digest, hasKey := bytes.CutPrefix(part.Data, proof.ClientKey)
+		if len(proof.ClientKey) != crypto.PublicKeySize || !hasKey || !contract.IsDigestOf(digest, proof.Transaction) {
 			return errors.New("client key and transaction do not match the committed request")
 		}
 		if d.Transaction = proof.Transaction; !bytes.Equal(proof.ClientKey, UnrecordedClientKey[:]) {

@@ -119,6 +119,8 @@ const (
 	Reason_REASON_KEY_USED_BEFORE_UPGRADE Reason = 33
 	// Since format 3: the copy reads a dependency for which its envelope has no minimum.
 	Reason_REASON_UNDECLARED_READ Reason = 32
+	// A StagedTransaction cannot execute. Its client submits the complete Transaction.
+	Reason_REASON_VALUES_NOT_STAGED Reason = 47
 	// Since format 3: the copy was built for an earlier format than its block's. A client of v0.2.0 prints only the
 	// number, which is that of the HTTP status Upgrade Required.
 	Reason_REASON_CLIENT_TOO_OLD Reason = 426
@@ -159,6 +161,7 @@ var (
 		31:  "REASON_REPLAYED",
 		33:  "REASON_KEY_USED_BEFORE_UPGRADE",
 		32:  "REASON_UNDECLARED_READ",
+		47:  "REASON_VALUES_NOT_STAGED",
 		426: "REASON_CLIENT_TOO_OLD",
 		40:  "REASON_KEY_NOT_CLAIMED",
 		55:  "REASON_COLLECTION_CLOSED",
@@ -192,6 +195,7 @@ var (
 		"REASON_REPLAYED":                31,
 		"REASON_KEY_USED_BEFORE_UPGRADE": 33,
 		"REASON_UNDECLARED_READ":         32,
+		"REASON_VALUES_NOT_STAGED":       47,
 		"REASON_CLIENT_TOO_OLD":          426,
 		"REASON_KEY_NOT_CLAIMED":         40,
 		"REASON_COLLECTION_CLOSED":       55,
@@ -1197,7 +1201,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x1bREASON_RESERVATION_EXCEEDED\x10\x1e\x12\x13\n" +
 	"\x0fREASON_REPLAYED\x10\x1f\x12\"\n" +
 	"\x1eREASON_KEY_USED_BEFORE_UPGRADE\x10!\x12\x1a\n" +
-	"\x16REASON_UNDECLARED_READ\x10 \x12\x1a\n" +
+	"\x16REASON_UNDECLARED_READ\x10 \x12\x1c\n" +
+	"\x18REASON_VALUES_NOT_STAGED\x10/\x12\x1a\n" +
 	"\x15REASON_CLIENT_TOO_OLD\x10\xaa\x03\x12\x1a\n" +
 	"\x16REASON_KEY_NOT_CLAIMED\x10(\x12\x1c\n" +
 	"\x18REASON_COLLECTION_CLOSED\x107B'Z%pinegate.example/cordon/internal/wireb\x06proto3"

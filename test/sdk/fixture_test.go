@@ -27,6 +27,7 @@ func TestSDK(t *testing.T) {
 	t.Run("false position", c.testFalsePositionIsForgotten)
 	t.Run("false position of a scoped profile", c.testFalsePositionOfScopedProfile)
 	t.Run("largest change", c.testFeedHasLargestChange)
+	t.Run("pallet", c.testPalletAppliesOnce)
 	t.Run("call with the most keys", c.testCallWritesTheMostKeys)
 	t.Run("key reused on another shard", c.testKeyReusedOnOtherShardIsRefused)
 	t.Run("key reused with full queues", c.testKeyReusedWithFullQueuesIsNotApplied)

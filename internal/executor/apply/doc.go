@@ -8,6 +8,7 @@
 //	transaction.go  executes one transaction
 //	outcome.go      detects retries and replays
 //	claim.go        gives an idempotency key to one transaction
+//	staging.go      stores the large values of cross-shard transactions until those execute
 //	budget.go       shares the write and reply budgets among clients
 //	contracts.go    runs approvals and keeps their write markers
 //	step_debt.go    limits each client's steps over log time

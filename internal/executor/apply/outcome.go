@@ -61,7 +61,8 @@ func (r *Run) setDigests(record *wire.Outcome, t *plan.Transaction) {
 // hasSameEncoding reports whether record is that of t. One of an earlier format has the digests of the exact bytes.
 func (r *Run) hasSameEncoding(record *wire.Outcome, t *plan.Transaction) bool {
 	return bytes.Equal(record.TransactionDigest, t.Body.Digest[:]) ||
-		r.environment.Rules.ComparesCanonicalCalls && bytes.Equal(record.TransactionDigest, t.Body.Canonical.Digest[:])
+		r.environment.Rules.ComparesCanonicalCalls && bytes.Equal(record.TransactionDigest, t.Body.Canonical.Digest[:]) ||
+		r.environment.Rules.StagesValues && bytes.Equal(record.UnboundDigest, t.Body.Digest[:]) && t.Body.HasStagedDigest(record.TransactionDigest)
 }
 
 // hasSameCalls reports whether t has calls, and record is that of t under any contract versions.
@@ -235,7 +236,8 @@ func (r *Run) answerRepetition(t *plan.Transaction, stored []repeatRecord) (Answ
 		refusal.Provisional = refusal.Provisional || hasSameCalls || mayHaveSameCalls
 	}
 	// No outcome of format 1 is that of a fence, so the refusal of one is true.
-	mayHaveApplied := t.Body.FenceShard == nil && slices.ContainsFunc(stored, func(record repeatRecord) bool { return record.isFormat1 })
+	mayHaveApplied := t.Body.FenceShard == nil && t.Body.Staging == nil &&
+		slices.ContainsFunc(stored, func(record repeatRecord) bool { return record.isFormat1 })
 	if r.environment.Rules.ReportsFormat1Mismatch && mayHaveApplied {
 		return buildNotExecuted(t, wire.Reason_REASON_KEY_USED_BEFORE_UPGRADE), nil
 	}

@@ -44,6 +44,9 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	if t.Body.Claim != nil {
 		return r.executeClaim(s, t)
 	}
+	if t.Body.StagedValues != nil {
+		return r.storeStagedValues(t), nil
+	}
 	if t.Body.HasUnboundCall() {
 		// The installed versions alone refuse it, so all shards have the same result.
 		effect, err := r.executeBody(s, t, 0)
@@ -60,6 +63,10 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	stored, hasOwnClaim := removeOwnClaims(t, stored)
 	if len(stored) > 0 {
 		answer, err := r.answerRepetition(t, stored)
+		if t.Body.Staging != nil && answer.Result.GetReason() == wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED {
+			// The outcome may be that of the complete transaction, which only that one can show.
+			return buildNotExecuted(t, wire.Reason_REASON_VALUES_NOT_STAGED), nil
+		}
 		if answer.Result.GetReason() == wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED && r.environment.Rules.HasExpiringOutcomes && !r.extendOutcomes(s, t) {
 			answer = buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE)
 		}
@@ -71,6 +78,9 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	}
 	if r.lacksClaim(t, hasOwnClaim) {
 		return buildNotExecuted(t, wire.Reason_REASON_KEY_NOT_CLAIMED), nil
+	}
+	if s.lacksStagedValues(t) {
+		return buildNotExecuted(t, wire.Reason_REASON_VALUES_NOT_STAGED), nil
 	}
 	var effect contract.Effect
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
@@ -100,9 +110,16 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		r.setReadMarker(s, t)
 	default:
 		encodedOutcome := r.encodeOutcome(t, effect.Result)
-		if !r.applyWrites(s, t, &effect, encodedOutcome) {
+		// The charge omits staged values, which only some shards have. The plan bounds those.
+		if !r.takeWriteBytes(s, t, countWrittenBytes(s, t, &effect, encodedOutcome)) {
 			return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
 		}
+		if len(effect.Writes) > 0 {
+			if err := r.fillStagedValues(s, t, effect.Writes); err != nil {
+				return Answer{}, err
+			}
+		}
+		r.applyWrites(s, t, &effect, encodedOutcome)
 		if err := r.writeOutcomeCopies(s, t, encodedOutcome); err != nil {
 			return Answer{}, err
 		}
@@ -163,8 +180,7 @@ func (s *sectionRun) getBlockSteps(t *plan.Transaction) int {
 	return min(steps, script.MaxSteps)
 }
 
-// applyWrites applies effect and the outcome record, unless they exceed the write budget.
-func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.Effect, encodedOutcome []byte) bool {
+func countWrittenBytes(s *sectionRun, t *plan.Transaction, effect *contract.Effect, encodedOutcome []byte) int {
 	byteCount := valueChargeBytes + len(s.Keys[t.RepeatSlot].Name) + len(encodedOutcome)
 	for _, write := range effect.Writes {
 		byteCount += valueChargeBytes + len(t.Body.Keys[write.KeyIndex].Name) + len(write.Value.Data)
@@ -172,9 +188,11 @@ func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.E
 	for _, record := range effect.SystemRecords {
 		byteCount += valueChargeBytes + len(record.Key) + len(record.Data)
 	}
-	if !r.takeWriteBytes(s, t, byteCount) {
-		return false
-	}
+	return byteCount
+}
+
+// applyWrites applies effect and the outcome record.
+func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.Effect, encodedOutcome []byte) {
 	hasOwnWrite := false
 	for _, write := range effect.Writes {
 		if slot := t.Slots[write.KeyIndex]; r.setValue(s, slot, write.Value) {
@@ -197,7 +215,6 @@ func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.E
 			effect.Result.Events,
 		)
 	}
-	return true
 }
 
 // setValue reports whether this shard stores the slot's key.

@@ -51,8 +51,12 @@ func (b *Block) planSection(submissions []Submission, isCross bool, isRevoked Re
 	} else {
 		meteredCount = s.assignSteps(b.Header.Height)
 	}
+	if isCross {
+		s.admitStagedParts(b.ShardCount)
+	}
 	s.declareKeys(b, meteredCount)
 	if isCross {
+		s.declareStagedKeys()
 		s.assignWriteAllowances(b.Header.Height, int(b.Header.Sections[sectionIndex].TransactionCount))
 	}
 	return s
@@ -76,7 +80,7 @@ func (s *Section) declareKeys(b *Block, meteredCount int) {
 				t.storedShards, t.checkedShards = ShardSet(stored), ShardSet(checked)
 			}
 			outcomeCount := bits.OnesCount64(uint64(t.storedShards))
-			keyCount, systemKeyCount = keyCount+len(t.Body.Keys), systemKeyCount+outcomeCount
+			keyCount, systemKeyCount = keyCount+len(t.Body.Keys), systemKeyCount+outcomeCount+len(t.StagedParts)
 			s.EncodedBytes += len(t.Body.Encoded)
 			if b.HasFormat1Outcomes {
 				systemKeyCount += outcomeCount * (len(t.Opened.ListFormat1ClientIDs()) + 1)

@@ -95,6 +95,9 @@ func (b *Block) visitSlots(t *Transaction, visit func(slot int32, need Need)) {
 			visit(t.FirstMarkerSlot+shard, NeedData)
 		}
 	}
+	for _, part := range t.StagedParts {
+		visit(part.Slot, b.Cross.Keys[part.Slot].Need)
+	}
 	for index, slot := range t.Slots {
 		visit(slot, ComputeNeed(&t.Body.Keys[index], b.Cross.rules))
 	}

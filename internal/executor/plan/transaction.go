@@ -34,6 +34,8 @@ type Transaction struct {
 	// OutcomeCopySlots are the copies of the outcome record in RepeatSlot that the transaction writes on other
 	// shards, unless they exist. Its result depends only on CheckedCopySlots, which are some of them.
 	OutcomeCopySlots, CheckedCopySlots []int32
+	// StagedParts is set for an admitted staged transaction.
+	StagedParts []StagedPart
 	// Rejection is the reason why the transaction is not admitted, if any.
 	Rejection wire.Reason
 	// RepeatSlot is the outcome record or the read marker that the transaction reads and writes.

@@ -1,0 +1,217 @@
+package contract
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// Every shard receives and decrypts all of a cross-shard transaction. Since format 3, a client therefore first stages large
+// values on their own shards, and then submits a staged form of the transaction, which has only their digests.
+// Executors store and sign digests of that form, so Stage must never change. See journal/staged-values.md.
+const (
+	// minStagedValueBytes is the size from which a value is staged, and minStagedBytes the total that is worth a round trip.
+	minStagedValueBytes = 128
+	minStagedBytes      = 32 << 10
+
+	// An entry is a key index, and then the reference of a value: its length and its digest.
+	keyIndexBytes = 2
+	entryBytes    = keyIndexBytes + 4 + sha256.Size
+)
+
+var errMalformedStaging = errors.New("staged values or a staged transaction are malformed")
+
+// StagedValues is the values that one shard stores for a staged transaction.
+type StagedValues struct {
+	Shard uint32
+	// Encoded is wire.StagedValues.Values, and Digest covers their references.
+	Encoded []byte
+	Digest  ledger.Hash
+}
+
+// StagedPart is what a staged transaction expects of one shard's StagedValues.
+type StagedPart struct {
+	Shard int
+	// KeyIndexes has the index in Transaction.Keys of each value.
+	KeyIndexes []int
+	ByteCount  int
+	Digest     ledger.Hash
+}
+
+// Staging is the part of a staged transaction that replaces its values.
+type Staging struct {
+	entries []byte
+	// Complete is the transaction with its values. Only a result of Stage has it.
+	Complete *Transaction
+}
+
+func appendValueReference(references, value []byte) []byte {
+	digest := sha256.Sum256(value)
+	return append(binary.BigEndian.AppendUint32(references, uint32(len(value))), digest[:]...)
+}
+
+func computePartDigest(references []byte) ledger.Hash {
+	return ledger.ComputeHash("staged values", references)
+}
+
+// listStageablePuts returns, by key index, the put of each key whose value no other operation reads or replaces.
+// It returns nil if an operation may write an unknown number of bytes.
+func (t *Transaction) listStageablePuts() []*wire.Put {
+	puts, isUsed, references := make([]*wire.Put, len(t.Keys)), make([]bool, len(t.Keys)), t.references
+	for _, operation := range t.operations {
+		count := 1
+		switch kind := operation.Kind.(type) {
+		case *wire.Operation_Require:
+			if kind.Require.GetCondition() != wire.Condition_CONDITION_EQUALS {
+				count, references = 0, references[1:]
+			}
+		case *wire.Operation_Transfer:
+			count += len(kind.Transfer.GetDestinations())
+		case *wire.Operation_Put, *wire.Operation_Get, *wire.Operation_Delete, *wire.Operation_Add:
+		default:
+			return nil
+		}
+		for _, index := range references[:count] {
+			if puts[index] = nil; !isUsed[index] {
+				puts[index], isUsed[index] = operation.GetPut(), true
+			}
+		}
+		references = references[count:]
+	}
+	return puts
+}
+
+// Stage returns the staged form of t, or nil if it has none. The result depends only on t.Encoded.
+func (t *Transaction) Stage() *Transaction {
+	if len(t.Encoded) < minStagedBytes || t.Staging != nil {
+		return nil
+	}
+	var entries []byte
+	isStaged, byteCount := map[*wire.Put]bool{}, 0
+	for index, put := range t.listStageablePuts() {
+		if len(put.GetValue()) >= minStagedValueBytes {
+			entries = appendValueReference(binary.BigEndian.AppendUint16(entries, uint16(index)), put.Value)
+			isStaged[put], byteCount = true, byteCount+len(put.Value)
+		}
+	}
+	if byteCount < max(minStagedBytes, len(t.Encoded)/2) {
+		return nil
+	}
+	body := &wire.Transaction{IdempotencyKey: t.IdempotencyKey, Operations: slices.Clone(t.operations)}
+	for index, operation := range t.operations {
+		if put := operation.GetPut(); isStaged[put] {
+			body.Operations[index] = &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Key: put.Key}}}
+		}
+	}
+	staged, err := Parse(wire.Encode(&wire.StagedTransaction{
+		IdempotencyKey: t.IdempotencyKey, Transaction: wire.Encode(body), Entries: entries, ClaimDigest: t.Digest[:],
+	}))
+	if err != nil {
+		return nil // The transaction is too near MaxWrittenBytes.
+	}
+	staged.Staging.Complete = t
+	return staged
+}
+
+// ListStagedParts returns the parts of a staged transaction, in ascending order of shard.
+func (t *Transaction) ListStagedParts(shardCount int) []StagedPart {
+	parts, references := make([]StagedPart, shardCount), make([][]byte, shardCount)
+	for entry := range slices.Chunk(t.Staging.entries, entryBytes) {
+		index := int(binary.BigEndian.Uint16(entry))
+		shard := t.Keys[index].ShardHash.GetShard(shardCount)
+		parts[shard].KeyIndexes = append(parts[shard].KeyIndexes, index)
+		parts[shard].ByteCount += int(binary.BigEndian.Uint32(entry[keyIndexBytes:]))
+		references[shard] = append(references[shard], entry[keyIndexBytes:]...)
+	}
+	for shard := range parts {
+		parts[shard].Shard, parts[shard].Digest = shard, computePartDigest(references[shard])
+	}
+	return slices.DeleteFunc(parts, func(part StagedPart) bool { return len(part.KeyIndexes) == 0 })
+}
+
+// BuildStagedValues returns the transactions that must execute before t, which is a result of Stage.
+func (t *Transaction) BuildStagedValues(shardCount int) (transactions []*Transaction) {
+	puts := t.Staging.Complete.listStageablePuts()
+	for _, part := range t.ListStagedParts(shardCount) {
+		values := make([]byte, 0, part.ByteCount+len(part.KeyIndexes)*binary.MaxVarintLen32)
+		for _, index := range part.KeyIndexes {
+			values = protowire.AppendBytes(values, puts[index].Value)
+		}
+		message := &wire.StagedValues{IdempotencyKey: t.IdempotencyKey, Shard: uint32(part.Shard), Values: values}
+		transactions = append(transactions, newStagedValues(wire.Encode(message), message, part.Digest))
+	}
+	return transactions
+}
+
+func newStagedValues(encoded []byte, message *wire.StagedValues, digest ledger.Hash) *Transaction {
+	return &Transaction{
+		Encoded: encoded, IdempotencyKey: message.IdempotencyKey, Digest: ComputeDigest(encoded),
+		StagedValues: &StagedValues{message.Shard, message.Values, digest},
+	}
+}
+
+// parseStaging takes an encoding that has a valid idempotency key and is no Transaction. It returns
+// errNoOperations unless that is a wire.StagedValues or a wire.StagedTransaction.
+func parseStaging(encoded []byte) (*Transaction, error) {
+	if message := new(wire.StagedValues); message.UnmarshalVTUnsafe(encoded) == nil && len(message.Values) > 0 {
+		return parseStagedValues(encoded, message)
+	}
+	if message := new(wire.StagedTransaction); message.UnmarshalVTUnsafe(encoded) == nil && len(message.Entries) > 0 {
+		return parseStagedTransaction(encoded, message)
+	}
+	return nil, errNoOperations
+}
+
+func parseStagedValues(encoded []byte, message *wire.StagedValues) (*Transaction, error) {
+	var references []byte
+	for rest := message.Values; len(rest) > 0; {
+		value, length := protowire.ConsumeBytes(rest)
+		if len(value) < minStagedValueBytes || len(value) > ledger.MaxValueBytes {
+			return nil, errMalformedStaging
+		}
+		references, rest = appendValueReference(references, value), rest[length:]
+	}
+	return newStagedValues(encoded, message, computePartDigest(references)), nil
+}
+
+func parseStagedTransaction(encoded []byte, message *wire.StagedTransaction) (*Transaction, error) {
+	if len(message.Entries)%entryBytes != 0 || len(message.ClaimDigest) != sha256.Size ||
+		wire.ExceedsFieldLimit((*wire.Transaction)(nil), message.Transaction, maxNestedFieldCount) {
+		return nil, errMalformedStaging
+	}
+	t, err := parseTransaction(message.Transaction, message.Transaction)
+	if err != nil {
+		return nil, errMalformedStaging
+	}
+	// Execute does not see the staged values, so the limit of written bytes must hold whatever the other operations write.
+	puts, writtenBytes := t.listStageablePuts(), len(t.Encoded)+maxIntegerBytes*len(t.Keys)
+	for entry := range slices.Chunk(message.Entries, entryBytes) {
+		index := int(binary.BigEndian.Uint16(entry))
+		if index >= len(puts) || puts[index] == nil || len(puts[index].Value) > 0 {
+			return nil, errMalformedStaging
+		}
+		puts[index], writtenBytes = nil, writtenBytes+int(binary.BigEndian.Uint32(entry[keyIndexBytes:]))
+	}
+	if writtenBytes > MaxWrittenBytes {
+		return nil, errMalformedStaging
+	}
+	t.Encoded, t.Digest, t.Staging = encoded, ComputeDigest(encoded), &Staging{entries: message.Entries}
+	t.Canonical = Digests{t.Digest, message.ClaimDigest}
+	return t, nil
+}
+
+// HasStagedDigest reports whether digest is that of the staged form of t.
+func (t *Transaction) HasStagedDigest(digest []byte) bool {
+	staged := t.Stage()
+	return staged != nil && bytes.Equal(staged.Digest[:], digest)
+}
+
+// UsesStaging reports whether t is a staged transaction, or holds the values of one.
+func (t *Transaction) UsesStaging() bool { return t.Staging != nil || t.StagedValues != nil }

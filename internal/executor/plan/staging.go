@@ -1,0 +1,68 @@
+package plan
+
+import (
+	"slices"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// maxSectionStagedBytes bounds the staged values that the transactions of a cross section load and write.
+const maxSectionStagedBytes = 16 << 20
+
+// StagedPart is one shard's values of a staged transaction.
+type StagedPart struct {
+	contract.StagedPart
+	// Slot is that of their record. Its need is NeedData only if the section reads one of the values.
+	Slot int32
+}
+
+// BuildStagedKey returns the key of the values with digest that the client of t has staged under its idempotency key.
+func (t *Transaction) BuildStagedKey(shard int, digest ledger.Hash) Key {
+	outcomeKey := t.repeatKey.getName()
+	hash := ledger.ComputeHash("staged record", slices.Concat(outcomeKey, digest[:]))
+	return Key{Name: slices.Concat(outcomeKey[:timeGroupBytes], hash[:]), Space: SpaceExpiring, Shard: uint8(shard), Need: NeedMetadata}
+}
+
+func (t *Transaction) countStagedBytes() (byteCount int) {
+	for _, part := range t.StagedParts {
+		byteCount += part.ByteCount
+	}
+	return byteCount
+}
+
+// admitStagedParts lists the parts of the staged transactions, and rejects those that exceed maxSectionStagedBytes.
+func (s *Section) admitStagedParts(shardCount int) {
+	remainingBytes := maxSectionStagedBytes
+	for index := range s.Transactions {
+		t := &s.Transactions[index]
+		if !t.IsAdmitted() || t.Body.Staging == nil {
+			continue
+		}
+		for _, part := range t.Body.ListStagedParts(shardCount) {
+			t.StagedParts = append(t.StagedParts, StagedPart{StagedPart: part})
+		}
+		if byteCount := t.countStagedBytes(); byteCount <= remainingBytes {
+			remainingBytes -= byteCount
+		} else {
+			t.StagedParts, t.Rejection = nil, wire.Reason_REASON_VALUES_NOT_STAGED
+		}
+	}
+}
+
+// declareStagedKeys must follow the declaration of all record keys.
+func (s *Section) declareStagedKeys() {
+	for index := range s.Transactions {
+		t := &s.Transactions[index]
+		isRead := func(keyIndex int) bool { return !t.HasInvalidRead && s.Keys[t.Slots[keyIndex]].Need == NeedData }
+		for partIndex := range t.StagedParts {
+			part := &t.StagedParts[partIndex]
+			key := t.BuildStagedKey(part.Shard, part.Digest)
+			if slices.ContainsFunc(part.KeyIndexes, isRead) {
+				key.Need = NeedData
+			}
+			part.Slot = s.declareKey(key)
+		}
+	}
+}

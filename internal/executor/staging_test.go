@@ -1,0 +1,109 @@
+package executor
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+const reasonNotStaged = wire.Reason_REASON_VALUES_NOT_STAGED
+
+// newPallet returns a transaction with operations, and then distinct values for 40 documents.
+func (l *testLog) newPallet(firstIndex int, operations ...*wire.Operation) *contract.Transaction {
+	for index := range 40 {
+		operations = append(operations, newPut(formatDocumentKey(firstIndex+index), fmt.Appendf(nil, "%500d%500d", l.keyCount, index)))
+	}
+	return l.newTransaction(operations...)
+}
+
+func (l *testLog) sealTransactions(transactions ...*contract.Transaction) (requests []*request) {
+	for _, transaction := range transactions {
+		requests = append(requests, l.sealDraft(l.newDraft(maker, transaction)))
+	}
+	return requests
+}
+
+// Other transactions of the section read and copy staged values. One shard then loses all its blocks, and asks the others again.
+func TestStagedTransactionsMatchSerialExecution(t *testing.T) {
+	w, random := newWorld(t, getFixture(), 1, maker, supplier), rand.New(rand.NewPCG(1, 2))
+	drawKey := func() []byte { return formatDocumentKey(random.IntN(100)) }
+	var requests []*request
+	for range 12 {
+		var next []*request
+		for range 3 {
+			condition := &wire.Require{Key: drawKey(), Condition: wire.Condition_CONDITION_UNCHANGED_SINCE, Position: w.all.header.GetLastPosition()}
+			first := []*wire.Operation{{Kind: &wire.Operation_Require{Require: condition}}, newAdd(formatBalanceKey(1), 1)}[random.IntN(2)]
+			complete := w.all.newPallet(random.IntN(60), first)
+			staged := complete.Stage()
+			requests = append(requests, w.all.sealTransactions(staged.BuildStagedValues(w.Parameters.ShardCount)...)...)
+			uses := w.all.sealTransactions(staged, w.all.newTransaction(newCopy(0, drawKey(), drawKey(), drawKey())), complete, staged)
+			if uses = uses[:1+random.IntN(len(uses))]; random.IntN(3) == 0 {
+				requests = append(requests, uses...)
+			} else {
+				next = append(next, uses...)
+			}
+		}
+		w.commitBlock(w.all, requests...)
+		requests = next
+	}
+	w.checkAgainstModel()
+	for index := range 3 {
+		id := getExecutorID(1, index)
+		w.stores[id] = memorykv.New()
+		require.Value(records.NewStore(w.stores[id]).InstallGenesisRecords(uint64(w.all.collection.ID), w.genesis[1]))
+		w.restartWithConfig(id, nil)
+	}
+	w.checkAgainstModel()
+}
+
+func TestStagedTransactionNeedsExactlyItsValues(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker)
+	log, shardCount := w.private, w.Parameters.ShardCount
+	for name, stageValues := range map[string]func(parts []*contract.Transaction){
+		"missing part": func(parts []*contract.Transaction) { w.commitBlock(log, log.sealTransactions(parts[1:]...)...) },
+		"corrupt part": func(parts []*contract.Transaction) {
+			parts[2].Encoded[len(parts[2].Encoded)-1]++
+			parts[2] = require.Value(contract.Parse(parts[2].Encoded))
+			w.commitBlock(log, log.sealTransactions(parts...)...)
+		},
+		"another client's part": func(parts []*contract.Transaction) {
+			w.commitBlock(log, append(log.sealTransactions(parts[1:]...), log.sealDraftAs(w.newClientIssuer()(), log.newDraft(maker, parts[0])))...)
+		},
+		"expired parts": func(parts []*contract.Transaction) {
+			w.commitBlock(log, log.sealTransactions(parts...)...)
+			log.elapsedTime += time.Minute
+		},
+	} {
+		staged := log.newPallet(0).Stage()
+		stageValues(staged.BuildStagedValues(shardCount))
+		w.requireResult(name, w.executeBlock(log, log.sealTransactions(staged)...)[0], wire.Verdict_VERDICT_NOT_EXECUTED, reasonNotStaged)
+		for _, key := range staged.Keys {
+			if w.readRecord(log, getExecutorID(key.ShardHash.GetShard(shardCount), 0), key.Name).Exists {
+				t.Fatalf("%s: %s was written", name, key.Name)
+			}
+		}
+	}
+}
+
+func TestStagedRetryOfCompleteTransactionIsNeitherRefusedNorExecuted(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker)
+	complete := w.private.newPallet(0)
+	staged := complete.Stage()
+	w.commitBlock(w.private, w.private.sealTransactions(append(staged.BuildStagedValues(w.Parameters.ShardCount), complete)...)...)
+	w.requireResult("retry", w.executeBlock(w.private, w.private.sealTransactions(staged)...)[0], wire.Verdict_VERDICT_NOT_EXECUTED, reasonNotStaged)
+}
+
+func TestStagingIsMalformedInFormat2(t *testing.T) {
+	w := newWorld(t, getFormat2Fixture(), 1, maker)
+	staged := w.private.newPallet(0).Stage()
+	for _, result := range w.executeBlock(w.private, w.private.sealTransactions(append(staged.BuildStagedValues(w.Parameters.ShardCount), staged)...)...) {
+		w.requireResult("format 2", result, wire.Verdict_VERDICT_NOT_EXECUTED, wire.Reason_REASON_MALFORMED)
+	}
+}

@@ -1,0 +1,31 @@
+# Large values are staged on their shards
+
+**Problem.** A pallet is 128 puts of 1,000 bytes over four shards. Two companies on 32 cores saturated at about 1,500 transactions per second, of which a tenth were pallets.
+A cross section goes whole to every shard, so each byte had these copies in each company.
+
+| For one byte of a shared collection, with four shards | Before | Staged |
+|---|---|---|
+| Orderers' disks | 16 | 7, since the voting cluster holds every section |
+| Links inside firewalls | 48 | 12 |
+| Executors that derive its session, decrypt it and hash it three times | 12 | 3 |
+| Executors' disks | 3 | 6 |
+
+In `BenchmarkBlock`, sessions took 42% of an executor's time for pallets, and hashing 22%.
+
+**Options.**
+
+- *One submission with a separately encrypted part for each shard.* It saves the sessions, but every link and orderer still carries all parts. Not built.
+- *Larger sessions.* The 16 KiB bound what one leaked key discloses, so they stay.
+- *Two rounds* (chosen). The client sends each shard its values as a single-shard transaction, and then the transaction with only their digests. Orderers and filters need no change.
+
+**Safety.**
+
+- A shard stores values under a hash of the client's name, the idempotency key and the values' digests, which it computes itself. The staged form declares the same keys,
+  so its verdict depends only on whether those records exist, which the shards exchange. If one is missing, nothing executes, and the client sends the complete transaction.
+- Only the owning shard needs a value, unless another transaction of the section reads its key. The plan shows that, and the part is then exchanged whole. No operation
+  of the transaction itself may read a staged value. Write budgets omit those values, and the plan bounds them to 16 MiB per section.
+- Both forms have the same keys, and so check the same outcome records. The staged form is a function of the complete encoding. A complete retry therefore recognizes
+  its outcome, and a proof discloses the complete transaction. A staged retry cannot recognize the outcome of the complete one, so it is never refused for a reused key.
+
+**Costs.** A staged transaction takes two round trips, so only those with 32 KiB of values are staged. Executors keep both copies in their history. Each part takes a position.
+Shards wait for each other's values, which a transaction of plain puts did not need. A call's arguments are never staged, since every executing shard needs them.
