@@ -23,7 +23,11 @@ honest small calls to about 1,100 per second during any backlog. Instead, the sl
 | Flood | Fixed slowdown | Growing slowdown |
 |---|---|---|
 | Calls at the step limit | 13 s | 13 s |
-| Calls that use all free steps | 117 s, and growing | 30 s |
+| Calls that use all free steps | 117 s, and growing | 40 s |
+
+**Some work cannot be declared.** A small transaction can load and copy megabytes, within its block's budgets. With blocks of 60 ms that declare almost nothing, a faulty
+orderer caused 44 s of lag in 20 s, and the nominal backlog stayed below its threshold. The backlog therefore also counts the age of the oldest unanswered block, and a vote's delay
+assumes at least 4 ms of work. The lag then peaked at 15 s. One release adds at most 0.5 s of age, or every outage would slow the partners once it ends.
 
 **Costs.** Orderers learn that a submission has an expensive call. A new client's first call of over 4,000 steps takes one to three retries.
 One key can now occupy a core, where it got 0.4 before; any company could issue more keys.

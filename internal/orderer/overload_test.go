@@ -14,7 +14,7 @@ import (
 // delivered blocks in order, at a fixed cost per submission, and releases their bundles.
 type executorModel struct {
 	cluster          *testCluster
-	cost             time.Duration
+	cost, blockCost  time.Duration
 	height, sequence uint64
 	idleAt           time.Duration
 }
@@ -30,7 +30,7 @@ func (m *executorModel) scheduleDelivered() {
 			}
 		}
 		m.sequence++
-		m.idleAt = max(m.idleAt, c.GetElapsed()) + time.Duration(len(submissions))*m.cost
+		m.idleAt = max(m.idleAt, c.GetElapsed()) + m.blockCost + time.Duration(len(submissions))*m.cost
 		body := &wire.Message_Release{Release: c.buildBundleRelease(m.sequence, m.height, submissions...)}
 		c.Schedule(m.idleAt-c.GetElapsed(), func() {
 			for _, o := range c.orderers {
@@ -183,5 +183,28 @@ func TestDeclaredStepsOfSeveralKeysShareOneQuota(t *testing.T) {
 	}
 	if reason := c.submit(firstClient, privateName, c.encodeCalls(1, 16384)); reason != 0 {
 		t.Errorf("another client's call of 16,384 steps was rejected with %v", reason)
+	}
+}
+
+// Each submission is small, but copies large values. No header declares that work.
+func TestFaultyOrdererCannotOutrunExecutionWithUndeclaredWork(t *testing.T) {
+	const floodDuration, batchPeriod, blockCost, lagLimit = time.Minute, 10 * time.Millisecond, 60 * time.Millisecond, 30 * time.Second
+	c := startCluster(t)
+	model := &executorModel{cluster: c, blockCost: blockCost}
+	faulty := c.FindHost(ownCluster.Orderer((c.subject.self.Index() + 1) % len(c.orderers)))
+	var maxLag time.Duration
+	for c.GetElapsed() < floodDuration {
+		batch := &wire.Batch{Origin: uint32(c.subject.self), BaseHeight: c.subject.history.committed.Height, Submissions: [][]byte{c.encodeCalls(1, 0)}}
+		body := &wire.Message_Batches{Batches: &wire.Batches{Batches: [][]byte{wire.Encode(batch)}}}
+		faulty.GetEnv().Send(&wire.Message{Collection: uint64(c.subject.collection.ID), Body: body}, c.subject.getLeader())
+		c.RunFor(batchPeriod)
+		model.scheduleDelivered()
+		maxLag = max(maxLag, model.idleAt-c.GetElapsed())
+	}
+	if t.Logf("at most %v of ordered work was unexecuted", maxLag); maxLag > lagLimit || maxLag < time.Second {
+		t.Errorf("expected between 1 s and %v", lagLimit)
+	}
+	if term := c.subject.history.committed.Term; term != 1 {
+		t.Errorf("the term is %d, expected no leader change", term)
 	}
 }

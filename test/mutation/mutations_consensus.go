@@ -49,6 +49,7 @@ func init() {
 		disable("Speed: voters time the leader", "internal/consensus/turnaround.go", "now.Sub(s.sentAt) > allowance"),
 		{"Speed: each sender is timed apart", "internal/consensus/turnaround.go", "s.sender == sender", "true"},
 		{"Budget: a growing backlog raises the slowdown", "internal/orderer/budget/work_throttle.go", "+growthSteps,", "+0*growthSteps,"},
+		{"Budget: sustained lag is a backlog", "internal/orderer/budget/backlog.go", "max(b.getWork(), b.sustainedLag)", "b.getWork()"},
 		{"Budget: a leader obeys 2f+1 requests", "internal/orderer/budget/requests.go", "findStep(2*t.", "findStep(t."},
 		{"Budget: a voter tolerates f+1 requests", "internal/orderer/budget/requests.go", "findStep(t.parameters.OrdererFaults+1", "findStep(1"},
 		{"Budget: a limit takes f+1 orderers", "internal/orderer/budget/budget.go", "limits[b.parameters.OrdererFaults]", "limits[0]"},

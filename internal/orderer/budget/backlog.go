@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"time"
 
 	"pinegate.example/cordon/internal/timing"
@@ -14,9 +15,12 @@ const (
 
 	// Each escalationWork that a backlog grows under a work request shows that its work is underestimated.
 	escalationWork = 500 * time.Millisecond
-	// minMarkerWork and maxMarkerCount bound the memory of a backlog while the executors are stopped.
-	minMarkerWork  = 50 * time.Millisecond
-	maxMarkerCount = 4096
+	// One release adds at most maxLagIncrease to the sustained lag, so an outage does not count as slow execution.
+	maxLagIncrease = 500 * time.Millisecond
+	// The next three bound the memory of a backlog while the executors are stopped.
+	minMarkerInterval = 100 * time.Millisecond
+	minMarkerWork     = 50 * time.Millisecond
+	maxMarkerCount    = 4096
 
 	// Executors that have released nothing for stallTimeout are stopped or wait, and so use no core.
 	stallTimeout = 15 * time.Second
@@ -27,6 +31,7 @@ type marker struct {
 	height uint64
 	// deliveredWork is the work through that block.
 	deliveredWork time.Duration
+	deliveredAt   time.Time
 }
 
 // backlog is a lower bound on the delivered work of one collection that this cluster's executors have yet to do.
@@ -38,8 +43,11 @@ type backlog struct {
 	// progressAt is the time of the last release, or from which one has been owed.
 	progressAt  time.Time
 	isExcessive bool
-	// workAtRelease is the backlog after the last release. It does not grow while the executors are stopped.
-	workAtRelease time.Duration
+	// lag is the age of the first marker at the last release, and sustainedLag the part of it that arose gradually.
+	// That shows work which no header declares.
+	lag, sustainedLag time.Duration
+	// lowestWork is the minimum at the releases of an excessive backlog, and growth the increase since then.
+	lowestWork, growth time.Duration
 }
 
 func (b *backlog) addBlock(height uint64, work time.Duration, hasRelease bool, now time.Time) {
@@ -48,23 +56,36 @@ func (b *backlog) addBlock(height uint64, work time.Duration, hasRelease bool, n
 	if count == 0 {
 		b.progressAt = now
 	}
-	hasRoom := count == 0 || count < maxMarkerCount && b.deliveredWork-b.markers[count-1].deliveredWork >= minMarkerWork
+	hasRoom := count == 0 || count < maxMarkerCount &&
+		(b.deliveredWork-b.markers[count-1].deliveredWork >= minMarkerWork || now.Sub(b.markers[count-1].deliveredAt) >= minMarkerInterval)
 	// A block's release can arrive first, if another orderer passed the block inward.
 	if hasRelease && hasRoom && height > b.answeredHeight {
-		b.markers = append(b.markers, marker{height, b.deliveredWork})
+		b.markers = append(b.markers, marker{height, b.deliveredWork, now})
 	}
 	b.isExcessive = b.isExcessive || b.getWork() >= maxBacklogWork
 }
 
 func (b *backlog) removeThrough(height uint64, now time.Time) {
-	if height > b.answeredHeight {
-		b.answeredHeight, b.progressAt = height, now
+	if height <= b.answeredHeight {
+		return
 	}
+	b.answeredHeight, b.progressAt = height, now
 	for len(b.markers) > 0 && b.markers[0].height <= height {
 		b.markers = b.markers[1:]
 	}
-	b.workAtRelease = b.getWork()
-	b.isExcessive = b.isExcessive && b.getWork() > resumeBacklogWork
+	var lag time.Duration
+	if len(b.markers) > 0 {
+		lag = max(now.Sub(b.markers[0].deliveredAt), 0)
+	}
+	b.lag, b.sustainedLag = lag, max(b.sustainedLag+min(lag-b.lag, maxLagIncrease), 0)
+	work := max(b.getWork(), b.sustainedLag)
+	b.isExcessive = work >= maxBacklogWork || b.isExcessive && work > resumeBacklogWork
+	if !b.isExcessive {
+		b.lowestWork, b.growth = 0, 0
+		return
+	}
+	b.lowestWork = min(cmp.Or(b.lowestWork, work), work)
+	b.growth = work - b.lowestWork
 }
 
 func (b *backlog) getWork() time.Duration {

@@ -11,6 +11,8 @@ import (
 const (
 	// minSlowdown leaves a backlogged collection a quarter of one core of an executor. Each further step halves that.
 	minSlowdown = 4
+	// At the highest step, minBlockWork covers what the smallest block can load and write within its budgets.
+	minBlockWork = 4 * time.Millisecond
 	// A batch may wait for the votes of the current block and of its own. The third delay covers the decay of peakWork.
 	delaysPerCommit = 3
 )
@@ -20,7 +22,7 @@ func (s step) computeVoteDelay(work time.Duration) time.Duration {
 	if s == 0 {
 		return 0
 	}
-	return min(work*minSlowdown<<(s-1), MaxInterval)
+	return min(max(work, minBlockWork)*minSlowdown<<(s-1), MaxInterval)
 }
 
 // WorkThrottle keeps the ordering of one collection from outrunning its execution.
@@ -34,8 +36,6 @@ type WorkThrottle struct {
 	backlog    backlog
 	requests   requestTable
 	toVoters   sentRequest
-	// initialWork is the backlog from when this orderer began to request a delay.
-	initialWork time.Duration
 	// peakWorkSeconds is the highest work of the recent proposals.
 	peakWorkSeconds decayingValue
 }
@@ -57,10 +57,7 @@ func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	b, now := w.budget, w.budget.env.Now()
 	var own step
 	if w.backlog.isCompeting(now) {
-		if w.toVoters.step == 0 {
-			w.initialWork = w.backlog.getWork()
-		}
-		growthSteps := int(max(w.backlog.workAtRelease-w.initialWork, 0) / escalationWork)
+		growthSteps := int(w.backlog.growth / escalationWork)
 		// The backlogged collections share the executors.
 		own = step(min(1+bits.Len(uint(b.countCompetingBacklogs(now)-1))+growthSteps, int(maxStep)))
 	}

@@ -60,11 +60,28 @@ func TestVotersTolerateEveryVoteDelay(t *testing.T) {
 func TestSlowdownGrowsOnlyWhileExecutorsRelease(t *testing.T) {
 	b, _ := newTestBudget()
 	w := &b.NewShare(1).Work
-	for index, work := range []time.Duration{0, minMarkerWork, maxBacklogWork, 2*escalationWork + minMarkerWork} {
+	for index, work := range []time.Duration{0, minMarkerWork, minMarkerWork, maxBacklogWork, time.Minute} {
 		w.AddBlock(uint64(index+1), work, true, nil)
 	}
+	w.NoteAnswered(1, nil)
+	w.AddBlock(6, 2*escalationWork+minMarkerWork, true, nil)
 	stepBeforeRelease := w.toVoters.step
-	if w.NoteAnswered(1, nil); stepBeforeRelease != 1 || w.toVoters.step != 3 {
+	if w.NoteAnswered(2, nil); stepBeforeRelease != 1 || w.toVoters.step != 3 {
 		t.Errorf("the steps before and after the release are %d and %d, expected 1 and 3", stepBeforeRelease, w.toVoters.step)
+	}
+}
+
+func TestOutageIsNotSustainedLag(t *testing.T) {
+	b, env := newTestBudget()
+	w := &b.NewShare(1).Work
+	for height := range uint64(30) {
+		w.AddBlock(height+1, time.Millisecond, true, nil)
+		env.advanceClock(time.Second)
+	}
+	for height := range uint64(30) {
+		if w.NoteAnswered(height+1, nil); w.toVoters.step != 0 {
+			t.Fatalf("release %d after an outage causes the step %d", height+1, w.toVoters.step)
+		}
+		env.advanceClock(100 * time.Millisecond)
 	}
 }
