@@ -74,3 +74,24 @@ replying 10%, opening 9%, garbage collection 4%. The next large gains are fewer 
 
 The SDK takes about 30 per transaction in `BenchmarkIdentities`: signing 11, the rest of sealing and sending 6, opening
 the receipt 4.5, bundle signatures 3.5 and encoding 2.5. It was left unchanged.
+
+## The profile in format 3
+
+The aim was half the CPU time per transaction. It was not reached: the profile is flat. With `perf` on one shard at 45,000 tx/s in packed submissions, an executor took 14 µs per transaction.
+
+| Part | Share | Largest item in it |
+|---|---|---|
+| Sealing replies and building the bundle | 15% | About 18 SHA-256 blocks per reply |
+| Planning and executing | 14% | Loading, 4.5% |
+| Snapshots | 11% | Reading scattered values, 5% |
+| Storing a block; merges; prefetching | 10% each | Hashing, 4%; sorting keys, 4%; reading tables, 3% |
+| Opening submissions; sessions | 9%; 8% | Parsing, 5%; the multiplication, 3% |
+| Sockets; garbage collection | 7%; 4% | |
+
+In a block of a few transactions, the signature share is 22%, thread handoffs are 17%, sockets 11% and the attestations 6%.
+
+- **Parsing a call** tokenized its arguments to find their canonical form, and allocated a second message for its unbound digest. A scan for the bytes that can differ, and a pooled encoder,
+  took `BenchmarkBlock` for calls from 24.5 and 23.7 to 23.0 and 21.6 µs per transaction, in simultaneous pairs. Allocations fell by 21%.
+- **Several goroutines seal the replies** of a block with at least 384. That saves no CPU time, and its effect on latency was not measured alone.
+- **Not built:** one source of batches instead of both filters (about 2% here, and a round trip whenever that filter fails); an HPKE key schedule without the library
+  (1%); memory-mapped reads (up to 7%, but a page fault cannot overlap other reads, and an I/O error becomes a signal).

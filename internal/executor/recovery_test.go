@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/executor/statesync"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/storage/records"
@@ -132,6 +133,36 @@ func TestRecoveredExecutorSignsReleasesThatItMissed(t *testing.T) {
 	w.network.RunFor(10 * time.Second)
 	silent.Crash()
 	w.checkAgainstModel()
+}
+
+// The executor misses one checkpoint of each collection, and the log then rests.
+func TestReturningExecutorCopiesOnlyItsMissedRecords(t *testing.T) {
+	w := newWorld(t, newFixture(fastcrypto.NewSuite(), 1, ledger.DefaultCheckpointBytes, 0), 1, maker)
+	returning, missedBytes, receivedBytes := w.network.FindHost(getExecutorID(0, 0)), 0, 0
+	w.commitRandomBlocks(200)
+	w.waitUntilIdle()
+	returning.Crash()
+	w.commitRandomBlocks(2 * ledger.MaxBlocksPerCheckpoint)
+	w.waitUntilIdle()
+	peerStore := records.NewStore(w.stores[getExecutorID(0, 1)])
+	for _, c := range w.channels {
+		for height := uint64(101); height <= c.checkpoint.Height; height++ {
+			record, _, err := peerStore.GetBlock(uint64(c.log.collection.ID), height)
+			require.NoError(t, err)
+			missedBytes += len(record)
+		}
+	}
+	w.network.OnSend = func(from *simnet.Host, to ledger.NodeID, message *wire.Message) {
+		// Partial values serve the blocks after the checkpoint.
+		if to == returning.GetID() && from.GetID().Role() == ledger.RoleExecutor && message.GetExecutor().GetPartialValues() == nil {
+			receivedBytes += message.SizeVT()
+		}
+	}
+	returning.Restart()
+	w.checkAgainstModel()
+	if receivedBytes < missedBytes || receivedBytes > missedBytes*13/10 {
+		t.Errorf("the peers sent %d bytes, expected 1 to 1.3 times the %d bytes of the missed records", receivedBytes, missedBytes)
+	}
 }
 
 func TestStalledExecutorIsOvertakenByCheckpoint(t *testing.T) {
