@@ -2,6 +2,7 @@ package executor
 
 import (
 	"pinegate.example/cordon/internal/crypto/seal"
+	"pinegate.example/cordon/internal/crypto/thresholddh"
 	"pinegate.example/cordon/internal/executor/prepare"
 	"pinegate.example/cordon/internal/executor/sessionkeys"
 	"pinegate.example/cordon/internal/ledger"
@@ -73,11 +74,31 @@ func (s sessionSource) ResolveSessions(
 			header.KeyEpoch,
 			encapsulations,
 			func(getSession sessionkeys.SessionFunc) {
-				done(func(source *ledger.Submission) *submission.Opened { return key.opener.OpenWith(source, getSession) })
+				getRequestSession := acceptUnderivedSessions(getSession)
+				done(func(source *ledger.Submission) *submission.Opened {
+					if source.GetReplyingCluster() != s.worker.cluster {
+						return key.opener.OpenWith(source, getRequestSession)
+					}
+					return key.opener.OpenWith(source, getSession)
+				})
 			},
 		)
 	}
 	return nil
+}
+
+// underivedSession stands for a session that protects only another cluster's replies. It has no keys.
+var underivedSession = new(seal.Session)
+
+// acceptUnderivedSessions only validates an encapsulation that getSession lacks. An invalid one
+// keeps its submission from executing at the replying cluster, and so must do that everywhere.
+func acceptUnderivedSessions(getSession sessionkeys.SessionFunc) sessionkeys.SessionFunc {
+	return func(encapsulation seal.Encapsulation) *seal.Session {
+		if session := getSession(encapsulation); session != nil || thresholddh.ParseBase(encapsulation) == nil {
+			return session
+		}
+		return underivedSession
+	}
 }
 
 // resolveCommitted is ResolveSessions for encapsulations of the committed block with header.

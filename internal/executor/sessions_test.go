@@ -139,3 +139,31 @@ func TestExecutorServesEvictedSessionsOfUnstoredBlock(t *testing.T) {
 	lagging.Restart()
 	waitUntilDecrypted(lagging.GetID())
 }
+
+func TestOnlyTheReplyingClusterDerivesTheSessionsOfReplies(t *testing.T) {
+	const encapsulationCount = 5
+	w := newWorld(t, getFixture(), 1, maker)
+	valueCounts := map[ledger.NodeID]int{}
+	w.network.OnSend = func(from *simnet.Host, to ledger.NodeID, message *wire.Message) {
+		if from.GetID().Index() == 1 {
+			valueCounts[to] = max(valueCounts[to], len(message.GetExecutor().GetPartialValues().GetEncapsulations())/ledger.EncapsulationSize)
+		}
+	}
+	for index, isValid := range []bool{true, false} {
+		keys := [][]byte{formatKeyOnShard(w, 0, index), formatKeyOnShard(w, 1, index)}
+		draft := w.private.newDraft(maker, w.private.newTransaction(newPut(keys[0], []byte("1")), newPut(keys[1], []byte("1"))))
+		draft.ResultBytes = []int{(encapsulationCount - 1) * ledger.BytesPerEncapsulation}
+		r := w.private.sealDraft(draft)
+		if !isValid {
+			clear(require.Value(ledger.ParseSubmission(w.private.collection, r.Encoded)).Body.Encapsulation[(encapsulationCount-1)*ledger.EncapsulationSize:])
+		}
+		w.commitBlock(w.private, r)
+		w.waitUntilIdle()
+		for shard, expectedCount := range []int{encapsulationCount, 1} {
+			id := getExecutorID(shard, 0)
+			if exists := w.readRecord(w.private, id, keys[shard]).Exists; exists != isValid || valueCounts[id] != expectedCount {
+				t.Errorf("shard %d has exists=%t and %d sessions, expected %t and %d", shard, exists, valueCounts[id], isValid, expectedCount)
+			}
+		}
+	}
+}

@@ -23,6 +23,7 @@ var submissionMutations = []mutation{
 	disable("Staging: every part exists", "internal/executor/apply/transaction.go", "s.lacksStagedValues(t)"),
 	disable("Staging: readers get the values", "internal/executor/plan/staging.go", "slices.ContainsFunc(part.KeyIndexes, isRead)"),
 	{"Staging: a part's digest covers its values", "internal/contract/staging.go", "sha256.Sum256(value)", "sha256.Sum256(nil)"},
+	{"Sessions: an underived one is validated", "internal/executor/sessions.go", "thresholddh.ParseBase(encapsulation) == nil", "thresholddh.PointSize == 0"},
 	disable("Reply: within its reservation", "internal/submission/reply.go", "requiredBytes > o.GetReservedBytes(index)"),
 	{"Reservations: within the envelope's", "internal/submission/reservation.go", "last.Start <= last.End", "last.Start >= 0"},
 	{"Session: ends after 16 KiB", "internal/submission/session.go", "s.remainingBytes -= byteCount", ""},

@@ -66,9 +66,31 @@ func removeDuplicates(list []seal.Encapsulation) []seal.Encapsulation {
 	})
 }
 
+// selectNeeded returns the encapsulations of g without those that protect only another cluster's replies.
+func (s *Stage) selectNeeded(g *group, encapsulations []seal.Encapsulation) []seal.Encapsulation {
+	countNeeded := func(source *ledger.Submission) int {
+		if source.GetReplyingCluster() == s.Cluster {
+			return source.CountEncapsulations()
+		}
+		return min(ledger.CountRequiredEncapsulations(len(source.Body.Ciphertext)), source.CountEncapsulations())
+	}
+	if !slices.ContainsFunc(g.submissions, func(entry plan.Submission) bool {
+		return countNeeded(entry.Source) < entry.Source.CountEncapsulations()
+	}) {
+		return encapsulations
+	}
+	isNeeded := map[seal.Encapsulation]bool{}
+	for _, entry := range g.submissions {
+		for index := range countNeeded(entry.Source) {
+			isNeeded[entry.Source.GetEncapsulation(index)] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(encapsulations), func(encapsulation seal.Encapsulation) bool { return !isNeeded[encapsulation] })
+}
+
 func (s *Stage) resolveSessions(g *group, encapsulations []seal.Encapsulation) {
 	s.isResolving = true
-	g.lease = s.Keys.ResolveSessions(g.header, encapsulations, func(open OpenFunc) {
+	g.lease = s.Keys.ResolveSessions(g.header, s.selectNeeded(g, encapsulations), func(open OpenFunc) {
 		g.open = open
 		if !s.isResolving {
 			s.handleProgress()
