@@ -29,3 +29,8 @@ In `BenchmarkBlock`, sessions took 42% of an executor's time for pallets, and ha
 
 **Costs.** A staged transaction takes two round trips, so only those with 32 KiB of values are staged. Executors keep both copies in their history. Each part takes a position.
 Shards wait for each other's values, which a transaction of plain puts did not need. A call's arguments are never staged, since every executing shard needs them.
+The 16 MiB of a section go to its first transactions, so a faulty client can make the others send complete ones.
+
+An independent model-written review found no divergence. It asked for the tests with one shard, and with a shard that lags past the values' expiry.
+
+**Sessions of replies.** Every shard of every member also derived a session for each 16 KiB that a read had reserved. Now only the replying cluster does.

@@ -172,11 +172,11 @@ func (l *testLog) appendBlock(requests []*request) (batches []*ledger.Batch) {
 }
 
 func (l *testLog) executeSerially(draft *submission.Draft, keyEpoch uint32, transaction *contract.Transaction, position uint64) *wire.Outcome {
+	shard, isCrossShard := transaction.Locate(l.Parameters.ShardCount)
 	if transaction.Staging != nil {
 		transaction = transaction.Staging.Complete
 	}
 	outcome := &wire.Outcome{TransactionDigest: transaction.Digest[:], Position: position}
-	shard, isCrossShard := transaction.Locate(l.Parameters.ShardCount)
 	switch {
 	case keyEpoch != l.header.KeyEpoch:
 		outcome.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_NOT_EXECUTED, Reason: wire.Reason_REASON_WRONG_KEY_EPOCH}

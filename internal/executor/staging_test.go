@@ -1,13 +1,16 @@
 package executor
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
@@ -105,5 +108,36 @@ func TestStagingIsMalformedInFormat2(t *testing.T) {
 	staged := w.private.newPallet(0).Stage()
 	for _, result := range w.executeBlock(w.private, w.private.sealTransactions(append(staged.BuildStagedValues(w.Parameters.ShardCount), staged)...)...) {
 		w.requireResult("format 2", result, wire.Verdict_VERDICT_NOT_EXECUTED, wire.Reason_REASON_MALFORMED)
+	}
+}
+
+func TestStagedTransactionExecutesWithOneShard(t *testing.T) {
+	w := newWorld(t, newFixture(fastcrypto.NewSuite(), 1, 1<<30, 0), 1, maker)
+	staged := w.private.newPallet(0).Stage()
+	w.commitBlock(w.private, w.private.sealTransactions(append(staged.BuildStagedValues(1), staged)...)...)
+	w.checkAgainstModel()
+}
+
+// Shard 0 has the value and needs none of shard 1, so it runs ahead until its index has dropped the staged record.
+func TestLaggingShardGetsExpiredStagedValues(t *testing.T) {
+	require.SkipIfShort(t)
+	w := newWorld(t, getCheckpointFixture(), 1, maker)
+	source, mirror, value := formatKeyOnShard(w, 0, 0), formatKeyOnShard(w, 1, 1), bytes.Repeat([]byte("v"), 32<<10)
+	laggingIDs := w.Parameters.ListExecutors(getExecutorID(1, 0).Cluster())
+	for _, id := range laggingIDs {
+		w.network.FindHost(id).Crash()
+	}
+	staged := w.all.newTransaction(newPut(source, value)).Stage()
+	w.commitBlock(w.all, w.all.sealTransactions(staged.BuildStagedValues(2)[0], staged, w.all.newTransaction(newCopy(0, source, mirror)))...)
+	w.advanceLogTime(36*time.Hour, 24)
+	if slices.Contains(w.listPositions(0, records.NamespaceExpiring, nil, nil), 1) {
+		t.Fatalf("the index still has the staged record, with the status %+v", w.getStatus(getExecutorID(0, 0), "all"))
+	}
+	for _, id := range laggingIDs {
+		w.network.FindHost(id).Restart()
+	}
+	w.waitUntilIdle()
+	if actual := w.readRecord(w.all, laggingIDs[0], mirror).Data; !bytes.Equal(actual, value) {
+		t.Errorf("shard 1 has copied %d bytes, expected the staged value", len(actual))
 	}
 }

@@ -67,6 +67,9 @@ func (l SessionList) OpenRequest(buffer *RequestBuffer, counter uint64, cipherte
 	nonce, plaintext := buffer.prepareOutput(counter, len(ciphertext))
 	for index := 0; len(ciphertext) > 0; index++ {
 		size := min(len(ciphertext), SessionBytes)
+		if l[index].requestCipher == nil {
+			return nil, fmt.Errorf("session %d of the request has no keys", index)
+		}
 		var err error
 		if plaintext, err = l[index].requestCipher.Open(plaintext, nonce, ciphertext[:size], additionalData); err != nil {
 			return nil, fmt.Errorf("open segment %d of the request with counter %d: %w", index, counter, err)
