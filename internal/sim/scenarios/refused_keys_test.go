@@ -7,9 +7,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -132,4 +134,42 @@ func TestEmptiedOrdererStartsAtRenewedAnchor(t *testing.T) {
 		s.requireTrue(*backfillCount > 0, "the emptied orderer has started at the genesis")
 		s.auditLog(collection)
 	})
+}
+
+// The emptied voter hears only the faulty orderer, which answers its request with a block that three refused keys have finalized.
+func TestKnownBugQuorumOfRetiredKeysCertifiesEarlierBlock(t *testing.T) {
+	s := &scenario{World: require.Value(sim.NewWorld(0, newTopology(2, "a"), sim.Options{})), t: t, delivered: map[ledger.CollectionID][]*ledger.Header{}}
+	collection := s.FindCollection("a")
+	seat, member := collection.Committee[0], s.Consortium.GetMember(1)
+	sections, _ := s.Parameters.SummarizeSections(nil, ledger.NewGenesisHeader(collection).GetRules())
+	header := s.Parameters.NewHeader(ledger.NewGenesisHeader(collection), &wire.Header{Term: consensus.FirstTerm, TimestampNs: 1, Sections: sections})
+	ballot := consensus.Ballot{Kind: wire.VoteKind_VOTE_KIND_FINALIZE, Round: consensus.Round{Term: header.Term, Height: 1}, Hash: header.Hash}
+	certificate := ballot.BuildVotes()
+	for index, seed := range member.Clusters[seat.Shard].OrdererSeeds[:3] {
+		signature := require.Value(member.Directory.Suite.NewSigner(seed)).Sign(ballot.Frame(collection.ID))
+		certificate.Signatures = append(certificate.Signatures, &wire.Signature{Signer: uint32(seat.Orderer(index)), Signature: signature})
+	}
+	s.recordDeliveries(collection)
+	s.startNodes()
+	s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
+	s.replaceFirstOrderers(collection, seat, 3)
+	s.refuseRetiredKeys()
+	s.awaitEpoch(collection, 3)
+
+	victim := s.GetNode(seat.Orderer(3))
+	s.Network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
+		switch {
+		case to.GetID() != victim.ID || message.GetAnchor() != nil:
+		case from.GetID() != seat.Orderer(2):
+			return false
+		case message.GetStatus() != nil:
+			message.GetStatus().Certificates = []*wire.Votes{certificate}
+		case message.GetBlocks() != nil:
+			message.GetBlocks().Blocks = []*wire.Block{{Header: header.Encoded, Certificate: certificate}}
+		}
+		return true
+	}
+	s.requireTrue(victim.EraseDisk(), "the fault bound is reached")
+	victim.Restart()
+	require.ExpectFailure(t, s.RunFor(10*time.Second), "orderer3 committed block 1 of a: an honest orderer committed a different block")
 }
