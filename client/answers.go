@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -24,8 +25,7 @@ func (t *route) handleAnswers(from *link, answers []submission.Answer) {
 	answered, replyCount := make([]answeredRequest, 0, len(answers)), 0
 	t.mutex.Lock()
 	for _, answer := range answers {
-		if r := t.findRequest(answer.SubmissionId); r != nil && r.answeredBy&from.bit == 0 {
-			r.answeredBy |= from.bit
+		if r := t.findRequest(answer.SubmissionId); r != nil && r.claimAnswer(from, answer) {
 			answered, replyCount = append(answered, answeredRequest{request: r, answer: answer}), replyCount+len(r.calls)
 		}
 	}
@@ -50,9 +50,28 @@ func (t *route) handleAnswers(from *link, answers []submission.Answer) {
 	})
 }
 
+// claimAnswer reports whether r accepts answer. An unverified answer is counted separately: a filter may have forged it,
+// so it must neither displace the orderer's verified answer nor suspend the timeout.
+func (r *request) claimAnswer(from *link, answer submission.Answer) bool {
+	senders := &r.answeredBy
+	if answer.IsUnverified {
+		senders = &r.forwardedBy
+	}
+	isNew := *senders&from.bit == 0
+	*senders |= from.bit
+	return isNew
+}
+
+// discardAnswers blames the orderer, unless cause is an invalid signature that it has not verified.
 func (t *route) discardAnswers(from *link, answered []answeredRequest, cause error) {
 	for _, each := range answered {
-		t.handleInvalidReceipts(each.request, from, cause)
+		if !each.answer.IsUnverified || !errors.Is(cause, errInvalidSignature) {
+			t.handleInvalidReceipts(each.request, from, cause)
+			continue
+		}
+		t.mutex.Lock()
+		each.forwardedBy &^= from.bit
+		t.mutex.Unlock()
 	}
 }
 

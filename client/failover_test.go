@@ -48,6 +48,7 @@ func TestFailoverFromFaultyOrderer(t *testing.T) {
 	for name, behavior := range map[string]submissiontest.Behavior{
 		"silence":           submissiontest.WithholdReply,
 		"invalid signature": modifyReceipts(func(r *wire.Receipts) { r.Signature[20] ^= 1 }),
+		"only unverified":   modifyReceipts(func(r *wire.Receipts) { r.Signature[20], r.IsUnverified = r.Signature[20]^1, true }),
 		"invalid reply":     modifyReceipts(func(r *wire.Receipts) { r.Replies[0][20] ^= 1 }),
 		"no reply":          modifyReceipts(func(r *wire.Receipts) { r.Replies = nil }),
 		"malformed":         submissiontest.RejectWith(wire.RejectionReason_REJECTION_REASON_MALFORMED),
@@ -60,7 +61,7 @@ func TestFailoverFromFaultyOrderer(t *testing.T) {
 				client := cluster.client
 				_, submissionCount := corruptFirstOrderer(cluster.Cluster, behavior)
 				result := requireStatus(t, submitAsync(t.Context(), client, increment), StatusApplied)
-				if elapsed := time.Since(result.SentAt); (elapsed >= initialTimeout) != (name == "silence") {
+				if elapsed := time.Since(result.SentAt); (elapsed >= initialTimeout) != (name == "silence" || name == "only unverified") {
 					t.Errorf("failover took %s", elapsed)
 				}
 				requireCounter(t, client, 1)

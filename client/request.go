@@ -61,6 +61,8 @@ type request struct {
 	failedBy, permanentlyRejectedBy, rejectedAsRevokedBy ordererSet
 	// answeredBy holds the orderers whose receipts are being verified.
 	answeredBy ordererSet
+	// forwardedBy holds the orderers whose unverified answer is being checked.
+	forwardedBy ordererSet
 	// isAwaitingMinimum is set if the last rejection was ReasonMinimumNotReached.
 	isAwaitingMinimum bool
 	delayCount        int

@@ -190,6 +190,7 @@ func (t *route) handleInvalidReceipts(r *request, from *link, cause error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	r.answeredBy &^= from.bit
+	r.forwardedBy &^= from.bit
 	if t.requests[r.sealed.ID] == r && r.link == from {
 		t.failOver(r, now)
 	}

@@ -48,7 +48,7 @@ func countSharingAnswers(answers []*wire.Receipts) int {
 func buildBundleReceipts(tree *merkle.Tree, answers []*wire.Receipts) *wire.BundleReceipts {
 	shared := &wire.BundleReceipts{
 		Statement: answers[0].Statement, Signature: answers[0].Signature, KeyCertificate: answers[0].KeyCertificate,
-		Answers: make([]*wire.Receipts, len(answers)),
+		IsUnverified: answers[0].IsUnverified, Answers: make([]*wire.Receipts, len(answers)),
 	}
 	entries, indexes := make([]wire.Receipts, len(answers)), make([]int, 0, MaxRepliesPerMultiproof)
 	for index, answer := range answers {

@@ -231,7 +231,8 @@ func (c *Client) handleAnswer(from ledger.NodeID, answer *wire.Receipts) {
 	receipts, err := a.sealed.VerifyReceipts(w.GetDirectory(c.Company), answer)
 	if err != nil {
 		w.Counters["client/invalid receipt"]++
-		if w.isHonest(from) {
+		hasFaultyFilter := slices.ContainsFunc(w.Parameters.ListInnerNeighbors(from), func(id ledger.NodeID) bool { return !w.isHonest(id) })
+		if isForgeable := answer.IsUnverified && hasFaultyFilter; w.isHonest(from) && !isForgeable {
 			w.ReportViolation("%s sent an invalid receipt: %w", from, err)
 		}
 		return

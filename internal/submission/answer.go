@@ -36,6 +36,7 @@ func ListAnswers(message *wire.Message) []Answer {
 	answers := make([]Answer, len(shared.Answers))
 	for index, receipts := range shared.Answers {
 		receipts.Statement, receipts.Signature, receipts.KeyCertificate = statement, signature, certificate
+		receipts.IsUnverified = shared.IsUnverified
 		answers[index] = Answer{Receipts: receipts, hasValidPaths: err == nil, multiproofErr: err}
 	}
 	return answers

@@ -2065,8 +2065,10 @@ type Receipts struct {
 	Paths   [][]byte `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
 	// The encoded ReleaseKeyCertificate of the cluster's release key. Empty for its first key.
 	KeyCertificate []byte `protobuf:"bytes,10,opt,name=key_certificate,json=keyCertificate,proto3" json:"key_certificate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The orderer has not verified the signature. If that is invalid, it sends a verified copy later. Since wire version 3.
+	IsUnverified  bool `protobuf:"varint,11,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipts) Reset() {
@@ -2148,6 +2150,13 @@ func (x *Receipts) GetKeyCertificate() []byte {
 	return nil
 }
 
+func (x *Receipts) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
+}
+
 // BundleReceipts proves up to 256 replies of one bundle together.
 type BundleReceipts struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2159,6 +2168,7 @@ type BundleReceipts struct {
 	Multiproof []byte `protobuf:"bytes,4,opt,name=multiproof,proto3" json:"multiproof,omitempty"`
 	// As in Receipts.
 	KeyCertificate []byte `protobuf:"bytes,5,opt,name=key_certificate,json=keyCertificate,proto3" json:"key_certificate,omitempty"`
+	IsUnverified   bool   `protobuf:"varint,6,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2226,6 +2236,13 @@ func (x *BundleReceipts) GetKeyCertificate() []byte {
 		return x.KeyCertificate
 	}
 	return nil
+}
+
+func (x *BundleReceipts) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
 }
 
 // Rejection says that an orderer did not admit a submission.
@@ -2438,7 +2455,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x12requested_sequence\x18\f \x01(\x04R\x11requestedSequence\x12'\n" +
 	"\x0frequested_count\x18\x0f \x01(\rR\x0erequestedCount\x12!\n" +
 	"\fomit_batches\x18\r \x01(\bR\vomitBatches\x12\x16\n" +
-	"\x06repeat\x18\x0e \x01(\bR\x06repeat\"\xe5\x01\n" +
+	"\x06repeat\x18\x0e \x01(\bR\x06repeat\"\x8a\x02\n" +
 	"\bReceipts\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\fR\fsubmissionId\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x1c\n" +
@@ -2448,7 +2465,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\areplies\x18\x05 \x03(\fR\areplies\x12\x14\n" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\x12'\n" +
 	"\x0fkey_certificate\x18\n" +
-	" \x01(\fR\x0ekeyCertificate\"\xc4\x01\n" +
+	" \x01(\fR\x0ekeyCertificate\x12#\n" +
+	"\ris_unverified\x18\v \x01(\bR\fisUnverified\"\xe9\x01\n" +
 	"\x0eBundleReceipts\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12-\n" +
@@ -2456,7 +2474,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"multiproof\x18\x04 \x01(\fR\n" +
 	"multiproof\x12'\n" +
-	"\x0fkey_certificate\x18\x05 \x01(\fR\x0ekeyCertificate\"d\n" +
+	"\x0fkey_certificate\x18\x05 \x01(\fR\x0ekeyCertificate\x12#\n" +
+	"\ris_unverified\x18\x06 \x01(\bR\fisUnverified\"d\n" +
 	"\tRejection\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\fR\fsubmissionId\x122\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1a.cordon.v1.RejectionReasonR\x06reason*?\n" +

@@ -94,6 +94,8 @@ var mutations = []mutation{
 	{"Delivery: sections match the header", "internal/ledger/header.go", "bytes.Equal(actual.Digest, expected.Digest)", "true"},
 	disable("Stable checkpoint: the own cluster's", "internal/ledger/release.go", "attester != cluster"),
 	{"Orderer verifies releases", "internal/orderer/receipts/verifier.go", "v.applyVerdict(pending, verdicts[index])", "v.applyVerdict(pending, verdicts[index] || true)"},
+	{"Orderer forwards nothing from a filter that has lied", "internal/orderer/receipts/verifier.go", " && v.suspendedAt[received.sender.Index()].IsZero()", ""},
+	{"A forged copy does not consume the receipt", "internal/orderer/admission/intake.go", "answered.forwardedCopy != copyNumber", "answered.forwardedCopy == 0"},
 	{"Orderer trusts only a whole row", "internal/orderer/receipts/verifier.go", "== len(v.filters)", "> 0"},
 
 	// The firewall.

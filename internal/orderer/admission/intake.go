@@ -285,12 +285,29 @@ func (in *Intake) HasWaiters() bool { return len(in.waiters.waitersByID) > 0 }
 // IsAwaited reports whether a client awaits the replies to a submission.
 func (in *Intake) IsAwaited(id ledger.SubmissionID) bool { return in.waiters.waitersByID[id] != nil }
 
-// RemoveWaiters returns the connections that await the replies to a submission, and frees their quota.
-func (in *Intake) RemoveWaiters(id ledger.SubmissionID) (clients []ledger.NodeID) {
+// MarkForwarded returns the connections that may be sent the replyCount unverified replies to a submission, from the bundle
+// copy with the positive number copyNumber. A waiter gets at most one such copy. isComplete is false if a waiter was omitted.
+func (in *Intake) MarkForwarded(id ledger.SubmissionID, replyCount int, copyNumber uint64) (clients []ledger.NodeID, isComplete bool) {
+	awaiting := in.waiters.waitersByID[id]
+	for _, each := range awaiting {
+		if each.forwardedCopy == 0 && each.usage.transactionCount == replyCount && in.env.GetWireVersion(each.client) >= wire.Version3 {
+			each.forwardedCopy, clients = copyNumber, append(clients, each.client)
+		}
+	}
+	isComplete = len(clients) == len(awaiting)
+	slices.Sort(clients)
+	return slices.Compact(clients), isComplete
+}
+
+// RemoveWaiters frees the quota of the connections that await the replies to a submission. It
+// returns those that have not been sent the verified bundle copy with the positive number copyNumber.
+func (in *Intake) RemoveWaiters(id ledger.SubmissionID, copyNumber uint64) (clients []ledger.NodeID) {
 	for in.IsAwaited(id) {
 		answered := in.waiters.waitersByID[id][0]
 		in.waiters.remove(answered)
-		clients = append(clients, answered.client)
+		if answered.forwardedCopy != copyNumber {
+			clients = append(clients, answered.client)
+		}
 	}
 	slices.Sort(clients)
 	return slices.Compact(clients)

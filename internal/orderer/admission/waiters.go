@@ -20,8 +20,10 @@ type waiter struct {
 	// reservedBytes is what the submission reserves for its results.
 	reservedBytes int
 	// height is the block that holds the submission, or zero until that is delivered.
-	height    uint64
-	isRemoved bool
+	height uint64
+	// forwardedCopy identifies the unverified copy of a bundle that the client has been sent, or is zero.
+	forwardedCopy uint64
+	isRemoved     bool
 }
 
 // waiters holds the unanswered submissions. No timeout removes one that executors may still

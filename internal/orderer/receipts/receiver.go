@@ -24,8 +24,10 @@ const (
 type Waiters interface {
 	HasWaiters() bool
 	IsAwaited(id ledger.SubmissionID) bool
-	// RemoveWaiters returns the connections that await the replies to a submission.
-	RemoveWaiters(id ledger.SubmissionID) []ledger.NodeID
+	// MarkForwarded returns the connections that accept unverified replies to a submission, and whether those are all that await it.
+	MarkForwarded(id ledger.SubmissionID, replyCount int, copyNumber uint64) (clients []ledger.NodeID, isComplete bool)
+	// RemoveWaiters returns the connections that await the replies to a submission, except those marked with copyNumber.
+	RemoveWaiters(id ledger.SubmissionID, copyNumber uint64) []ledger.NodeID
 	// GetAnsweredHeight returns the last block that the executors are known to have passed.
 	GetAnsweredHeight() uint64
 	// GetFirstAwaitedHeight returns the lowest block whose replies a client may await.
@@ -117,7 +119,7 @@ func (r *Receiver) HandleRelease(filter ledger.NodeID, message *wire.Release) er
 	}
 	received := &release{
 		statement: statement, key: key, signature: bytes.Clone(message.Signature), byteCount: len(message.Body),
-		sender: filter, receivedAt: r.env.Now(),
+		sender: filter, receivedAt: r.env.Now(), number: r.verifier.takeCopyNumber(),
 	}
 	if !statement.IsCheckpoint() {
 		return r.handleBundle(received, message.Body)
@@ -130,13 +132,17 @@ func (r *Receiver) HandleRelease(filter ledger.NodeID, message *wire.Release) er
 
 func (r *Receiver) handleBundle(received *release, body []byte) error {
 	var err error
-	if pending := r.verifier.findCopy(received); pending != nil && pending.bundle != nil {
+	pending := r.verifier.findCopy(received)
+	if pending != nil && pending.bundle != nil {
 		received.bundle = pending.bundle
 	} else if received.bundle, err = r.decodeIfAwaited(received.statement, body); err != nil {
 		return err
 	}
 	switch {
 	case received.bundle != nil:
+		if pending == nil && r.verifier.canForward(received) {
+			r.forwardReceipts(received)
+		}
 		r.verifier.verify(received, r.handleVerified)
 	case received.statement.Height > r.waiters.GetAnsweredHeight():
 		r.addUnawaited(received)

@@ -21,6 +21,10 @@ const (
 	maxSignatureBytes     = 256
 	// suspensionPeriod is how long a filter is ignored after an invalid signature.
 	suspensionPeriod = 10 * time.Second
+	// maxForwardedBytes bounds a bundle whose replies reach clients unverified. A larger one takes longer than its pairing.
+	maxForwardedBytes = 1 << 20
+	// forwardedGracePeriod is the wait for the other copies of a bundle that all of its clients already have.
+	forwardedGracePeriod = 12 * time.Millisecond
 )
 
 // release is one filter's copy of a release.
@@ -33,6 +37,10 @@ type release struct {
 	receivedAt time.Time
 	// bundle matches the statement. It is set only if a client awaits one of its replies.
 	bundle *wire.Bundle
+	// number is positive, and unique in this process.
+	number uint64
+	// isForwarded means that every client that awaited a reply has been sent this copy.
+	isForwarded bool
 }
 
 func (r *release) isCopyOf(other *release) bool {
@@ -56,10 +64,12 @@ type Verifier struct {
 	filters        []ledger.NodeID
 	getGracePeriod func() time.Duration
 
-	pending     []*unverifiedRelease
-	isRunning   bool
-	timer       node.Timer
-	suspendedAt []time.Time
+	pending   []*unverifiedRelease
+	isRunning bool
+	timer     node.Timer
+	// suspendedAt holds, by filter, the time of its last invalid signature, or the zero time.
+	suspendedAt    []time.Time
+	lastCopyNumber uint64
 }
 
 // NewVerifier returns a verifier of the releases that filters, the nodes of row 0, send under the current key.
@@ -82,6 +92,16 @@ func (v *Verifier) canAccept(filter ledger.NodeID) bool {
 	}
 	return releaseCount < maxUnverifiedReleases && byteCount < maxUnverifiedBytes &&
 		timing.GetRemaining(suspensionPeriod, v.suspendedAt[filter.Index()], v.env.Now()) == 0
+}
+
+func (v *Verifier) takeCopyNumber() uint64 {
+	v.lastCopyNumber++
+	return v.lastCopyNumber
+}
+
+// canForward reports whether clients may get received before its verification. The copy of a single filter needs none.
+func (v *Verifier) canForward(received *release) bool {
+	return len(v.filters) > 1 && received.byteCount <= maxForwardedBytes && v.suspendedAt[received.sender.Index()].IsZero()
 }
 
 // findCopy returns the pending copy of received, or nil.
@@ -110,11 +130,20 @@ func (v *Verifier) verify(received *release, onValid func(*release)) {
 	v.verifyOverdue()
 }
 
+// getWaitingTime returns the time until the first grace period of a pending release ends.
 func (v *Verifier) getWaitingTime() time.Duration {
+	gracePeriod, waitingTime := v.getGracePeriod(), forwardedGracePeriod
 	if slices.ContainsFunc(v.filters, v.env.IsLinkDown) {
-		return 0
+		gracePeriod = 0
 	}
-	return v.getGracePeriod()
+	for _, pending := range v.pending {
+		period := gracePeriod
+		if pending.isForwarded {
+			period = forwardedGracePeriod
+		}
+		waitingTime = min(waitingTime, timing.GetRemaining(period, pending.receivedAt, v.env.Now()))
+	}
+	return waitingTime
 }
 
 // verifyOverdue verifies, in one batch, the releases whose other copies are late.
@@ -122,8 +151,8 @@ func (v *Verifier) verifyOverdue() {
 	if v.isRunning || len(v.pending) == 0 {
 		return
 	}
-	if remaining := timing.GetRemaining(v.getWaitingTime(), v.pending[0].receivedAt, v.env.Now()); remaining > 0 {
-		node.StartTimer(v.timer, remaining)
+	if remaining := v.getWaitingTime(); remaining > 0 {
+		v.timer.Reset(remaining)
 		return
 	}
 	v.isRunning = true

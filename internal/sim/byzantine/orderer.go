@@ -60,7 +60,7 @@ func HasReceipts(message *wire.Message) bool {
 	return message.GetReceipts() != nil || message.GetBundleReceipts() != nil
 }
 
-// installForgedReceipts sends a changed receipt, or the valid one of another submission.
+// installForgedReceipts sends a changed receipt as a verified one, or the valid one of another submission.
 func installForgedReceipts(n *Node) {
 	var earlier sample[*wire.Message]
 	n.OnSend = func(to ledger.NodeID, message *wire.Message) bool {
@@ -69,6 +69,7 @@ func installForgedReceipts(n *Node) {
 		}
 		forged := CloneMessage(message)
 		if shared := forged.GetBundleReceipts(); shared != nil {
+			shared.IsUnverified = false
 			mutateMessage(n.Random, shared)
 			n.Inject(forged, to)
 			return false
@@ -76,6 +77,7 @@ func installForgedReceipts(n *Node) {
 		if len(earlier) > 0 && n.drawOneIn(2) {
 			forged.Body = CloneMessage(drawElement(n.Random, earlier...)).Body
 		} else {
+			forged.GetReceipts().IsUnverified = false
 			mutateMessage(n.Random, forged.GetReceipts())
 		}
 		forged.GetReceipts().SubmissionId = message.GetReceipts().SubmissionId

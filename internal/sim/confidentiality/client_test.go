@@ -83,6 +83,9 @@ func (c *scriptedClient) handleMessage(_ ledger.NodeID, message *wire.Message) {
 	}
 	for _, answer := range answers {
 		receipts, err := c.sealed[ledger.SubmissionID(answer.SubmissionId)].VerifyReceipts(c.world.GetDirectory(c.company), answer.Receipts)
+		if err != nil && answer.IsUnverified {
+			continue // A filter has forged it, and a verified answer follows.
+		}
 		require.NoError(c.t, err)
 		receipt := &receipts[0]
 		c.receipts = append(c.receipts, fmt.Sprintf("%d:%d%v %s %x", message.Collection, receipt.Position, receipt.DependencyPositions, receipt.Result.Reason, wire.Encode(&receipt.Result)))
