@@ -144,7 +144,7 @@ func (r *releaseRelay) handleRelease(from ledger.NodeID, release *wire.Release) 
 		return nil
 	}
 	if entry := r.pending.addCopy(from.Index(), statement, release.Body, signature, previousSignature); entry != nil {
-		r.verifier.noteCopy(r, entry, statement.Height)
+		r.verifier.noteCopy(r, entry)
 	}
 	return nil
 }

@@ -16,20 +16,17 @@ const (
 	maxBatchBodyBytes = 4 << 20
 )
 
-// A verification starts at the latest this fraction of the delay before the deadline, and minVerificationLead.
 const (
-	verificationLeadDivisor = 3
-	minVerificationLead     = 4 * time.Millisecond
-	minPairingInterval      = minVerificationLead / 2
-	// maxVerificationWait exceeds every delay. A longer wait means that the clock has stepped back.
-	maxVerificationWait = 250 * time.Millisecond
+	// In the last row, a pairing waits at most maxShareWait after a release's quorum, and until minVerificationLead before its deadline.
+	maxShareWait        = 4 * time.Millisecond
+	minVerificationLead = 4 * time.Millisecond
+	minPairingInterval  = minVerificationLead / 2
 )
 
 // verifier schedules the verification of all collections' releases. One batch runs at a time.
 //
-// Nothing is gained by certifying a release long before its deadline. A release that needs a pairing therefore waits
-// until some deadline is near. By then the last executor's share has often made the pairing unnecessary, and
-// otherwise all waiting releases share one.
+// The time between a verification and the deadline absorbs the filter's own stalls, so a wait would lengthen every delay.
+// Only the last row waits briefly, because the last executor's share makes the pairing unnecessary.
 type verifier struct {
 	env       node.Env
 	certifier certifier
@@ -63,19 +60,15 @@ func newVerifier(env node.Env, certifier certifier, inner []ledger.NodeID) *veri
 	return v
 }
 
-// noteCopy reacts to a new copy in entry, which claims to be of the block at height.
-// One that makes no work costs no scan of the window.
-func (v *verifier) noteCopy(relay *releaseRelay, entry *pendingRelease, height uint64) {
+// noteCopy reacts to a new copy in entry. One that makes no work costs no scan of the window.
+func (v *verifier) noteCopy(relay *releaseRelay, entry *pendingRelease) {
 	now := v.env.Now()
-	verifyAt := now
-	if found, isDelivered := relay.findDeadline(height); isDelivered {
-		verifyAt = found.AcceptedAt.Add(found.Delay - max(found.Delay/verificationLeadDivisor, minVerificationLead))
-	}
-	// The earliest time counts, so that a false height cannot postpone the verification of an honest copy.
-	if entry.verifyAt.IsZero() || verifyAt.Before(entry.verifyAt) {
-		entry.verifyAt = verifyAt
-	}
 	if copies := v.selectCopies(entry); copies != nil {
+		// A quorum of shares includes an honest one, so its height is correct.
+		if entry.verifyAt.IsZero() && v.certifier.isCombining {
+			found, _ := relay.findDeadline(copies[0].statement.Height)
+			entry.verifyAt = now.Add(min(max(found.AcceptedAt.Add(found.Delay-minVerificationLead).Sub(now), 0), maxShareWait))
+		}
 		v.enqueueRelay(relay)
 		v.scheduleBatch(v.getWaitingTime(entry, copies, now))
 	} else {
@@ -92,7 +85,8 @@ func (v *verifier) noteChange(relay *releaseRelay) {
 // getWaitingTime returns how much longer the verification of entry's quorum may wait.
 func (v *verifier) getWaitingTime(entry *pendingRelease, copies []*releaseCopy, now time.Time) time.Duration {
 	remaining := max(entry.verifyAt.Sub(now), v.nextPairingAt.Sub(now))
-	if v.certifier.hasEveryShare(copies) || remaining > maxVerificationWait {
+	// A wait beyond maxShareWait means that the clock has stepped back.
+	if v.certifier.hasEveryShare(copies) || remaining > maxShareWait {
 		return 0
 	}
 	return max(remaining, 0)
@@ -147,7 +141,7 @@ func (v *verifier) findWork(relay *releaseRelay, isPairingDue bool) (*pendingRel
 
 // listRelaysWithPairings returns the queued relays with a quorum that needs a pairing, and the shortest time that one may wait.
 func (v *verifier) listRelaysWithPairings() (relays []*releaseRelay, waitingTime time.Duration) {
-	now, waitingTime := v.env.Now(), maxVerificationWait
+	now, waitingTime := v.env.Now(), maxShareWait
 	for _, relay := range v.queue {
 		needsPairing := false
 		for _, entry := range relay.pending.entries {

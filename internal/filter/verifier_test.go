@@ -30,7 +30,7 @@ func TestLastRowWaitsForLastShareBeforeDeadline(t *testing.T) {
 	}
 }
 
-func TestFalseHeightDoesNotPostponeVerification(t *testing.T) {
+func TestFirstRowVerifiesAtOnceDespiteFalseHeight(t *testing.T) {
 	w := newPacedWorld(t, 2, nil)
 	for _, executor := range w.directory.ListExecutors(testCluster) {
 		w.setHeightLimit(executor, 0, 0)
@@ -41,12 +41,11 @@ func TestFalseHeightDoesNotPostponeVerification(t *testing.T) {
 	f, honest := w.getFilter(testCluster.Filter(0, 0)), w.logs[0].releases[0]
 	f.HandleMessage(testCluster.Filter(1, 1), honest)
 	entry := f.collections[0].releases.pending.getFirstEntry()
-	expected := entry.verifyAt
 
 	forged := cloneMessage(honest)
 	forged.GetRelease().Statement = wire.Encode(&wire.Statement{Collection: honest.Collection, Company: 1, Sequence: 1, Height: 2, ReplyCount: 1})
 	f.HandleMessage(testCluster.Filter(1, 0), forged)
-	if entry.copies[0] == nil || !entry.verifyAt.Equal(expected) {
-		t.Errorf("the verification is due at %v, expected %v", entry.verifyAt, expected)
+	if entry.copies[0] == nil || !f.verifier.batchAt.Equal(w.Now()) {
+		t.Errorf("the verification is due at %v, expected %v", f.verifier.batchAt, w.Now())
 	}
 }

@@ -20,7 +20,6 @@ func init() {
 			"sendAt = g.roundUp(sendAt.Add(period/2+1), period)", "sendAt = RoundUp(certifiedAt, Resolution)"},
 		{"A miss lengthens the delay", "internal/filter/deadline/scheduler.go", "(revealed+surcharge)*costStepPerBit", "0"},
 		{"An overload slows the virtual queue", "internal/filter/deadline/queue.go", "logFactor * times[kind]", "0"},
-		{"A false height postpones no verification", "internal/filter/verifier.go", "verifyAt.Before(entry.verifyAt)", "true"},
 		{"Only bodies of delivered blocks are declined", "internal/filter/releases.go", "min(lowest, r.deliveredEnd)", "lowest"},
 		disable("A declined body is dropped", "internal/filter/departures.go", "released.statement.Height < r.firstBodyHeight"),
 		{"A later copy supplies a missing body", "internal/filter/pending.go", " && !p.certified.lacksBody()", ""},
