@@ -21,7 +21,7 @@ type features [termCount]float64
 
 // initialCosts, in nanoseconds per unit, are those of fast machines without a network. Misses raise them.
 var initialCosts = [termCount]float64{
-	termBlock: 3e6, termCrossSection: 1e6, termCheckpoint: 1e6, termTransactions: 10e3, termLoad: 15e3, termReservedBytes: 5,
+	termBlock: 3e6, termCrossSection: 1e6, termCheckpoint: 1e6, termTransactions: 4e3, termLoad: 15e3, termReservedBytes: 5,
 }
 
 const (
@@ -29,6 +29,9 @@ const (
 	minCostFactor, maxCostFactor = 0.5, 128
 	// bytesPerTransaction of requests or results count as one transaction.
 	bytesPerTransaction = 1024
+	// Beyond maxLinearLoad, the load's term grows with its square root, so that a rise of the load
+	// does not multiply the margin for stalls that have other causes.
+	maxLinearLoad = 100
 	// recentWorkLifetime is the time constant with which a block's transactions stop delaying later blocks.
 	recentWorkLifetime = 16 * time.Millisecond
 )
@@ -53,7 +56,8 @@ func (m *delayModel) addBlock(block Block) features {
 	m.load += (m.recentTransactions - m.load) * (1 - computeDecay(block.AcceptedAt.Sub(m.lastBlockAt), loadLifetime))
 	m.lastBlockAt = block.AcceptedAt
 	quantities := features{
-		termBlock: 1, termTransactions: m.recentTransactions, termLoad: m.load, termReservedBytes: float64(block.ReservedBytes),
+		termBlock: 1, termTransactions: m.recentTransactions, termReservedBytes: float64(block.ReservedBytes),
+		termLoad: m.load / math.Sqrt(1+m.load/maxLinearLoad),
 	}
 	if block.HasCrossSection {
 		quantities[termCrossSection] = 1
