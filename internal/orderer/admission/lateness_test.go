@@ -23,3 +23,15 @@ func TestIntervalFollowsWaitsForACore(t *testing.T) {
 		t.Errorf("free cores give the interval %s, expected %s", interval, minBlockInterval)
 	}
 }
+
+func TestStallsOfOtherTenantsDoNotLengthenTheInterval(t *testing.T) {
+	var pacer Pacer
+	for range 100 {
+		for _, lateness := range []time.Duration{0, 0, 15 * time.Millisecond} {
+			pacer.AddLateness(lateness)
+		}
+	}
+	if interval := pacer.GetBlockInterval(false); interval != minBlockInterval {
+		t.Errorf("stalls in a third of the samples give the interval %s, expected %s", interval, minBlockInterval)
+	}
+}

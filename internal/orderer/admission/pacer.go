@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/timing"
@@ -30,7 +29,7 @@ const (
 	// different leaders then share wake-ups, socket writes, syncs and pairings. See journal/one-machine.md.
 	minAlignedInterval = 120 * time.Millisecond
 
-	// latencySampleCount is the number of recent blocks whose median is medianFirewallLatency.
+	// latencySampleCount is the number of recent blocks in the median of the firewall latency.
 	latencySampleCount = 64
 	// sharedLatencySampleCount is lower, since one collection takes longer to supply its samples.
 	sharedLatencySampleCount = 32
@@ -43,14 +42,11 @@ const (
 	maxUnloadedLatency = 80 * time.Millisecond
 	queueingWeight     = 5
 
-	// A timer that is on average later than maxUnloadedLateness has waited for a core. The interval is at least
-	// latenessWeight times the excess.
-	maxUnloadedLateness = 1500 * time.Microsecond
+	// If the median timer is later than maxUnloadedLateness, the process is short of cores. The interval is at least latenessWeight
+	// times the excess. A mean would also count the stalls that other tenants cause, which fewer blocks do not shorten.
+	maxUnloadedLateness = time.Millisecond
 	latenessWeight      = 20
-	// maxLatenessSample keeps one stall from counting as a shortage of cores.
-	maxLatenessSample = 20 * time.Millisecond
-	// latenessSmoothing is the number of recent samples that the average mostly depends on.
-	latenessSmoothing = 32
+	latenessSampleCount = 31
 
 	// pairingTime is about what a pairing takes on a busy machine.
 	pairingTime = 1500 * time.Microsecond
@@ -74,14 +70,12 @@ type Pacer struct {
 	countedCost  time.Duration
 	countedSince time.Time
 
-	// samples holds firewall latencies, each scaled to that of an empty block.
-	samples               [latencySampleCount]time.Duration
-	sampleCount           int
-	medianFirewallLatency time.Duration
+	// firewallLatency holds samples that are each scaled to an empty block.
+	firewallLatency slidingMedian
 
-	// averageLateness and HandleFirewallLatency are used only in the cluster's pacer.
-	averageLateness time.Duration
-	// HandleFirewallLatency, if set, receives each of the samples.
+	// lateness and HandleFirewallLatency are used only in the cluster's pacer.
+	lateness slidingMedian
+	// HandleFirewallLatency, if set, receives each sample of firewallLatency.
 	HandleFirewallLatency func(time.Duration)
 	// cluster is the pacer of all collections, if this one belongs to a single shared collection.
 	cluster *Pacer
@@ -93,7 +87,7 @@ func (p *Pacer) NewSharedPacer() *Pacer { return &Pacer{cluster: p} }
 
 // AddLateness records how late a timer has fired, which is how long this process has waited for a core.
 func (p *Pacer) AddLateness(lateness time.Duration) {
-	p.averageLateness += (min(lateness, maxLatenessSample) - p.averageLateness) / latenessSmoothing
+	p.lateness.addSample(min(lateness, time.Minute), latenessSampleCount)
 }
 
 // countBlock records a delivered block, of which this cluster executes the given batches and transactions.
@@ -129,20 +123,15 @@ func (p *Pacer) addSample(latency time.Duration, transactionCount int) {
 	if p.HandleFirewallLatency != nil {
 		p.HandleFirewallLatency(scaled)
 	}
-	p.samples[p.sampleCount%windowSize] = scaled
-	p.sampleCount++
-	// A median ignores a stall, which fewer blocks would not shorten.
-	sorted := p.samples
-	slices.Sort(sorted[:windowSize])
-	p.medianFirewallLatency = sorted[windowSize/2]
+	p.firewallLatency.addSample(scaled, windowSize)
 }
 
 // GetBlockInterval returns the interval that this cluster needs in a private or a shared collection.
 func (p *Pacer) GetBlockInterval(isShared bool) time.Duration {
 	idleFraction := 1 - p.utilization
 	costInterval := time.Duration(float64(minBlockInterval) / (idleFraction * idleFraction))
-	interval := min(max(costInterval, queueingWeight*(p.medianFirewallLatency-maxUnloadedLatency)), saturatedInterval)
-	interval = max(interval, latenessWeight*(cmp.Or(p.cluster, p).averageLateness-maxUnloadedLateness))
+	interval := min(max(costInterval, queueingWeight*(p.firewallLatency.median-maxUnloadedLatency)), saturatedInterval)
+	interval = max(interval, latenessWeight*(cmp.Or(p.cluster, p).lateness.median-maxUnloadedLateness))
 	if isShared {
 		return min(time.Duration(sharedIntervalFactor*float64(interval)), maxSharedInterval)
 	}
