@@ -55,14 +55,24 @@ type windowScan struct {
 	hasOverdue, hasUnsent   bool
 }
 
+// getSubmissionShare returns r's part of submissionCount. A dependency read has none, so that stalled ones do not close the window.
+func (r *request) getSubmissionShare() int {
+	if r.windowShare == 0 || r.dependencyIDs != "" {
+		return 0
+	}
+	return 1
+}
+
 func (t *route) enterWindow(r *request, now time.Time) {
 	r.windowShare = len(r.calls)
 	r.entry = t.window.bytes.addEntry(countTransferBytes(r.calls...), now)
 	t.window.inFlightCount += r.windowShare
+	t.window.submissionCount += r.getSubmissionShare()
 	t.window.peakCount = max(t.window.peakCount, t.window.inFlightCount)
 }
 
 func (t *route) leaveWindow(r *request) {
+	t.window.submissionCount -= r.getSubmissionShare()
 	t.window.inFlightCount -= r.windowShare
 	t.window.bytes.removeEntry(r.entry)
 	t.assignLink(r, nil)
@@ -177,6 +187,8 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 		}
 	}
 	t.removeRequest(r)
+	t.window.rates.recordAnswer(len(r.calls)-overBudgetCount, now)
+	t.window.resumeAfterRejections(sentAt, t.retries.latency.GetSmoothed())
 	t.window.recordAnswer(len(r.calls), overBudgetCount)
 	return true
 }

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -34,6 +37,72 @@ func TestWindowFollowsTheBudgetOfBlocks(t *testing.T) {
 			t.Logf("%d copies in %s", copyCount, elapsed)
 			if minElapsed := simulatedLatency * transactionCount / resultsPerBlock; copyCount > transactionCount*5/4 || elapsed > minElapsed*5/4 {
 				t.Errorf("%d transactions took %d copies and %s, where %s suffice", transactionCount, copyCount, elapsed, minElapsed)
+			}
+		})
+	})
+}
+
+// As with real orderers, everything is rejected while the oldest unanswered submission has waited too long.
+func TestWindowResumesAfterOverload(t *testing.T) {
+	const transactionCount, executionTime = 60_000, 250 * time.Microsecond
+	const pipelineDelay, maxBacklogAge = 100 * time.Millisecond, 300 * time.Millisecond
+	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+		type admission struct{ admittedAt, answeredAt time.Time }
+		var backlog []admission
+		var idleAt time.Time
+		var answerDelay time.Duration
+		c.runLocked(func() {
+			c.getDelay = func(int) (delay time.Duration) {
+				delay, answerDelay = answerDelay, 0
+				return delay
+			}
+		})
+		c.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
+			now := time.Now()
+			backlog = slices.DeleteFunc(backlog, func(each admission) bool { return !each.answeredAt.After(now) })
+			if len(backlog) > 0 && now.Sub(backlog[0].admittedAt) > maxBacklogAge {
+				return submissiontest.RejectWith(wire.RejectionReason_REJECTION_REASON_OVERLOADED)(orderer, received)
+			}
+			idleAt = now.Add(max(idleAt.Sub(now), 0) + time.Duration(received.Envelope.TransactionCount)*executionTime)
+			backlog = append(backlog, admission{now, idleAt.Add(pipelineDelay)})
+			answerDelay = idleAt.Sub(now) + pipelineDelay - simulatedLatency
+			return submissiontest.AnswerCorrectly(orderer, received)
+		})
+		startedAt, pending := time.Now(), make([]<-chan Result, transactionCount)
+		for index := range pending {
+			if pending[index] = submitAsync(t.Context(), c.client, increment); index%200 == 0 {
+				time.Sleep(100 * executionTime)
+			}
+		}
+		for _, results := range pending {
+			requireStatus(t, results, StatusApplied)
+		}
+		elapsed, minElapsed := time.Since(startedAt), transactionCount*executionTime
+		if t.Log(elapsed); elapsed > minElapsed*111/100 {
+			t.Errorf("%d transactions took %s, where %s suffice", transactionCount, elapsed, minElapsed)
+		}
+	})
+}
+
+func TestBurstOfManyIdentitiesSharesSignaturesWhileUnanswered(t *testing.T) {
+	const roundCount = 5
+	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+		requireReceipt(t, c.client, StatusApplied, "maker", Add("counter", 1))
+		c.runLocked(func() { c.getDelay = func(int) time.Duration { return 200 * time.Millisecond } })
+		var pending []<-chan Result
+		identities := c.newIdentities(minWindowSubmissions)
+		for range roundCount {
+			for _, identity := range identities {
+				pending = append(pending, submitAsync(t.Context(), identity, increment))
+			}
+			time.Sleep(30 * time.Millisecond)
+		}
+		for _, results := range pending {
+			requireStatus(t, results, StatusApplied)
+		}
+		c.runLocked(func() {
+			if count := c.submissionCounts[0]; count > 3*minWindowSubmissions {
+				t.Errorf("%d transactions took %d submissions, expected at most %d", len(pending), count, 3*minWindowSubmissions)
 			}
 		})
 	})

@@ -88,3 +88,18 @@ In 30 more runs with 16 KiB, that version left 72 to 615 puts unknown, and three
 at its deadline, although its bytes were still in the connection, and its answer was then discarded. Only requests that met their deadlines were sampled, so the longer the
 queue grew, the less the window saw of it. An abandoned request now stays in the window while the route receives answers, and its answer is a sample.
 In 24 runs, 819 to 843 puts had receipts and 40 to 65 were unknown.
+
+## The start and the end of an overload
+
+With three companies on four cores, hardly anything completed in the first 3 s of a burst. Each route sent up to 16,384 transactions with a signature each, and
+orderers reject only once those are queued. A route now has at most 512 submissions in flight, and as many more as it gets answered in a second. The others wait in the SDK, and share signatures.
+
+Rejections also continue until a backlog has drained, so the window fell far below what the cluster can hold. It now resumes at three quarters of the measured throughput times the latency.
+We expected that to matter most, but in `TestWindowResumesAfterOverload` it raises the executors' utilization only from 89% to 93%.
+
+One pair of runs of `workloads/overload/companies.json` on 32 cores compared both changes together. Runs on four cores were too noisy to separate them.
+
+| | Completed in the first burst, tx/s | In the second | Slowest light read, ms |
+|---|---|---|---|
+| Before | 76,900 | 106,400 | 1,496 |
+| After | 91,000 | 117,800 | 1,216 |
