@@ -2,27 +2,57 @@ package load
 
 import (
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"pinegate.example/cordon/internal/bench/history"
 	"pinegate.example/cordon/internal/bench/workload"
 )
 
 const (
+	// One queue for all goroutines limited the generator to about 200,000 arrivals per second.
+	recorderQueueCount = 32
 	// recorderQueueLength absorbs a slow write. Past it, recordEntry blocks.
-	recorderQueueLength = 1 << 18
+	recorderQueueLength = 1 << 15
 	flushInterval       = 50 * time.Millisecond
 	entriesPerWrite     = 2048
 )
 
+type entryQueue struct {
+	mutex   sync.Mutex
+	entries []*history.Entry
+	_       cpu.CacheLinePad
+}
+
+// addEntry returns false if the queue is full.
+func (q *entryQueue) addEntry(entry *history.Entry) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.entries) == recorderQueueLength {
+		return false
+	}
+	q.entries = append(q.entries, entry)
+	return true
+}
+
+func (q *entryQueue) takeEntries() []*history.Entry {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	taken := q.entries
+	q.entries = nil
+	return taken
+}
+
 // recorder writes the history and samples the written keys. It drains its
-// queue on a timer, so that an entry costs no wake-up and no system call.
+// queues on a timer, so that an entry costs no wake-up and no system call.
 type recorder struct {
 	writer    *history.Writer
 	onError   func(error)
-	queue     chan *history.Entry
+	queues    [recorderQueueCount]entryQueue
 	isStopped chan struct{}
 	loop      sync.WaitGroup
 
@@ -33,7 +63,7 @@ type recorder struct {
 func startRecorder(w *workload.Workload, output io.Writer, onError func(error)) *recorder {
 	r := &recorder{
 		writer: history.NewWriter(output), onError: onError, sample: newKeySample(w, workload.MaxReadbackKeys),
-		queue: make(chan *history.Entry, recorderQueueLength), isStopped: make(chan struct{}),
+		isStopped: make(chan struct{}),
 	}
 	r.loop.Go(func() {
 		ticker := time.NewTicker(flushInterval)
@@ -50,14 +80,18 @@ func startRecorder(w *workload.Workload, output io.Writer, onError func(error)) 
 	return r
 }
 
-func (r *recorder) recordEntry(entry *history.Entry) { r.queue <- entry }
+func (r *recorder) recordEntry(entry *history.Entry) {
+	for !r.queues[rand.N(recorderQueueCount)].addEntry(entry) {
+		time.Sleep(pollInterval)
+	}
+}
 
 func (r *recorder) flushQueue() {
 	r.flushMutex.Lock()
 	defer r.flushMutex.Unlock()
-	entries := make([]*history.Entry, len(r.queue))
-	for index := range entries {
-		entries[index] = <-r.queue
+	var entries []*history.Entry
+	for index := range r.queues {
+		entries = append(entries, r.queues[index].takeEntries()...)
 	}
 	var writers sync.WaitGroup
 	for part := range slices.Chunk(entries, entriesPerWrite) {
