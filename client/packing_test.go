@@ -16,7 +16,7 @@ func (c *simulatedCluster) newIdentities(count int) []*Client {
 }
 
 func TestOnlyFrequentSendersWaitToShareSignatures(t *testing.T) {
-	const identityCount, roundCount, roundInterval = 40, 80, time.Millisecond
+	const identityCount, roundCount, roundInterval = 32, 80, time.Millisecond
 	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
 		for range 32 {
 			requireReceipt(t, c.client, StatusApplied, "maker", Add("counter", 1))

@@ -23,7 +23,7 @@ const (
 	resumedRoundCount = 8
 	// A route may have minWindowSubmissions in flight, and as many more as are answered in a second. Orderers reject a sudden
 	// overload only after they have queued seconds of signature checks, whereas calls that wait in the route share signatures.
-	minWindowSubmissions = 512
+	minWindowSubmissions = 1024
 )
 
 // congestionWindow bounds the transactions of one route that are being signed or

@@ -101,7 +101,7 @@ func TestBurstOfManyIdentitiesSharesSignaturesWhileUnanswered(t *testing.T) {
 			requireStatus(t, results, StatusApplied)
 		}
 		c.runLocked(func() {
-			if count := c.submissionCounts[0]; count > 3*minWindowSubmissions {
+			if count := c.submissionCounts[0] + c.submissionCounts[1] + c.submissionCounts[2]; count > 3*minWindowSubmissions {
 				t.Errorf("%d transactions took %d submissions, expected at most %d", len(pending), count, 3*minWindowSubmissions)
 			}
 		})

@@ -92,12 +92,13 @@ In 24 runs, 819 to 843 puts had receipts and 40 to 65 were unknown.
 ## The start and the end of an overload
 
 With three companies on four cores, hardly anything completed in the first 3 s of a burst. Each route sent up to 16,384 transactions with a signature each, and
-orderers reject only once those are queued. A route now has at most 512 submissions in flight, and as many more as it gets answered in a second. The others wait in the SDK, and share signatures.
+orderers reject only once those are queued. A route now has at most 1,024 submissions in flight, and as many more as it gets answered in a second. The others wait in the SDK, and share signatures.
+The cost is one more round trip when an idle process starts with more than that.
 
 Rejections also continue until a backlog has drained, so the window fell far below what the cluster can hold. It now resumes at three quarters of the measured throughput times the latency.
 We expected that to matter most, but in `TestWindowResumesAfterOverload` it raises the executors' utilization only from 89% to 93%.
 
-One pair of runs of `workloads/overload/companies.json` on 32 cores compared both changes together. Runs on four cores were too noisy to separate them.
+One pair of runs of `workloads/overload/companies.json` on 32 cores compared both changes together, with a minimum of 512. Runs on four cores were too noisy to separate them.
 
 | | Completed in the first burst, tx/s | In the second | Slowest light read, ms |
 |---|---|---|---|

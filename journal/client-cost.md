@@ -82,3 +82,39 @@ These options were not built:
 - **Signing with one inversion for a whole flush** would save 4 µs, but means writing Ed25519 ourselves.
 - **One pairing product for a company's four clusters.** On `pinegate` we estimate 6,500 bundles per second, or 7 of the 48 cores.
   They rarely arrive together, so the product gains little unless bundles wait. A wait of 3 ms would save about 3 cores.
+
+## One process and one busy shard
+
+Offered 200,000 tx/s of `one-shard`, a 32-core machine completed 72,000 to 95,000 while two thirds of its cores were idle. We suspected the origin's event loop,
+the filters' loops, or the launcher's division of cores. **It was the SDK each time.** No orderer used more than 1.4 cores and no filter more than 0.5, so TLS and hashing stay on
+their event loops. The steps below lasted 4 s, and each row includes the kept changes above it.
+
+| Change | Runs | Completed of 160,000 tx/s | Kept |
+|---|---|---|---|
+| None: 16,384 transactions in flight, for about 200 ms each | 1 | 76,800 | |
+| Each flush goes to the next orderer | 1 | 89,200 | Only for busy routes |
+| A window of 65,536, with or without that, and with or without 16 processors per node | 4 | 1,200 to 41,300 | No |
+| Spreading, a window of up to 49,152, bounded scans and packing | 3 | 92,300 to 130,500 | Yes |
+| One multiproof for up to 256 replies | 3 | 110,400 to 117,200 | Yes |
+| An inbox before the route's mutex, and one lock for a message's answers. The orderers' vote log also became faster | 1 | 156,900 | Yes |
+
+**The larger window collapsed.** Every scan checked the context of each pending call under the route's mutex. With a backlog that was 23% of a profile, and on the large machine the nodes
+became idle. A scan now visits about 1,024 calls.
+
+**The mutex then limited the rate,** although the work under it was only a tenth of the profile. We inferred that from the orderers' CPU time: a backlog in the SDK would have filled the
+submissions and made them cheap, so the backlog had to be in the goroutines that submit.
+
+**Packing.** At 160,000 tx/s each of the 500 clients submits ten times per block, but a flush started at every 32nd request, so few calls shared a signature. Aligning flushes with the origin's batches
+would add no wait in the queue. We did not build it, because all signing and verification of a period would then follow its end. An identity instead collects calls for a sixth of the latency, and only if
+it expects another call in that time and many others do too. That adds 16 to 20 ms to the median at 80,000 tx/s. Clients that each submit rarely gain nothing, and still cost three verifications of about 13 µs.
+
+| CPU µs per transaction | Four orderers | Four filters | Generator |
+|---|---|---|---|
+| 40,000 tx/s, before | 110 to 134 | 28 to 44 | 73 to 95 |
+| 40,000 tx/s, with packing | 73 to 80 | 24 to 31 | 52 to 53 |
+| 80,000 tx/s, with packing | 33 to 39 | 12 to 14 | 35 to 39 |
+| 80,000 tx/s, with the multiproof too | 33 | 12 to 13 | 34 |
+
+**The multiproof saves only 1 to 2 µs at the client,** which already reused the hashes of the previous path. It stays for its bytes: a path in a block of 4,096 replies has 384, which is over twice a small reply.
+
+Above 200,000 tx/s the executors are the limit, at 3.7 cores each.
