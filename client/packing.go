@@ -13,7 +13,7 @@ const (
 	packingIntervalPerSender = 250 * time.Microsecond
 	// The interval is at most 1/packingIntervalDivisor of the route's latency, and at most maxPackingInterval.
 	packingIntervalDivisor = 6
-	maxPackingInterval     = 24 * time.Millisecond
+	maxPackingInterval     = 16 * time.Millisecond
 	// gapSmoothing is the number of recent calls that a sender's mean gap mostly depends on.
 	gapSmoothing = 8
 	// senderLifetime is how long a route remembers a sender without calls.

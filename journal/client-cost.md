@@ -106,7 +106,7 @@ submissions and made them cheap, so the backlog had to be in the goroutines that
 
 **Packing.** At 160,000 tx/s each of the 500 clients submits ten times per block, but a flush started at every 32nd request, so few calls shared a signature. Aligning flushes with the origin's batches
 would add no wait in the queue. We did not build it, because all signing and verification of a period would then follow its end. An identity instead collects calls for a sixth of the latency, and only if
-it expects another call in that time and many others do too. That adds 16 to 20 ms to the median at 80,000 tx/s. Clients that each submit rarely gain nothing, and still cost three verifications of about 13 µs.
+it expects another call in that time and many others do too. With a limit of 24 ms, as in all runs of this section, the median wait in the SDK was 16 to 21 ms at 80,000 tx/s. The limit is now 16 ms, half of the longest batch interval. Clients that each submit rarely gain nothing, and still cost three verifications of about 13 µs.
 
 | CPU µs per transaction | Four orderers | Four filters | Generator |
 |---|---|---|---|
