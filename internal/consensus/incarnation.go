@@ -3,7 +3,6 @@ package consensus
 import (
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -162,10 +161,14 @@ func (r *Replica) announceIncarnation() {
 
 // isIncarnationWitnessed reports whether a sufficient set of witnesses has synced the announced incarnation.
 func (r *Replica) isIncarnationWitnessed() bool {
-	answers := maps.Clone(r.quorumLoss.answers)
-	answers[r.Self] = r.buildOwnWitnessAnswer()
-	maps.DeleteFunc(answers, func(_ ledger.NodeID, answer witnessAnswer) bool {
-		return compareIncarnations(answer.incarnations.findIncarnation(r.Self), r.incarnations.announced) != 0
-	})
-	return r.hasWitnesses(answers, func(witnessAnswer) bool { return true })
+	answers := map[ledger.NodeID]witnessAnswer{}
+	for voter, answer := range r.quorumLoss.answers {
+		if voter != r.Self && compareIncarnations(answer.ownIncarnation, r.incarnations.announced) == 0 {
+			answers[voter] = answer
+		}
+	}
+	if compareIncarnations(r.incarnations.synced.findIncarnation(r.Self), r.incarnations.announced) == 0 {
+		answers[r.Self] = r.buildOwnWitnessAnswer()
+	}
+	return len(answers) > 2*r.committee.faults && r.hasWitnesses(answers, func(witnessAnswer) bool { return true })
 }

@@ -174,6 +174,7 @@ func (r *Replica) advanceJoining() {
 	if j.isVoting = j.hasKey && j.isCaughtUp && !r.needsWitnesses() && !j.isRejoinUnsynced; !j.isVoting {
 		return
 	}
+	clear(r.quorumLoss.answers) // Their size is quadratic in the voters.
 	r.sendReport()
 	// A saved block lacks the certificates for its check. If it needs this vote, the next term replaces it.
 	if r.rules.Voted.Term == r.rules.Term && r.rules.Voted.IsAfter(r.rules.Notarized) && !r.isVoteUnchecked {

@@ -33,7 +33,7 @@ type quorumLossState struct {
 	polledHeight uint64
 	// claimedAt holds the voters whose last Status stated that they are recovering, with its arrival time.
 	claimedAt map[ledger.NodeID]time.Time
-	// answers holds each voter's last answer since this replica started, while it recovers.
+	// answers holds each voter's last answer since this replica started, until it votes.
 	answers map[ledger.NodeID]witnessAnswer
 	// rejoinTerm follows the term of every forgotten vote, or is zero.
 	rejoinTerm uint64
@@ -44,6 +44,8 @@ type witnessAnswer struct {
 	term, syncedTerm uint64
 	notarized        Round
 	incarnations     IncarnationList
+	// ownIncarnation is this replica's in the incarnations of a peer's answer.
+	ownIncarnation *wire.Incarnation
 }
 
 // newWitnessAnswer retains no part of status, whose frame may be of any size.
@@ -140,7 +142,9 @@ func (r *Replica) noteRecoveryStatus(from ledger.NodeID, status *wire.Status) {
 		r.pollPeers()
 	}
 	if r.needsWitnesses() && status.AnswerTo == r.joining.nonce && !status.Ended && !r.isSuperseded(from, status) {
-		q.answers[from] = newWitnessAnswer(status)
+		answer := newWitnessAnswer(status)
+		answer.ownIncarnation = answer.incarnations.findIncarnation(r.Self)
+		q.answers[from] = answer
 	}
 	if status.Request == 0 || status.RejoinTerm <= r.syncedTerm {
 		return

@@ -65,10 +65,18 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		sessions: e.sessions, transfers: e.transfers, maintainer: e.maintainer,
 		quotas: newFirewallQuotas(directory.Parameters), siblingThrottle: peers.NewThrottle(env),
 	}
+	var ids []uint64
 	for _, collection := range directory.Collections {
+		ids = append(ids, uint64(collection.ID))
+	}
+	err = recordStore.OpenCollections(ids, func(index int, err error) error {
+		collection := directory.Collections[index]
 		// A restarted process can read unsynced state, which no checkpoint share may cover.
-		if err := recordStore.Sync(uint64(collection.ID)); err != nil {
-			return nil, fmt.Errorf("open collection %q: %w", collection.Name, err)
+		if err == nil {
+			err = recordStore.Sync(uint64(collection.ID))
+		}
+		if err != nil {
+			return fmt.Errorf("open collection %q: %w", collection.Name, err)
 		}
 		p, err := newPipeline(env, self, &worker{
 			directory: directory, collection: collection, cluster: self.Cluster(), store: recordStore,
@@ -80,10 +88,14 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 			},
 		}, shared)
 		if err != nil {
-			return nil, fmt.Errorf("collection %q: %w", collection.Name, err)
+			return fmt.Errorf("collection %q: %w", collection.Name, err)
 		}
 		e.pipelines = append(e.pipelines, p)
 		e.pipelinesByID[collection.ID] = p
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	for _, p := range e.pipelines {
 		p.supersets = make(map[ledger.CollectionID]*pipeline)

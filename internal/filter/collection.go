@@ -23,7 +23,7 @@ type collection struct {
 }
 
 func newCollection(f *Filter, descriptor *ledger.Collection) *collection {
-	outbox := &outbox{Env: f.env, ticker: f.ticker}
+	outbox := &outbox{Env: f.env, ticker: f.ticker, collectionIndex: len(f.collections)}
 	c := &collection{filter: f, descriptor: descriptor, outbox: outbox}
 	c.deliveries = newDeliveryRelay(f, descriptor, outbox, func(height uint64) {
 		f.anomalies.expected.addMessage(0)

@@ -47,7 +47,7 @@ func (r *releaseRelay) findQueueingEnd(height, logBytes uint64) time.Time {
 // requestTick requests the tick at which the next release leaves, if that release is certified.
 func (r *releaseRelay) requestTick() {
 	if entry, departure := r.planDeparture(); entry != nil {
-		r.ticker.requestTickAt(departure.SendAt)
+		r.ticker.requestTickAt(r.collectionIndex, departure.SendAt)
 	}
 }
 

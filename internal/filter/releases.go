@@ -23,6 +23,7 @@ type deadlineFinder func(height uint64) (found deadline.Deadline, isDelivered bo
 type releaseRelay struct {
 	directory         *ledger.Directory
 	collection        ledger.CollectionID
+	collectionIndex   int
 	cluster           ledger.ClusterID
 	ticker            *ticker
 	verifier          *verifier
@@ -61,7 +62,7 @@ type releaseRelay struct {
 
 func newReleaseRelay(f *Filter, collection ledger.CollectionID, outbox *outbox, findDeadline deadlineFinder) *releaseRelay {
 	r := &releaseRelay{
-		directory: f.directory, collection: collection, cluster: f.cluster, ticker: f.ticker, verifier: f.verifier,
+		directory: f.directory, collection: collection, collectionIndex: outbox.collectionIndex, cluster: f.cluster, ticker: f.ticker, verifier: f.verifier,
 		policy: f.policy, anomalies: f.anomalies, findBlockDeadline: findDeadline,
 		coveredDeadlines: stream.NewCache[deadline.Deadline](1),
 		pending:          pendingWindow{first: 1},

@@ -21,13 +21,18 @@ type ticker struct {
 	timer  node.Timer
 	period time.Duration
 	dueAt  time.Time
+	// waitingIndexes holds, ascending, the collections that have requested a tick.
+	waitingIndexes []int
 }
 
 // getWallTime omits the monotonic reading, because ticks and deadlines are times of the wall clock.
 func (t *ticker) getWallTime() time.Time { return t.env.Now().Round(0) }
 
 // requestTickAt requests the first tick that is neither before earliest nor in the past, unless an earlier one is requested.
-func (t *ticker) requestTickAt(earliest time.Time) {
+func (t *ticker) requestTickAt(collectionIndex int, earliest time.Time) {
+	if offset, isWaiting := slices.BinarySearch(t.waitingIndexes, collectionIndex); !isWaiting {
+		t.waitingIndexes = slices.Insert(t.waitingIndexes, offset, collectionIndex)
+	}
 	now := t.getWallTime()
 	dueAt := deadline.RoundUp(now.Add(max(earliest.Sub(now), 0)), max(t.period/2, 1))
 	if !t.timer.IsRunning() || dueAt.Before(t.dueAt) {
@@ -42,8 +47,10 @@ func (t *ticker) requestTickAt(earliest time.Time) {
 type outbox struct {
 	node.Env
 	ticker *ticker
-	held   []heldMessage
-	dueAt  time.Time
+	// collectionIndex is in Filter.collections.
+	collectionIndex int
+	held            []heldMessage
+	dueAt           time.Time
 }
 
 type heldMessage struct {
@@ -68,7 +75,7 @@ func (o *outbox) Send(message *wire.Message, to ...ledger.NodeID) {
 
 func (o *outbox) requestTick() {
 	if len(o.held) > 0 {
-		o.ticker.requestTickAt(o.dueAt)
+		o.ticker.requestTickAt(o.collectionIndex, o.dueAt)
 	}
 }
 
@@ -90,15 +97,18 @@ func (o *outbox) flushMessages() {
 // directory's order, so that the order in which releases arrived does not show.
 func (f *Filter) handleTick() {
 	now := f.ticker.getWallTime()
-	for _, c := range f.collections {
+	indexes := slices.Clone(f.ticker.waitingIndexes)
+	for _, index := range indexes {
+		c := f.collections[index]
 		if hasReleased := c.releases.sendDueReleases(now); hasReleased || c.outbox.isDue(now) {
 			c.outbox.flushMessages()
 		}
 	}
 	// The sends above requested a tick that may have nothing left to do.
 	f.ticker.timer.Stop()
-	for _, c := range f.collections {
-		c.releases.requestTick()
-		c.outbox.requestTick()
+	indexes, f.ticker.waitingIndexes = f.ticker.waitingIndexes, indexes[:0]
+	for _, index := range indexes {
+		f.collections[index].releases.requestTick()
+		f.collections[index].outbox.requestTick()
 	}
 }

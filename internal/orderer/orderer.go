@@ -222,7 +222,9 @@ func (o *Orderer) HandleLinkUp(peer ledger.NodeID) {
 	o.announcer.HandleLinkUp(peer)
 	if peer.Role() != ledger.RoleClient {
 		for _, log := range o.logs {
-			log.handleLinkUp(peer)
+			if log.collection.HasMember(peer.Cluster().Company) {
+				log.handleLinkUp(peer)
+			}
 		}
 	}
 }
@@ -232,7 +234,9 @@ func (o *Orderer) HandleLinkDown(peer ledger.NodeID) {
 	if peer.Role() == ledger.RoleOrderer {
 		o.fetcher.HandleLinkChange(peer)
 		for _, log := range o.logs {
-			log.handleLinkDown(peer)
+			if log.collection.HasMember(peer.Cluster().Company) {
+				log.handleLinkDown(peer)
+			}
 		}
 	}
 }

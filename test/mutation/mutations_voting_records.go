@@ -14,8 +14,8 @@ func init() {
 		disable("Voting record: a superseded disk recovers", incarnation, "slices.Contains(voters, r.Self)"),
 		disable("Voting record: a superseded disk is no witness", incarnation, "answer.isWitness && compareIncarnations(answer.incarnations."+
 			"findIncarnation(from), r.incarnations.latest.findIncarnation(from)) < 0"),
-		disable("Voting record: witnesses hold the incarnation", incarnation,
-			"compareIncarnations(answer.incarnations.findIncarnation(r.Self), r.incarnations.announced) != 0"),
+		{"Voting record: witnesses hold the incarnation", "internal/consensus/incarnation.go",
+			"compareIncarnations(answer.ownIncarnation, r.incarnations.announced) == 0", "true"},
 		{"Voting record: a recovering voter is no witness", quorumLoss, "!status.Recovering || status.Salvaged", "true"},
 		{"Voting record: a witness answers this start", quorumLoss, " && status.AnswerTo == r.joining.nonce", ""},
 		{"Voting record: a witness has synced the rejoin term", quorumLoss, "a.syncedTerm >= q.rejoinTerm && ", ""},

@@ -75,8 +75,8 @@ type collection struct {
 	nextTableNumber uint64
 }
 
-func openCollection(s *Store, id uint64) (c *collection, err error) {
-	c = &collection{id: id, store: s, directory: s.backend.GetFiles(), indexSeries: newFileSeries(kindIndex, id)}
+func openCollection(s *Store, id uint64, directory files.Directory) (c *collection, err error) {
+	c = &collection{id: id, store: s, directory: directory, indexSeries: newFileSeries(kindIndex, id)}
 	minSegmentBytes := s.limits.getMinSegmentBytes()
 	if c.log, err = openLog(c.directory, newFileSeries(kindValues, id), minSegmentBytes, s.limits.getMaxSegmentBytes()); err != nil {
 		return nil, err

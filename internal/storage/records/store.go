@@ -1,11 +1,13 @@
 package records
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/table"
 )
@@ -84,31 +86,39 @@ func NewStoreWithLimits(backend kv.Store, limits Limits) *Store {
 	return s
 }
 
+// listCollections returns the open collections in ascending order of ID.
 func (s *Store) listCollections() []*collection { return *s.collections.Load() }
 
 func (s *Store) findCollection(id uint64) *collection {
-	for _, c := range s.listCollections() {
-		if c.id == id {
-			return c
-		}
+	collections := s.listCollections()
+	if index, found := slices.BinarySearchFunc(collections, id, compareCollectionID); found {
+		return collections[index]
 	}
 	return nil
 }
+
+func compareCollectionID(c *collection, id uint64) int { return cmp.Compare(c.id, id) }
 
 func (s *Store) getCollection(id uint64) (*collection, error) {
 	if c := s.findCollection(id); c != nil {
 		return c, nil
 	}
+	return s.addCollection(id, s.backend.GetFiles())
+}
+
+// addCollection opens a collection unless it is open. It lists the collection's files through directory.
+func (s *Store) addCollection(id uint64, directory files.Directory) (*collection, error) {
 	s.openMutex.Lock()
 	defer s.openMutex.Unlock()
 	if c := s.findCollection(id); c != nil {
 		return c, nil
 	}
-	c, err := openCollection(s, id)
+	c, err := openCollection(s, id, directory)
 	if err != nil {
 		return nil, err
 	}
-	s.collections.Store(new(append(slices.Clip(s.listCollections()), c)))
+	index, _ := slices.BinarySearchFunc(s.listCollections(), id, compareCollectionID)
+	s.collections.Store(new(slices.Insert(slices.Clone(s.listCollections()), index, c)))
 	s.maintenance.isDue.Store(true)
 	return c, nil
 }
