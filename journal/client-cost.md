@@ -118,3 +118,5 @@ it expects another call in that time and many others do too. With a limit of 24 
 **The multiproof saves only 1 to 2 µs at the client,** which already reused the hashes of the previous path. It stays for its bytes: a path in a block of 4,096 replies has 384, which is over twice a small reply.
 
 Above 200,000 tx/s the executors are the limit, at 3.7 cores each.
+
+An independent model-written review of the window, the packing and the multiproof found one fault: the limit of a multiproof counted only replies, so a faulty orderer could send any number of empty answers.
