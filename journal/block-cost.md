@@ -18,7 +18,7 @@ counters, and the other counts are estimates from the protocol. Two thirds of th
 | Combining unanimous shares | 75 | | 1.3 | |
 | A pairing | 700 | | 1.3 | |
 | **Sum, ms** | **4.5** | **2.2** | **1.6** | **0.8** |
-| Measured at 422e48a, with about one transaction, ms | 14.2 | 6.9 | 4.0 | 3.3 |
+| Measured at 422e48a, with the transactions, ms | 14.2 | 6.9 | 4.0 | 3.3 |
 
 A private transaction crosses 13 links and waits for three syncs and two pairings, counting the client's.
 
@@ -70,7 +70,22 @@ These are single runs of `smoke`, slowed to 120 tx/s and blocks every 160 ms so 
 The guess was wrong. Different leaders and committees use different links and finish at different times, and signatures are not shared. A longer interval saves far
 more for the same latency. Alignment was not kept.
 
+## The votes of two members
+
+Most collections have two members, whose eight voters sent each other 112 votes per block. That was over half of an orderer's socket writes, and on
+[separate machines](separate-machines-latency.md) a write costs about 250 µs. These runs had two companies with one shard, and about half of the clusters' blocks were shared.
+
+| Route of a vote | Votes per block | Further hops per block | Orderers' writes per block and cluster | Their CPU time, ms, in two runs |
+|---|---|---|---|---|
+| To every voter | 112 | 0 | 64.7 | 10.5, 10.8 |
+| To both relays | 40 | 2 | 46.4 | 10.0, 10.1 |
+| To the own relay, which forwards | 28 | 4 | 44.6 | 9.7, 9.8 |
+
+The second route is kept, but only from a block interval of 32 ms, where two hops within a cluster are a small part of the latency. Below that, no single voter can delay a block.
+An independent model-written review read the change. It noted that the first relayed block may have a silent relay, which costs one relay timeout. An announced
+interval lasts 10 s, which limits how often the route changes.
+
 ## What would close the gap
 
-These are estimates. Fewer blocks are the only way to half of the cores. Fewer votes would need a relay, which adds a hop to each phase. Row 0 could share a pairing among
+These are estimates. Fewer blocks are the only way to half of the cores. Row 0 could share a pairing among
 releases if it waited for them. Asynchronous disk writes from the loop would save about 4%.

@@ -24,6 +24,8 @@ type Config struct {
 	IsFormerMember func(ledger.NodeID) bool
 	// GetTimeoutExtension returns the delay of a commit that an overload explains. It must be bounded.
 	GetTimeoutExtension func() time.Duration
+	// GetBlockInterval returns the time between blocks that the members' load requires. Nil means zero.
+	GetBlockInterval func() time.Duration
 	// Speeds compares the other orderers of Self's cluster. Call Replica.Advance after it has changed.
 	Speeds *peers.SpeedTable
 	// Fetcher is shared by the orderer's collections, and Bodies by the epochs of this one.

@@ -15,6 +15,27 @@ const (
 	maxBypassPeriod = 30 * time.Second
 )
 
+// From minRelayedInterval between its blocks, a committee of two members is short of CPU time, and
+// socket writes matter more than one hop per vote. See journal/block-cost.md.
+const minRelayedInterval = 32 * time.Millisecond
+
+// usesRelays need not agree among the voters. A direct vote reaches the relays too, and a relay
+// that has counted any other vote sends the certificate to its cluster.
+func (r *Replica) usesRelays() bool {
+	return r.committee.isLarge() || r.committee.countSeats() == 2 && r.GetBlockInterval != nil && r.GetBlockInterval() >= minRelayedInterval
+}
+
+// listVoteCollectors returns the other voters that get a relayed vote. Only the relays of a large committee forward votes to each other.
+func (r *Replica) listVoteCollectors() (relays []ledger.NodeID) {
+	if !r.committee.isLarge() {
+		relays = r.listOtherRelays()
+	}
+	if own := r.getRelay(r.seat); own != r.Self {
+		relays = append(relays, own)
+	}
+	return relays
+}
+
 // bypassState limits how often a voter bypasses a connected relay.
 type bypassState struct {
 	// The last bypass was of relay, for the votes of round, and began at startedAt.

@@ -225,7 +225,7 @@ func (r *Replica) HandleLinkDown(peer ledger.NodeID) {
 	if peer == r.GetLeader() && r.isAwaitingCommit() {
 		r.Complain()
 	}
-	if seat, isVoter := r.committee.FindSeat(peer); isVoter && r.committee.usesRelays() && peer == r.getRelay(seat) {
+	if seat, isVoter := r.committee.FindSeat(peer); isVoter && r.usesRelays() && peer == r.getRelay(seat) {
 		r.sendOpenVotes(r.peers...)
 	}
 	r.Advance()

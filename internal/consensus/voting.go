@@ -65,7 +65,7 @@ func (r *Replica) syncVote(then func()) {
 	})
 }
 
-// sendVote signs a vote whose record is durable, and sends it to the cluster's relay or to every voter.
+// sendVote signs a vote whose record is durable, and sends it to relays or to every voter.
 func (r *Replica) sendVote(ballot Ballot) {
 	if ballot.Term != r.rules.Term || !r.isCertificateUseful(ballot) {
 		return
@@ -77,11 +77,11 @@ func (r *Replica) sendVote(ballot Ballot) {
 	vote.ballot, vote.signature, vote.sentAt = ballot, r.sign(ballot.Frame(r.committee.getSigningID())), r.env.Now()
 	node.StartTimer(vote.timer, r.timeouts.getRelayTimeout())
 	relay := r.getRelay(r.seat)
-	isRelayed := r.committee.usesRelays() && (relay == r.Self || !r.shouldBypassRelay(relay, ballot.Round))
+	isRelayed := r.usesRelays() && (relay == r.Self || !r.shouldBypassRelay(relay, ballot.Round))
 	if !isRelayed {
 		r.sendVotes(buildDirectVote(ballot, vote.signature), r.peers...)
-	} else if relay != r.Self {
-		r.sendVotes(ballot.BuildVotes(vote.signature), relay)
+	} else {
+		r.sendVotes(ballot.BuildVotes(vote.signature), r.listVoteCollectors()...)
 	}
 	r.addVotes(ballot, []*wire.Signature{vote.signature}, isRelayed && relay == r.Self)
 }
@@ -102,7 +102,7 @@ func buildDirectVote(ballot Ballot, signature *wire.Signature) *wire.Votes {
 // sendCertificateInsteadOfVote runs before a certificate is accepted, after which this replica does not vote on its
 // ballot. Without relays the other voters may need that vote, if a faulty voter has sent its own only here.
 func (r *Replica) sendCertificateInsteadOfVote(certificate *wire.Votes) {
-	if r.committee.usesRelays() || !r.IsVoting() || certificate.Kind == kindComplain || certificate.Term != r.rules.Term {
+	if r.usesRelays() || !r.IsVoting() || certificate.Kind == kindComplain || certificate.Term != r.rules.Term {
 		return
 	}
 	highest := r.rules.Notarized

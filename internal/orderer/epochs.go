@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
@@ -22,6 +23,9 @@ func (l *collectionLog) buildConsensusConfig() consensus.Config {
 	return consensus.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
 		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension, IsFormerMember: l.isFormerMember,
+		GetBlockInterval: func() time.Duration {
+			return max(l.schedule.GetToleratedInterval(), l.budgetShare.GetToleratedInterval())
+		},
 		Speeds: l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies,
 	}
 }
