@@ -28,10 +28,10 @@ func TestKeyLimitDependsOnTheFormat(t *testing.T) {
 	}
 }
 
-// The values of the conditions take over 64 MiB of one shard.
+// The values of the conditions exceed what a section reads and discards, and its reserve.
 func TestConditionsOnManyLargeValuesApply(t *testing.T) {
 	require.SkipIfShort(t)
-	const blockCount, keysPerBlock = 38, 7
+	const blockCount, keysPerBlock = 43, 7
 	w := newWorld(t, newFixture(fastcrypto.NewSuite(), 1, 1<<30, 0), 1, maker)
 	var conditions []*wire.Operation
 	for range blockCount {
