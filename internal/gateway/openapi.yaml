@@ -49,7 +49,7 @@ paths:
         description: At most 16 MiB.
         content:
           application/json:
-            schema: {type: array, minItems: 1, maxItems: 1024, items: {$ref: "#/components/schemas/Operation"}}
+            schema: {type: array, minItems: 1, maxItems: 8192, items: {$ref: "#/components/schemas/Operation"}}
       responses:
         "200": {$ref: "#/components/responses/Applied"}
         "409": {$ref: "#/components/responses/Refused"}

@@ -62,7 +62,7 @@ func TestRejectedRequestsSendNothing(t *testing.T) {
 		{post, "[]", "", 400, "invalid transaction"},
 		{post, "[" + operation, "", 400, "incomplete JSON"},
 		{post, "[" + operation + "]]", "", 400, "data after"},
-		{post, "[" + strings.Repeat(operation+",", 1024) + operation + "]", "", 400, "more than 1024"},
+		{post, "[" + strings.Repeat(operation+",", 8192) + operation + "]", "", 400, "more than 8192"},
 		{post, `[{"op":"put","key":"k","value":"secret","value":""}]`, "", 400, "repeated field"},
 		{post, `[{"op":"put","key":"k","value":"secret\ud800"}]`, "", 400, "invalid or incomplete JSON"},
 		{post, "[{\"op\":\"put\",\"key\":\"k\",\"value\":\"secret\xff\"}]", "", 400, "not UTF-8"},

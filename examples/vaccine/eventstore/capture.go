@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxDigestsPerCall keeps a call under Cordon's 256 keys.
+	// maxDigestsPerCall keeps a call under the 256 keys of format 2.
 	maxDigestsPerCall = 200
 	// maxPendingBytes bounds the estimated size of the calls in flight.
 	maxPendingBytes = 16 << 20

@@ -55,7 +55,7 @@ func (l Lot) listCommissioningEvents(serials []string) (events []object) {
 }
 
 // Case holds packs of one lot on their way from Sender to Receiver.
-// Cordon's 256 keys per transaction allow it 80 packs.
+// The 256 keys per transaction of format 2 allow it 80 packs.
 type Case struct {
 	// SSCC is the case's 18-digit GS1 serial shipping container code.
 	SSCC             string
