@@ -68,6 +68,7 @@ type collectionState struct {
 	key             collectionKey
 	clockEra        clockEra
 	format          collectionFormat
+	changeNotices   changeNotices
 	// keyChecks is indexed by shard.
 	keyChecks []keyCheck
 	// keyOwnership is the highest wire.KeyOwnership that the collection is known to have reached.

@@ -182,6 +182,8 @@ func (l *link) serveConnection(ctx context.Context) error {
 			target.routes[l.cluster.id.Shard].handleAnswers(l, submission.ListAnswers(message))
 		case *wire.Message_KeyCheck:
 			target.routes[l.cluster.id.Shard].handleKeyReport(l, body.KeyCheck)
+		case *wire.Message_ChangeNotice:
+			target.changeNotices.handleNotice(l, body.ChangeNotice.GetPosition())
 		case *wire.Message_Rejection:
 			target.routes[l.cluster.id.Shard].handleRejection(l, body.Rejection)
 		}

@@ -72,6 +72,11 @@ type Query struct {
 	// PageTimeout, if positive, bounds the wait for each answer, and not the whole query.
 	// It restarts when the shard answers that other queries used up the work of a block.
 	PageTimeout time.Duration
+	// Start and End restrict a scan to the keys from Start and below End. Each may be empty.
+	Start, End string
+	// ProgressInterval, if positive, makes Watch yield a Change without writes and events if it has read for
+	// that long and found none. Resuming after its ID.Position saves reading those blocks again.
+	ProgressInterval time.Duration
 
 	// readsMessages selects the records of messages between collections.
 	readsMessages bool
@@ -154,18 +159,23 @@ func (c *Client) GetScanPage(ctx context.Context, selection Query, prefix string
 }
 
 func (c *Client) startScan(selection Query, prefix string) (*itemSource[Record], error) {
-	run, err := c.startQuery(selection, "scan", prefix)
+	kind := "scan"
+	if selection.Start != "" || selection.End != "" {
+		kind = fmt.Sprintf("scan %q %q", selection.Start, selection.End)
+	}
+	run, err := c.startQuery(selection, kind, prefix)
 	if err == nil {
 		err = run.adoptCursorPosition()
 	}
 	if err != nil {
 		return nil, err
 	}
-	var start []byte
+	start := []byte(selection.Start)
 	if run.cursor != nil {
 		start = run.cursor.Key
 	}
 	reader := query.NewScanReader(run.scope, []byte(prefix), start)
+	reader.End = []byte(selection.End)
 	return &itemSource[Record]{
 		queryRun: run, reader: reader,
 		convertItem: func(rows []query.Row) Record { return convertRowRecord(&rows[0]) },

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"unsafe"
 
 	"pinegate.example/cordon/internal/pagebudget"
@@ -42,7 +43,7 @@ func (l *roundLimiter) fetchRound(ctx context.Context, run *queryRun) ([]query.A
 			shard, rowBytes := queries[index].Shard, int64(answer.Page.RowCount)*int64(unsafe.Sizeof(query.Row{}))
 			l.pageBytes[shard] = [2]int64{l.pageBytes[shard][1], int64(answer.Page.SizeVT()) + rowBytes}
 		}
-		l.expectedBytes = 0
+		l.expectedBytes, l.account.IsLive = 0, l.account.IsLive && !slices.ContainsFunc(answers, func(a query.Answer) bool { return a.Page.IsTruncated })
 		for _, sizes := range l.pageBytes {
 			l.expectedBytes += sizes[0] + sizes[1]
 		}
@@ -65,7 +66,7 @@ func (l *roundLimiter) discardPages() {
 func (l *roundLimiter) forgetBacklog() {
 	if l != nil {
 		l.discardPages()
-		l.expectedBytes = 0
+		l.expectedBytes, l.account.IsLive = 0, true
 	}
 }
 

@@ -41,8 +41,10 @@ type itemSource[T any] struct {
 	*queryRun
 	reader query.Reader
 	// feed is reader if that is a feed, whose items have several rows and which can wait for more.
-	feed        *query.FeedReader
-	convertItem func([]query.Row) T
+	feed *query.FeedReader
+	// progressInterval is that of a feed's Query.
+	progressInterval time.Duration
+	convertItem      func([]query.Row) T
 	// buildCursor returns where to continue after last, or after all that the reader
 	// returned if last is nil, and the result for Page.Position.
 	buildCursor func(last *query.Row) (cursor query.Cursor, position uint64)
@@ -158,7 +160,7 @@ func (s *itemSource[T]) yieldRound(round fetchedRound, yield func(T, error) bool
 	return true
 }
 
-// A feed that has caught up waits for a fraction of the time since its last change.
+// Without change notices, a feed that has caught up waits for a fraction of the time since its last change.
 const (
 	pollIntervalDivisor = 4
 	maxPollInterval     = time.Second
@@ -166,7 +168,7 @@ const (
 
 // sendRounds sends the rows of each round, up to those of the query's last item.
 func (s *itemSource[T]) sendRounds(ctx context.Context, rounds chan<- fetchedRound) error {
-	limit, itemCount, sentAt := s.scope.Limit, 0, time.Now()
+	limit, itemCount, sentAt, reportedAt := s.scope.Limit, 0, time.Now(), time.Now()
 	for !s.isComplete() && (limit == 0 || itemCount < limit) {
 		rows, err := s.readRound(ctx, s.reader)
 		if err != nil {
@@ -183,14 +185,21 @@ func (s *itemSource[T]) sendRounds(ctx context.Context, rounds chan<- fetchedRou
 			s.limiter.forgetBacklog()
 		}
 		if len(rows) > 0 {
+			sentAt, reportedAt = time.Now(), time.Now()
+		} else if s.progressInterval > 0 && time.Since(reportedAt) >= s.progressInterval {
+			rows, reportedAt = []query.Row{{Kind: query.RowProgress, Position: s.feed.GetReturnedPosition()}}, time.Now()
+		}
+		if len(rows) > 0 {
 			rounds <- fetchedRound{rows, s.limiter.takeReservation()}
-			sentAt = time.Now()
-			continue
 		}
 		s.limiter.takeReservation().Release()
-		if s.isCaughtUp() && !s.isComplete() {
-			if err := s.waitFor(ctx, min(time.Since(sentAt)/pollIntervalDivisor, maxPollInterval)); err != nil {
+		if s.isCaughtUp() && !s.isComplete() && (limit == 0 || itemCount < limit) {
+			isNotified, err := s.waitForChange(ctx, s.feed.GetHorizon(), time.Since(sentAt))
+			if err != nil {
 				return err
+			}
+			if isNotified {
+				s.feed.ExpectChanges()
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,6 +65,9 @@ func (c *Client) startQuery(selection Query, kind, argument string) (*queryRun, 
 	if selection.Limit < 0 {
 		return nil, newInvalidQueryError(fmt.Errorf("limit %d is negative", selection.Limit))
 	}
+	if selection.Start+selection.End != "" && !strings.HasPrefix(kind, "scan") {
+		return nil, newInvalidQueryError(errors.New("only a scan has a start or an end"))
+	}
 	if selection.Cursor != "" {
 		cursor, err := query.ParseCursor(run.subject, selection.Cursor)
 		if err != nil {
@@ -104,7 +108,7 @@ func (r *queryRun) readRound(ctx context.Context, reader query.Reader) ([]query.
 		if !errors.Is(err, ErrPositionNotReached) || r.source == r.target || time.Now().After(lagDeadline) {
 			return nil, &QueryError{Cause: err}
 		}
-		if err := r.waitFor(ctx, computeBackoff(retryCount)); err != nil {
+		if err := r.waitFor(ctx, computeBackoff(retryCount), nil); err != nil {
 			return nil, err
 		}
 	}
@@ -117,8 +121,11 @@ func (r *queryRun) fetchRound(ctx context.Context, reader query.Reader) ([]query
 	return r.fetchAnswers(ctx, reader.BuildQueries())
 }
 
-func (r *queryRun) waitFor(ctx context.Context, delay time.Duration) error {
+// waitFor returns after delay, or once interrupt is closed. interrupt may be nil.
+func (r *queryRun) waitFor(ctx context.Context, delay time.Duration, interrupt <-chan struct{}) error {
 	select {
+	case <-interrupt:
+		return nil
 	case <-time.After(delay):
 		return nil
 	case <-r.owner.engine.ctx.Done():

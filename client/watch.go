@@ -5,6 +5,7 @@ import (
 	"iter"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/query"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -48,7 +49,7 @@ func (c *Client) startFeed(selection Query, prefix string, after uint64) (*itemS
 	}
 	reader := query.NewFeedReader(run.scope, []byte(prefix), after)
 	return &itemSource[Change]{
-		queryRun: run, reader: reader, feed: reader, convertItem: run.convertChange,
+		queryRun: run, reader: reader, feed: reader, convertItem: run.convertChange, progressInterval: selection.ProgressInterval,
 		buildCursor: func(last *query.Row) (query.Cursor, uint64) {
 			position := reader.GetReturnedPosition()
 			if last != nil {
@@ -60,6 +61,9 @@ func (c *Client) startFeed(selection Query, prefix string, after uint64) (*itemS
 }
 
 func (r *queryRun) convertChange(rows []query.Row) (change Change) {
+	if rows[0].Kind == query.RowProgress {
+		return Change{ID: r.buildID(rows[0].Position, ledger.Vector{})}
+	}
 	change.ID, change.Author, change.Time = r.convertOrigin(&rows[0])
 	var events []*wire.Event
 	for index := range rows {

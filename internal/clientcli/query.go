@@ -31,6 +31,8 @@ type QueryOptions struct {
 	Options
 	Via   string
 	Limit int
+	// Start and End are those of a scan.
+	Start, End string
 }
 
 // QueryCommand runs one query and prints its answer.
@@ -43,7 +45,7 @@ type QueryCommand struct {
 
 // RunQuery opens a client and calls run, usually a method of QueryCommand.
 func RunQuery(stdout, stderr io.Writer, options QueryOptions, collection string, run func(*QueryCommand) error) error {
-	query := client.Query{Collection: collection, Via: options.Via, Limit: options.Limit, PageTimeout: options.Timeout}
+	query := client.Query{Collection: collection, Via: options.Via, Limit: options.Limit, PageTimeout: options.Timeout, Start: options.Start, End: options.End}
 	if options.At != "" {
 		position, err := clientjson.ParsePosition(options.At, collection)
 		if err != nil {

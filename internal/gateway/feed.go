@@ -6,12 +6,17 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/clientjson"
 )
 
-const eventsContentType = "text/event-stream"
+const (
+	eventsContentType = "text/event-stream"
+	// progressInterval bounds what a feed whose prefix rarely matches reads again after a reconnection.
+	progressInterval = 2 * time.Second
+)
 
 // eventWriter writes server-sent events. An event's ID is the position through which the feed is complete.
 type eventWriter struct{ *stream }
@@ -118,8 +123,12 @@ func (e *exchange) sendEvents() error {
 
 // writeChanges returns the position of the last change that it wrote. Its error is nil only at query.At.
 func (e *exchange) writeChanges(events *eventWriter, query client.Query, position uint64) (uint64, error) {
+	query.ProgressInterval = progressInterval
 	for change, err := range e.ledger.Watch(events.ctx, query, e.parameters.Get("prefix"), position) {
-		if err == nil {
+		if err == nil && len(change.Writes)+len(change.Events) == 0 {
+			// An EventSource takes the ID, and dispatches no event without data.
+			_, err = fmt.Fprintf(events, "id: %d\n\n", change.ID.Position)
+		} else if err == nil {
 			err = events.writeEvent("message", change.ID.Position, clientjson.ConvertChange(change))
 		}
 		if err != nil {

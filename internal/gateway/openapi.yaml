@@ -138,6 +138,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/collection"
         - $ref: "#/components/parameters/prefix"
+        - {name: start, in: query, description: The lowest key to return., schema: {type: string}}
+        - {name: end, in: query, description: Only lower keys are returned., schema: {type: string}}
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/via"
         - $ref: "#/components/parameters/limit"

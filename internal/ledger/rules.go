@@ -42,6 +42,8 @@ type Rules struct {
 	HasSessions bool
 	// HasPermissions: a credential may have several roles, prefixes and users. Contracts and histories show the roles.
 	HasPermissions bool
+	// MarksFeedQueries: a submission with the mark of a feed query executes nothing else.
+	MarksFeedQueries bool
 	// RequiresClientFormat: a submission executes only if its envelope names the format of its block, or a later one.
 	RequiresClientFormat bool
 

@@ -16,6 +16,7 @@ func buildFormat3Rules() Rules {
 
 	// Decryption and authentication.
 	rules.HasPermissions = true
+	rules.MarksFeedQueries = true
 	rules.RequiresClientFormat = true
 
 	// Outcomes and retries.

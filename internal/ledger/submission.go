@@ -67,6 +67,12 @@ func (s *Submission) DecodeKnownPosition() uint64 {
 	return extension.KnownPosition
 }
 
+// IsFeedQuery decodes wire.EnvelopeExtension.FeedQuery. A malformed extension counts as absent.
+func (s *Submission) IsFeedQuery() bool {
+	var extension wire.EnvelopeExtension
+	return extension.UnmarshalVTUnsafe(s.Envelope.ProtoReflect().GetUnknown()) == nil && extension.FeedQuery
+}
+
 // EncodeEnvelope returns the encoding of envelope in a submission for format.
 func EncodeEnvelope(envelope *wire.Envelope, format Format, extraSteps int) ([]byte, error) {
 	var extension wire.EnvelopeExtension

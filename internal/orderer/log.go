@@ -64,6 +64,8 @@ type collectionLog struct {
 	// isKeyChangeUnsynced delays readiness until the block that commits this orderer's key is
 	// durable. An operator replaces the next disk then, and a power loss must not undo the change.
 	isKeyChangeUnsynced bool
+
+	changeWaiters changeWaiters
 }
 
 func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog, error) {
@@ -301,6 +303,7 @@ func (l *collectionLog) deliver(header *ledger.Header, attestations []*wire.Sign
 	l.schedule.RequestInterval(l.getLeader(), l.committee.Voters)
 	l.announcer.NoteDelivered(header)
 	l.chargeBudgets(header, batches)
+	l.noteChanges(header, batches)
 	l.notifyDependents()
 }
 

@@ -197,6 +197,10 @@ func (o *Orderer) handleClientMessage(client ledger.NodeID, log *collectionLog, 
 	switch {
 	case message.GetKeyCheck() != nil:
 		o.answerKeyCheck(client, message)
+	case message.GetChangeNotice() != nil:
+		if log != nil {
+			log.addChangeWaiter(client, message.GetChangeNotice().Position)
+		}
 	case !isSubmission:
 		return fmt.Errorf("unexpected %T", message.Body)
 	case log == nil:

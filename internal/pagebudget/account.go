@@ -15,6 +15,8 @@ type Account struct {
 	// Only ReserveRound uses Bytes, FetchSlots and Disconnect. Disconnect must make the consumer end the iteration.
 	Bytes, FetchSlots *Budget
 	Disconnect        func()
+	// IsLive is set by the caller of ReserveRound while a feed has caught up. It then waits for no slot of a backlog's reader.
+	IsLive bool
 
 	transferredBytes atomic.Int64
 	progressedAt     atomic.Pointer[time.Time]

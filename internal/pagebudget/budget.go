@@ -58,8 +58,9 @@ func (b *Budget) HasOverdraftRoom(amount int64) bool {
 
 // Holder is an account's charge to a Budget. One goroutine uses it at a time.
 type Holder struct {
-	budget  *Budget
-	account *Account
+	budget   *Budget
+	account  *Account
+	groupKey any
 
 	// budget.mutex guards the remaining fields. group is valid while the holder has an amount or a waiter.
 	group  *group
@@ -72,7 +73,7 @@ type Holder struct {
 
 // NewHolder returns an empty holder in the state of StartLedgerWait.
 func (b *Budget) NewHolder(account *Account, cancel func()) *Holder {
-	return &Holder{budget: b, account: account, interrupt: cancel}
+	return &Holder{budget: b, account: account, groupKey: account.Group, interrupt: cancel}
 }
 
 // StartLedgerWait notes that h waits for the ledger or for a budget. An eviction calls cancel,
@@ -93,7 +94,7 @@ func (h *Holder) TryAcquire(amount, headroom int64) bool {
 	b := h.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if g := b.groups[h.account.Group]; g != nil && g.used+amount > b.groupLimit || b.used+amount+headroom > b.limit || b.selectWaiter() != nil {
+	if g := b.groups[h.groupKey]; g != nil && g.used+amount > b.groupLimit || b.used+amount+headroom > b.limit || b.selectWaiter() != nil {
 		return false
 	}
 	h.addAmount(amount)
@@ -149,9 +150,9 @@ func (h *Holder) Release() {
 }
 
 func (h *Holder) joinGroup() {
-	if h.group = h.budget.groups[h.account.Group]; h.group == nil {
+	if h.group = h.budget.groups[h.groupKey]; h.group == nil {
 		h.group = &group{}
-		h.budget.groups[h.account.Group] = h.group
+		h.budget.groups[h.groupKey] = h.group
 	}
 }
 
@@ -165,7 +166,7 @@ func (h *Holder) addAmount(delta int64) {
 		delete(b.holders, h)
 	}
 	if h.group.used == 0 && len(h.group.waiters) == 0 {
-		delete(b.groups, h.account.Group)
+		delete(b.groups, h.groupKey)
 	}
 }
 

@@ -17,6 +17,9 @@ type Reservation struct {
 	chargedBytes int64
 }
 
+// liveGroup is the group of the fetch slots of an account with IsLive.
+type liveGroup struct{ group any }
+
 // computeCharge gives a larger round the most that Acquire permits.
 func (a *Account) computeCharge(byteCount int64) int64 {
 	if byteCount < minChargedBytes {
@@ -32,6 +35,9 @@ func (a *Account) ReserveRound(ctx context.Context, expectedBytes int64, discard
 		r := &Reservation{account: a, chargedBytes: a.computeCharge(expectedBytes)}
 		r.FetchContext, r.cancelFetch = context.WithCancel(ctx)
 		r.bytes, r.slot = a.Bytes.NewHolder(a, r.cancelFetch), a.FetchSlots.NewHolder(a, r.cancelFetch)
+		if a.IsLive {
+			r.slot.groupKey = liveGroup{a.Group}
+		}
 		err := r.acquireShares(discardPages)
 		if a.unreleasedRounds.Add(1); err == nil {
 			return r, nil

@@ -27,7 +27,8 @@ type FeedReader struct {
 	shards, round []*feedShard
 	// returned is the position through which all changes were returned, and head the highest one known.
 	returned, head uint64
-	// firstHorizon is the lowest horizon of the first round, or nil before it.
+	// horizon is the lowest one of the last round, and firstHorizon that of the first round, or nil before it.
+	horizon      uint64
 	firstHorizon *uint64
 	// quietCount is the number of consecutive rounds that found only the reader's own queries.
 	quietCount int
@@ -51,6 +52,12 @@ func (r *FeedReader) GetReturnedPosition() uint64 { return r.returned }
 
 // IsCaughtUp reports whether the last round left nothing to read. The caller should wait before the next.
 func (r *FeedReader) IsCaughtUp() bool { return r.isCaughtUp }
+
+// GetHorizon returns the last position of a block through which a reader that has caught up has every change.
+func (r *FeedReader) GetHorizon() uint64 { return r.horizon }
+
+// ExpectChanges makes the next round ask every shard.
+func (r *FeedReader) ExpectChanges() { r.quietCount = 0 }
 
 // HasReachedFirstHorizon reports whether every change that completed before the first round was returned.
 // Unlike IsCaughtUp, it becomes true even if one shard has rows past another's horizon in every round.
@@ -111,7 +118,7 @@ func (r *FeedReader) AddAnswers(answers []Answer) ([]Row, error) {
 		r.needsStartCheck = false
 		return nil, nil
 	}
-	if r.firstHorizon == nil {
+	if r.horizon = horizon; r.firstHorizon == nil {
 		r.firstHorizon = new(horizon)
 	}
 	var ownPositions []uint64

@@ -18,6 +18,8 @@ const (
 	RowRecord
 	// RowEvent has an encoded wire.Event as its data, and no key.
 	RowEvent
+	// RowProgress has only a position that a feed has reached. No page contains one.
+	RowProgress
 )
 
 // Row is a record version or an event. It is encoded as the uvarints

@@ -37,6 +37,8 @@ type scanShard struct {
 // ScanReader reads the records with a prefix, in key order.
 type ScanReader struct {
 	Scope
+	// End, unless it is empty, is the lowest key that the reader does not return.
+	End           []byte
 	prefix        []byte
 	shards, round []*scanShard
 	isStarted     bool
@@ -74,9 +76,13 @@ func (r *ScanReader) buildQuery(shard int, start []byte) *wire.Query {
 	return query
 }
 
+func (r *ScanReader) isPastEnd(key []byte) bool {
+	return len(r.End) > 0 && bytes.Compare(key, r.End) >= 0
+}
+
 // PredictQuery implements Reader.
 func (r *ScanReader) PredictQuery(query *wire.Query, page *wire.QueryPage) *wire.Query {
-	if !page.IsTruncated || r.Position == nil {
+	if !page.IsTruncated || r.Position == nil || r.isPastEnd(page.ResumeKey) {
 		return nil
 	}
 	return r.buildQuery(int(query.Shard), page.ResumeKey)
@@ -94,7 +100,10 @@ func (r *ScanReader) AddAnswers(answers []Answer) ([]Row, error) {
 			if err := s.addPage(page); err != nil {
 				return nil, err
 			}
-			s.nextKey, s.isComplete = page.ResumeKey, !page.IsTruncated
+			s.nextKey, s.isComplete = page.ResumeKey, !page.IsTruncated || r.isPastEnd(page.ResumeKey)
+			for len(s.rows) > 0 && r.isPastEnd(s.rows[len(s.rows)-1].Key) {
+				s.rows = s.rows[:len(s.rows)-1]
+			}
 		}
 	}
 	return r.mergeRows(), nil

@@ -102,8 +102,7 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 	if _, err := request.MarshalToSizedBufferVT(buffers.plaintext[len(prefix):]); err != nil {
 		return nil, err
 	}
-	known := session.Roots.findKnownVector(selected)
-	sealed, err := session.sealRequest(key.signer, buffers, draft.Format, extraSteps, &wire.Envelope{
+	envelope := &wire.Envelope{
 		Collection:       uint64(session.collection.ID),
 		Company:          uint32(draft.Cluster.Company),
 		Shard:            uint32(draft.Cluster.Shard),
@@ -115,7 +114,13 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 		KeyEpoch:         session.Key.Epoch,
 		SigningKey:       key.publicKey,
 		ResultBytes:      uint32(reservations.totalBytes),
-	}, known)
+	}
+	isNoFeedQuery := func(t *contract.Transaction) bool { return t.Query.GetFeed() == nil }
+	if !slices.ContainsFunc(draft.Transactions, isNoFeedQuery) && max(draft.Format, session.collection.Format).GetRules().MarksFeedQueries {
+		envelope.ProtoReflect().SetUnknown(wire.Encode(&wire.EnvelopeExtension{FeedQuery: true}))
+	}
+	known := session.Roots.findKnownVector(selected)
+	sealed, err := session.sealRequest(key.signer, buffers, draft.Format, extraSteps, envelope, known)
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ type Opened struct {
 
 	isAuthentic, hasWrongKeyEpoch bool
 	clientFormat                  ledger.Format
+	isFeedQuery                   bool
 
 	opener *Opener
 	id     ledger.SubmissionID
@@ -170,7 +171,8 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 	case header.GetRules().RequiresClientFormat && o.clientFormat < header.GetFormat():
 		return wire.Reason_REASON_CLIENT_TOO_OLD
 	case transaction == nil, transaction.Claim != nil && !header.GetRules().OwnsIdempotencyKeys,
-		transaction.UsesMessages && !header.GetRules().HasMessages:
+		transaction.UsesMessages && !header.GetRules().HasMessages,
+		o.isFeedQuery && transaction.Query.GetFeed() == nil && header.GetRules().MarksFeedQueries:
 		return wire.Reason_REASON_MALFORMED
 	case header.IsExpired(envelope):
 		return wire.Reason_REASON_EXPIRED

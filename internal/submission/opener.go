@@ -130,8 +130,8 @@ var requestBufferPool = sync.Pool{New: func() any { return new(requestBuffer) }}
 
 func (o *Opener) newOpened(submission *ledger.Submission) *Opened {
 	opened := &Opened{
-		clientFormat: submission.DecodeClientFormat(),
-		Submission:   submission, opener: o, id: ledger.ComputeSubmissionID(submission.Encoded),
+		clientFormat: submission.DecodeClientFormat(), isFeedQuery: submission.IsFeedQuery(),
+		Submission: submission, opener: o, id: ledger.ComputeSubmissionID(submission.Encoded),
 		hasWrongKeyEpoch: submission.Envelope.KeyEpoch != o.keyEpoch,
 	}
 	opened.Transactions = opened.inline.transactions[:]

@@ -100,6 +100,8 @@ func (n *Network) deliverMessage(c *connection, encoded []byte) {
 		n.handleRevocationNotice(c, message.GetCertificateRevocation())
 	case c.link.isRevoked && len(message.GetSubmission()) > 0:
 		n.rejectSubmission(peer, message, wire.RejectionReason_REJECTION_REASON_CERTIFICATE_REVOKED)
+	case message.GetChangeNotice() != nil && (c.link.isRevoked || c.link.hidden[ledger.CollectionID(message.Collection)]):
+		// The answer would show a position.
 	case c.link.hidden.isProbedBy(collection, message):
 		n.rejectSubmission(peer, message, wire.RejectionReason_REJECTION_REASON_UNKNOWN_COLLECTION)
 	case isPermitted(collection, peer):

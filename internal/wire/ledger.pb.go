@@ -158,6 +158,8 @@ type EnvelopeExtension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The format whose rules the client expects. A block of a later format does not execute the submission.
 	FormatVersion uint32 `protobuf:"varint,15,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Every transaction is the query of a feed, so the submission wakes no other feed. Any other transaction is malformed.
+	FeedQuery bool `protobuf:"varint,20,opt,name=feed_query,json=feedQuery,proto3" json:"feed_query,omitempty"`
 	// The contract steps that each transaction may use beyond the free ones.
 	ExtraSteps uint32 `protobuf:"varint,21,opt,name=extra_steps,json=extraSteps,proto3" json:"extra_steps,omitempty"`
 	// Zero, or a position of this collection whose dependency vector the client has received under the same scope.
@@ -201,6 +203,13 @@ func (x *EnvelopeExtension) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *EnvelopeExtension) GetFeedQuery() bool {
+	if x != nil {
+		return x.FeedQuery
+	}
+	return false
 }
 
 func (x *EnvelopeExtension) GetExtraSteps() uint32 {
@@ -1760,9 +1769,11 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"signingKey\x12!\n" +
 	"\fresult_bytes\x18\n" +
 	" \x01(\rR\vresultBytes\x12\x1b\n" +
-	"\tclock_era\x18\x0e \x01(\rR\bclockEraJ\x04\b\x0f\x10\x18\"\x82\x01\n" +
+	"\tclock_era\x18\x0e \x01(\rR\bclockEraJ\x04\b\x0f\x10\x18\"\xa1\x01\n" +
 	"\x11EnvelopeExtension\x12%\n" +
-	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x12\x1f\n" +
+	"\x0eformat_version\x18\x0f \x01(\rR\rformatVersion\x12\x1d\n" +
+	"\n" +
+	"feed_query\x18\x14 \x01(\bR\tfeedQuery\x12\x1f\n" +
 	"\vextra_steps\x18\x15 \x01(\rR\n" +
 	"extraSteps\x12%\n" +
 	"\x0eknown_position\x18\x17 \x01(\x04R\rknownPosition\"M\n" +

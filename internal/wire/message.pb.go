@@ -157,6 +157,7 @@ type Message struct {
 	//	*Message_Rejection
 	//	*Message_BundleReceipts
 	//	*Message_KeyCheck
+	//	*Message_ChangeNotice
 	//	*Message_CertificateRevocation
 	//	*Message_Proposal
 	//	*Message_Votes
@@ -298,6 +299,15 @@ func (x *Message) GetKeyCheck() *KeyCheck {
 	if x != nil {
 		if x, ok := x.Body.(*Message_KeyCheck); ok {
 			return x.KeyCheck
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetChangeNotice() *ChangeNotice {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ChangeNotice); ok {
+			return x.ChangeNotice
 		}
 	}
 	return nil
@@ -673,6 +683,11 @@ type Message_KeyCheck struct {
 	KeyCheck *KeyCheck `protobuf:"bytes,70,opt,name=key_check,json=keyCheck,proto3,oneof"`
 }
 
+type Message_ChangeNotice struct {
+	// Between a client and an orderer, since wire version 3.
+	ChangeNotice *ChangeNotice `protobuf:"bytes,120,opt,name=change_notice,json=changeNotice,proto3,oneof"`
+}
+
 type Message_CertificateRevocation struct {
 	// From a client to an orderer, which answers with an empty one, and between the orderers of a company.
 	CertificateRevocation *CertificateRevocation `protobuf:"bytes,61,opt,name=certificate_revocation,json=certificateRevocation,proto3,oneof"`
@@ -849,6 +864,8 @@ func (*Message_BundleReceipts) isMessage_Body() {}
 
 func (*Message_KeyCheck) isMessage_Body() {}
 
+func (*Message_ChangeNotice) isMessage_Body() {}
+
 func (*Message_CertificateRevocation) isMessage_Body() {}
 
 func (*Message_Proposal) isMessage_Body() {}
@@ -998,6 +1015,52 @@ func (x *KeyCheck) GetKeyCertificate() []byte {
 	return nil
 }
 
+// ChangeNotice from a client asks for one answer, as soon as that would have a higher position.
+type ChangeNotice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the answer, the first position of the last delivered block that has more than feed queries for the orderer's shard.
+	Position      uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeNotice) Reset() {
+	*x = ChangeNotice{}
+	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeNotice) ProtoMessage() {}
+
+func (x *ChangeNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeNotice.ProtoReflect.Descriptor instead.
+func (*ChangeNotice) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChangeNotice) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // ClockCheck asks a leader for its clock, in format 2. Only the asker's status depends on the answer.
 type ClockCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1011,7 +1074,7 @@ type ClockCheck struct {
 
 func (x *ClockCheck) Reset() {
 	*x = ClockCheck{}
-	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	mi := &file_cordon_v1_message_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1086,7 @@ func (x *ClockCheck) String() string {
 func (*ClockCheck) ProtoMessage() {}
 
 func (x *ClockCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[2]
+	mi := &file_cordon_v1_message_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1099,7 @@ func (x *ClockCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockCheck.ProtoReflect.Descriptor instead.
 func (*ClockCheck) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClockCheck) GetAskedAtNs() int64 {
@@ -1071,7 +1134,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_cordon_v1_message_proto_msgTypes[3]
+	mi := &file_cordon_v1_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1146,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[3]
+	mi := &file_cordon_v1_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1159,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -1124,7 +1187,7 @@ type SlowOrderers struct {
 
 func (x *SlowOrderers) Reset() {
 	*x = SlowOrderers{}
-	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1199,7 @@ func (x *SlowOrderers) String() string {
 func (*SlowOrderers) ProtoMessage() {}
 
 func (x *SlowOrderers) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1212,7 @@ func (x *SlowOrderers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowOrderers.ProtoReflect.Descriptor instead.
 func (*SlowOrderers) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SlowOrderers) GetIndexMask() uint32 {
@@ -1170,7 +1233,7 @@ type AnnouncementRequest struct {
 
 func (x *AnnouncementRequest) Reset() {
 	*x = AnnouncementRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1245,7 @@ func (x *AnnouncementRequest) String() string {
 func (*AnnouncementRequest) ProtoMessage() {}
 
 func (x *AnnouncementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1258,7 @@ func (x *AnnouncementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnouncementRequest.ProtoReflect.Descriptor instead.
 func (*AnnouncementRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AnnouncementRequest) GetDependency() uint64 {
@@ -1224,7 +1287,7 @@ type Announcements struct {
 
 func (x *Announcements) Reset() {
 	*x = Announcements{}
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1299,7 @@ func (x *Announcements) String() string {
 func (*Announcements) ProtoMessage() {}
 
 func (x *Announcements) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1312,7 @@ func (x *Announcements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcements.ProtoReflect.Descriptor instead.
 func (*Announcements) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Announcements) GetAnnouncements() []*Announcement {
@@ -1282,7 +1345,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1357,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1370,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Announcement) GetDependency() uint64 {
@@ -1350,7 +1413,7 @@ type CatchUpRequest struct {
 
 func (x *CatchUpRequest) Reset() {
 	*x = CatchUpRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1425,7 @@ func (x *CatchUpRequest) String() string {
 func (*CatchUpRequest) ProtoMessage() {}
 
 func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1438,7 @@ func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpRequest.ProtoReflect.Descriptor instead.
 func (*CatchUpRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CatchUpRequest) GetNonce() uint64 {
@@ -1419,7 +1482,7 @@ type CatchUpAnswer struct {
 
 func (x *CatchUpAnswer) Reset() {
 	*x = CatchUpAnswer{}
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1494,7 @@ func (x *CatchUpAnswer) String() string {
 func (*CatchUpAnswer) ProtoMessage() {}
 
 func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1507,7 @@ func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpAnswer.ProtoReflect.Descriptor instead.
 func (*CatchUpAnswer) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CatchUpAnswer) GetNonce() uint64 {
@@ -1521,7 +1584,7 @@ type DeliveryRequest struct {
 
 func (x *DeliveryRequest) Reset() {
 	*x = DeliveryRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1596,7 @@ func (x *DeliveryRequest) String() string {
 func (*DeliveryRequest) ProtoMessage() {}
 
 func (x *DeliveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1609,7 @@ func (x *DeliveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryRequest.ProtoReflect.Descriptor instead.
 func (*DeliveryRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeliveryRequest) GetFirstHeight() uint64 {
@@ -1573,7 +1636,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1648,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1661,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -1620,7 +1683,7 @@ type WitnessState struct {
 
 func (x *WitnessState) Reset() {
 	*x = WitnessState{}
-	mi := &file_cordon_v1_message_proto_msgTypes[12]
+	mi := &file_cordon_v1_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1695,7 @@ func (x *WitnessState) String() string {
 func (*WitnessState) ProtoMessage() {}
 
 func (x *WitnessState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[12]
+	mi := &file_cordon_v1_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1708,7 @@ func (x *WitnessState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessState.ProtoReflect.Descriptor instead.
 func (*WitnessState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WitnessState) GetRecovering() bool {
@@ -1672,7 +1735,7 @@ type ChangeApprovals struct {
 
 func (x *ChangeApprovals) Reset() {
 	*x = ChangeApprovals{}
-	mi := &file_cordon_v1_message_proto_msgTypes[13]
+	mi := &file_cordon_v1_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1747,7 @@ func (x *ChangeApprovals) String() string {
 func (*ChangeApprovals) ProtoMessage() {}
 
 func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[13]
+	mi := &file_cordon_v1_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1760,7 @@ func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApprovals.ProtoReflect.Descriptor instead.
 func (*ChangeApprovals) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
@@ -1718,7 +1781,7 @@ type IntervalRequest struct {
 
 func (x *IntervalRequest) Reset() {
 	*x = IntervalRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[14]
+	mi := &file_cordon_v1_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1793,7 @@ func (x *IntervalRequest) String() string {
 func (*IntervalRequest) ProtoMessage() {}
 
 func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[14]
+	mi := &file_cordon_v1_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1806,7 @@ func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntervalRequest.ProtoReflect.Descriptor instead.
 func (*IntervalRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IntervalRequest) GetStepCount() uint32 {
@@ -1765,7 +1828,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[15]
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1840,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[15]
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1853,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BudgetRequest) GetStep() uint32 {
@@ -1818,7 +1881,7 @@ type BlockRateLimit struct {
 
 func (x *BlockRateLimit) Reset() {
 	*x = BlockRateLimit{}
-	mi := &file_cordon_v1_message_proto_msgTypes[16]
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1893,7 @@ func (x *BlockRateLimit) String() string {
 func (*BlockRateLimit) ProtoMessage() {}
 
 func (x *BlockRateLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[16]
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1906,7 @@ func (x *BlockRateLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRateLimit.ProtoReflect.Descriptor instead.
 func (*BlockRateLimit) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BlockRateLimit) GetBlocksPerSecond() uint32 {
@@ -1869,7 +1932,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1944,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1957,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -1953,7 +2016,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2028,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2041,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -2073,7 +2136,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[19]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2148,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[19]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2161,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -2175,7 +2238,7 @@ type BundleReceipts struct {
 
 func (x *BundleReceipts) Reset() {
 	*x = BundleReceipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2250,7 @@ func (x *BundleReceipts) String() string {
 func (*BundleReceipts) ProtoMessage() {}
 
 func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2263,7 @@ func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleReceipts.ProtoReflect.Descriptor instead.
 func (*BundleReceipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BundleReceipts) GetStatement() []byte {
@@ -2256,7 +2319,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[21]
+	mi := &file_cordon_v1_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2331,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[21]
+	mi := &file_cordon_v1_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2344,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -2302,7 +2365,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xd0\x14\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\x90\x15\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2315,7 +2378,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\breceipts\x18\x03 \x01(\v2\x13.cordon.v1.ReceiptsH\x00R\breceipts\x124\n" +
 	"\trejection\x18\x04 \x01(\v2\x14.cordon.v1.RejectionH\x00R\trejection\x12E\n" +
 	"\x0fbundle_receipts\x18\x85\x01 \x01(\v2\x19.cordon.v1.BundleReceiptsH\x00R\x0ebundleReceipts\x122\n" +
-	"\tkey_check\x18F \x01(\v2\x13.cordon.v1.KeyCheckH\x00R\bkeyCheck\x12Y\n" +
+	"\tkey_check\x18F \x01(\v2\x13.cordon.v1.KeyCheckH\x00R\bkeyCheck\x12>\n" +
+	"\rchange_notice\x18x \x01(\v2\x17.cordon.v1.ChangeNoticeH\x00R\fchangeNotice\x12Y\n" +
 	"\x16certificate_revocation\x18= \x01(\v2 .cordon.v1.CertificateRevocationH\x00R\x15certificateRevocation\x121\n" +
 	"\bproposal\x18\x05 \x01(\v2\x13.cordon.v1.ProposalH\x00R\bproposal\x12(\n" +
 	"\x05votes\x18\x06 \x01(\v2\x10.cordon.v1.VotesH\x00R\x05votes\x125\n" +
@@ -2368,7 +2432,9 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12%\n" +
 	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\x12'\n" +
 	"\x0fkey_certificate\x18\n" +
-	" \x01(\fR\x0ekeyCertificate\"j\n" +
+	" \x01(\fR\x0ekeyCertificate\"*\n" +
+	"\fChangeNotice\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"j\n" +
 	"\n" +
 	"ClockCheck\x12\x1e\n" +
 	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x16\n" +
@@ -2508,122 +2574,124 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(BudgetKind)(0),                // 0: cordon.v1.BudgetKind
 	(RejectionReason)(0),           // 1: cordon.v1.RejectionReason
 	(*Message)(nil),                // 2: cordon.v1.Message
 	(*KeyCheck)(nil),               // 3: cordon.v1.KeyCheck
-	(*ClockCheck)(nil),             // 4: cordon.v1.ClockCheck
-	(*Ping)(nil),                   // 5: cordon.v1.Ping
-	(*SlowOrderers)(nil),           // 6: cordon.v1.SlowOrderers
-	(*AnnouncementRequest)(nil),    // 7: cordon.v1.AnnouncementRequest
-	(*Announcements)(nil),          // 8: cordon.v1.Announcements
-	(*Announcement)(nil),           // 9: cordon.v1.Announcement
-	(*CatchUpRequest)(nil),         // 10: cordon.v1.CatchUpRequest
-	(*CatchUpAnswer)(nil),          // 11: cordon.v1.CatchUpAnswer
-	(*DeliveryRequest)(nil),        // 12: cordon.v1.DeliveryRequest
-	(*Deliveries)(nil),             // 13: cordon.v1.Deliveries
-	(*WitnessState)(nil),           // 14: cordon.v1.WitnessState
-	(*ChangeApprovals)(nil),        // 15: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),        // 16: cordon.v1.IntervalRequest
-	(*BudgetRequest)(nil),          // 17: cordon.v1.BudgetRequest
-	(*BlockRateLimit)(nil),         // 18: cordon.v1.BlockRateLimit
-	(*Probe)(nil),                  // 19: cordon.v1.Probe
-	(*Ack)(nil),                    // 20: cordon.v1.Ack
-	(*Receipts)(nil),               // 21: cordon.v1.Receipts
-	(*BundleReceipts)(nil),         // 22: cordon.v1.BundleReceipts
-	(*Rejection)(nil),              // 23: cordon.v1.Rejection
-	(*FetchHeader)(nil),            // 24: cordon.v1.FetchHeader
-	(*CertificateRevocation)(nil),  // 25: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),               // 26: cordon.v1.Proposal
-	(*Votes)(nil),                  // 27: cordon.v1.Votes
-	(*TermStart)(nil),              // 28: cordon.v1.TermStart
-	(*Status)(nil),                 // 29: cordon.v1.Status
-	(*BlockRequest)(nil),           // 30: cordon.v1.BlockRequest
-	(*Blocks)(nil),                 // 31: cordon.v1.Blocks
-	(*BatchRequest)(nil),           // 32: cordon.v1.BatchRequest
-	(*Batches)(nil),                // 33: cordon.v1.Batches
-	(*BatchFetch)(nil),             // 34: cordon.v1.BatchFetch
-	(*Availability)(nil),           // 35: cordon.v1.Availability
-	(*Attestations)(nil),           // 36: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),       // 37: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),          // 38: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                 // 39: cordon.v1.Anchor
-	(*HistoryRequest)(nil),         // 40: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),            // 41: cordon.v1.HistoryPage
-	(*Renewal)(nil),                // 42: cordon.v1.Renewal
-	(*FetchControl)(nil),           // 43: cordon.v1.FetchControl
-	(*Delivery)(nil),               // 44: cordon.v1.Delivery
-	(*Release)(nil),                // 45: cordon.v1.Release
-	(*StreamedBatch)(nil),          // 46: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),        // 47: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),            // 48: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),         // 49: cordon.v1.ChangeApproval
-	(*ReleaseKeyAnnouncement)(nil), // 50: cordon.v1.ReleaseKeyAnnouncement
+	(*ChangeNotice)(nil),           // 4: cordon.v1.ChangeNotice
+	(*ClockCheck)(nil),             // 5: cordon.v1.ClockCheck
+	(*Ping)(nil),                   // 6: cordon.v1.Ping
+	(*SlowOrderers)(nil),           // 7: cordon.v1.SlowOrderers
+	(*AnnouncementRequest)(nil),    // 8: cordon.v1.AnnouncementRequest
+	(*Announcements)(nil),          // 9: cordon.v1.Announcements
+	(*Announcement)(nil),           // 10: cordon.v1.Announcement
+	(*CatchUpRequest)(nil),         // 11: cordon.v1.CatchUpRequest
+	(*CatchUpAnswer)(nil),          // 12: cordon.v1.CatchUpAnswer
+	(*DeliveryRequest)(nil),        // 13: cordon.v1.DeliveryRequest
+	(*Deliveries)(nil),             // 14: cordon.v1.Deliveries
+	(*WitnessState)(nil),           // 15: cordon.v1.WitnessState
+	(*ChangeApprovals)(nil),        // 16: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),        // 17: cordon.v1.IntervalRequest
+	(*BudgetRequest)(nil),          // 18: cordon.v1.BudgetRequest
+	(*BlockRateLimit)(nil),         // 19: cordon.v1.BlockRateLimit
+	(*Probe)(nil),                  // 20: cordon.v1.Probe
+	(*Ack)(nil),                    // 21: cordon.v1.Ack
+	(*Receipts)(nil),               // 22: cordon.v1.Receipts
+	(*BundleReceipts)(nil),         // 23: cordon.v1.BundleReceipts
+	(*Rejection)(nil),              // 24: cordon.v1.Rejection
+	(*FetchHeader)(nil),            // 25: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil),  // 26: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),               // 27: cordon.v1.Proposal
+	(*Votes)(nil),                  // 28: cordon.v1.Votes
+	(*TermStart)(nil),              // 29: cordon.v1.TermStart
+	(*Status)(nil),                 // 30: cordon.v1.Status
+	(*BlockRequest)(nil),           // 31: cordon.v1.BlockRequest
+	(*Blocks)(nil),                 // 32: cordon.v1.Blocks
+	(*BatchRequest)(nil),           // 33: cordon.v1.BatchRequest
+	(*Batches)(nil),                // 34: cordon.v1.Batches
+	(*BatchFetch)(nil),             // 35: cordon.v1.BatchFetch
+	(*Availability)(nil),           // 36: cordon.v1.Availability
+	(*Attestations)(nil),           // 37: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),       // 38: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),          // 39: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                 // 40: cordon.v1.Anchor
+	(*HistoryRequest)(nil),         // 41: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),            // 42: cordon.v1.HistoryPage
+	(*Renewal)(nil),                // 43: cordon.v1.Renewal
+	(*FetchControl)(nil),           // 44: cordon.v1.FetchControl
+	(*Delivery)(nil),               // 45: cordon.v1.Delivery
+	(*Release)(nil),                // 46: cordon.v1.Release
+	(*StreamedBatch)(nil),          // 47: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),        // 48: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),            // 49: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),         // 50: cordon.v1.ChangeApproval
+	(*ReleaseKeyAnnouncement)(nil), // 51: cordon.v1.ReleaseKeyAnnouncement
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	24, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
-	21, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	23, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	22, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
+	25, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
+	22, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	24, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	23, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
 	3,  // 4: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
-	25, // 5: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	26, // 6: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	27, // 7: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	28, // 8: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	29, // 9: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	30, // 10: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	31, // 11: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	32, // 12: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	4,  // 13: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
-	16, // 14: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	17, // 15: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
-	15, // 16: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	6,  // 17: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	7,  // 18: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
-	8,  // 19: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
-	10, // 20: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	11, // 21: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	12, // 22: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
-	13, // 23: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
-	33, // 24: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	34, // 25: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	35, // 26: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	5,  // 27: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	18, // 28: cordon.v1.Message.block_rate_limit:type_name -> cordon.v1.BlockRateLimit
-	36, // 29: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	37, // 30: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	38, // 31: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	39, // 32: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	40, // 33: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	41, // 34: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	42, // 35: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
-	43, // 36: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	44, // 37: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	45, // 38: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	19, // 39: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	20, // 40: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	46, // 41: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	47, // 42: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	9,  // 43: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	48, // 44: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	37, // 45: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	14, // 46: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	44, // 47: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	48, // 48: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	49, // 49: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	0,  // 50: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
-	37, // 51: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	50, // 52: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
-	37, // 53: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	21, // 54: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
-	1,  // 55: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	4,  // 5: cordon.v1.Message.change_notice:type_name -> cordon.v1.ChangeNotice
+	26, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	27, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	28, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	29, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	30, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	31, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	32, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	33, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	5,  // 14: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
+	17, // 15: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	18, // 16: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
+	16, // 17: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	7,  // 18: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	8,  // 19: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
+	9,  // 20: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
+	11, // 21: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	12, // 22: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	13, // 23: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
+	14, // 24: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
+	34, // 25: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	35, // 26: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	36, // 27: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	6,  // 28: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	19, // 29: cordon.v1.Message.block_rate_limit:type_name -> cordon.v1.BlockRateLimit
+	37, // 30: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	38, // 31: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	39, // 32: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	40, // 33: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	41, // 34: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	42, // 35: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	43, // 36: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
+	44, // 37: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	45, // 38: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	46, // 39: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	20, // 40: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	21, // 41: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	47, // 42: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	48, // 43: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	10, // 44: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	49, // 45: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	38, // 46: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	15, // 47: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	45, // 48: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	49, // 49: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	50, // 50: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	0,  // 51: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
+	38, // 52: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	51, // 53: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
+	38, // 54: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	22, // 55: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
+	1,  // 56: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2645,6 +2713,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Rejection)(nil),
 		(*Message_BundleReceipts)(nil),
 		(*Message_KeyCheck)(nil),
+		(*Message_ChangeNotice)(nil),
 		(*Message_CertificateRevocation)(nil),
 		(*Message_Proposal)(nil),
 		(*Message_Votes)(nil),
@@ -2690,7 +2759,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,8 @@ func TestQueries(t *testing.T) {
 	t.Run("InvalidQueries", c.testInvalidQueries)
 	t.Run("Outcomes", c.testOutcomes)
 	t.Run("Events", c.testEvents)
+	t.Run("Ranges", c.testRanges)
+	t.Run("IdleFeeds", c.testIdleFeeds)
 	t.Run("Commands", c.testCommands)
 	c.checkUnderFaults(t)
 }
