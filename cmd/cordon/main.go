@@ -58,7 +58,7 @@ func newRootCommand() *cobra.Command {
 	addSection("On one machine", newDemoCommand(), newDevCommand(), newBenchCommand())
 	transactionCommands := handleInterrupts(append(newTransactionCommands(), newContractCommand(), newChannelCommand(), newReceiptCommand())...)
 	addSection("Transactions", append(transactionCommands, newGatewayCommand(), newRelayCommand())...)
-	addSection("Queries", handleInterrupts(append(newQueryCommands(), newExportCommand())...)...)
+	addSection("Queries", handleInterrupts(append(newQueryCommands(), newExportCommand(), newMirrorCommand())...)...)
 	addSection("Provisioning", newCompanyCommand(), newCollectionCommand(), newImportCommand(), newClientCommand(), newOperatorCommand())
 	addSection("Operations", newNodeCommand(), newBackupCommand(), newNetCommand(), newStatusCommand(), newAuditCommand())
 	enforceStrictFlags(root)

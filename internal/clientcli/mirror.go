@@ -1,0 +1,44 @@
+package clientcli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"pinegate.example/cordon/internal/clientjson"
+	"pinegate.example/cordon/internal/mirror"
+)
+
+// RunMirror copies the records with prefix to the database at location until ctx ends. from is empty, or where a new mirror starts.
+func (q *QueryCommand) RunMirror(ctx context.Context, location, prefix, from string) error {
+	profile, err := q.options.loadProfile()
+	if err != nil {
+		return err
+	}
+	source := mirror.Source{Ledger: q.ledger, Query: q.query, Prefix: prefix, ConsortiumID: profile.GetDirectory().GetParameters().GetConsortiumId()}
+	if from != "" {
+		position, err := clientjson.ParsePosition(from, q.query.Collection)
+		if source.SnapshotPosition = &position; err != nil {
+			return fmt.Errorf("--from: %w", err)
+		}
+	}
+	database, err := mirror.OpenDatabase(ctx, location)
+	if err != nil {
+		return fmt.Errorf("open the database: %w", err)
+	}
+	defer database.Close()
+	for {
+		err := database.Run(ctx, source, func(position uint64) {
+			fmt.Fprintf(q.stderr, "following %s after position %d\n", q.query.Collection, position)
+		})
+		switch {
+		case q.query.At != nil:
+			return err
+		case ctx.Err() != nil:
+			return nil
+		case !errors.Is(err, context.DeadlineExceeded):
+			return err
+		}
+		fmt.Fprintln(q.stderr, "waiting for the ledger:", err)
+	}
+}

@@ -1,0 +1,150 @@
+package mirror
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pinegate.example/cordon/client"
+)
+
+const (
+	// A batch ends at maxBatchBytes, counting rowChargeBytes for each record and event.
+	maxBatchBytes  = 4 << 20
+	rowChargeBytes = 128
+	// maxQueuedChanges lets the feed be read while a batch is written.
+	maxQueuedChanges = 128
+	// batchDelay is how long a batch waits for its next change.
+	batchDelay       = 2 * time.Millisecond
+	snapshotPageSize = 16384
+	// progressInterval bounds what a mirror whose prefix rarely matches reads again after a restart.
+	progressInterval = 5 * time.Second
+)
+
+// Source is what a mirror copies.
+type Source struct {
+	Ledger *client.Client
+	// Query.At, if set, is where the mirror stops.
+	Query  client.Query
+	Prefix string
+	// ConsortiumID keeps another deployment's collection with the same name from continuing a mirror.
+	ConsortiumID []byte
+	// SnapshotPosition is where a new mirror starts. Nil selects Query.At, or else the latest position.
+	SnapshotPosition *uint64
+}
+
+// Run copies source to d until an error, the end of ctx or source.Query.At. It calls onFollowing once the snapshot is complete.
+func (d *Database) Run(ctx context.Context, source Source, onFollowing func(position uint64)) error {
+	current, err := d.loadProgress(ctx, source)
+	for err == nil && current.snapshotCursor.Valid {
+		current, err = d.copySnapshotPage(ctx, source, current)
+	}
+	if err != nil {
+		return err
+	}
+	if end := source.Query.At; end != nil && *end < current.position {
+		return fmt.Errorf("the database is at position %d, which is after %d", current.position, *end)
+	}
+	onFollowing(current.position)
+	return d.followFeed(ctx, source, current)
+}
+
+// loadProgress starts a snapshot if the database lacks the collection.
+func (d *Database) loadProgress(ctx context.Context, source Source) (current progress, _ error) {
+	query, identity := source.Query, fmt.Sprintf("consortium %x, prefix %+q", source.ConsortiumID, source.Prefix)
+	if source.SnapshotPosition != nil {
+		query.At = source.SnapshotPosition
+	}
+	for {
+		var storedIdentity string
+		switch err := d.connections.QueryRowContext(ctx, "SELECT source, position, snapshot_cursor FROM cordon_progress WHERE collection = $1", query.Collection).
+			Scan(&storedIdentity, &current.position, &current.snapshotCursor); {
+		case err == nil && storedIdentity != identity:
+			return current, fmt.Errorf("the database mirrors %q with %s, and this command has %s; use another database", query.Collection, storedIdentity, identity)
+		case !errors.Is(err, sql.ErrNoRows):
+			return current, err
+		}
+		// A position or a prefix that the ledger refuses must not be stored.
+		query.Limit = 1
+		page, err := source.Ledger.GetScanPage(ctx, query, source.Prefix)
+		if err == nil {
+			_, err = d.connections.ExecContext(ctx, "INSERT INTO cordon_progress VALUES ($1, $2, $3, '') ON CONFLICT DO NOTHING", query.Collection, identity, page.Position)
+		}
+		if err != nil {
+			return current, err
+		}
+	}
+}
+
+func (d *Database) copySnapshotPage(ctx context.Context, source Source, current progress) (progress, error) {
+	query := source.Query
+	query.At, query.Cursor, query.Limit = &current.position, current.snapshotCursor.String, snapshotPageSize
+	page, err := source.Ledger.GetScanPage(ctx, query, source.Prefix)
+	if err != nil {
+		return current, err
+	}
+	b, next := newBatch(query.Collection), progress{current.position, sql.NullString{String: page.Cursor, Valid: page.Cursor != ""}}
+	for _, record := range page.Items {
+		b.addRecord(record)
+	}
+	return next, d.commitBatch(ctx, b, current, next)
+}
+
+func (d *Database) followFeed(ctx context.Context, source Source, current progress) error {
+	group, ctx := errgroup.WithContext(ctx)
+	source.Query.ProgressInterval = progressInterval
+	changes, feed := make(chan client.Change, maxQueuedChanges), source.Ledger.Watch(ctx, source.Query, source.Prefix, current.position)
+	group.Go(func() error {
+		for change, err := range feed {
+			if err != nil {
+				return err
+			}
+			select {
+			case changes <- change:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		close(changes)
+		return nil
+	})
+	group.Go(func() error {
+		for isComplete := false; !isComplete; {
+			b, next := newBatch(source.Query.Collection), progress{}
+			if next.position, isComplete = b.collectChanges(ctx, changes); isComplete {
+				next.position = *source.Query.At
+			}
+			// After the end of ctx, this fails before it writes anything.
+			if err := d.commitBatch(ctx, b, current, next); err != nil {
+				return err
+			}
+			current = next
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// collectChanges waits for a change, and adds it and those that follow at once. It returns the last one's position.
+func (b *batch) collectChanges(ctx context.Context, changes <-chan client.Change) (position uint64, isClosed bool) {
+	pause := time.NewTimer(batchDelay)
+	for pause.Stop(); b.byteCount < maxBatchBytes; pause.Reset(batchDelay) {
+		select {
+		case change, isOpen := <-changes:
+			if !isOpen {
+				return position, true
+			}
+			b.addChange(change)
+			position = change.ID.Position
+		case <-pause.C:
+			return position, false
+		case <-ctx.Done():
+			return position, false
+		}
+	}
+	return position, false
+}
