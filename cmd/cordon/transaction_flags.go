@@ -17,7 +17,8 @@ import (
 const exitCodeHelp = `
 
 Exit codes: 0 applied, 3 refused (final, nothing changed), 4 not sent,
-5 unknown (it may have applied; repeat it with the printed --idempotency-key), 1 other errors.`
+5 unknown (it may have applied; repeat it with the printed --idempotency-key),
+7 applied, but another collection rejected its message, 1 other errors.`
 
 // parseFunc turns the arguments after the collection into operations.
 type parseFunc func(operands []string) ([]clientjson.Operation, error)

@@ -37,7 +37,7 @@ users:
 type portal struct {
 	*gateway.Process
 	*clinic
-	t         *testing.T
+	t         testing.TB
 	directory string
 }
 
@@ -141,7 +141,7 @@ type provider struct {
 	failingPath atomic.Pointer[string]
 }
 
-func startProvider(t *testing.T) *provider {
+func startProvider(t testing.TB) *provider {
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	p := &provider{key: key}

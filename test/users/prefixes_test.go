@@ -35,7 +35,7 @@ type clinic struct {
 	owner *client.Client
 }
 
-func startClinic(t *testing.T, shardCount int) *clinic {
+func startClinic(t testing.TB, shardCount int) *clinic {
 	companies := []string{"hospital", "maker"}
 	c := &clinic{Deployment: harness.Start(t, harness.NewWorkload(harness.Topology{Companies: companies, ShardCount: shardCount, SharedCollections: [][]string{companies}}))}
 	var cancel context.CancelFunc
@@ -50,7 +50,7 @@ func startClinic(t *testing.T, shardCount int) *clinic {
 	return c
 }
 
-func (c *clinic) issueProfile(t *testing.T, flags string) string {
+func (c *clinic) issueProfile(t testing.TB, flags string) string {
 	path := filepath.Join(t.TempDir(), "profile.json")
 	harness.RunCommand(t, append([]string{"client", "issue", "--dir", c.GetCompanyDirectory(private), "--output", path}, strings.Fields(flags)...)...)
 	return path
@@ -69,7 +69,7 @@ func (c *clinic) submit(submitter *client.Client, collection, idempotencyKey str
 	return text
 }
 
-func requireContains(t *testing.T, actual any, parts ...string) {
+func requireContains(t testing.TB, actual any, parts ...string) {
 	t.Helper()
 	for _, part := range parts {
 		if !strings.Contains(fmt.Sprint(actual), part) {
