@@ -66,3 +66,5 @@ In earlier formats, a transaction with a message key or a message query was malf
 Its shipments used a digest that any client could compute, a cancellation record, and a list of all receivers that each call had to read
 ([why](bug-direct-calls-double-stock.md)). A transfer from the sender's private `inventory` replaces all three. Unpacking needs none, since the
 receiver's private collection can read the shared one.
+
+After a restart, a contract version from before it can neither send nor deliver. Only a private collection restarts, so the company that accepted the loss is the channel's only signer, and its new approval says that it has reconciled both ends.

@@ -136,7 +136,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	case isUnanimous:
 		next.installed = make(map[string]installedContract, len(contracts))
 		maps.Copy(next.installed, r.installed)
-		next.installContract(name, installedContract{GetInstalledVersion(entry).Number, program})
+		next.installContract(name, installedContract{GetInstalledVersion(entry).Number, program, env.Position})
 	}
 	return Effect{
 		Result:        buildApprovalResult(entry, env),

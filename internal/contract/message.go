@@ -150,6 +150,11 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	return nil
 }
 
+// isUnreconciled reports whether call sends or delivers a message under a version from before the collection's last restart.
+func (e *execution) isUnreconciled(call *wire.Call) bool {
+	return slices.Contains(call.Collections, messageCollection) && e.Registry.installed[call.Contract].position < e.Restarts.GetPosition()
+}
+
 func buildDeliveryRefusal(cause error) *wire.Result {
 	return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, cause.Error())
 }

@@ -345,3 +345,17 @@ func TestFormat2HasNoMessageFunctions(t *testing.T) {
 	requirePrefix(t, chain.approve(1, "bank", "on_message(len)").Message, "bank.star:1:1: undefined: on_message")
 	requirePrefix(t, chain.approve(1, "bank", "def f(ctx): ctx.send()").Message, "bank.star:1:17: no type has a method send")
 }
+
+func TestRestartStopsMessagesUntilTheNextVersion(t *testing.T) {
+	source, destination := newChannelEnds(t)
+	message := source.sendAmount(5)
+	destination.env.Restarts, destination.env.Position = ledger.Restarts{{LastPosition: destination.env.Position, NextPosition: 1000}}, 1000
+	for _, call := range []*wire.Call{destination.buildCall("pay", []any{"other", 1}), destination.buildDelivery(1, message, undecided)} {
+		requirePrefix(t, destination.submit(1, call), "REASON_CONTRACT_FAILED a restore")
+	}
+	requirePrefix(t, destination.submit(1, destination.buildCall("burn", 1)), "applied")
+	destination.install("bank", bankSource+"# Reconciled.\n"+destination.FormatDeclaration())
+	destination.deliver(message, undecided, 1, 2)
+	destination.sendAmount(1)
+	destination.requireBalance("4")
+}

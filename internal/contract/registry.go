@@ -63,6 +63,8 @@ type Registry struct {
 type installedContract struct {
 	version uint64
 	program *script.Program
+	// position is that of the installation.
+	position uint64
 }
 
 type protectedPrefix struct {
@@ -103,7 +105,7 @@ func (r *Registry) Reload(load LoadFunc) (*Registry, error) {
 			if digest := sha256.Sum256(source); failure != nil || !bytes.Equal(digest[:], version.SourceDigest) {
 				return nil, fmt.Errorf("the source of the contract installed at position %d is damaged or does not compile", version.Position)
 			}
-			current = installedContract{version.Number, program}
+			current = installedContract{version.Number, program, version.Position}
 		}
 		loaded.installContract(entry.Name, current)
 	}
