@@ -33,6 +33,7 @@ func listCredentials(l layout, company string) (credentials []*credential) {
 	return append(credentials,
 		&credential{Name: "read-only", Company: company, IsReadOnly: true},
 		&credential{Name: "expired", Company: company, IsExpired: true},
+		&credential{Name: "prefixed", Company: company, Prefixes: map[string]bool{"counter/": true, "stock/": true, "item/": false, "item/1": true}},
 		&credential{Name: "scoped", Company: company, Collection: company, ReadableDependencies: l.listDependencies(company)[:1]})
 }
 

@@ -58,6 +58,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	exportReceiptKeys(t, d)
 	in.syncTree(directory)
 	d.StartNodes(d.Nodes...)
+	finishTransfers := startTransfers(t, d, l, *seed)
 	in.load = startLoad(t, d, l, *seed)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -81,10 +82,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		in.runRound(name)
 	}
 	in.load.finishLoad(t)
+	violations := finishTransfers()
 	d.WaitForConvergence()
 
 	in.load.CrossSections = in.load.fetchCrossSections(t, d)
-	violations := slices.Concat(checkHistory(l, in.load.history), in.load.verifyReceiptFiles(t, d), in.load.auditLogs(t, d))
+	violations = slices.Concat(violations, checkHistory(l, in.load.history), in.load.verifyReceiptFiles(t, d), in.load.auditLogs(t, d))
 	for _, each := range violations[:min(len(violations), maxPrintedViolations)] {
 		t.Errorf("%s: %.2000s", each.promise, each.detail)
 	}
@@ -108,6 +110,11 @@ func prepareDeployment(t *testing.T, directory string, l layout, companies []str
 			restricted := provision.ClientSpec{Name: c.Name, ReadOnly: c.IsReadOnly}
 			if c.IsExpired {
 				restricted.Lifetime = -time.Hour
+			}
+			for prefix, isWritable := range c.Prefixes {
+				if restricted.Readable = append(restricted.Readable, "*:"+prefix); isWritable {
+					restricted.Writable = append(restricted.Writable, "*:"+prefix)
+				}
 			}
 			if c.Collection != "" {
 				restricted.Scopes = []provision.Scope{{Collection: c.Collection, ReadableDependencies: c.ReadableDependencies}}

@@ -96,6 +96,9 @@ func (s store) answerQuery(q *query, position uint64) (items []item) {
 	case queryFeed:
 		for _, change := range state.changes[countChanges(min(q.After, position)):countChanges(position)] {
 			change.Writes = slices.DeleteFunc(slices.Clone(change.Writes), func(write record) bool { return !strings.HasPrefix(write.Key, q.Key) })
+			if q.Credential.Prefixes != nil {
+				change.Events = ""
+			}
 			if q.Key == "" || len(change.Writes) > 0 {
 				items = append(items, change)
 			}

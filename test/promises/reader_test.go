@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/client"
@@ -71,7 +72,7 @@ func (r *recorder) recordQuery(first, continuing *session, q *query, limit int, 
 	} else {
 		err = readPages(ctx, first, continuing, q, limit)
 	}
-	q.End, q.Failure = r.getTime(), classifyFailure(err)
+	q.End, q.Failure, q.Items = r.getTime(), classifyFailure(err), slices.DeleteFunc(q.Items, isTransferItem)
 	for index, each := range q.Items {
 		q.Items[index].Dependencies = q.Credential.selectCheckedEntries(each.Dependencies)
 	}

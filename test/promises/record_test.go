@@ -43,6 +43,8 @@ type credential struct {
 	// Collection is empty for an unscoped credential.
 	Collection           string
 	ReadableDependencies []string
+	// Prefixes is nil, or holds the readable prefixes of every collection, and whether each is writable.
+	Prefixes map[string]bool
 	// Revocation is nil unless the credential was revoked. Only the checker reads it.
 	Revocation *revocation
 }
@@ -64,6 +66,17 @@ func (c *credential) isRevokedAt(at time.Duration) bool {
 // canRead reports whether the scope covers dependency, or the own collection if that is "".
 func (c *credential) canRead(dependency string) bool {
 	return c.Collection == "" || dependency == "" || slices.Contains(c.ReadableDependencies, dependency)
+}
+
+func (c *credential) coversKeys(isWrite bool, keys ...string) bool {
+	return c.Prefixes == nil || !slices.ContainsFunc(keys, func(key string) bool {
+		for prefix, isWritable := range c.Prefixes {
+			if strings.HasPrefix(key, prefix) && (isWritable || !isWrite) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func (c *credential) getAuthor() client.Author {
@@ -146,7 +159,9 @@ func (r *request) isSendable(l layout) bool {
 // isAuthorized reports whether the executors may execute a sendable r.
 func (r *request) isAuthorized() bool {
 	c := r.Credential
-	return !c.IsExpired && (!c.IsReadOnly || r.isReadOnly()) && !slices.ContainsFunc(r.Operations, func(o operation) bool { return !c.canRead(o.From) })
+	return !c.IsExpired && (!c.IsReadOnly || r.isReadOnly()) && !slices.ContainsFunc(r.Operations, func(o operation) bool {
+		return !c.canRead(o.From) || !c.coversKeys(false, o.Key) || !c.coversKeys(true, o.listWrittenKeys()...)
+	})
 }
 
 // result is what a transaction did.
@@ -259,6 +274,9 @@ const (
 
 func (q *query) isAuthorized() bool {
 	c := q.Credential
+	if !c.coversKeys(false, q.Keys...) || q.Kind != queryGet && q.Kind != queryOutcome && !c.coversKeys(false, q.Key) {
+		return false
+	}
 	if q.Via == "" {
 		return !c.IsExpired && (c.Collection == "" || c.Collection == q.Collection)
 	}
