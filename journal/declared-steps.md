@@ -4,7 +4,7 @@
 several keys add up, free steps add no debt, and a leader that holds its timestamps back pauses repayment. Orderers also cannot see steps, so
 one faulty orderer could order minutes of them.
 
-**Decision.** In format 3 an envelope declares its steps, and an executor grants exactly those. Orderers count a step as two reserved bytes. Admission, the limits
+**Decision.** In format 3 an envelope declares its steps, and an executor grants exactly those. Orderers count a step as three reserved bytes. Admission, the limits
 of a batch and a section, the leader's fair selection, the checkpoint window, the voters' delay and the filters' deadline model already count
 those bytes, so none of them needed a second dimension. A cross-shard call no longer declares a debt record, which joined the slices of one client's calls.
 
@@ -16,7 +16,7 @@ An independent model-written review found that a faulty origin could have the pr
 in format 3. The header would then omit the steps, and the batch's shard would reject the committed block forever. Nodes now accept such a block, and executors grant
 it no declared steps. The review also found that a batch's limit counted steps in format 2, so that new voters could blame an honest old leader.
 
-**The nominal cost is too low for the slowest steps:** 12 ns against 50, and free steps are not counted. Counting all at 50 ns would throttle
+**The nominal cost is too low for the slowest steps:** 18 ns against 50, and free steps are not counted. Counting all at 50 ns would throttle
 honest small calls to about 1,100 per second during any backlog. Instead, the slowdown doubles while a backlog still grows. In
 `TestFaultyOrdererCannotOutrunExecutionWithSteps`, which simulates 150 s of a flood at ten times the capacity, the lag reaches:
 
@@ -30,7 +30,8 @@ orderer caused 44 s of lag in 20 s, and the nominal backlog stayed below its thr
 assumes at least 4 ms of work. The lag then peaked at 15 s. One release adds at most 0.5 s of age, or every outage would slow the partners once it ends.
 
 **Costs.** Orderers learn that a submission has an expensive call. A new client's first call of over 4,000 steps takes one to three retries.
-One key can now occupy a core, where it got 0.4 before; any company could issue more keys.
+One key can now occupy a core, where it got 0.4 before; any company could issue more keys. In `BenchmarkHeavyNeighbor`, with 66 nodes on four busy cores, 64 and 1,024 pending
+endless calls raised a light client's median from about 120 ms to 1.7 and 1.8 s at two bytes per step, and to 0.6 and 1.1 s at three, in one run each. The table above is for two bytes; with three, its last column is 9 and 35 s.
 
 **Rejected on paper.** Buying steps with reserved result bytes needs no new field and hides them, but each 16 KiB cost a real key exchange, which would double
 the cost of a call. The two sections below describe the attempts to repair the debt. Each caused a worse bug.

@@ -14,8 +14,9 @@ const (
 	// FreeSteps is what a transaction may use without a declaration.
 	FreeSteps = 4_000
 	// MaxDeclaredSteps bounds the extra steps of all transactions of a submission together.
-	MaxDeclaredSteps     = 2_000_000
-	reservedBytesPerStep = 2
+	MaxDeclaredSteps = 2_000_000
+	// With reservedBytesPerStep, one call at the limit fills an orderer's quota.
+	reservedBytesPerStep = 3
 )
 
 // stepsPrefix begins a batch whose declarations count. It is field 15 with the varint 1. An origin adds it only from

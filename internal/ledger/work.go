@@ -10,7 +10,7 @@ import (
 const (
 	transactionWork = 30 * time.Microsecond
 	// sessionWork is the key exchange for each BytesPerEncapsulation of submissions and of reserved results.
-	// Declared steps count as reserved bytes, which makes each about 12 ns.
+	// Declared steps count as reserved bytes, which makes each about 18 ns.
 	sessionWork = 100 * time.Microsecond
 	// checkpointWork is the work that fills a checkpoint interval.
 	checkpointWork = 1500 * time.Millisecond

@@ -141,7 +141,7 @@ const slowestStepCost = 50 * time.Nanosecond
 
 // One orderer bypasses its admission, and offers calls that use all their steps, at ten times the executors' capacity.
 func TestFaultyOrdererCannotOutrunExecutionWithSteps(t *testing.T) {
-	const floodDuration, submissionsPerBatch = 150 * time.Second, 3
+	const floodDuration, submissionsPerBatch = 150 * time.Second, 2
 	for name, flood := range map[string]struct {
 		transactionCount uint32
 		extraSteps       int
@@ -178,8 +178,8 @@ func TestDeclaredStepsOfSeveralKeysShareOneQuota(t *testing.T) {
 			admittedCount++
 		}
 	}
-	if admittedCount != 3 {
-		t.Errorf("%d calls were admitted, expected 3", admittedCount)
+	if admittedCount != 2 {
+		t.Errorf("%d calls were admitted, expected 2", admittedCount)
 	}
 	if reason := c.submit(firstClient, privateName, c.encodeCalls(1, 16384)); reason != 0 {
 		t.Errorf("another client's call of 16,384 steps was rejected with %v", reason)
