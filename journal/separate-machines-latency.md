@@ -21,3 +21,8 @@ for 17 s, of which the table has the last 12. Every history passed. The ablation
 
 **The guess was wrong:** no pacing rule sets the ordering time. More blocks made it no shorter, and its p99 longer. The kernel and the tunnel use
 about as much CPU time as the orderer, for its 1,700 to 2,200 socket writes a second.
+
+## The full topology
+
+**Question.** With 60 collections, the maker's clusters have twice the blocks of that test bed, and most filters have one core. How much of the
+gain remains at 40,000 tx/s, which role limits the rate now, and what happens when a node of each tier dies and returns?
