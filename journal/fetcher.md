@@ -95,3 +95,8 @@ An independent model-written review found two faults. One faulty peer of the new
 honest holders ran v0.2.0: a voter now accepts digests only if an honest holder must serve them. And a peer with quick, minimal responses
 took 80% of a transfer's time, since its score forgot all but the last (27 pages instead of 147): short times now add up. A second review found
 that one partner with a slow uplink lengthened the timeouts for all others, which now takes two.
+
+## A query for the wrong source
+
+One transfer serves every demand for a batch. If another cluster had offered a private batch that a proposal then named, the query to that offerer named the
+block, and the offerer reported an honest voter. A simulated seed found it. Only the own cluster is now asked for a private batch by its block.

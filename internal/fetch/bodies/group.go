@@ -78,13 +78,15 @@ func (b *body) selectReference() reference {
 func (g *group) buildQuery(source ledger.NodeID) *wire.Message {
 	config, query := g.table.config, &wire.BatchFetch{}
 	isPreviousVersion := config.Fetcher.IsPreviousVersion(source)
+	// The source may be the offerer of another demand. It serves the blocks of a private collection only to its own cluster.
+	servesBlocks := source.Cluster() == config.Self.Cluster() || !isPreviousVersion && len(config.Collection.Committee) > 1
 	for _, b := range g.members {
 		if b.group != g {
 			continue
 		}
 		r := b.selectReference()
 		request := &r.demand.request
-		if request.Height == 0 || isPreviousVersion && source.Cluster() != config.Self.Cluster() {
+		if request.Height == 0 || !servesBlocks {
 			query.OfferedDigests = append(query.OfferedDigests, b.digest[:]...)
 			continue
 		}
