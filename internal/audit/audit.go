@@ -14,6 +14,9 @@ import (
 // storeDelay exceeds the time for which an orderer buffers a commit before its store shows it.
 const storeDelay = 1500 * time.Millisecond
 
+// maxPassCount bounds how often the orderers are read to their ends while a notarized block is undecided.
+const maxPassCount = 6
+
 // PageFetcher returns an orderer's committed blocks from firstHeight, as FetchPage does.
 type PageFetcher func(ctx context.Context, orderer ledger.NodeID, collection string, firstHeight uint64) ([]*wire.Block, error)
 
@@ -58,14 +61,14 @@ func VerifyLog(ctx context.Context, directory *ledger.Directory, company ledger.
 	}
 	var err error
 	passed, storedAt := log.current, time.Now().Add(storeDelay)
-	for isLastPass := false; err == nil && (lastHeight == 0 || passed.Height < lastHeight); {
+	for passCount := 1; err == nil && (lastHeight == 0 || passed.Height < lastHeight); {
 		if !log.advance(ctx) {
-			if isLastPass {
+			if passCount == maxPassCount || passCount > 1 && !log.isUndecided() {
 				break
 			}
 			// A block that committed before the audit began may reach the stores only now.
-			isLastPass = true
 			time.Sleep(time.Until(storedAt))
+			passCount, storedAt, log.isNotarizedFixed = passCount+1, time.Now().Add(storeDelay), true
 			log.resetOrderers()
 			continue
 		}
@@ -79,6 +82,8 @@ func VerifyLog(ctx context.Context, directory *ledger.Directory, company ledger.
 		err = fmt.Errorf("no orderer has a valid block %d", passed.Height+1)
 	case lastHeight == 0 && !log.hasAnswer:
 		err = errNoAnswer
+	case lastHeight == 0 && log.isUndecided():
+		err = fmt.Errorf("block %d may have receipts, and is not committed; repeat the audit once the orderers are ready", log.notarized.Height)
 	default:
 		err = log.confirmCurrent(ctx)
 	}

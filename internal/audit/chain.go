@@ -33,6 +33,9 @@ type chain struct {
 	currentSeat ledger.ClusterID
 	// hasAnswer is true once an orderer has been read to its end.
 	hasAnswer bool
+	// notarized is the highest notarized round that an orderer has shown before isNotarizedFixed was set.
+	notarized        consensus.Round
+	isNotarizedFixed bool
 }
 
 func (a *auditor) newChain(collection *ledger.Collection) *chain {
@@ -77,6 +80,9 @@ func (c *chain) readPage(ctx context.Context, orderer ledger.NodeID) (hasMore bo
 		parent = c.verified[len(c.verified)-1]
 	}
 	blocks, err := c.fetchPage(ctx, orderer, c.collection.Name, parent.Height+1)
+	if err == nil {
+		blocks, err = c.takeNotarization(blocks)
+	}
 	if err != nil {
 		return false, err
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -16,7 +17,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// Pattern is the request that NewHandler serves. Its answer is a wire.Blocks.
+// Pattern is the request that NewHandler serves. Its answer is a wire.Blocks, whose last
+// element may have only the orderer's highest notarization.
 const Pattern = "GET /log/{collection}/{height}"
 
 const (
@@ -36,9 +38,13 @@ func NewHandler(store kv.Store, directory *ledger.Directory) http.Handler {
 			return
 		}
 		page, err := orderer.ReadCertifiedHeaders(store, directory.Parameters, collection, height, pageBlockCount)
-		if err != nil {
+		notarization, notarizationErr := orderer.ReadNotarization(store, directory, collection)
+		if err = cmp.Or(err, notarizationErr); err != nil {
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
 			return
+		}
+		if notarization != nil && len(page.Blocks) < pageBlockCount {
+			page.Blocks = append(page.Blocks, &wire.Block{Certificate: notarization})
 		}
 		writer.Header().Set("Content-Type", "application/x-protobuf")
 		_, _ = writer.Write(wire.Encode(page)) //nolint:gosec // It is not HTML.

@@ -47,22 +47,22 @@ func getRound(votes *wire.Votes) Round { return Round{votes.GetTerm(), votes.Get
 
 func getHeaderRound(header *ledger.Header) Round { return Round{header.Term, header.Height} }
 
-func frameNumbers(domain string, suffix []byte, numbers ...uint64) []byte {
-	data := make([]byte, 0, 8*len(numbers)+len(suffix))
+func frameNumbers(domain string, numbers ...uint64) []byte {
+	data := make([]byte, 0, 8*len(numbers))
 	for _, number := range numbers {
 		data = binary.BigEndian.AppendUint64(data, number)
 	}
-	return ledger.FrameMessage(domain, append(data, suffix...))
+	return ledger.FrameMessage(domain, data)
 }
 
 // Frame returns the message that a voter signs for the ballot.
 func (b Ballot) Frame(collection ledger.CollectionID) []byte {
-	return frameNumbers("vote", b.Hash[:], uint64(collection), uint64(b.Kind), b.Term, b.Height)
+	return ledger.FrameVote(collection, b.Kind, b.Term, b.Height, b.Hash)
 }
 
 // FrameReport returns the message that a voter signs for a report.
 func FrameReport(collection ledger.CollectionID, report *wire.Report) []byte {
-	return frameNumbers("report", nil, uint64(collection), report.Term, report.NotarizedTerm, report.NotarizedHeight)
+	return frameNumbers("report", uint64(collection), report.Term, report.NotarizedTerm, report.NotarizedHeight)
 }
 
 // BuildVotes returns the wire form of signatures on the ballot.

@@ -12,24 +12,33 @@ import (
 
 // VerifyBlockCertificate checks, for a party that is no voter, that a quorum notarized or finalized header.
 func (c *Committee) VerifyBlockCertificate(directory *ledger.Directory, header *ledger.Header, certificate *wire.Votes) (isFinalization bool, err error) {
-	ballot, err := ParseBallot(certificate)
+	ballot, err := c.VerifyCertificate(directory, certificate)
 	if err != nil {
 		return false, err
 	}
 	if ballot.Round != getHeaderRound(header) || ballot.Hash != header.Hash {
 		return false, errors.New("the certificate is of another block")
 	}
+	return ballot.Kind == kindFinalize || isRestartCertificate(certificate), nil
+}
+
+// VerifyCertificate returns the ballot that a quorum has signed in certificate.
+func (c *Committee) VerifyCertificate(directory *ledger.Directory, certificate *wire.Votes) (Ballot, error) {
+	ballot, err := ParseBallot(certificate)
+	if err != nil {
+		return ballot, err
+	}
 	if isRestartCertificate(certificate) {
-		return true, c.verifyRestartCertificate(directory, ballot, certificate)
+		return ballot, c.verifyRestartCertificate(directory, ballot, certificate)
 	}
 	signers, err := c.collectSigners(certificate.Signatures)
 	if err != nil {
-		return false, err
+		return ballot, err
 	}
 	if !c.isQuorumIn(ballot.Term, signers) {
-		return false, errors.New("the certificate lacks a quorum")
+		return ballot, errors.New("the certificate lacks a quorum")
 	}
-	return ballot.Kind == kindFinalize, c.verifyVotes(directory.Suite, ballot, certificate.Signatures)
+	return ballot, c.verifyVotes(directory.Suite, ballot, certificate.Signatures)
 }
 
 func (c *Committee) verifyVotes(suite crypto.Suite, ballot Ballot, signatures []*wire.Signature) error {

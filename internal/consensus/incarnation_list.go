@@ -26,7 +26,7 @@ func signIncarnation(config Config, signer crypto.Signer, epoch uint32, number u
 }
 
 func frameIncarnation(collection ledger.CollectionID, incarnation *wire.Incarnation) []byte {
-	return frameNumbers("incarnation", nil, uint64(collection), uint64(incarnation.GetEpoch()), incarnation.GetNumber())
+	return frameNumbers("incarnation", uint64(collection), uint64(incarnation.GetEpoch()), incarnation.GetNumber())
 }
 
 func getIncarnationVoter(incarnation *wire.Incarnation) ledger.NodeID {

@@ -31,8 +31,10 @@ type joiningState struct {
 	hasQuorum bool
 	// catchUpHeight was the committed height when the answers set isCaughtUp.
 	catchUpHeight uint64
-	isCaughtUp    bool
-	isVoting      bool
+	// catchUpRound was the highest notarized round at that time.
+	catchUpRound Round
+	isCaughtUp   bool
+	isVoting     bool
 	// hasKey means that the committee has this orderer's key.
 	hasKey bool
 	// hasInitialRecord means that no replica had written the voting record that this one started from.
@@ -83,6 +85,11 @@ func (r *Replica) IsCaughtUp() bool { return r.joining.isCaughtUp }
 
 // GetCatchUpHeight returns the height at which the replica caught up, or zero if it never had to.
 func (r *Replica) GetCatchUpHeight() uint64 { return r.joining.catchUpHeight }
+
+// HasUndecidedCatchUp reports whether the highest notarization in a quorum's answers is neither committed nor superseded.
+func (r *Replica) HasUndecidedCatchUp() bool {
+	return r.joining.catchUpRound.IsAfter(getHeaderRound(r.committed))
+}
 
 // IsRecovering reports whether the replica needs a recovery batch ordered.
 func (r *Replica) IsRecovering() bool { return r.joining.isRecovering }
@@ -150,7 +157,7 @@ func (r *Replica) advanceJoining() {
 		return
 	}
 	if !j.isCaughtUp && (j.answers.IsCaughtUp(r.committed.Height) || j.hasQuorum && r.ignoresOrdinaryCommits()) {
-		j.isCaughtUp, j.catchUpHeight = true, r.committed.Height
+		j.isCaughtUp, j.catchUpHeight, j.catchUpRound = true, r.committed.Height, r.rules.Notarized
 	}
 	canRejoin := j.isRecovering && j.rejoinTerm != 0
 	if j.hasKey && (canRejoin || j.hasQuorum && !j.isRecovering) {

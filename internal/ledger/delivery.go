@@ -111,9 +111,13 @@ func (d *Directory) CheckBlockAttesters(receiver ClusterID, header *Header, atte
 }
 
 // VerifyBlockAttestations returns f+1 valid ones of attestations, which show that receiver's company holds the committed block.
+// It returns all of them if they are finalize votes; see Collection.AcceptsFinalization.
 func (d *Directory) VerifyBlockAttestations(receiver ClusterID, header *Header, attestations []*wire.Signature) ([]*wire.Signature, error) {
 	if err := d.CheckBlockAttesters(receiver, header, attestations); err != nil {
 		return nil, err
+	}
+	if d.isValidFinalization(receiver.Company, header, attestations) {
+		return attestations, nil
 	}
 	valid, err := d.verifyAttestations(header.GetGeneration(receiver.Company), FrameBlockAttestation(header.Hash), attestations)
 	if err != nil {

@@ -29,6 +29,8 @@ type Rules struct {
 	HasLongVectors bool
 	// HasBlockBudget: overloaded clusters request block intervals, which leaders obey and timeouts include.
 	HasBlockBudget bool
+	// DeliversByFinalization: in a private collection, 2f+1 finalize votes can replace the attestations of a block.
+	DeliversByFinalization bool
 	// ChargesWork: a block's declared work counts towards the checkpoint interval, and delays votes during a backlog.
 	ChargesWork bool
 	// HasTimedCheckpoints: blocks that the filters have held for CheckpointTimeout cause a checkpoint.

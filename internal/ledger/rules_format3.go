@@ -10,6 +10,7 @@ func buildFormat3Rules() Rules {
 	rules.AdvancesOnlyReadDependencies = true
 	rules.HasLongVectors = true
 	rules.HasBlockBudget = true
+	rules.DeliversByFinalization = true
 	rules.ChargesWork = true
 	rules.HasTimedCheckpoints = true
 	rules.HasRestarts = true

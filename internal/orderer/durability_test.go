@@ -29,7 +29,7 @@ func (c *testCluster) hasDurableBlock(id ledger.NodeID, height uint64, hash ledg
 }
 
 func TestVotesAndAttestationsFollowSync(t *testing.T) {
-	c := startCluster(t)
+	c := startAttestingCluster(t)
 	// The subject fetches the committed blocks, so no vote of its own syncs them.
 	c.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
 		return to.GetID() != c.subject.self || message.GetProposal() == nil
@@ -63,26 +63,22 @@ func TestVotesAndAttestationsFollowSync(t *testing.T) {
 
 func TestDeliveryNeedsValidAttestationOfPeer(t *testing.T) {
 	c := startCluster(t)
-	c.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
-		return to.GetID() != c.subject.self || message.GetAttestations() == nil
-	}
-	c.checkAdmission(firstClient, nil, reasonNone)
-	c.RunFor(50 * time.Millisecond)
+	c.commitFirstBlockThroughSecond(func(message *wire.Message) bool { return message.GetAttestations() != nil })
 	peer := c.subject.clusterPeers[0]
 	forged := &wire.Attestations{FirstHeight: 1, Signatures: [][]byte{make([]byte, crypto.SignatureSize)}}
 	c.subject.HandleMessage(peer, &wire.Message{Collection: uint64(c.subject.collection.ID), Body: &wire.Message_Attestations{Attestations: forged}})
-	if c.checkPosition(0); c.subject.history.committed.Height != 1 {
-		t.Fatalf("committed height is %d, expected 1", c.subject.history.committed.Height)
+	if c.checkPosition(0); c.subject.history.committed.Height != 2 {
+		t.Fatalf("committed height is %d, expected 2", c.subject.history.committed.Height)
 	}
 	c.requireMisbehavior(peer, "attestation of block 1")
 	c.OnDeliver = nil
 	c.RunFor(delivery.AttestationTimeout)
-	c.checkPosition(1)
+	c.checkPosition(2)
 }
 
 // Without its commit record, a block could commit again after a crash only with the partners' votes.
 func TestAttestationFollowsSyncOfCommit(t *testing.T) {
-	c := startCluster(t)
+	c := startAttestingCluster(t)
 	attestationCount := 0
 	c.OnSend = func(from *simnet.Host, _ ledger.NodeID, message *wire.Message) {
 		for offset := range message.GetAttestations().GetSignatures() {
@@ -103,7 +99,7 @@ func TestAttestationFollowsSyncOfCommit(t *testing.T) {
 func TestIdleOrdererSyncsItsDelivery(t *testing.T) {
 	c := startCluster(t)
 	c.checkAdmission(firstClient, nil, reasonNone)
-	c.RunFor(2 * time.Second)
+	c.RunFor(100 * time.Millisecond)
 	for _, o := range c.orderers {
 		if height := requireValue(c.openDurableStore(o.self).readLastHeight(keyAttestations)); height != 1 {
 			t.Errorf("after a power loss %s has delivered %d blocks, expected 1", o.self, height)

@@ -74,7 +74,19 @@ func startCluster(t *testing.T) *testCluster {
 }
 
 func startClusterWith(t *testing.T, directory *ledger.Directory) *testCluster {
-	consortium := getConsortium()
+	return startClusterOf(t, getConsortium(), directory)
+}
+
+// startAttestingCluster returns a cluster of format 2, which attests its private blocks as every format does shared ones.
+func startAttestingCluster(t *testing.T) *testCluster {
+	spec := provision.Spec{ShardCount: 1, OrdererFaults: 1, FilterFaults: 1, Companies: []string{privateName}}
+	spec.AddPrivateCollections()
+	options := provision.Options{GetAddress: provisiontest.GetUnusedAddress, Format: ledger.Format2}
+	consortium := requireValue(provision.ProvisionConsortium(provisiontest.NewEnvironment(fastcrypto.NewSuite()), spec, options))
+	return startClusterOf(t, consortium, consortium.GetMember(1).Directory)
+}
+
+func startClusterOf(t *testing.T, consortium *provision.Consortium, directory *ledger.Directory) *testCluster {
 	c := &testCluster{Network: simnet.New(1, consortium.Parameters), Directory: directory, t: t}
 	for _, config := range consortium.Nodes {
 		id := ledger.NodeID(config.Node)

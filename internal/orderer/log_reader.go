@@ -51,3 +51,14 @@ func ReadCertifiedHeaders(store kv.Store, parameters ledger.Parameters, collecti
 	}
 	return page, nil
 }
+
+// ReadNotarization returns a voter's highest notarization, or nil if blocks of the collection get no receipts before
+// their commit is synced. Like ReadCertifiedHeaders, it may run beside the machine.
+func ReadNotarization(store kv.Store, directory *ledger.Directory, collection *ledger.Collection) (*wire.Votes, error) {
+	if len(collection.Committee) > 1 || !directory.GetApprovedFormat().GetRules().DeliversByFinalization {
+		return nil, nil
+	}
+	record := &wire.VotingRecord{}
+	_, err := recordReader{flushedRecords{store}, directory.Parameters, collection}.readOptional(keyVotingRecord, record)
+	return record.Notarization, err
+}

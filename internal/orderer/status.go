@@ -101,6 +101,8 @@ func (l *collectionLog) describeRecoveryWait() string {
 	case !l.isKeyCommitted() || l.isKeyChangeUnsynced:
 		// Until then, an earlier change can give this cluster the seat with the retired key.
 		return "the change that retires the key of the orderer that this one replaces"
+	case l.voter != nil && l.voter.replica.HasUndecidedCatchUp() && l.collection.DeliversByFinalization(l.history.committed):
+		return fmt.Sprintf("the commit of block %d, which may already have receipts", l.history.committed.Height+1)
 	case !l.catchUp.isDelivered():
 		return fmt.Sprintf("the delivery of block %d", l.history.delivered.Height+1)
 	case !l.catchUp.hasCheckpoint():

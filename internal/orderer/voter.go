@@ -18,6 +18,8 @@ import (
 const (
 	// recoveryPeriod separates the recovery batches of an orderer that lost its votes.
 	recoveryPeriod = time.Second
+	// commitSyncDelay bounds how long a backup can miss a delivered block. Under load, the next block's votes sync its commit earlier.
+	commitSyncDelay = 40 * time.Millisecond
 )
 
 // voter is a log's part in the committee, over the consecutive epochs in which its cluster has the seat.
@@ -34,6 +36,7 @@ type voter struct {
 	// idleSince is the time of the last commit, or of the last complaint about a missing idle checkpoint.
 	idleSince        time.Time
 	recoveryTimer    node.Timer
+	commitSyncTimer  node.Timer
 	hasDeferredBlock bool
 	// proposalClockOffset is how far the last proposal's timestamp was ahead of this orderer's clock.
 	proposalClockOffset time.Duration
@@ -48,6 +51,7 @@ func newVoter(log *collectionLog) *voter {
 		v.replica.Advance()
 		v.watchIdleCheckpoint()
 	})
+	v.commitSyncTimer = log.env.NewTimer(func() { log.store.Sync(func() {}) })
 	v.recoveryTimer = log.env.NewTimer(v.submitRecoveryBatch)
 	return v
 }
@@ -253,6 +257,10 @@ func (v *voter) HandleCommit(block *consensus.Block) {
 	v.idleSince = v.log.env.Now()
 	v.log.noteCommitted(block)
 	v.watchIdleCheckpoint()
+	if v.log.deliverer.DeliverFinalized(block) {
+		v.commitSyncTimer.Reset(commitSyncDelay)
+		return
+	}
 	height := block.Header.Height
 	// The commit and its finalization must be durable too: forming them again would need the partners' votes.
 	v.log.store.Sync(func() { v.log.deliverer.AttestThrough(height) })

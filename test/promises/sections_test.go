@@ -40,6 +40,7 @@ func (ld *load) fetchBlocks(t *testing.T, d *harness.Deployment, collection stri
 		}
 		source := monitor.NewSocketSource(orderer.ID, orderer.Company, orderer.GetAdminSocketPath())
 		blocks, err := audit.FetchPage(t.Context(), source.Client, source.BaseURL, collection, firstHeight)
+		blocks = slices.DeleteFunc(blocks, func(block *wire.Block) bool { return len(block.Header) == 0 })
 		if source.Client.CloseIdleConnections(); len(blocks) > 0 {
 			return blocks
 		}

@@ -33,12 +33,16 @@ type attester struct {
 	// followers get the attestations while isDirect holds. Otherwise they get them, like backupFollowers, only on request.
 	followers, backupFollowers []ledger.NodeID
 
-	// attestedHeight is the last committed block that is known to be durable here.
+	// attestedHeight is the last committed block that is known to survive a power loss.
 	attestedHeight uint64
 	// standbyHeight is the last block that this orderer attests as a follower.
 	standbyHeight uint64
 	// received includes this orderer's own signatures.
 	received receivedAttestations
+	// finalizations holds, by height, the votes that deliver a committed block without attestations.
+	finalizations map[uint64][]*wire.Signature
+	// returnedEnds holds, by peer, the height after the last attestation that returnAttestations sent.
+	returnedEnds map[ledger.NodeID]uint64
 	// next is the tally of the next block to deliver, or of an earlier one.
 	next tally
 	// answeredAt holds when each orderer's last request was answered.
@@ -51,6 +55,7 @@ func newAttester(m *member, deliverBlock func(*ledger.Header, []*wire.Signature)
 	a := &attester{
 		member: m, deliverBlock: deliverBlock, attestedHeight: m.log.GetCommitted().Height,
 		received: newReceivedAttestations(m), answeredAt: map[ledger.NodeID]time.Time{}, throttle: m.CatchUpThrottle.ShareRate(),
+		finalizations: map[uint64][]*wire.Signature{}, returnedEnds: map[ledger.NodeID]uint64{},
 	}
 	a.timer = m.env.NewTimer(a.requestAttestations)
 	own := m.Self.Cluster()
@@ -78,7 +83,7 @@ func (a *attester) signHeight(height uint64) []byte {
 
 // signAndSend sends up to maxCount attestations from firstHeight, and returns their count.
 func (a *attester) signAndSend(firstHeight uint64, maxCount int, to ...ledger.NodeID) int {
-	if firstHeight < a.log.GetFirstHeight() {
+	if firstHeight < a.log.GetFirstHeight() || len(to) == 0 {
 		return 0
 	}
 	message := &wire.Attestations{FirstHeight: firstHeight}
@@ -101,7 +106,7 @@ func (a *attester) attestThrough(height uint64) {
 		firstHeight = a.log.FindCommittee(height).Genesis.Height + 1
 	}
 	a.attestedHeight = height
-	a.signAndSend(firstHeight, maxAttestationsAhead, a.listReceivers()...)
+	a.signAndSend(firstHeight, maxAttestationsAhead, a.listReceivers(height)...)
 	a.deliverAttested()
 }
 
@@ -110,8 +115,9 @@ func (a *attester) isDirect() bool {
 	return len(a.Collection.Committee) == 1 || a.log.GetBlockInterval() < maxDirectInterval
 }
 
-func (a *attester) listReceivers() []ledger.NodeID {
+func (a *attester) listReceivers(height uint64) []ledger.NodeID {
 	receivers, isDirect := slices.Clone(a.clusterPeers[:2*a.Directory.OrdererFaults]), a.isDirect()
+	receivers = slices.DeleteFunc(receivers, func(peer ledger.NodeID) bool { return !a.needsAttestation(peer, height) })
 	for index, follower := range slices.Concat(a.followers, a.backupFollowers) {
 		hasRequested := timing.GetRemaining(backupPeriod, a.answeredAt[follower], a.env.Now()) > 0
 		if hasRequested || isDirect && index < len(a.followers) {
@@ -147,6 +153,7 @@ func (a *attester) answerInSteps(voter ledger.NodeID, firstHeight uint64, stepCo
 
 func (a *attester) handleAttestations(from ledger.NodeID, message *wire.Attestations) {
 	a.received.addMessage(from, message)
+	a.returnAttestations(from, message)
 	a.deliverAttested()
 }
 
@@ -173,8 +180,12 @@ func (a *attester) deliverAttested() {
 	}
 }
 
-// startTally starts with this orderer's own attestation, which needs no verification.
+// startTally starts with the block's finalization, which completes the tally, or else with this orderer's own attestation.
 func (a *attester) startTally(height uint64) {
+	if votes := a.finalizations[height]; votes != nil {
+		a.next = tally{header: a.log.GetHeader(height), valid: votes}
+		return
+	}
 	own := &wire.Signature{Signer: uint32(a.Self)}
 	if signatures := a.received.signatures[height]; signatures != nil {
 		own.Signature = signatures[a.Self.Index()]

@@ -174,6 +174,7 @@ func (d *Deliverer) AttestThrough(height uint64) {
 func (d *Deliverer) deliverBlock(header *ledger.Header, attestations []*wire.Signature) {
 	d.log.DeliverBlock(header, attestations)
 	d.attester.received.removeHeight(header.Height)
+	delete(d.attester.finalizations, header.Height)
 	d.extendSenders()
 	if header.EndsEpoch() && d.follower.updateSource() {
 		d.attester.deliverAttested()

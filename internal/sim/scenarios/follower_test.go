@@ -13,7 +13,17 @@ import (
 
 // Voter Z sends followers no attestation. Those that rely on it ask once, and then hear their backup voter.
 func TestFollowersKeepUpWithoutOneVotersAttestations(t *testing.T) {
-	runScenario(t, newTopology(2, "a"), func(s *scenario) {
+	withholdAttestationsFromFollowers(t, ledger.Format2, 2)
+}
+
+func TestFollowersNeedNoAttestationsOfFinalizedBlocks(t *testing.T) {
+	withholdAttestationsFromFollowers(t, ledger.Format3, 0)
+}
+
+func withholdAttestationsFromFollowers(t *testing.T, format ledger.Format, expectedRequestCount int) {
+	topology := newTopology(2, "a")
+	topology.Format = format
+	runScenario(t, topology, func(s *scenario) {
 		collection := s.FindCollection("a")
 		z, cluster := s.makeFaulty(s.getFollowingOrderer(s.getLeader(collection, 1))), s.getRemoteCluster(collection)
 		s.startNodes()
@@ -35,7 +45,7 @@ func TestFollowersKeepUpWithoutOneVotersAttestations(t *testing.T) {
 			return z.DropIf(to.Cluster() == cluster && message.GetAttestations() != nil)
 		}
 		commitBlocks()
-		s.requireTrue(*requestCount == 2, "%d requests for attestations, expected one from each of two followers", *requestCount)
+		s.requireTrue(*requestCount == expectedRequestCount, "%d requests for attestations, expected %d", *requestCount, expectedRequestCount)
 	})
 }
 
