@@ -12,3 +12,11 @@ from 4 to 6 ms, because a period was abandoned at the same threshold at which it
 the highest 1.12. The test is unchanged.
 
 **Cost.** Not measured outside the simulator.
+
+## A second cause: followers returned to the slow voter
+
+The same test failed again, with 30.9 ms against 30.2. **The guess that the period had moved again was wrong:** it stayed at 4 ms.
+All slow transactions came 5 s after the fault, when a follower returns to its own source if that states the current height.
+The rule allowed one block less, which a voter that is 40 ms late often meets at 60 blocks a second. In a private collection the source must now
+have stated the block that the follower accepts. Over 16 seeds, the highest ratio fell from 1.49 to 1.09; the second series also had
+[delivery by finalization](waits.md). `TestFollowerDoesNotReturnToLateSource` covers it. A shared collection keeps the allowance, since only probes may state its heights.

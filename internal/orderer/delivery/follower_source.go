@@ -103,7 +103,10 @@ func (f *follower) noteAcceptedBlock(block *followedBlock) {
 	if f.streamSource == f.primary || f.env.IsLinkDown(f.primary) || f.isLagConfirmed(height) {
 		return
 	}
-	if isCurrent := f.statedHeights[f.primary.Index()]+1 >= height; isCurrent && f.hasKeptSourceFor(minReturnPeriod) || f.hasKeptSourceFor(maxReturnPeriod) {
+	// In a private collection the primary source states every height, so it must not be later than the stream.
+	statedHeight := f.statedHeights[f.primary.Index()]
+	isCurrent := statedHeight >= height || statedHeight+1 == height && len(f.Collection.Committee) > 1
+	if isCurrent && f.hasKeptSourceFor(minReturnPeriod) || f.hasKeptSourceFor(maxReturnPeriod) {
 		f.setStreamSource(f.primary)
 	}
 }

@@ -240,3 +240,21 @@ func TestHandoverWaitsForNoTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowerDoesNotReturnToLateSource(t *testing.T) {
+	runSeed(t, 0, newSpeedTopology(2, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		late := s.getLeader(collection, 2)
+		s.startOnVirtualMachines()
+		s.delaySends(late)
+		s.runDenseLoad(collection, 2*time.Second)
+		deliveryCount := 0
+		s.SendObservers = append(s.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
+			if from == late && to.Role() == ledger.RoleOrderer && message.GetDelivery() != nil {
+				deliveryCount++
+			}
+		})
+		s.runDenseLoad(collection, 6*time.Second)
+		s.requireTrue(deliveryCount == 0, "the late voter streamed %d blocks to a follower", deliveryCount)
+	})
+}
