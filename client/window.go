@@ -84,7 +84,10 @@ func (w *congestionWindow) resumeAfterRejections(sentAt time.Time, latency time.
 	}
 	w.rejectedAt = time.Time{}
 	if resumedLimit := windowDecrease * w.rates.transactionsPerSecond * min(latency, maxResumedLatency).Seconds(); resumedLimit > w.limit {
-		w.limit, w.slowGrowthCount = resumedLimit, int(resumedRoundCount*resumedLimit)
+		// With a higher latency, resumedLimit is well below what the cluster can hold.
+		if w.limit = resumedLimit; latency <= maxResumedLatency {
+			w.slowGrowthCount = int(resumedRoundCount * resumedLimit)
+		}
 	}
 }
 
