@@ -8,8 +8,9 @@ import (
 	"pinegate.example/cordon/internal/contract"
 )
 
-// maxStagingTime bounds the wait for all shards to store a transaction's values. The complete transaction may need fewer of them.
-const maxStagingTime = 10 * time.Second
+// A call stops waiting for its values to be staged once one of their shards has answered nothing for maxStagingSilence.
+// The complete transaction may not need that shard. It would only add to the load of one that is slow.
+const maxStagingSilence = 3 * time.Second
 
 // getEncoding returns what the next submission of c carries.
 func (c *call) getEncoding() *contract.Transaction {
@@ -29,11 +30,11 @@ func (c *call) stageValues() bool {
 	if staged == nil {
 		return false
 	}
-	timeout := maxStagingTime
+	timeout := maxStagingSilence
 	if deadline, hasDeadline := c.ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline)/2)
 	}
-	ctx, cancel := context.WithTimeout(context.WithValue(c.ctx, resolverKey{}, true), timeout)
+	ctx, cancel := context.WithCancel(context.WithValue(c.ctx, resolverKey{}, true))
 	parts := staged.BuildStagedValues(len(c.target.routes))
 	var remainingCount atomic.Int32
 	remainingCount.Store(int32(len(parts)))
@@ -51,6 +52,24 @@ func (c *call) stageValues() bool {
 	for _, values := range parts {
 		part := &call{ctx: ctx, owner: c.owner, target: c.target, transaction: values, done: finishPart, firstCredentialIndex: c.firstCredentialIndex}
 		part.start()
+		part.cancelAfterSilence(timeout, cancel)
 	}
 	return true
+}
+
+// cancelAfterSilence calls cancel if the route of the started call c answers nothing for timeout before c ends.
+func (c *call) cancelAfterSilence(timeout time.Duration, cancel context.CancelFunc) {
+	timer := time.AfterFunc(timeout, func() {
+		c.route.mutex.Lock()
+		isSilent := time.Since(c.route.retries.answeredAt) >= timeout
+		c.route.mutex.Unlock()
+		switch {
+		case c.hasEnded():
+		case isSilent:
+			cancel()
+		default:
+			c.cancelAfterSilence(timeout, cancel)
+		}
+	})
+	context.AfterFunc(c.ctx, func() { timer.Stop() })
 }

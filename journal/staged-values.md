@@ -34,3 +34,17 @@ The 16 MiB of a section go to its first transactions, so a faulty client can mak
 An independent model-written review found no divergence. It asked for the tests with one shard, and with a shard that lags past the values' expiry.
 
 **Sessions of replies.** Every shard of every member also derived a session for each 16 KiB that a read had reserved. Now only the replying cluster does.
+
+**Result.** `pallets` with two companies and four shards on one 32-core machine, with a tenth of the records and 45% of the duration, in three alternating runs.
+The host withheld up to a quarter of the CPU time in the first ones. Neither target, 0.5 s at 2,000 tx/s and 2 s at 4,000, is met.
+
+| | Without staging | With it |
+|---|---|---|
+| Completed of 2,000 tx/s | 1,449; 1,369; 1,612 | 1,602; 1,798; 1,855 |
+| Their cross-cluster median, s | 1.9; 1.3; 1.0 | 1.0; 0.41; 0.36 |
+| Their cross-cluster p99, s | 30; 15; 16 | 15; 2.5; 1.1 |
+| Cross-cluster p99 at 4,000 tx/s, s | 31; 23; 18 | 23; 13; 12 |
+| CPU time of a whole run, s | 931; 821; 782 | 756; 679; 624 |
+
+We had expected a third of the CPU time. At 400 tx/s, where blocks cost nearly everything, the nodes already use 17 cores. In these runs the SDK sent the complete transaction
+after 10 s, which adds load to an overloaded shard. It now does so only if the shard is silent.

@@ -18,7 +18,7 @@ type Section struct {
 	Transactions []Transaction
 	// Keys is in the order of first declaration.
 	Keys []Key
-	// EncodedBytes is the size of the transactions that declare them.
+	// EncodedBytes is the size of the transactions that declare them, with their staged values.
 	EncodedBytes int
 	IsCross      bool
 	// IsReplanned is true if the section differs from its first plan, because it excludes revoked clients.

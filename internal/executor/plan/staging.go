@@ -44,7 +44,7 @@ func (s *Section) admitStagedParts(shardCount int) {
 			t.StagedParts = append(t.StagedParts, StagedPart{StagedPart: part})
 		}
 		if byteCount := t.countStagedBytes(); byteCount <= remainingBytes {
-			remainingBytes -= byteCount
+			remainingBytes, s.EncodedBytes = remainingBytes-byteCount, s.EncodedBytes+byteCount
 		} else {
 			t.StagedParts, t.Rejection = nil, wire.Reason_REASON_VALUES_NOT_STAGED
 		}
