@@ -81,9 +81,23 @@ Most collections have two members, whose eight voters sent each other 112 votes 
 | To both relays | 40 | 2 | 46.4 | 10.0, 10.1 |
 | To the own relay, which forwards | 28 | 4 | 44.6 | 9.7, 9.8 |
 
-The second route is kept, but only from a block interval of 32 ms, where two hops within a cluster are a small part of the latency. Below that, no single voter can delay a block.
+The second route is kept, but only from a block interval of 32 ms, where two hops within a cluster are a small part of the latency. Below that, no single voter can delay a block. Its latency on separate machines was not measured by itself.
 An independent model-written review read the change. It noted that the first relayed block may have a silent relay, which costs one relay timeout. An announced
 interval lasts 10 s, which limits how often the route changes.
+
+## Deferred writes, and a comparison with v0.2.0
+
+`experiments/blockcost/deferred-writes.patch` lets an orderer's streamed batches and acknowledgements wait up to 5 ms for the next write on a busy link. These are
+alternating runs of `smoke` on 32 cores, with passing histories. The host withheld 8 to 12 cores, so every figure is worse than above.
+
+| Version | Local p50, ms | Local p99, ms | CPU per block, ms | Cluster blocks/s | Node cores |
+|---|---|---|---|---|---|
+| v0.2.0 | 241, 183, 183 | 502, 289, 278 | 36.1, 23.4, 22.9 | 343, 554, 574 | 12.4, 12.9, 13.2 |
+| 4f0b533 | 118, 173, 97 | 214, 280, 195 | 18.9, 28.6, 16.6 | 750, 393, 886 | 14.2, 11.2, 14.7 |
+| With deferred writes | 111, 128, 93 | 190, 202, 153 | 18.5, 18.0, 16.6 | 734, 779, 905 | 13.6, 14.1, 15.0 |
+
+In the two comparable pairs, deferral saved 1 to 4% of the TCP segments per block and 0 to 2% of the CPU time. It was not kept. Its lower latencies
+are within the spread of these runs, and deserve a repetition on a quiet host.
 
 ## What would close the gap
 
