@@ -50,7 +50,7 @@ func (r *Replica) sendComplaint() {
 
 // enterTerm moves to a term that a quorum has asked for, reported in or voted in.
 func (r *Replica) enterTerm(term uint64) {
-	hadCommit := r.committed.Term == r.rules.Term
+	hadCommit, wasLeader := r.committed.Term == r.rules.Term, r.GetLeader() == r.Self
 	if !r.rules.EnterTerm(term) {
 		return
 	}
@@ -63,6 +63,10 @@ func (r *Replica) enterTerm(term uint64) {
 	r.timeouts.startTerm()
 	if hadCommit {
 		r.changeBudget.countChange(r.env.Now())
+	}
+	if hadCommit && wasLeader {
+		// A leader cannot measure its own round trip, so it assumes that it was replaced as an outlier.
+		r.speed.outlierTerm, r.speed.outlierAt = r.committed.Term, r.env.Now()
 	}
 	r.speed.startTerm(r.env.Now(), hadCommit)
 	r.progressTimer.Stop()

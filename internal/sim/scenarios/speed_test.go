@@ -258,3 +258,16 @@ func TestFollowerDoesNotReturnToLateSource(t *testing.T) {
 		s.requireTrue(deliveryCount == 0, "the late voter streamed %d blocks to a follower", deliveryCount)
 	})
 }
+
+// With its complaint, one voter that had not found the first leader slow would end the second term.
+func TestReplacedLeaderToleratesEquallySlowSuccessor(t *testing.T) {
+	runSeed(t, 10, newSpeedTopology(1, "a"), func(s *scenario) {
+		first := s.getLeader(s.Collections[0], 1)
+		s.startOnVirtualMachines()
+		complaintCount := s.countMessages(func(from, _ ledger.NodeID, message *wire.Message) bool {
+			return from == first && message.GetVotes().GetKind() == wire.VoteKind_VOTE_KIND_COMPLAIN && message.GetVotes().GetTerm() == 2
+		})
+		changeCount := s.runWithSlowLeaders(15*time.Millisecond, 5*time.Second)
+		s.requireTrue(changeCount == 1 && *complaintCount == 0, "%d leader changes, and %d complaints of the first leader", changeCount, *complaintCount)
+	})
+}
