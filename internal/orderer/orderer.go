@@ -82,7 +82,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	if o.releaseKey, err = directory.GetReleaseVerifier(o.self.Cluster()); err != nil {
 		return nil, fmt.Errorf("release key: %w", err)
 	}
-	o.releaseVerifier = receipts.NewVerifier(env, o.getReleaseKey, directory.ListInnerNeighbors(o.self), o.pacer.GetGracePeriod)
+	o.releaseVerifier = receipts.NewVerifier(env, o.getReleaseKey, directory.ListInnerNeighbors(o.self))
 	for _, peer := range directory.ListOrderers(o.self.Cluster()) {
 		if peer != o.self {
 			o.clusterPeers = append(o.clusterPeers, peer)

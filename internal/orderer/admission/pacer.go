@@ -48,9 +48,6 @@ const (
 	latenessWeight      = 20
 	latenessSampleCount = 31
 
-	// pairingTime is about what a pairing takes on a busy machine.
-	pairingTime = 1500 * time.Microsecond
-
 	// With amortizingCount transactions per shard, a block's fixed cost is about a tenth of its total.
 	amortizingCount = 256
 )
@@ -146,10 +143,4 @@ func (p *Pacer) GetBatchInterval() time.Duration {
 		interval /= 2
 	}
 	return interval
-}
-
-// GetGracePeriod returns how long to wait for a message that would save a signature check. It is zero in an idle cluster.
-func (p *Pacer) GetGracePeriod() time.Duration {
-	interval := p.GetBlockInterval(false)
-	return min(interval-minBlockInterval, pairingTime+interval/8)
 }

@@ -57,12 +57,11 @@ type unverifiedRelease struct {
 // Verifier checks the threshold signatures of the releases of all collections.
 //
 // A signature that all h+1 filters of row 0 sent needs no pairing, since one of
-// them is honest. The verifier waits a grace period for those copies, and then checks the first one.
+// them is honest. The verifier waits a grace period for those copies if no client waits with it.
 type Verifier struct {
-	env            node.Env
-	getKey         func() *ledger.ReleaseKey
-	filters        []ledger.NodeID
-	getGracePeriod func() time.Duration
+	env     node.Env
+	getKey  func() *ledger.ReleaseKey
+	filters []ledger.NodeID
 
 	pending   []*unverifiedRelease
 	isRunning bool
@@ -73,12 +72,8 @@ type Verifier struct {
 }
 
 // NewVerifier returns a verifier of the releases that filters, the nodes of row 0, send under the current key.
-func NewVerifier(
-	env node.Env, getKey func() *ledger.ReleaseKey, filters []ledger.NodeID, getGracePeriod func() time.Duration,
-) *Verifier {
-	v := &Verifier{
-		env: env, getKey: getKey, filters: filters, getGracePeriod: getGracePeriod, suspendedAt: make([]time.Time, len(filters)),
-	}
+func NewVerifier(env node.Env, getKey func() *ledger.ReleaseKey, filters []ledger.NodeID) *Verifier {
+	v := &Verifier{env: env, getKey: getKey, filters: filters, suspendedAt: make([]time.Time, len(filters))}
 	v.timer = env.NewTimer(v.verifyOverdue)
 	return v
 }
@@ -132,16 +127,12 @@ func (v *Verifier) verify(received *release, onValid func(*release)) {
 
 // getWaitingTime returns the time until the first grace period of a pending release ends.
 func (v *Verifier) getWaitingTime() time.Duration {
-	gracePeriod, waitingTime := v.getGracePeriod(), forwardedGracePeriod
-	if slices.ContainsFunc(v.filters, v.env.IsLinkDown) {
-		gracePeriod = 0
-	}
+	waitingTime := forwardedGracePeriod
 	for _, pending := range v.pending {
-		period := gracePeriod
-		if pending.isForwarded {
-			period = forwardedGracePeriod
+		if !pending.isForwarded {
+			return 0
 		}
-		waitingTime = min(waitingTime, timing.GetRemaining(period, pending.receivedAt, v.env.Now()))
+		waitingTime = min(waitingTime, timing.GetRemaining(forwardedGracePeriod, pending.receivedAt, v.env.Now()))
 	}
 	return waitingTime
 }
