@@ -67,4 +67,8 @@ Its shipments used a digest that any client could compute, a cancellation record
 ([why](bug-direct-calls-double-stock.md)). A transfer from the sender's private `inventory` replaces all three. Unpacking needs none, since the
 receiver's private collection can read the shared one.
 
+## Restores and closures
+
 After a restart, a contract version from before it can neither send nor deliver. Only a private collection restarts, so the company that accepted the loss is the channel's only signer, and its new approval says that it has reconciled both ends.
+
+A closed destination does not attest a rejection for a message that it lacks. Members can close separately, so a delivery in flight may have applied in another member's copy, and the refund would then double the lot. The source's members decide instead.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -31,6 +32,12 @@ func IsRecordKey(key []byte) bool { return bytes.HasPrefix(key, []byte(KeyPrefix
 // BuildOutboxKey returns the key of an open message. Only name can contain a {tag}.
 func (e *End) BuildOutboxKey(name string) []byte {
 	return append(hex.AppendEncode([]byte(OutboxPrefix), e.key.Address), name...)
+}
+
+// HasOutboxKey reports whether one of keys is that of a message from e.
+func (e *End) HasOutboxKey(keys [][]byte) bool {
+	prefix := e.BuildOutboxKey("")
+	return slices.ContainsFunc(keys, func(key []byte) bool { return bytes.HasPrefix(key, prefix) })
 }
 
 // ParseOutboxKey returns the hexadecimal address of the end, and the name, in a result of BuildOutboxKey.

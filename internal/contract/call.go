@@ -130,9 +130,8 @@ func buildProtectionRefusal(protector string) *wire.Result {
 
 // executeCall is runOperation for a call.
 func (e *execution) executeCall(call *wire.Call, result *wire.Result) *wire.Result {
-	if e.isUnreconciled(call) {
-		return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, "a restore may have undone transfers of this collection; compare both ends of its channels, "+
-			"and then approve a new version of contract "+call.Contract)
+	if refusal := e.checkChannelsAreUsable(call); refusal != nil {
+		return refusal
 	}
 	if call.Function == DeliveryFunction && e.Rules.HasMessages {
 		return e.executeDelivery(call, result)

@@ -30,6 +30,8 @@ const (
 	// deliverySteps is the fixed charge of a delivery. Decoding and hashing add a step for deliveryBytesPerStep bytes.
 	deliverySteps        = 256
 	deliveryBytesPerStep = 8
+	// deliveryKeyCount is the length of the result of listRecordKeys.
+	deliveryKeyCount = 2
 	// maxDeliveryFieldCount bounds the memory of decoding a delivery.
 	maxDeliveryFieldCount = 16 + ledger.MaxShardCount
 )
@@ -150,9 +152,29 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	return nil
 }
 
-// isUnreconciled reports whether call sends or delivers a message under a version from before the collection's last restart.
-func (e *execution) isUnreconciled(call *wire.Call) bool {
-	return slices.Contains(call.Collections, messageCollection) && e.Registry.installed[call.Contract].position < e.Restarts.GetPosition()
+// checkChannelsAreUsable refuses a call with messages under a version from before the collection's last
+// restart, and one that declares a message which a removed member would have to attest.
+func (e *execution) checkChannelsAreUsable(call *wire.Call) *wire.Result {
+	if !slices.Contains(call.Collections, messageCollection) {
+		return nil
+	}
+	installed, declaredKeys := e.Registry.installed[call.Contract], call.Keys
+	if installed.position < e.Restarts.GetPosition() {
+		return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, "a restore may have undone transfers of this collection; compare both ends of its channels, "+
+			"and then approve a new version of contract "+call.Contract)
+	}
+	if call.Function == DeliveryFunction {
+		declaredKeys = call.Keys[:max(len(call.Keys)-deliveryKeyCount, 0)]
+	}
+	for _, member := range e.RemovedMembers {
+		name := e.Registry.directory.FindCompany(ledger.CompanyID(member)).Name
+		for _, end := range installed.program.Channels {
+			if end.GetSignerBit(name) != 0 && end.HasOutboxKey(declaredKeys) {
+				return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, fmt.Sprintf("channel %+q is closed, since its signer %s was removed from the collection", end.Name, name))
+			}
+		}
+	}
+	return nil
 }
 
 func buildDeliveryRefusal(cause error) *wire.Result {

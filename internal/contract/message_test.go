@@ -359,3 +359,13 @@ func TestRestartStopsMessagesUntilTheNextVersion(t *testing.T) {
 	destination.sendAmount(1)
 	destination.requireBalance("4")
 }
+
+func TestRemovedSignerStopsNewMessagesOnly(t *testing.T) {
+	source, _ := newChannelEnds(t)
+	message := source.sendAmount(5)
+	source.deliver(message, rejected, 2)
+	source.env.RemovedMembers = []uint32{2}
+	requirePrefix(t, source.submit(1, source.buildCall("pay", []any{"other", 1})), `REASON_CONTRACT_FAILED channel "c" is closed`)
+	source.deliver(message, rejected, 1)
+	source.requireBalance("0")
+}

@@ -16,6 +16,7 @@ func init() {
 		{"Transfer: an ID covers the direction", channel + "message.go", "e.id[:], recipientAddress, nonce", "e.id[:], nonce"},
 		{"Transfer: an undecided message has no leaf", channel + "message.go", " && record.Verdict != wire.MessageVerdict_MESSAGE_VERDICT_UNSPECIFIED", ""},
 		disable("Transfer: no message record in format 2", "internal/submission/opened.go", "!header.GetRules().HasMessages"),
-		disable("Transfer: a restart stops messages", "internal/contract/call.go", "e.isUnreconciled(call)"),
+		disable("Transfer: a restart stops messages", "internal/contract/message.go", "installed.position < e.Restarts.GetPosition()"),
+		disable("Transfer: a removed signer closes its channels", "internal/contract/message.go", "end.HasOutboxKey(declaredKeys)"),
 	}...)
 }

@@ -12,9 +12,9 @@ import (
 	"pinegate.example/cordon/test/harness"
 )
 
-// checkRelayedTransfer moves a lot from the maker's private collection to one in which the supplier verifies the maker's attestation.
-func checkRelayedTransfer(t *testing.T, d *harness.Deployment) {
-	maker, supplier := harness.OpenClient(t, d.GetClientProfilePath("maker", 0)), harness.OpenClient(t, d.GetClientProfilePath("supplier", 0))
+// shipLot sends a lot from the maker's private collection to one in which the supplier verifies the maker's attestation.
+func shipLot(t *testing.T, d *harness.Deployment) (maker, supplier *client.Client, _ *client.Receipt) {
+	maker, supplier = harness.OpenClient(t, d.GetClientProfilePath("maker", 0)), harness.OpenClient(t, d.GetClientProfilePath("supplier", 0))
 	ends := [2]client.ChannelEnd{{Collection: "maker", Contract: "lots"}, {Collection: "maker+supplier", Contract: "lots"}}
 	source := string(require.Value(os.ReadFile(harness.GetRepositoryPath(t, "examples/contracts/lots.star"))))
 	for index, line := range require.Value(maker.CreateChannel("c", ends[0], ends[1])) {
@@ -23,9 +23,30 @@ func checkRelayedTransfer(t *testing.T, d *harness.Deployment) {
 		}
 	}
 	arguments := map[string]any{"lot": "1", "doses": 1, "channel": "c"}
-	require.Value(maker.Submit(t.Context(), client.Transaction{
+	return maker, supplier, require.Value(maker.Submit(t.Context(), client.Transaction{
 		Collection: "maker", Operations: []client.Operation{client.Call("lots", "produce", arguments), client.Call("lots", "ship", arguments)},
 	}))
+}
+
+func TestKnownBugMessageToClosedCollectionIsNotRefunded(t *testing.T) {
+	c := startConsortium(t, twoCompanies)
+	c.load.FinishAndCheck()
+	maker, _, receipt := shipLot(t, c.Deployment)
+	c.runAs("maker", "collection close --collection maker+supplier --alone")
+	c.updateNodes("maker")
+	harness.WaitUntil(t, func() error {
+		write, err := maker.Submit(t.Context(), client.Transaction{Collection: "maker+supplier", Operations: []client.Operation{client.Add("count", 1)}})
+		if err == nil && write.Reason != client.ReasonCollectionClosed {
+			return errors.New("the collection is open")
+		}
+		return err
+	})
+	_, err := maker.DeliverMessages(t.Context(), receipt)
+	require.ExpectFailure(t, err, "is pending.*collection_closed")
+}
+
+func checkRelayedTransfer(t *testing.T, d *harness.Deployment) {
+	_, supplier, _ := shipLot(t, d)
 	relay := harness.StartCommand(t, nil, "relay", "--profile", d.GetClientProfilePath("maker", 0))
 	harness.WaitUntil(t, func() error {
 		if log := relay.GetStandardError(); !strings.Contains(log, "settled") {
