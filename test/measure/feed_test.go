@@ -43,7 +43,7 @@ func BenchmarkLiveFeed(b *testing.B) {
 	lines := bufio.NewReader(require.Value(openFeed(b.Context(), "prefix=live")))
 	reportDelays := func(name string) {
 		var delays []time.Duration
-		for range 15 {
+		for range 9 {
 			time.Sleep(2*time.Second + rand.N(time.Second))
 			putRecord("live", 1)
 			startedAt := time.Now()
@@ -56,10 +56,11 @@ func BenchmarkLiveFeed(b *testing.B) {
 		b.ReportMetric(delays[len(delays)/2].Seconds()*1000, name+"-median-ms")
 		b.ReportMetric(slices.Max(delays).Seconds()*1000, name+"-max-ms")
 	}
-	time.Sleep(5 * time.Second)
+	time.Sleep(2 * time.Second)
+	// Two feeds wait for half a minute. The count includes the round that this write wakes.
 	firstPosition := putRecord("idle", 1)
-	time.Sleep(time.Minute)
-	b.ReportMetric(float64(putRecord("idle", 1)-firstPosition-1)/2, "positions/idle-feed-minute")
+	time.Sleep(30 * time.Second)
+	b.ReportMetric(float64(putRecord("idle", 1)-firstPosition-1), "positions/idle-feed-minute")
 	reportDelays("quiet")
 
 	var lastPosition uint64
