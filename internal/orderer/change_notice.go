@@ -32,8 +32,8 @@ func (l *collectionLog) noteChanges(header *ledger.Header, batches []*ledger.Bat
 	mayChange := func(batch *ledger.Batch) bool {
 		return slices.ContainsFunc(batch.Submissions, func(s *ledger.Submission) bool { return !s.IsFeedQuery() })
 	}
-	// After a start, this orderer has not seen the earlier blocks.
-	hasGap := header.Height != c.height+1
+	// After a start, this orderer has not seen the earlier blocks. A client polls until it has any position.
+	hasGap := header.Height != c.height+1 || c.position == 0
 	if c.height = header.Height; !hasGap && !slices.ContainsFunc(batches, mayChange) {
 		return
 	}

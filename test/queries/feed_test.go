@@ -2,6 +2,7 @@ package queries
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -83,6 +84,19 @@ func (c *consortium) testIdleFeeds(t *testing.T) {
 	for change := (client.Change{}); change.ID.Position < position; {
 		if change = receiveChange(progress); len(change.Writes) > 0 {
 			t.Fatalf("a report of progress has the writes %v", change.Writes)
+		}
+	}
+}
+
+func (c *consortium) testFeedOfEmptyLogStopsPolling(t *testing.T) {
+	const quietTime = 3 * time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	defer cancel()
+	quiet := time.AfterFunc(harness.Timeout+time.Second, cancel)
+	defer quiet.Stop()
+	for _, err := range c.maker.Watch(ctx, client.Query{Collection: "maker", ProgressInterval: time.Nanosecond}, "", 0) {
+		if quiet.Reset(quietTime); err != nil && !errors.Is(err, context.Canceled) {
+			t.Fatalf("the feed never paused for %s: %v", quietTime, err)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 // TestQueries runs its subtests in order on one consortium.
 func TestQueries(t *testing.T) {
 	c := startConsortium(t)
+	t.Run("FeedOfEmptyLog", c.testFeedOfEmptyLogStopsPolling)
 	t.Run("AnswersMatchReceipts", c.testAnswers)
 	t.Run("ViaIsInvisible", c.testVia)
 	t.Run("CredentialScopes", c.testScopes)
