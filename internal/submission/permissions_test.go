@@ -52,6 +52,7 @@ func TestUserCannotExceedItsCredential(t *testing.T) {
 		"the user's prefix":        {delegation, addUser("ana", "clerk", "count"), write, admitted},
 		"beyond the user's prefix": {delegation, addUser("ana", "clerk", "counters"), write, unauthorized},
 		"beyond the credential's":  {limited, addUser("ana", "clerk", ""), write, unauthorized},
+		"a read-only prefix":       {&wire.Permissions{HasPrefixLimit: true, Grants: []*wire.Grant{{}}}, keep, write, unauthorized},
 		"without the user":         {limited, keep, write, unauthorized},
 		"without the marker":       {limited, removeMarker, write, unauthorized},
 		"another role":             {delegation, addUser("ana", "doctor", ""), write, unauthorized},
