@@ -22,8 +22,9 @@ func startTestDeployment(t *testing.T) *testDeployment {
 	d := &testDeployment{Deployment: harness.Start(t, harness.NewWorkload(harness.Topology{
 		Companies: []string{"maker", "hospital-a"}, ShardCount: 1, SharedCollections: [][]string{{"maker", "hospital-a"}},
 	}))}
-	for name, company := range map[string]*supplychain.Company{"maker": &d.maker, "hospital-a": &d.hospital} {
-		ledger, err := client.Open(d.GetClientProfilePath(name, 0))
+	// The sender approves first.
+	for index, company := range []*supplychain.Company{&d.maker, &d.hospital} {
+		ledger, err := client.Open(d.GetClientProfilePath([]string{"maker", "hospital-a"}[index], 0))
 		requireNoError(t, err)
 		t.Cleanup(func() { _ = ledger.Close() })
 		company.Client = ledger
