@@ -45,6 +45,21 @@ With everything but the requested intervals, it is 23 s with 46.
 `overload/companies.json` has few collections. In single runs it completed at most 52,000 tx/s on a ramp, 53,000 when offered 180,000, and
 58,000 when offered 600,000. Every collection kept its proportion. We stopped the run before the generator had drained, so its history was not checked.
 
+## A burst in a thousand idle collections
+
+The generator begins with one read per collection and member. With `thousand-collections`, the hub then answered in 7 to 10 s for the whole run, and the orderers
+logged 33,474 new leaders. In the simulator, with 120 collections, nothing completed in 20 s. Each partner repeated overdue batches and complaints, together 80 messages per
+second, collection and hub orderer, which was five times what the hub could read. The hub had not yet reached the proposals that would have made it request an interval.
+
+| Change, added in turn | Result in the simulator |
+|---|---|
+| A request extends the timeouts of all collections with that company | None: no request was sent |
+| A batch causes a request too | The repetitions stop after 3 s, since the peers' limits were queued behind them. No receipt in 8 s |
+| An orderer requests by its own limit until it has its peers' | The repetitions stop within the first second, and 248 of 360 transactions complete in 12 s |
+
+The complaints from before the first request still change about one leader per collection. A simulated hub with 66 collections and 600 µs per event, which
+is about the floor of 64 blocks per second, did not finish in 20 s even so.
+
 ## Limits
 
 - A member with 2f+1 lying orderers in one cluster can hold its own shared collections at 4 s. With f+1, it can extend their timeouts by as much.

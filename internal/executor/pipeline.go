@@ -342,6 +342,9 @@ func (p *pipeline) finishStep(run *blockRun) {
 	p.run = nil
 	header := run.Block.Header
 	arrivalTime := p.inbox.getArrivalTime(header.Height)
+	if header.IsTimedCheckpoint && header.CountTransactions() == 0 {
+		p.inbox.streamed.ForgetRecent()
+	}
 	if header.VectorDelta == nil {
 		p.inbox.vectorBase = header
 	}

@@ -175,6 +175,9 @@ func (r *deliveryRelay) setCheckpoint(checkpoint ledger.Checkpoint) {
 	r.checkpointLogBytes, r.generation = checkpoint.LogBytes, max(r.generation, checkpoint.Generation)
 	r.cache.DropBefore(checkpoint.Height+1, func(block cachedBlock) { r.account.AddBytes(-block.chargedBytes) })
 	r.senders.SetCheckpoint(checkpoint)
+	if r.cache.CountEntries() == 0 && r.lastHeader != nil && r.lastHeader.IsTimedCheckpoint {
+		r.streamed.ForgetRecent()
+	}
 	r.slot.releaseSlot()
 	r.requestRefusedBlocks()
 }

@@ -54,7 +54,8 @@ func (o releaseObserver) NoteBundle(height uint64, byteCount int, receivedAt tim
 	o.log.noteAnswered(height)
 }
 
-// reportOverload runs for each proposal. The other voters must learn of an overload before it makes them time out.
+// reportOverload runs for each proposal, and for each batch of a shared collection.
+// The other voters must learn of an overload before it makes them time out.
 func (v *voter) reportOverload() {
 	v.log.latenessProbe.StartSample()
 	if v.log.hasBlockBudget() && !v.log.budgetShare.HasRequest() {

@@ -22,7 +22,7 @@ type pastEpoch struct {
 func (l *collectionLog) buildConsensusConfig() consensus.Config {
 	return consensus.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
-		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension, IsFormerMember: l.isFormerMember,
+		GetTimeoutExtension: func() time.Duration { return l.budgetShare.GetTimeoutExtension(l.collection) }, IsFormerMember: l.isFormerMember,
 		GetBlockInterval: func() time.Duration {
 			return max(l.schedule.GetToleratedInterval(), l.budgetShare.GetToleratedInterval())
 		},

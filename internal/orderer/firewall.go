@@ -106,6 +106,9 @@ func (l *collectionLog) handleStableCheckpoint(stable ledger.Checkpoint) {
 	l.catchUp.holders.AdvanceHeight(stable.Height)
 	l.firewall.setCheckpoint(stable)
 	l.noteAnswered(stable.Height)
+	if l.history.committed.IsTimedCheckpoint {
+		l.history.releaseIdleCache(stable.Height)
+	}
 	if l.voter != nil {
 		l.voter.watchIdleCheckpoint()
 	}

@@ -98,6 +98,13 @@ func (h *history) markDelivered(header *ledger.Header, attestations []*wire.Sign
 	}
 }
 
+// releaseIdleCache empties the cache if the stable checkpoint covers every block.
+func (h *history) releaseIdleCache(stableHeight uint64) {
+	if stableHeight == h.committed.Height && stableHeight == h.delivered.Height {
+		h.cache, h.cachedBytes = nil, 0
+	}
+}
+
 func (h *history) findCached(height uint64) *committedBlock {
 	if height > h.committed.Height || h.committed.Height-height >= uint64(len(h.cache)) {
 		return nil

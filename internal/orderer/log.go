@@ -200,6 +200,9 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 	case *wire.Message_Attestations, *wire.Message_Ack, *wire.Message_Probe, *wire.Message_Delivery, *wire.Message_DeliveryRequest:
 		return l.deliverer.HandleMessage(from, message)
 	case *wire.Message_Batches, *wire.Message_BatchFetch, *wire.Message_Availability:
+		if l.voter != nil && l.hasBlockBudget() {
+			l.voter.reportOverload()
+		}
 		return l.mempool.HandleMessage(from, message)
 	case *wire.Message_BatchRequest:
 		l.mempool.NoteBatchRequest(from, body.BatchRequest.GetBatchDigests())

@@ -164,6 +164,11 @@ func (r *BatchReceiver) CompleteDelivery(from ledger.NodeID, delivery *wire.Deli
 	}, nil
 }
 
+// ForgetRecent frees the digests of the delivered batches. A late copy of one is then held until it expires.
+func (r *BatchReceiver) ForgetRecent() {
+	r.recent, r.recentOrder = map[ledger.Hash]bool{}, Cache[ledger.Hash]{}
+}
+
 func (r *BatchReceiver) addRecent(digest ledger.Hash, isCommitted bool) {
 	if _, isKnown := r.recent[digest]; !isKnown {
 		r.recentOrder.Append(digest)

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -50,8 +51,9 @@ type Budget struct {
 	blockRate         decayingValue
 	ownLimit          rateLimit
 	// limits holds the limit of each orderer of the cluster, by index.
-	limits []announcedLimit
-	shares []*Share
+	limits    []announcedLimit
+	shares    []*Share
+	overloads overloadTable
 	// isOldPeer is true for the orderers whose last connection had a wire version without the budget's messages.
 	isOldPeer map[ledger.NodeID]bool
 
@@ -65,6 +67,7 @@ type Budget struct {
 func New(env node.Env, parameters ledger.Parameters, self ledger.NodeID, probe *Probe) *Budget {
 	return &Budget{
 		env: env, parameters: parameters, self: self, probe: probe,
+		overloads:         overloadTable{parameters, map[ledger.ClusterID][][maxStep + 1]time.Time{}},
 		firewallLatencies: timing.NewMedianWindow(firewallSampleCount), blockRate: decayingValue{halfLife: blockRateHalfLife},
 		limits: make([]announcedLimit, parameters.OrdererCount()), isOldPeer: map[ledger.NodeID]bool{},
 	}
@@ -143,7 +146,8 @@ func (b *Budget) announceLimit(collection ledger.CollectionID, now time.Time) {
 // Half of the limit is divided equally among the active collections, so a flood in one cannot take the others'
 // blocks. The other half is divided in proportion to the transactions, so a busy collection keeps a short interval.
 func (b *Budget) computeInterval(transactionRate float64) time.Duration {
-	limit := b.GetBlocksPerSecond()
+	// The peers' limits may be queued behind the overload. The voters count the requests, so one orderer's has no effect alone.
+	limit := cmp.Or(b.GetBlocksPerSecond(), b.ownLimit.getBlocksPerSecond(b.env.Now()))
 	if limit == 0 {
 		return 0
 	}

@@ -75,9 +75,10 @@ func (b *Budget) NewShare(collection ledger.CollectionID) *Share {
 
 // GetTimeoutExtension returns the delay of a commit that the members' requests and this orderer's own load explain.
 // It does not depend on missing blocks or votes, which a faulty leader could withhold.
-func (s *Share) GetTimeoutExtension() time.Duration {
+func (s *Share) GetTimeoutExtension(collection *ledger.Collection) time.Duration {
 	ownDelay := min(eventsPerCommit*s.budget.probe.getPeakLateness(), maxDelayExtension)
-	return s.GetToleratedInterval() + s.Work.getTimeoutExtension() + ownDelay
+	queueingDelay := s.budget.overloads.findStep(collection, s.budget.env.Now()).getInterval()
+	return s.GetToleratedInterval() + queueingDelay + s.Work.getTimeoutExtension() + ownDelay
 }
 
 // GetObeyedInterval returns the interval that applies to this leader's proposal of transactionCount transactions.
@@ -101,6 +102,8 @@ func (s *Share) HandleRequest(from ledger.NodeID, request *wire.BudgetRequest) e
 	requests := &s.requests
 	if request.GetKind() == wire.BudgetKind_BUDGET_KIND_WORK {
 		requests = &s.Work.requests
+	} else {
+		s.budget.overloads.addRequest(from, step(request.GetStep()), s.budget.env.Now())
 	}
 	requests.addRequest(from, step(request.GetStep()), s.budget.env.Now())
 	return nil
@@ -130,6 +133,7 @@ func (s *Share) UpdateRequests(voters []ledger.NodeID) {
 	b.updateLimit(s.collection, now)
 	if own := selectStep(b.computeInterval(s.transactionRate.getValue(now)), s.toVoters.step); s.toVoters.isOutdated(own, now) {
 		s.requests.addRequest(b.self, own, now)
+		b.overloads.addRequest(b.self, own, now)
 		s.toVoters = sentRequest{step: own, sentAt: now, recipients: b.removeSelf(voters)}
 		b.sendRequest(s.collection, &s.toVoters, s.toVoters.recipients...)
 	}

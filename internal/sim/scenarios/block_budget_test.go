@@ -161,3 +161,32 @@ func TestPartnerCannotSpendLeaderChangesOfAnotherCollection(t *testing.T) {
 		leader.Host.Resume()
 	})
 }
+
+// Every member submits to each of 91 idle collections at once. The hub's orderers can afford about 130 blocks per second.
+func TestBurstInIdleCollectionsDoesNotCollapseHub(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	var names []string
+	for first := 'b'; first <= 'o'; first++ {
+		for second := first + 1; second <= 'o'; second++ {
+			names = append(names, "a+"+string(first)+"+"+string(second))
+		}
+	}
+	topology := newSpeedTopology(1, names...)
+	topology.ExecutorFaults, topology.FilterFaults = 0, 0
+	runSeed(t, 0, topology, func(s *scenario) {
+		s.startOnVirtualMachines()
+		for _, id := range s.Parameters.ListOrderers(ledger.ClusterID{Company: s.Topology.GetCompanyID("a")}) {
+			s.GetNode(id).Host.SetEventCost(300 * time.Microsecond)
+		}
+		var transactions []*sim.Transaction
+		for _, collection := range s.Collections {
+			for _, seat := range collection.Committee {
+				transactions = append(transactions, s.submitAdd(seat.Company, collection, 0))
+			}
+		}
+		latency := s.awaitMaxLatency(transactions)
+		t.Logf("%v, %d leader changes", latency, s.countLeaderChanges())
+		s.requireTrue(latency < 15*time.Second, "the burst took %v", latency)
+	})
+}
