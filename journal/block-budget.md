@@ -57,7 +57,7 @@ second, collection and hub orderer, which was five times what the hub could read
 | A batch causes a request too | The repetitions stop after 3 s, since the peers' limits were queued behind them. No receipt in 8 s |
 | An orderer requests by its own limit until it has its peers' | The repetitions stop within the first second, and 248 of 360 transactions complete in 12 s |
 
-The complaints from before the first request still change about one leader per collection. A simulated hub with 66 collections and 600 µs per event, which
+With 91 collections and 300 µs per event, all complete in 4.8 s without a leader change. With the slower hub, complaints from before the first request still change leaders. A simulated hub with 66 collections and 600 µs per event, which
 is about the floor of 64 blocks per second, did not finish in 20 s even so.
 
 ## Limits

@@ -93,15 +93,15 @@ func TestClusterLimitNeedsAnHonestOrderer(t *testing.T) {
 func TestOnlyLastingDelayIsAnOverload(t *testing.T) {
 	b, env := newTestBudget()
 	share := b.NewShare(1)
-	if addLateness(b, time.Hour); b.isOverloaded() || share.GetTimeoutExtension() != maxDelayExtension {
-		t.Errorf("after one stall, isOverloaded is %v and the extension is %v", b.isOverloaded(), share.GetTimeoutExtension())
+	if addLateness(b, time.Hour); b.isOverloaded() || share.GetTimeoutExtension(&ledger.Collection{}) != maxDelayExtension {
+		t.Errorf("after one stall, isOverloaded is %v and the extension is %v", b.isOverloaded(), share.GetTimeoutExtension(&ledger.Collection{}))
 	}
 	if addLateness(b, 30*time.Millisecond); !b.isOverloaded() {
 		t.Error("two late samples in a row are no overload")
 	}
 	env.advanceClock(10 * time.Second)
-	if addLateness(b, 0); b.isOverloaded() || share.GetTimeoutExtension() > 10*time.Millisecond {
-		t.Errorf("10 s later, isOverloaded is %v and the extension is %v", b.isOverloaded(), share.GetTimeoutExtension())
+	if addLateness(b, 0); b.isOverloaded() || share.GetTimeoutExtension(&ledger.Collection{}) > 10*time.Millisecond {
+		t.Errorf("10 s later, isOverloaded is %v and the extension is %v", b.isOverloaded(), share.GetTimeoutExtension(&ledger.Collection{}))
 	}
 	for range firewallSampleCount {
 		b.AddFirewallLatency(2 * maxFirewallLatency)
