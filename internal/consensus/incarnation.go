@@ -122,8 +122,8 @@ func (r *Replica) noteIncarnations(from ledger.NodeID, status *wire.Status) erro
 
 // isSuperseded reports whether the answer status claims a complete voting record on a disk that a recovery has superseded.
 func (r *Replica) isSuperseded(from ledger.NodeID, status *wire.Status) bool {
-	answer := newWitnessAnswer(status)
-	return answer.isWitness && compareIncarnations(answer.incarnations.findIncarnation(from), r.incarnations.latest.findIncarnation(from)) < 0
+	stated := IncarnationList(status.Incarnations).findIncarnation(from)
+	return newWitnessAnswer(status).isWitness && compareIncarnations(stated, r.incarnations.latest.findIncarnation(from)) < 0
 }
 
 // restartRecovery treats the voting record as incomplete. Its votes and certificates stay, since they only restrict the replica.

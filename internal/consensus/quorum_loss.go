@@ -43,7 +43,6 @@ type witnessAnswer struct {
 	isWitness        bool
 	term, syncedTerm uint64
 	notarized        Round
-	incarnations     IncarnationList
 	// ownIncarnation is this replica's in the incarnations of a peer's answer.
 	ownIncarnation *wire.Incarnation
 }
@@ -53,15 +52,13 @@ func newWitnessAnswer(status *wire.Status) witnessAnswer {
 	return witnessAnswer{
 		isWitness: !status.Recovering || status.Salvaged, syncedTerm: status.SyncedTerm,
 		// A voter that has recovered before its RejoinTerm may have been in that term earlier.
-		term:         max(status.Term, status.RejoinTerm),
-		notarized:    Round{status.NotarizedTerm, status.NotarizedHeight},
-		incarnations: IncarnationList(status.Incarnations).DropSignatures(),
+		term:      max(status.Term, status.RejoinTerm),
+		notarized: Round{status.NotarizedTerm, status.NotarizedHeight},
 	}
 }
 
 func (r *Replica) buildOwnWitnessAnswer() witnessAnswer {
 	answer := newWitnessAnswer(r.buildStatus())
-	answer.incarnations = r.incarnations.synced
 	return answer
 }
 
@@ -143,7 +140,9 @@ func (r *Replica) noteRecoveryStatus(from ledger.NodeID, status *wire.Status) {
 	}
 	if r.needsWitnesses() && status.AnswerTo == r.joining.nonce && !status.Ended && !r.isSuperseded(from, status) {
 		answer := newWitnessAnswer(status)
-		answer.ownIncarnation = answer.incarnations.findIncarnation(r.Self)
+		if own := IncarnationList(status.Incarnations).findIncarnation(r.Self); own != nil {
+			answer.ownIncarnation = IncarnationList{own}.DropSignatures()[0]
+		}
 		q.answers[from] = answer
 	}
 	if status.Request == 0 || status.RejoinTerm <= r.syncedTerm {

@@ -53,6 +53,8 @@ type Orderer struct {
 	announcer    *vector.Announcer
 	fetcher      *fetch.Fetcher
 	cacheUsage   bodies.CacheUsage
+	// readyAt is when wasRecentlyReady last found every log ready.
+	readyAt time.Time
 	// backfillThrottle lets the backfills of all collections take turns.
 	backfillThrottle *peers.Throttle
 	// anchorFetcher is set, and there are no logs, until an orderer with an empty disk has stored its anchors.
@@ -93,7 +95,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	})
 	o.prober = speed.NewProber(env, speed.Config{
 		Peers: o.clusterPeers, Table: peers.NewSpeedTable(o.clusterPeers, directory.OrdererFaults),
-		IsReady: o.isNodeReady, HandleSlowPeer: o.advanceReplicas,
+		IsReady: o.wasRecentlyReady, HandleSlowPeer: o.advanceReplicas,
 	})
 	o.speedReports = speed.NewReports(env, directory.Parameters, o.self.Cluster(), o.prober.Table)
 	needsAnchors, err := o.needsAnchors()

@@ -9,12 +9,26 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 )
 
 func (o *Orderer) isNodeReady() bool {
 	return o.anchorFetcher == nil && !slices.ContainsFunc(o.logs, func(l *collectionLog) bool {
 		return (!l.isReady() || l.describeRecoveryWait() != "") && !l.isExemptFromReadiness()
 	})
+}
+
+// wasRecentlyReady is isNodeReady for each ping. It keeps a positive result long enough that idle logs add no load.
+func (o *Orderer) wasRecentlyReady() bool {
+	const lifetimePerLog = 500 * time.Microsecond
+	if timing.GetRemaining(time.Duration(len(o.logs))*lifetimePerLog, o.readyAt, o.env.Now()) > 0 {
+		return true
+	}
+	isReady := o.isNodeReady()
+	if isReady {
+		o.readyAt = o.env.Now()
+	}
+	return isReady
 }
 
 // isExemptFromReadiness is false for a replacement unless the collection is abandoned. Its seat lacks its key until the
