@@ -70,3 +70,4 @@ is about the floor of 64 blocks per second, did not finish in 20 s even so.
 
 An independent model-written review found that the firewall latencies never aged, so a cluster whose clients went quiet after a burst stayed
 overloaded. It also found that a peer of v0.2.0 could get the new messages. Both are fixed.
+A later one noted that busy and private collections inherited the timeouts of small ones. They are now exempt.

@@ -100,7 +100,7 @@ func (h *history) markDelivered(header *ledger.Header, attestations []*wire.Sign
 
 // releaseIdleCache empties the cache if the stable checkpoint covers every block.
 func (h *history) releaseIdleCache(stableHeight uint64) {
-	if stableHeight == h.committed.Height && stableHeight == h.delivered.Height {
+	if stableHeight == h.committed.Height && h.delivered.Height >= stableHeight {
 		h.cache, h.cachedBytes = nil, 0
 	}
 }

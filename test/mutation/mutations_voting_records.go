@@ -12,8 +12,8 @@ func init() {
 		{"Voting record: the lead of a forgotten vote", abstention, "const maxVoteLead = 2", "const maxVoteLead = 1"},
 		{"Voting record: an incarnation's signature", incarnation, "if r.committee.verifySignatures(", "if false && r.committee.verifySignatures("},
 		disable("Voting record: a superseded disk recovers", incarnation, "slices.Contains(voters, r.Self)"),
-		disable("Voting record: a superseded disk is no witness", incarnation, "answer.isWitness && compareIncarnations(answer.incarnations."+
-			"findIncarnation(from), r.incarnations.latest.findIncarnation(from)) < 0"),
+		disable("Voting record: a superseded disk is no witness", incarnation,
+			"compareIncarnations(stated, r.incarnations.latest.findIncarnation(from)) < 0"),
 		{"Voting record: witnesses hold the incarnation", "internal/consensus/incarnation.go",
 			"compareIncarnations(answer.ownIncarnation, r.incarnations.announced) == 0", "true"},
 		{"Voting record: a recovering voter is no witness", quorumLoss, "!status.Recovering || status.Salvaged", "true"},

@@ -14,7 +14,7 @@ func TestRequestsOfOneClusterExtendTimeoutsOfItsOtherCollections(t *testing.T) {
 	hub, requested, other := ledger.ClusterID{Company: 7}, b.NewShare(1), b.NewShare(2)
 	checkExtension := func(member ledger.ClusterID, expected time.Duration) {
 		t.Helper()
-		if actual := other.GetTimeoutExtension(&ledger.Collection{Committee: []ledger.ClusterID{member}}); actual != expected {
+		if actual := other.GetTimeoutExtension(&ledger.Collection{Committee: []ledger.ClusterID{{Company: 1}, member}}); actual != expected {
 			t.Errorf("the extension of a collection with company %d is %v, expected %v", member.Company, actual, expected)
 		}
 	}
@@ -23,6 +23,8 @@ func TestRequestsOfOneClusterExtendTimeoutsOfItsOtherCollections(t *testing.T) {
 		checkExtension(hub, expected)
 	}
 	checkExtension(ledger.ClusterID{Company: 8}, 0)
+	other.CountBlock(1)
+	checkExtension(hub, 0)
 	env.advanceClock(renewalPeriod)
 	checkExtension(hub, 0)
 }

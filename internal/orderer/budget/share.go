@@ -77,7 +77,11 @@ func (b *Budget) NewShare(collection ledger.CollectionID) *Share {
 // It does not depend on missing blocks or votes, which a faulty leader could withhold.
 func (s *Share) GetTimeoutExtension(collection *ledger.Collection) time.Duration {
 	ownDelay := min(eventsPerCommit*s.budget.probe.getPeakLateness(), maxDelayExtension)
-	queueingDelay := s.budget.overloads.findStep(collection, s.budget.env.Now()).getInterval()
+	// The members have reached a collection with a recent block, and have sent any request for it.
+	var queueingDelay time.Duration
+	if now := s.budget.env.Now(); len(collection.Committee) > 1 && timing.GetRemaining(toleranceMargin, s.deliveredAt, now) == 0 {
+		queueingDelay = s.budget.overloads.findStep(collection, now).getInterval()
+	}
 	return s.GetToleratedInterval() + queueingDelay + s.Work.getTimeoutExtension() + ownDelay
 }
 
