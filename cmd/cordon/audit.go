@@ -124,7 +124,10 @@ func loadDirectoryWith(configPath, collection string) (directory *wire.Directory
 
 func printAuditResult(output io.Writer, result audit.Result) error {
 	text := fmt.Appendf(nil, "%s: verified %d blocks, through position %d\nhash of block %d: %s\n",
-		result.Collection, result.Height, result.Position, result.Height, result.Hash)
+		result.Collection, result.Height+1-result.FirstHeight, result.Position, result.Height, result.Hash)
+	if result.FirstHeight > 1 {
+		text = fmt.Appendf(text, "the retention has deleted the blocks before %d\n", result.FirstHeight)
+	}
 	if result.KeyEpoch > 0 {
 		text = fmt.Appendf(text, "key epoch: %d\n", result.KeyEpoch)
 	}

@@ -161,7 +161,8 @@ func newCollectionCommand() *cobra.Command {
 		addExchangeFlag(command, &exchangeDirectory)
 	}
 	return newGroupCommand("collection", "Agree on collections and their keys with other companies", propose, sign, accept,
-		newCloseCommand(), newChangeMembersCommand(), newMoveSeatCommand(), newRotateKeysCommand(), newAcceptKeysCommand(), newUpgradeCommand())
+		newCloseCommand(), newChangeMembersCommand(), newMoveSeatCommand(), newRetainCommand(),
+		newRotateKeysCommand(), newAcceptKeysCommand(), newUpgradeCommand())
 }
 
 func addExchangeFlag(command *cobra.Command, path *string) {

@@ -31,6 +31,8 @@ type Result struct {
 	DependencyHeights map[string]uint64 `json:"dependency_heights"`
 	// Findings are the orderers that did not answer or sent something invalid.
 	Findings []string `json:"findings"`
+	// FirstHeight is 1 unless the retention has deleted blocks. Of the earlier ones, only the ends of the epochs were verified.
+	FirstHeight uint64 `json:"first_height"`
 }
 
 type auditor struct {
@@ -38,6 +40,8 @@ type auditor struct {
 	company   ledger.CompanyID
 	fetchPage PageFetcher
 	findings  []string
+	// clockOffset is added to this machine's clock.
+	clockOffset time.Duration
 }
 
 func (a *auditor) addFinding(orderer ledger.NodeID, collection *ledger.Collection, cause error) {
@@ -50,11 +54,18 @@ func (a *auditor) addFinding(orderer ledger.NodeID, collection *ledger.Collectio
 // as far as company's orderers have it. An error means that the log could not be verified, or that a
 // quorum certified an invalid block. The result is valid in either case.
 func VerifyLog(ctx context.Context, directory *ledger.Directory, company ledger.CompanyID, name string, lastHeight uint64, fetchPage PageFetcher) (Result, error) {
+	return VerifyLogAt(ctx, time.Now(), directory, company, name, lastHeight, fetchPage)
+}
+
+// VerifyLogAt is VerifyLog for a clock that shows now, from which it computes the age of missing blocks.
+func VerifyLogAt(
+	ctx context.Context, now time.Time, directory *ledger.Directory, company ledger.CompanyID, name string, lastHeight uint64, fetchPage PageFetcher,
+) (Result, error) {
 	collection := directory.FindCollection(directory.ComputeCollectionID(name))
 	if collection == nil || !collection.HasMember(company) {
 		return Result{Collection: name}, fmt.Errorf("the company has no collection %q", name)
 	}
-	a := &auditor{directory: directory, company: company, fetchPage: fetchPage, findings: []string{}}
+	a := &auditor{directory: directory, company: company, fetchPage: fetchPage, findings: []string{}, clockOffset: time.Until(now)}
 	log, dependencies := a.newChain(collection), map[ledger.CollectionID]*chain{}
 	for _, id := range collection.Supersets {
 		dependencies[id] = a.newChain(directory.FindCollection(id))
@@ -78,6 +89,8 @@ func VerifyLog(ctx context.Context, directory *ledger.Directory, company ledger.
 	}
 	switch {
 	case err != nil:
+	case lastHeight > 0 && passed.Height > lastHeight:
+		err = fmt.Errorf("the retention has deleted block %d; the next remaining one is %d", lastHeight, passed.Height)
 	case passed.Height < lastHeight:
 		err = fmt.Errorf("no orderer has a valid block %d", passed.Height+1)
 	case lastHeight == 0 && !log.hasAnswer:
@@ -87,7 +100,7 @@ func VerifyLog(ctx context.Context, directory *ledger.Directory, company ledger.
 	default:
 		err = log.confirmCurrent(ctx)
 	}
-	result := Result{name, passed.Height, passed.GetLastPosition(), fmt.Sprintf("%x", passed.Hash[:]), passed.KeyEpoch, map[string]uint64{}, a.findings}
+	result := Result{name, passed.Height, passed.GetLastPosition(), fmt.Sprintf("%x", passed.Hash[:]), passed.KeyEpoch, map[string]uint64{}, a.findings, log.firstHeight}
 	for _, id := range passed.Dependencies {
 		dependency := dependencies[id]
 		result.DependencyHeights[dependency.collection.Name] = dependency.current.Height
@@ -111,6 +124,9 @@ func checkVector(ctx context.Context, log *chain, dependencies map[ledger.Collec
 		if !dependency.advanceTo(ctx, height) {
 			return fmt.Errorf("block %d names block %d of %s, which no orderer has shown to be committed", header.Height, height, name)
 		}
+		if height < dependency.firstHeight && dependency.firstHeight > 1 {
+			continue
+		}
 		named := dependency.current
 		if named.GetLastPosition() != header.DependencyPositions[index] {
 			return fmt.Errorf("block %d records a position of %s that does not end the named block", header.Height, name)
@@ -129,7 +145,7 @@ func (c *chain) advanceTo(ctx context.Context, height uint64) bool {
 		for c.current.Height < height && c.advance(ctx) {
 			continue
 		}
-		if c.current.Height == height {
+		if c.current.Height == height || height < c.firstHeight {
 			return true
 		}
 		c.resetOrderers()

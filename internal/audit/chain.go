@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +30,8 @@ type chain struct {
 	current        *ledger.Header
 	verified       []*ledger.Header
 	finalizedCount int
+	// firstHeight follows the last blocks that the retention has deleted.
+	firstHeight uint64
 	// currentSeat is the company's cluster that ordered current.
 	currentSeat ledger.ClusterID
 	// hasAnswer is true once an orderer has been read to its end.
@@ -40,6 +43,7 @@ type chain struct {
 
 func (a *auditor) newChain(collection *ledger.Collection) *chain {
 	c := &chain{auditor: a, collection: collection, committee: consensus.NewCommittee(a.directory.Parameters, collection), current: ledger.NewGenesisHeader(collection)}
+	c.firstHeight = 1
 	c.resetOrderers()
 	return c
 }
@@ -61,6 +65,9 @@ func (c *chain) advance(ctx context.Context) bool {
 	}
 	if c.finalizedCount == 0 {
 		return false
+	}
+	if height := c.verified[0].Height; height > c.current.Height+1 {
+		c.firstHeight = height
 	}
 	c.current, c.verified, c.finalizedCount = c.verified[0], c.verified[1:], c.finalizedCount-1
 	c.currentSeat = c.committee.GetCluster(c.company)
@@ -86,9 +93,13 @@ func (c *chain) readPage(ctx context.Context, orderer ledger.NodeID) (hasMore bo
 	if err != nil {
 		return false, err
 	}
-	for _, block := range c.verifyCertificates(blocks) {
+	for index, block := range c.verifyCertificates(blocks) {
 		if block.err == nil {
-			block.err = errors.Join(c.directory.CheckExtends(block.header, parent), c.directory.VerifyChange(c.company, block.header))
+			checkLink := c.directory.CheckExtends
+			if index == 0 && len(c.verified) == 0 && block.header.Height > parent.Height+1 {
+				checkLink = c.checkPrunedGap
+			}
+			block.err = errors.Join(checkLink(block.header, parent), c.directory.VerifyChange(c.company, block.header))
 		}
 		if block.err != nil {
 			return false, fmt.Errorf("block %d: %w", parent.Height+1, block.err)
@@ -98,6 +109,16 @@ func (c *chain) readPage(ctx context.Context, orderer ledger.NodeID) (hasMore bo
 		}
 	}
 	return len(blocks) == pageBlockCount, nil
+}
+
+// checkPrunedGap accepts that the blocks between parent and header are missing, if the retention can have deleted them.
+// A certificate of the current epoch puts header on the log, once it or a descendant is finalized.
+func (c *chain) checkPrunedGap(header, parent *ledger.Header) error {
+	retention := time.Duration(c.collection.LogRetention.GetShortestSeconds()) * time.Second
+	if retention == 0 || !header.HasVector() || -header.GetClockOffset(time.Now().Add(c.clockOffset)) < retention-ledger.MaxClockError {
+		return fmt.Errorf("blocks %d to %d are missing, and no retention in this configuration explains that", parent.Height+1, header.Height-1)
+	}
+	return nil
 }
 
 type checkedBlock struct {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"fmt"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
@@ -19,6 +20,11 @@ func PrepareReplay(configPath string) error {
 	role := ledger.NodeID(c.config.Node).Role()
 	if role == ledger.RoleFilter {
 		return errors.New("a filter has no store; it only has to stay stopped until every orderer and executor is prepared")
+	}
+	for _, collection := range c.directory.Collections {
+		if collection.LogRetention != nil {
+			return fmt.Errorf("the log of collection %q has a retention, so it cannot be executed from its start; use \"cordon company restore\"", collection.Name)
+		}
 	}
 	lockFile, err := acquireLock(c.config.DataDirectory)
 	if err != nil {

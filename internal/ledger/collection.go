@@ -37,6 +37,8 @@ type Collection struct {
 	Supersets []CollectionID
 	// Approvals are those of the directory's company, in the order in which their changes apply.
 	Approvals []*Approval
+	// LogRetention is nil unless the directory's company has ever set one.
+	LogRetention *wire.LogRetention
 	// Restarts are those that the directory's company has authorized.
 	Restarts Restarts
 	// Delegations are those of the orderers of the directory's company.

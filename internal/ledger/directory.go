@@ -109,7 +109,8 @@ func NewDirectory(encoded *wire.Directory, suite crypto.Suite) (*Directory, erro
 			return nil, err
 		}
 	}
-	if err := cmp.Or(d.addApprovals(encoded.Approvals), d.addDelegations(encoded.Delegations), d.addReleaseKeys(encoded), d.addRestarts(encoded.Restarts)); err != nil {
+	if err := cmp.Or(d.addApprovals(encoded.Approvals), d.addDelegations(encoded.Delegations), d.addReleaseKeys(encoded),
+		d.addRestarts(encoded.Restarts), d.addLogRetentions(encoded.LogRetentions)); err != nil {
 		return nil, err
 	}
 	return d, nil

@@ -37,6 +37,8 @@ type Rules struct {
 	HasTimedCheckpoints bool
 	// HasRestarts: the authority of a private collection may continue its log after this block, at a higher position.
 	HasRestarts bool
+	// HasLogRetention: orderers may delete the blocks before this one, so every voter must cope with that.
+	HasLogRetention bool
 
 	// Decryption and authentication.
 

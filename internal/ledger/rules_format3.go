@@ -14,6 +14,7 @@ func buildFormat3Rules() Rules {
 	rules.ChargesWork = true
 	rules.HasTimedCheckpoints = true
 	rules.HasRestarts = true
+	rules.HasLogRetention = true
 
 	// Decryption and authentication.
 	rules.HasPermissions = true

@@ -61,6 +61,7 @@ const (
 	KindLinkDown      Kind = "link down"
 	KindNotReady      Kind = "not ready"
 	KindPendingChange Kind = "pending change"
+	KindRetention     Kind = "retention"
 	KindExpiring      Kind = "expiring"
 )
 
@@ -167,6 +168,9 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 		}
 		if first.PendingChangeCount > 0 && last.PendingChangeCount > 0 {
 			b.addProblem(KindPendingChange, last.Name, "it waits for updated orderers, of this company or of another approver", name)
+		}
+		for _, blocker := range last.RetentionBlockers {
+			b.addProblem(KindRetention, last.Name, "old blocks are kept for "+blocker+", which is behind, unreachable or has a longer retention", name)
 		}
 		if wait := last.DescribeStall(first); wait != "" {
 			b.addProblem(KindStalled, last.Name, fmt.Sprintf("at block %d, waiting for %s", last.Height, wait), name)

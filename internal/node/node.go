@@ -92,6 +92,9 @@ type CollectionStatus struct {
 	// Orderers set Epoch, and count the changes that their company has approved and the log lacks.
 	Epoch              uint32 `json:"epoch,omitempty"`
 	PendingChangeCount int    `json:"pending_change_count,omitempty"`
+	// FirstHeight is an orderer's lowest block. RetentionBlockers names the clusters and members that keep it from rising.
+	FirstHeight       uint64   `json:"first_height,omitempty"`
+	RetentionBlockers []string `json:"retention_blockers,omitempty"`
 	// ClockSkewSeconds is how far the collection's timestamps are ahead of an orderer's clock, if that exceeds the limit.
 	ClockSkewSeconds int64 `json:"clock_skew_s,omitempty"`
 	// WaitingFor is empty unless the collection is blocked at this node.

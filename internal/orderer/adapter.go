@@ -32,6 +32,19 @@ func (a logAdapter) GetHeader(height uint64) *ledger.Header { return a.log.histo
 
 func (a logAdapter) GetFirstHeight() uint64 { return a.log.store.firstHeight }
 
+func (a logAdapter) GetHorizon() uint64 { return a.log.store.horizon }
+
+func (a logAdapter) FindDeliveredHeader(height uint64) *ledger.Header {
+	switch {
+	case height > a.log.history.delivered.Height:
+		return nil
+	case height < a.log.store.firstHeight:
+		return a.log.findEpochEnd(height)
+	default:
+		return a.log.history.getHeader(height)
+	}
+}
+
 func (a logAdapter) PrependBlocks(blocks []*rejoin.Block, then func()) {
 	a.log.prependBlocks(blocks, then)
 }

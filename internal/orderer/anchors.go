@@ -60,6 +60,7 @@ func (o *Orderer) getStatusWithoutLogs() (status node.Status) {
 func (s *logStore) saveAnchor(anchor *rejoin.Anchor) {
 	for epoch, proof := range anchor.EpochEnds {
 		s.SaveEpochEnd(uint32(epoch), proof)
+		s.saveAttestations(anchor.EndBlocks[epoch].Header.Height, anchor.EndBlocks[epoch].Attestations)
 	}
 	s.saveFirstBlocks(&anchor.Block)
 }
@@ -76,14 +77,14 @@ func (s *logStore) saveFirstBlocks(blocks ...*rejoin.Block) (firstHeight uint64)
 	return firstHeight
 }
 
-// readFirstHeight returns the lowest stored block, or 1 if no block is missing.
-func (r recordReader) readFirstHeight() (uint64, error) {
-	value, found, err := r.source.GetRecord(r.buildKey(keyFirstHeight), 0)
+// readHeight returns the height in the record of kind, or 1 if there is none.
+func (r recordReader) readHeight(kind byte) (uint64, error) {
+	value, found, err := r.source.GetRecord(r.buildKey(kind), 0)
 	if err != nil || !found {
 		return 1, err
 	}
 	if len(value) != 8 {
-		return 1, markCorrupt(fmt.Errorf("the first height has %d bytes, expected 8", len(value)))
+		return 1, markCorrupt(fmt.Errorf("record %q has %d bytes, expected 8", kind, len(value)))
 	}
 	return binary.BigEndian.Uint64(value), nil
 }

@@ -2,6 +2,7 @@ package orderer
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"pinegate.example/cordon/internal/consensus"
@@ -55,11 +56,12 @@ type locatedBlock struct {
 }
 
 // readBlocks calls done with the selected blocks, unless the node fails. It waits for the disk only off the event loop.
-// The blocks end before the first damaged one.
+// The blocks end before the first damaged or pruned one.
 func (s *logStore) readBlocks(selected blockSelection, done func([]*committedBlock)) {
-	if index := slices.IndexFunc(selected.heights, s.isDamaged); index >= 0 {
+	if index := slices.IndexFunc(selected.heights, s.lacksBodies); index >= 0 {
 		selected.heights = selected.heights[:index]
 	}
+	release := s.protectHeight(slices.Min(append([]uint64{math.MaxUint64}, selected.heights...)))
 	var located []*locatedBlock
 	var blocks []*committedBlock
 	locateBlocks := func() (err error) {
@@ -82,7 +84,10 @@ func (s *logStore) readBlocks(selected blockSelection, done func([]*committedBlo
 			for _, each := range located {
 				each.readBodies = s.prepareReads(each.content)
 			}
-			s.runRead(decodeBlocks, func() { done(blocks) })
+			s.runRead(decodeBlocks, func() {
+				release()
+				done(blocks)
+			})
 		})
 	})
 }

@@ -95,6 +95,11 @@ func (s *logStore) isDamaged(height uint64) bool {
 	return found
 }
 
+// lacksBodies reports whether the block at height is damaged, pruned or not backfilled yet.
+func (s *logStore) lacksBodies(height uint64) bool {
+	return height < s.firstHeight || s.isDamaged(height)
+}
+
 // damagedLog is the rejoin.Log of the backfill that fetches the damaged blocks, from the highest one downward.
 type damagedLog struct{ logAdapter }
 

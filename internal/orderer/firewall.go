@@ -105,6 +105,7 @@ func (l *collectionLog) handleStableCheckpoint(stable ledger.Checkpoint) {
 	l.intake.NoteCheckpoint(stable.Height)
 	l.catchUp.holders.AdvanceHeight(stable.Height)
 	l.firewall.setCheckpoint(stable)
+	l.horizon.scheduleTick()
 	l.noteAnswered(stable.Height)
 	if l.history.committed.IsTimedCheckpoint {
 		l.history.releaseIdleCache(stable.Height)

@@ -55,7 +55,10 @@ func loadHistory(store *logStore) (*history, error) {
 	}
 	h := &history{store: store}
 	var err error
-	if store.firstHeight, err = store.readFirstHeight(); err != nil {
+	if store.firstHeight, err = store.readHeight(keyFirstHeight); err != nil {
+		return nil, err
+	}
+	if store.horizon, err = store.readHeight(keyHorizon); err != nil {
 		return nil, err
 	}
 	if err := store.loadDamagedHeights(); err != nil {
@@ -137,7 +140,7 @@ func (h *history) loadBlock(height uint64, shard int) *committedBlock {
 	if block := h.findCached(height); block != nil {
 		return block
 	}
-	if h.store.isDamaged(height) {
+	if h.store.lacksBodies(height) {
 		return nil
 	}
 	block, err := h.store.readBlock(h.getHeader(height), shard)

@@ -36,16 +36,16 @@ func (o *Orderer) handleAnchorRequest(from ledger.NodeID, message *wire.Message)
 
 // selectAnchorHeight returns the highest block that can be an anchor, or zero.
 func (l *collectionLog) selectAnchorHeight() uint64 {
-	if l.store.firstHeight > 1 || len(l.pastEpochs) > rejoin.MaxEpochEnds {
+	if l.store.firstHeight > l.store.horizon || len(l.pastEpochs) > rejoin.MaxEpochEnds {
 		return 0
 	}
 	height := l.history.delivered.Height - min(l.history.delivered.Height, ledger.BatchLifetimeBlocks)
-	for ; height > 0; height-- {
+	for ; height >= l.store.firstHeight; height-- {
 		if height, _ = l.history.getHeader(height).GetVectorBase(); l.findCommittee(height+1).Genesis.Height != height {
 			break
 		}
 	}
-	if l.store.isDamaged(height) {
+	if l.store.lacksBodies(height) {
 		return 0
 	}
 	return height

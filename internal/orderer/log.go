@@ -47,6 +47,7 @@ type collectionLog struct {
 
 	catchUp  *catchUp
 	standby  *standby
+	horizon  *horizonTracker
 	offer    *approvalOffer
 	backfill *rejoin.Backfill
 	// startWait exempts a collection that has never started from readiness.
@@ -59,6 +60,8 @@ type collectionLog struct {
 	// voter is set while this cluster is the voting one. Otherwise followerRecovery may be active.
 	voter            *voter
 	followerRecovery *followerRecovery
+	// isPruning is set until a step of pruneBlocks is durable.
+	isPruning bool
 	// isAwaitingUpdate means that the log has reached a later generation than the configuration.
 	isAwaitingUpdate bool
 	// isKeyChangeUnsynced delays readiness until the block that commits this orderer's key is
@@ -97,7 +100,7 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 	}
 	log.firewall, log.standby = newFirewall(log), &standby{log: log}
 	log.catchUp, log.offer = newCatchUp(log), newApprovalOffer(log)
-	log.followerRecovery = newFollowerRecovery(log)
+	log.followerRecovery, log.horizon = newFollowerRecovery(log), newHorizonTracker(log)
 	if err := log.catchUp.loadCheckpointRecovery(); err != nil {
 		return nil, err
 	}
@@ -162,6 +165,7 @@ func (l *collectionLog) start() {
 	l.backfill.RequestPage()
 	l.repair.RequestPage()
 	l.startWait.scheduleCheck()
+	l.horizon.scheduleAdvance()
 }
 
 func (l *collectionLog) send(message *wire.Message, to ...ledger.NodeID) {
@@ -177,6 +181,9 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 	switch body := message.Body.(type) {
 	case *wire.Message_Checkpoint:
 		return l.checkpoints.HandleCheckpoint(from, body.Checkpoint)
+	case *wire.Message_RetentionStatus:
+		l.horizon.handleStatus(from, body.RetentionStatus)
+		return nil
 	case *wire.Message_BlockRateLimit:
 		return l.blockBudget.HandleLimit(from, body.BlockRateLimit)
 	case *wire.Message_BudgetRequest:
@@ -235,6 +242,7 @@ func (l *collectionLog) handleLinkUp(peer ledger.NodeID) {
 	l.firewall.senders.HandleLinkUp(peer)
 	l.checkpoints.HandleLinkUp(peer)
 	l.offer.handleLinkUp(peer)
+	l.horizon.handleLinkUp(peer)
 	l.budgetShare.HandleLinkUp(peer)
 	l.catchUp.handleLinkUp(peer)
 	l.catchUp.holders.HandleLinkEvent(peer)
@@ -297,6 +305,7 @@ func (l *collectionLog) deliver(header *ledger.Header, attestations []*wire.Sign
 	leader := l.getLeader()
 	l.history.markDelivered(header, attestations)
 	l.firewall.extendWindow()
+	l.horizon.scheduleTick()
 	batches := l.history.loadBatches(header.Height, l.self.Cluster().Shard)
 	l.intake.NoteDelivered(header, batches)
 	l.mempool.NoteDelivered(header, batches)

@@ -12,13 +12,24 @@ import (
 
 // ReadCertifiedHeaders returns up to maxCount committed blocks from firstHeight, with their certificates and
 // without their batches. A page that reaches the end of an epoch stops with its closing blocks.
+// In place of pruned blocks it returns the next end of an epoch among them, or else the blocks from the first self-contained one.
 // It reads only the store of a voter, so it may run beside the machine.
 func ReadCertifiedHeaders(store kv.Store, parameters ledger.Parameters, collection *ledger.Collection, firstHeight uint64, maxCount int) (*wire.Blocks, error) {
 	log, page := recordReader{flushedRecords{store}, parameters, collection}, &wire.Blocks{}
-	if lowestHeight, err := log.readFirstHeight(); err != nil {
+	lowestHeight, lowestErr := log.readHeight(keyFirstHeight)
+	horizon, horizonErr := log.readHeight(keyHorizon)
+	if err := errors.Join(lowestErr, horizonErr); err != nil {
 		return nil, err
-	} else if max(firstHeight, 1) < lowestHeight {
-		return nil, fmt.Errorf("this orderer lost its disk, and is still fetching blocks 1 to %d", lowestHeight-1)
+	}
+	needsVector := false
+	if max(firstHeight, 1) < lowestHeight {
+		if horizon < lowestHeight {
+			return nil, fmt.Errorf("this orderer lost its disk, and is still fetching blocks %d to %d", horizon, lowestHeight-1)
+		}
+		if proof, err := newFlushedStore(store, parameters, collection).findEpochProof(firstHeight, horizon-1); proof != nil || err != nil {
+			return proof, err
+		}
+		firstHeight, needsVector = horizon, true
 	}
 	for height := max(firstHeight, 1); len(page.Blocks) < maxCount; height++ {
 		entry, found, err := store.Get(log.buildKey(keyCommit), height)
@@ -28,6 +39,9 @@ func ReadCertifiedHeaders(store kv.Store, parameters ledger.Parameters, collecti
 		header, err := parameters.ParseHeader(collection, entry.Value)
 		if err != nil {
 			return nil, err
+		}
+		if needsVector = needsVector && !header.HasVector(); needsVector {
+			continue
 		}
 		block := &wire.Block{Header: header.Encoded, Certificate: &wire.Votes{}}
 		entry, _, err = store.Get(log.buildBlockKey(header), versionBlockCertificate)
@@ -61,4 +75,13 @@ func ReadNotarization(store kv.Store, directory *ledger.Directory, collection *l
 	record := &wire.VotingRecord{}
 	_, err := recordReader{flushedRecords{store}, directory.Parameters, collection}.readOptional(keyVotingRecord, record)
 	return record.Notarization, err
+}
+
+// findEpochProof returns the proof of the first epoch that ends from firstHeight through lastHeight, or nil.
+func (s *logStore) findEpochProof(firstHeight, lastHeight uint64) (*wire.Blocks, error) {
+	for epoch := uint32(0); ; epoch++ {
+		if end, proof, err := s.readEpochEnd(epoch, lastHeight); end == nil || end.Height >= firstHeight {
+			return proof, err
+		}
+	}
 }

@@ -33,6 +33,11 @@ type Orderer struct {
 	// clusterPeers are the other orderers of this cluster.
 	clusterPeers []ledger.NodeID
 
+	// unsweptBlockCount blocks were pruned since the last segmentSweep began. isSegmentSparse is that sweep's result.
+	unsweptBlockCount uint64
+	isSweeping        bool
+	isSegmentSparse   map[uint32]bool
+
 	records            kv.Store
 	disk               *votelog.Log
 	catchUpThrottle    *peers.Throttle

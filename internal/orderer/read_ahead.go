@@ -48,7 +48,7 @@ func (r *readAhead) loadBlock(height uint64) *committedBlock {
 	switch {
 	case r.blocks[height] != nil:
 		return r.blocks[height]
-	case r.history.store.isDamaged(height):
+	case r.history.store.lacksBodies(height):
 	case r.isResuming:
 		if !slices.Contains(r.missedHeights, height) {
 			r.missedHeights = append(r.missedHeights, height)

@@ -52,6 +52,8 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		IsClosed:           l.history.delivered.IsClosed(),
 		IsClosing:          l.isClosing(),
 		RemovedMembers:     l.listRemovedMembers(),
+		FirstHeight:        l.store.firstHeight,
+		RetentionBlockers:  l.horizon.listBlockers(),
 	}
 	switch {
 	case l.voter != nil:
@@ -123,8 +125,8 @@ func (l *collectionLog) describeRecoveryWait() string {
 		return "the stable checkpoint from this cluster's other orderers"
 	case l.checkpoints.GetStable().Height < l.checkpoints.Discarded.Height:
 		return fmt.Sprintf("this cluster's executors to execute the log again through block %d", l.checkpoints.Discarded.Height)
-	case l.store.firstHeight > 1:
-		return fmt.Sprintf("blocks 1 to %d from this cluster's other orderers", l.store.firstHeight-1)
+	case l.store.firstHeight > l.store.horizon:
+		return fmt.Sprintf("blocks %d to %d from this cluster's other orderers", l.store.horizon, l.store.firstHeight-1)
 	case len(l.store.damagedHeights) > 0:
 		return fmt.Sprintf("%d damaged blocks from this cluster's other orderers", len(l.store.damagedHeights))
 	case l.followerRecovery.needsWitnesses():

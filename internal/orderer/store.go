@@ -28,13 +28,15 @@ const (
 	// keyEpochEnd has, with the epoch as its version, a Blocks with the epoch's last header.
 	// A voter's also has certificates and the closing blocks.
 	keyEpochEnd = 'e'
-	// keyFirstHeight has the lowest stored block of a log that started at an anchor.
+	// keyFirstHeight has the lowest stored block of a log that started at an anchor, or was pruned.
 	keyFirstHeight = 'f'
 	// keyDigests has, by height, the BlockDigests of each committed block with batches.
 	keyDigests = 'g'
 	// keyDamagedBlock is empty. It has a version for each height whose bodies must be fetched again.
 	keyDamagedBlock = 'h'
 	keyCheckpoint   = 'k'
+	// keyHorizon has the height below which the retention deletes blocks.
+	keyHorizon = 'i'
 	// keyCheckpointHistory has each stable checkpoint, with its height as the version. A restore returns to one of them.
 	keyCheckpointHistory = 'j'
 	// keyCheckpointVote has this orderer's last vote for a checkpoint.
@@ -77,6 +79,11 @@ type logStore struct {
 	records kv.Store
 	// firstHeight is the lowest stored block, or 1 if no block is missing.
 	firstHeight uint64
+	// horizon is the lowest block that the orderer must hold, which is 1 without a retention.
+	horizon uint64
+	// protectedHeights has the lowest block of each running read, and movedHeight is the highest one whose bodies a sweep has moved.
+	protectedHeights []uint64
+	movedHeight      uint64
 	// damagedHeights is ascending. The bodies of those blocks must not be read.
 	damagedHeights []uint64
 	// deliveredHeight is the highest block whose attestations this run has saved. The records through flushedHeight are synced.

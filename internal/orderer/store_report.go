@@ -25,7 +25,7 @@ func ReportCollection(store kv.Store, directory *ledger.Directory, self ledger.N
 	if err != nil {
 		return nil, err
 	}
-	report := &wire.CollectionReport{Collection: uint64(collection.ID), Height: tip.Height, Position: tip.GetLastPosition(), Header: tip.Encoded}
+	report := &wire.CollectionReport{Collection: uint64(collection.ID), Height: tip.Height, Position: tip.GetLastPosition(), Header: tip.Encoded, Horizon: s.horizon}
 	if tip.Height > 0 {
 		if report.Attestations, err = s.readAttestations(tip.Height); err != nil {
 			return nil, err
@@ -44,11 +44,13 @@ func ReportCollection(store kv.Store, directory *ledger.Directory, self ledger.N
 // readCompleteTip returns the last delivered block, or an error if an earlier one is missing.
 func (s *logStore) readCompleteTip() (*ledger.Header, error) {
 	height, heightErr := s.readLastHeight(keyAttestations)
-	firstHeight, firstHeightErr := s.readFirstHeight()
-	if err := errors.Join(heightErr, firstHeightErr, s.loadDamagedHeights()); err != nil {
+	firstHeight, firstHeightErr := s.readHeight(keyFirstHeight)
+	horizon, horizonErr := s.readHeight(keyHorizon)
+	s.horizon = horizon
+	if err := errors.Join(heightErr, firstHeightErr, horizonErr, s.loadDamagedHeights()); err != nil {
 		return nil, err
 	}
-	if firstHeight > 1 || len(s.damagedHeights) > 0 {
+	if firstHeight > horizon || len(s.damagedHeights) > 0 {
 		return nil, errors.New("the orderer lacks blocks that it has yet to fetch from its cluster")
 	}
 	return s.readHeader(height)
@@ -104,14 +106,21 @@ func (s *logStore) reportSeat(report *wire.CollectionReport, tip *ledger.Header)
 func (s *logStore) reportRequiredHeights(report *wire.CollectionReport, tip *ledger.Header) (err error) {
 	heights := make([]uint64, s.parameters.ShardCount)
 	report.RequiredHeights, heights[report.SeatShard] = heights, tip.Height
+	maxCount := uint64(maxScannedHeaders)
+	if s.collection.LogRetention != nil {
+		maxCount = ledger.BatchLifetimeBlocks / 2 // The machine may be deleting earlier ones.
+	}
 	for header, openCount := tip, len(heights)-1; openCount > 0 && header.Height > 0; {
 		// An earlier epoch may have had another seat.
-		isLast := header.EndsEpoch() || tip.Height-header.Height == maxScannedHeaders
+		isLast := header.EndsEpoch() || tip.Height-header.Height == maxCount || header.Height <= s.horizon && s.horizon > 1
 		for shard := range heights {
 			if heights[shard] == 0 && (isLast || header.Sections[shard].ByteCount > 0) {
 				heights[shard] = header.Height
 				openCount--
 			}
+		}
+		if isLast {
+			break
 		}
 		if header, err = s.readHeader(header.Height - 1); err != nil {
 			return err

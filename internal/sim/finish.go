@@ -139,8 +139,13 @@ func (w *World) checkReplicas() error {
 
 func (n *Node) checkStoredChain(c *chain) error {
 	key := buildCommitKey(c.collection)
+	retentionNs := int64(n.Directory.FindCollection(c.collection.ID).LogRetention.GetShortestSeconds()) * int64(time.Second)
 	for _, header := range c.headers[1:] {
-		if entry, _, err := n.Store.Get(key, header.Height); err != nil || !bytes.Equal(entry.Value, header.Encoded) {
+		entry, _, err := n.Store.Get(key, header.Height)
+		if retentionNs > 0 && c.getTip().GetLogTimeNs()-header.GetLogTimeNs() > retentionNs && entry.Version != header.Height {
+			continue
+		}
+		if err != nil || !bytes.Equal(entry.Value, header.Encoded) {
 			return errors.Join(err, fmt.Errorf("stored header %d is missing or different", header.Height))
 		}
 	}

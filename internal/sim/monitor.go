@@ -193,7 +193,7 @@ type observedStore struct {
 
 func (s *observedStore) Apply(batch *kv.Batch) error {
 	for operation := range batch.All() {
-		if key := operation.Key; len(key) == 9 && key[0] == commitKeyTag && !s.node.isByzantine {
+		if key := operation.Key; len(key) == 9 && key[0] == commitKeyTag && operation.Kind == kv.OperationSet && !s.node.isByzantine {
 			m := s.node.world.monitor
 			c := m.findChain(ledger.CollectionID(binary.BigEndian.Uint64(key[1:])))
 			if !c.isFollowedBy(s.node.ID.Cluster().Company, operation.Version) {

@@ -269,7 +269,7 @@ func (x *StoreReport) GetRestartPosition() uint64 {
 type CollectionReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	// The last delivered or executed block, and its last position. The store has all earlier blocks.
+	// The last delivered or executed block, and its last position. The store has all earlier blocks from horizon on.
 	Height       uint64       `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Position     uint64       `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	Header       []byte       `protobuf:"bytes,4,opt,name=header,proto3" json:"header,omitempty"`
@@ -288,7 +288,9 @@ type CollectionReport struct {
 	HasVotes bool   `protobuf:"varint,11,opt,name=has_votes,json=hasVotes,proto3" json:"has_votes,omitempty"`
 	Name     string `protobuf:"bytes,12,opt,name=name,proto3" json:"name,omitempty"`
 	// If header has a vector delta, the header and the attestations of its base.
-	VectorBase    *Delivery `protobuf:"bytes,14,opt,name=vector_base,json=vectorBase,proto3" json:"vector_base,omitempty"`
+	VectorBase *Delivery `protobuf:"bytes,14,opt,name=vector_base,json=vectorBase,proto3" json:"vector_base,omitempty"`
+	// The retention has deleted the blocks below this height, or may do so.
+	Horizon       uint64 `protobuf:"varint,13,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *CollectionReport) GetVectorBase() *Delivery {
 		return x.VectorBase
 	}
 	return nil
+}
+
+func (x *CollectionReport) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
 }
 
 // RestorePlan is what "cordon company restore" asks of one orderer or executor before its next start.
@@ -585,7 +594,7 @@ const file_cordon_v1_backup_proto_rawDesc = "" +
 	"\tnode_name\x18\a \x01(\tR\bnodeName\x12\x1f\n" +
 	"\vshard_count\x18\b \x01(\rR\n" +
 	"shardCount\x12)\n" +
-	"\x10restart_position\x18\t \x01(\x04R\x0frestartPosition\"\xf6\x03\n" +
+	"\x10restart_position\x18\t \x01(\x04R\x0frestartPosition\"\x90\x04\n" +
 	"\x10CollectionReport\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -604,7 +613,8 @@ const file_cordon_v1_backup_proto_rawDesc = "" +
 	"\thas_votes\x18\v \x01(\bR\bhasVotes\x12\x12\n" +
 	"\x04name\x18\f \x01(\tR\x04name\x124\n" +
 	"\vvector_base\x18\x0e \x01(\v2\x13.cordon.v1.DeliveryR\n" +
-	"vectorBase\"\x8d\x01\n" +
+	"vectorBase\x12\x18\n" +
+	"\ahorizon\x18\r \x01(\x04R\ahorizon\"\x8d\x01\n" +
 	"\vRestorePlan\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +

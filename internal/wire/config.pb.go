@@ -1097,7 +1097,9 @@ type Directory struct {
 	// The latest of each of this company's clusters that has one. Manifests omit them, since a partner may run v0.2.0.
 	ReleaseKeys []*ReleaseKeyCertificate `protobuf:"bytes,10,rep,name=release_keys,json=releaseKeys,proto3" json:"release_keys,omitempty"`
 	// Those of this company's private collection, oldest first. A client profile has none.
-	Restarts      []*Restart `protobuf:"bytes,40,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	Restarts []*Restart `protobuf:"bytes,40,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	// One for each collection whose retention this company has ever set. A client profile has none.
+	LogRetentions []*LogRetention `protobuf:"bytes,41,rep,name=log_retentions,json=logRetentions,proto3" json:"log_retentions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1197,76 @@ func (x *Directory) GetRestarts() []*Restart {
 	return nil
 }
 
+func (x *Directory) GetLogRetentions() []*LogRetention {
+	if x != nil {
+		return x.LogRetentions
+	}
+	return nil
+}
+
+// LogRetention is how long a company's orderers keep a collection's blocks.
+type LogRetention struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// In log time. Zero means for ever.
+	Seconds uint64 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// The shortest retention that the company has ever set. No younger block can be missing.
+	ShortestSeconds uint64 `protobuf:"varint,3,opt,name=shortest_seconds,json=shortestSeconds,proto3" json:"shortest_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LogRetention) Reset() {
+	*x = LogRetention{}
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRetention) ProtoMessage() {}
+
+func (x *LogRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRetention.ProtoReflect.Descriptor instead.
+func (*LogRetention) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LogRetention) GetCollection() uint64 {
+	if x != nil {
+		return x.Collection
+	}
+	return 0
+}
+
+func (x *LogRetention) GetSeconds() uint64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *LogRetention) GetShortestSeconds() uint64 {
+	if x != nil {
+		return x.ShortestSeconds
+	}
+	return 0
+}
+
 // Endpoint is the address at which a node is dialed.
 type Endpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1207,7 +1279,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1291,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1304,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Endpoint) GetNode() uint32 {
@@ -1260,7 +1332,7 @@ type TlsIdentity struct {
 
 func (x *TlsIdentity) Reset() {
 	*x = TlsIdentity{}
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1344,7 @@ func (x *TlsIdentity) String() string {
 func (*TlsIdentity) ProtoMessage() {}
 
 func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1357,7 @@ func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TlsIdentity.ProtoReflect.Descriptor instead.
 func (*TlsIdentity) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TlsIdentity) GetCertificate() []byte {
@@ -1319,7 +1391,7 @@ type CollectionSecret struct {
 
 func (x *CollectionSecret) Reset() {
 	*x = CollectionSecret{}
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1403,7 @@ func (x *CollectionSecret) String() string {
 func (*CollectionSecret) ProtoMessage() {}
 
 func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1416,7 @@ func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSecret.ProtoReflect.Descriptor instead.
 func (*CollectionSecret) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CollectionSecret) GetCollection() uint64 {
@@ -1400,7 +1472,7 @@ type KeyShare struct {
 
 func (x *KeyShare) Reset() {
 	*x = KeyShare{}
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1484,7 @@ func (x *KeyShare) String() string {
 func (*KeyShare) ProtoMessage() {}
 
 func (x *KeyShare) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1497,7 @@ func (x *KeyShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyShare.ProtoReflect.Descriptor instead.
 func (*KeyShare) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyShare) GetPublicKey() []byte {
@@ -1510,7 +1582,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1594,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1607,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeConfig) GetFormatVersion() uint32 {
@@ -1714,7 +1786,7 @@ type ReshareState struct {
 
 func (x *ReshareState) Reset() {
 	*x = ReshareState{}
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1798,7 @@ func (x *ReshareState) String() string {
 func (*ReshareState) ProtoMessage() {}
 
 func (x *ReshareState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1811,7 @@ func (x *ReshareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareState.ProtoReflect.Descriptor instead.
 func (*ReshareState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReshareState) GetRequestDigest() []byte {
@@ -1819,7 +1891,7 @@ type NodeUpdate struct {
 
 func (x *NodeUpdate) Reset() {
 	*x = NodeUpdate{}
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1903,7 @@ func (x *NodeUpdate) String() string {
 func (*NodeUpdate) ProtoMessage() {}
 
 func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1916,7 @@ func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUpdate.ProtoReflect.Descriptor instead.
 func (*NodeUpdate) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeUpdate) GetFormatVersion() uint32 {
@@ -1922,7 +1994,7 @@ type IssuedKeys struct {
 
 func (x *IssuedKeys) Reset() {
 	*x = IssuedKeys{}
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2006,7 @@ func (x *IssuedKeys) String() string {
 func (*IssuedKeys) ProtoMessage() {}
 
 func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2019,7 @@ func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedKeys.ProtoReflect.Descriptor instead.
 func (*IssuedKeys) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IssuedKeys) GetSecrets() []*CollectionSecret {
@@ -1981,7 +2053,7 @@ type MachineWiring struct {
 
 func (x *MachineWiring) Reset() {
 	*x = MachineWiring{}
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2065,7 @@ func (x *MachineWiring) String() string {
 func (*MachineWiring) ProtoMessage() {}
 
 func (x *MachineWiring) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2078,7 @@ func (x *MachineWiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineWiring.ProtoReflect.Descriptor instead.
 func (*MachineWiring) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MachineWiring) GetMachine() string {
@@ -2059,7 +2131,7 @@ type PlannedInterface struct {
 
 func (x *PlannedInterface) Reset() {
 	*x = PlannedInterface{}
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2143,7 @@ func (x *PlannedInterface) String() string {
 func (*PlannedInterface) ProtoMessage() {}
 
 func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2156,7 @@ func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedInterface.ProtoReflect.Descriptor instead.
 func (*PlannedInterface) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PlannedInterface) GetName() string {
@@ -2130,7 +2202,7 @@ type ForbiddenEndpoint struct {
 
 func (x *ForbiddenEndpoint) Reset() {
 	*x = ForbiddenEndpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2214,7 @@ func (x *ForbiddenEndpoint) String() string {
 func (*ForbiddenEndpoint) ProtoMessage() {}
 
 func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2227,7 @@ func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForbiddenEndpoint.ProtoReflect.Descriptor instead.
 func (*ForbiddenEndpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ForbiddenEndpoint) GetNode() uint32 {
@@ -2210,7 +2282,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[27]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2294,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[27]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2307,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Credential) GetCompany() uint32 {
@@ -2340,7 +2412,7 @@ type SignedCredential struct {
 
 func (x *SignedCredential) Reset() {
 	*x = SignedCredential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[28]
+	mi := &file_cordon_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2424,7 @@ func (x *SignedCredential) String() string {
 func (*SignedCredential) ProtoMessage() {}
 
 func (x *SignedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[28]
+	mi := &file_cordon_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2437,7 @@ func (x *SignedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCredential.ProtoReflect.Descriptor instead.
 func (*SignedCredential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SignedCredential) GetCredential() []byte {
@@ -2395,7 +2467,7 @@ type CredentialExtension struct {
 
 func (x *CredentialExtension) Reset() {
 	*x = CredentialExtension{}
-	mi := &file_cordon_v1_config_proto_msgTypes[29]
+	mi := &file_cordon_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2479,7 @@ func (x *CredentialExtension) String() string {
 func (*CredentialExtension) ProtoMessage() {}
 
 func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[29]
+	mi := &file_cordon_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2492,7 @@ func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialExtension.ProtoReflect.Descriptor instead.
 func (*CredentialExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{29}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CredentialExtension) GetDependencyProofs() []byte {
@@ -2452,7 +2524,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[30]
+	mi := &file_cordon_v1_config_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2536,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[30]
+	mi := &file_cordon_v1_config_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2549,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{30}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -2652,7 +2724,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0eChangeApproval\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xfc\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xbc\x04\n" +
 	"\tDirectory\x125\n" +
 	"\n" +
 	"parameters\x18\x01 \x01(\v2\x15.cordon.v1.ParametersR\n" +
@@ -2665,7 +2737,14 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x10last_refused_key\x18\x14 \x01(\fR\x0elastRefusedKey\x12C\n" +
 	"\frelease_keys\x18\n" +
 	" \x03(\v2 .cordon.v1.ReleaseKeyCertificateR\vreleaseKeys\x12.\n" +
-	"\brestarts\x18( \x03(\v2\x12.cordon.v1.RestartR\brestarts\"8\n" +
+	"\brestarts\x18( \x03(\v2\x12.cordon.v1.RestartR\brestarts\x12>\n" +
+	"\x0elog_retentions\x18) \x03(\v2\x17.cordon.v1.LogRetentionR\rlogRetentions\"s\n" +
+	"\fLogRetention\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\x06R\n" +
+	"collection\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x04R\aseconds\x12)\n" +
+	"\x10shortest_seconds\x18\x03 \x01(\x04R\x0fshortestSeconds\"8\n" +
 	"\bEndpoint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"P\n" +
@@ -2807,7 +2886,7 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),             // 0: cordon.v1.Parameters
 	(*Company)(nil),                // 1: cordon.v1.Company
@@ -2825,23 +2904,24 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*MembershipChange)(nil),       // 13: cordon.v1.MembershipChange
 	(*ChangeApproval)(nil),         // 14: cordon.v1.ChangeApproval
 	(*Directory)(nil),              // 15: cordon.v1.Directory
-	(*Endpoint)(nil),               // 16: cordon.v1.Endpoint
-	(*TlsIdentity)(nil),            // 17: cordon.v1.TlsIdentity
-	(*CollectionSecret)(nil),       // 18: cordon.v1.CollectionSecret
-	(*KeyShare)(nil),               // 19: cordon.v1.KeyShare
-	(*NodeConfig)(nil),             // 20: cordon.v1.NodeConfig
-	(*ReshareState)(nil),           // 21: cordon.v1.ReshareState
-	(*NodeUpdate)(nil),             // 22: cordon.v1.NodeUpdate
-	(*IssuedKeys)(nil),             // 23: cordon.v1.IssuedKeys
-	(*MachineWiring)(nil),          // 24: cordon.v1.MachineWiring
-	(*PlannedInterface)(nil),       // 25: cordon.v1.PlannedInterface
-	(*ForbiddenEndpoint)(nil),      // 26: cordon.v1.ForbiddenEndpoint
-	(*Credential)(nil),             // 27: cordon.v1.Credential
-	(*SignedCredential)(nil),       // 28: cordon.v1.SignedCredential
-	(*CredentialExtension)(nil),    // 29: cordon.v1.CredentialExtension
-	(*ClientProfile)(nil),          // 30: cordon.v1.ClientProfile
-	(*Restart)(nil),                // 31: cordon.v1.Restart
-	(*RestorePlan)(nil),            // 32: cordon.v1.RestorePlan
+	(*LogRetention)(nil),           // 16: cordon.v1.LogRetention
+	(*Endpoint)(nil),               // 17: cordon.v1.Endpoint
+	(*TlsIdentity)(nil),            // 18: cordon.v1.TlsIdentity
+	(*CollectionSecret)(nil),       // 19: cordon.v1.CollectionSecret
+	(*KeyShare)(nil),               // 20: cordon.v1.KeyShare
+	(*NodeConfig)(nil),             // 21: cordon.v1.NodeConfig
+	(*ReshareState)(nil),           // 22: cordon.v1.ReshareState
+	(*NodeUpdate)(nil),             // 23: cordon.v1.NodeUpdate
+	(*IssuedKeys)(nil),             // 24: cordon.v1.IssuedKeys
+	(*MachineWiring)(nil),          // 25: cordon.v1.MachineWiring
+	(*PlannedInterface)(nil),       // 26: cordon.v1.PlannedInterface
+	(*ForbiddenEndpoint)(nil),      // 27: cordon.v1.ForbiddenEndpoint
+	(*Credential)(nil),             // 28: cordon.v1.Credential
+	(*SignedCredential)(nil),       // 29: cordon.v1.SignedCredential
+	(*CredentialExtension)(nil),    // 30: cordon.v1.CredentialExtension
+	(*ClientProfile)(nil),          // 31: cordon.v1.ClientProfile
+	(*Restart)(nil),                // 32: cordon.v1.Restart
+	(*RestorePlan)(nil),            // 33: cordon.v1.RestorePlan
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -2856,31 +2936,32 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	14, // 9: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
 	9,  // 10: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
 	5,  // 11: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
-	31, // 12: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
-	19, // 13: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
-	15, // 14: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	17, // 15: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	16, // 16: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	18, // 17: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	21, // 18: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	24, // 19: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	18, // 20: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	20, // 21: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	32, // 22: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
-	18, // 23: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	25, // 24: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	16, // 25: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	26, // 26: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	15, // 27: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	17, // 28: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	16, // 29: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	28, // 30: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	11, // 31: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	32, // 12: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
+	16, // 13: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
+	20, // 14: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	15, // 15: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	18, // 16: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	17, // 17: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	19, // 18: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	22, // 19: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	25, // 20: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	19, // 21: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	21, // 22: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	33, // 23: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
+	19, // 24: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	26, // 25: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	17, // 26: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	27, // 27: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	15, // 28: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	18, // 29: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	17, // 30: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	29, // 31: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	11, // 32: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -2896,7 +2977,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -182,6 +182,7 @@ type Message struct {
 	//	*Message_Availability
 	//	*Message_Ping
 	//	*Message_BlockRateLimit
+	//	*Message_RetentionStatus
 	//	*Message_Attestations
 	//	*Message_Checkpoint
 	//	*Message_AnchorRequest
@@ -529,6 +530,15 @@ func (x *Message) GetBlockRateLimit() *BlockRateLimit {
 	return nil
 }
 
+func (x *Message) GetRetentionStatus() *RetentionStatus {
+	if x != nil {
+		if x, ok := x.Body.(*Message_RetentionStatus); ok {
+			return x.RetentionStatus
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetAttestations() *Attestations {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Attestations); ok {
@@ -795,6 +805,10 @@ type Message_BlockRateLimit struct {
 	BlockRateLimit *BlockRateLimit `protobuf:"bytes,111,opt,name=block_rate_limit,json=blockRateLimit,proto3,oneof"`
 }
 
+type Message_RetentionStatus struct {
+	RetentionStatus *RetentionStatus `protobuf:"bytes,140,opt,name=retention_status,json=retentionStatus,proto3,oneof"`
+}
+
 type Message_Attestations struct {
 	Attestations *Attestations `protobuf:"bytes,9,opt,name=attestations,proto3,oneof"`
 }
@@ -913,6 +927,8 @@ func (*Message_Availability) isMessage_Body() {}
 func (*Message_Ping) isMessage_Body() {}
 
 func (*Message_BlockRateLimit) isMessage_Body() {}
+
+func (*Message_RetentionStatus) isMessage_Body() {}
 
 func (*Message_Attestations) isMessage_Body() {}
 
@@ -1870,6 +1886,70 @@ func (x *BudgetRequest) GetKind() BudgetKind {
 	return BudgetKind_BUDGET_KIND_UNSPECIFIED
 }
 
+// RetentionStatus says which blocks an orderer no longer needs. Other members get only company_height. Since wire version 3.
+type RetentionStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's retention and its cluster's stable checkpoint have passed this height.
+	ReleasedHeight uint64 `protobuf:"varint,1,opt,name=released_height,json=releasedHeight,proto3" json:"released_height,omitempty"`
+	// 2f+1 orderers of each cluster of the sender's company have released this height.
+	CompanyHeight uint64 `protobuf:"varint,2,opt,name=company_height,json=companyHeight,proto3" json:"company_height,omitempty"`
+	// The sender deletes the blocks below this height.
+	Horizon       uint64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionStatus) Reset() {
+	*x = RetentionStatus{}
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionStatus) ProtoMessage() {}
+
+func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionStatus.ProtoReflect.Descriptor instead.
+func (*RetentionStatus) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RetentionStatus) GetReleasedHeight() uint64 {
+	if x != nil {
+		return x.ReleasedHeight
+	}
+	return 0
+}
+
+func (x *RetentionStatus) GetCompanyHeight() uint64 {
+	if x != nil {
+		return x.CompanyHeight
+	}
+	return 0
+}
+
+func (x *RetentionStatus) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 // BlockRateLimit is the sender's limit on the blocks of all shared collections of its cluster.
 type BlockRateLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1881,7 +1961,7 @@ type BlockRateLimit struct {
 
 func (x *BlockRateLimit) Reset() {
 	*x = BlockRateLimit{}
-	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1973,7 @@ func (x *BlockRateLimit) String() string {
 func (*BlockRateLimit) ProtoMessage() {}
 
 func (x *BlockRateLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1986,7 @@ func (x *BlockRateLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRateLimit.ProtoReflect.Descriptor instead.
 func (*BlockRateLimit) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BlockRateLimit) GetBlocksPerSecond() uint32 {
@@ -1932,7 +2012,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2024,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2037,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -2016,7 +2096,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[19]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2108,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[19]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2121,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -2136,7 +2216,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2228,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2241,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -2238,7 +2318,7 @@ type BundleReceipts struct {
 
 func (x *BundleReceipts) Reset() {
 	*x = BundleReceipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[21]
+	mi := &file_cordon_v1_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2330,7 @@ func (x *BundleReceipts) String() string {
 func (*BundleReceipts) ProtoMessage() {}
 
 func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[21]
+	mi := &file_cordon_v1_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2343,7 @@ func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleReceipts.ProtoReflect.Descriptor instead.
 func (*BundleReceipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BundleReceipts) GetStatement() []byte {
@@ -2319,7 +2399,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[22]
+	mi := &file_cordon_v1_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2411,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[22]
+	mi := &file_cordon_v1_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2424,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -2365,7 +2445,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\x90\x15\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xda\x15\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2408,7 +2488,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"batchFetch\x12=\n" +
 	"\favailability\x185 \x01(\v2\x17.cordon.v1.AvailabilityH\x00R\favailability\x12%\n" +
 	"\x04ping\x18* \x01(\v2\x0f.cordon.v1.PingH\x00R\x04ping\x12E\n" +
-	"\x10block_rate_limit\x18o \x01(\v2\x19.cordon.v1.BlockRateLimitH\x00R\x0eblockRateLimit\x12=\n" +
+	"\x10block_rate_limit\x18o \x01(\v2\x19.cordon.v1.BlockRateLimitH\x00R\x0eblockRateLimit\x12H\n" +
+	"\x10retention_status\x18\x8c\x01 \x01(\v2\x1a.cordon.v1.RetentionStatusH\x00R\x0fretentionStatus\x12=\n" +
 	"\fattestations\x18\t \x01(\v2\x17.cordon.v1.AttestationsH\x00R\fattestations\x12=\n" +
 	"\n" +
 	"checkpoint\x18\x14 \x01(\v2\x1b.cordon.v1.StableCheckpointH\x00R\n" +
@@ -2497,7 +2578,11 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"step_count\x18\x01 \x01(\rR\tstepCount\"N\n" +
 	"\rBudgetRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12)\n" +
-	"\x04kind\x18\x02 \x01(\x0e2\x15.cordon.v1.BudgetKindR\x04kind\"<\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x15.cordon.v1.BudgetKindR\x04kind\"{\n" +
+	"\x0fRetentionStatus\x12'\n" +
+	"\x0freleased_height\x18\x01 \x01(\x04R\x0ereleasedHeight\x12%\n" +
+	"\x0ecompany_height\x18\x02 \x01(\x04R\rcompanyHeight\x12\x18\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"<\n" +
 	"\x0eBlockRateLimit\x12*\n" +
 	"\x11blocks_per_second\x18\x01 \x01(\rR\x0fblocksPerSecond\"\xb0\x01\n" +
 	"\x05Probe\x12\x14\n" +
@@ -2574,7 +2659,7 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(BudgetKind)(0),                // 0: cordon.v1.BudgetKind
 	(RejectionReason)(0),           // 1: cordon.v1.RejectionReason
@@ -2595,55 +2680,56 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*ChangeApprovals)(nil),        // 16: cordon.v1.ChangeApprovals
 	(*IntervalRequest)(nil),        // 17: cordon.v1.IntervalRequest
 	(*BudgetRequest)(nil),          // 18: cordon.v1.BudgetRequest
-	(*BlockRateLimit)(nil),         // 19: cordon.v1.BlockRateLimit
-	(*Probe)(nil),                  // 20: cordon.v1.Probe
-	(*Ack)(nil),                    // 21: cordon.v1.Ack
-	(*Receipts)(nil),               // 22: cordon.v1.Receipts
-	(*BundleReceipts)(nil),         // 23: cordon.v1.BundleReceipts
-	(*Rejection)(nil),              // 24: cordon.v1.Rejection
-	(*FetchHeader)(nil),            // 25: cordon.v1.FetchHeader
-	(*CertificateRevocation)(nil),  // 26: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),               // 27: cordon.v1.Proposal
-	(*Votes)(nil),                  // 28: cordon.v1.Votes
-	(*TermStart)(nil),              // 29: cordon.v1.TermStart
-	(*Status)(nil),                 // 30: cordon.v1.Status
-	(*BlockRequest)(nil),           // 31: cordon.v1.BlockRequest
-	(*Blocks)(nil),                 // 32: cordon.v1.Blocks
-	(*BatchRequest)(nil),           // 33: cordon.v1.BatchRequest
-	(*Batches)(nil),                // 34: cordon.v1.Batches
-	(*BatchFetch)(nil),             // 35: cordon.v1.BatchFetch
-	(*Availability)(nil),           // 36: cordon.v1.Availability
-	(*Attestations)(nil),           // 37: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),       // 38: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),          // 39: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                 // 40: cordon.v1.Anchor
-	(*HistoryRequest)(nil),         // 41: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),            // 42: cordon.v1.HistoryPage
-	(*Renewal)(nil),                // 43: cordon.v1.Renewal
-	(*FetchControl)(nil),           // 44: cordon.v1.FetchControl
-	(*Delivery)(nil),               // 45: cordon.v1.Delivery
-	(*Release)(nil),                // 46: cordon.v1.Release
-	(*StreamedBatch)(nil),          // 47: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),        // 48: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),            // 49: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),         // 50: cordon.v1.ChangeApproval
-	(*ReleaseKeyAnnouncement)(nil), // 51: cordon.v1.ReleaseKeyAnnouncement
+	(*RetentionStatus)(nil),        // 19: cordon.v1.RetentionStatus
+	(*BlockRateLimit)(nil),         // 20: cordon.v1.BlockRateLimit
+	(*Probe)(nil),                  // 21: cordon.v1.Probe
+	(*Ack)(nil),                    // 22: cordon.v1.Ack
+	(*Receipts)(nil),               // 23: cordon.v1.Receipts
+	(*BundleReceipts)(nil),         // 24: cordon.v1.BundleReceipts
+	(*Rejection)(nil),              // 25: cordon.v1.Rejection
+	(*FetchHeader)(nil),            // 26: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil),  // 27: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),               // 28: cordon.v1.Proposal
+	(*Votes)(nil),                  // 29: cordon.v1.Votes
+	(*TermStart)(nil),              // 30: cordon.v1.TermStart
+	(*Status)(nil),                 // 31: cordon.v1.Status
+	(*BlockRequest)(nil),           // 32: cordon.v1.BlockRequest
+	(*Blocks)(nil),                 // 33: cordon.v1.Blocks
+	(*BatchRequest)(nil),           // 34: cordon.v1.BatchRequest
+	(*Batches)(nil),                // 35: cordon.v1.Batches
+	(*BatchFetch)(nil),             // 36: cordon.v1.BatchFetch
+	(*Availability)(nil),           // 37: cordon.v1.Availability
+	(*Attestations)(nil),           // 38: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),       // 39: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),          // 40: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                 // 41: cordon.v1.Anchor
+	(*HistoryRequest)(nil),         // 42: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),            // 43: cordon.v1.HistoryPage
+	(*Renewal)(nil),                // 44: cordon.v1.Renewal
+	(*FetchControl)(nil),           // 45: cordon.v1.FetchControl
+	(*Delivery)(nil),               // 46: cordon.v1.Delivery
+	(*Release)(nil),                // 47: cordon.v1.Release
+	(*StreamedBatch)(nil),          // 48: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),        // 49: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),            // 50: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),         // 51: cordon.v1.ChangeApproval
+	(*ReleaseKeyAnnouncement)(nil), // 52: cordon.v1.ReleaseKeyAnnouncement
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	25, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
-	22, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	24, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	23, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
+	26, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
+	23, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	25, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	24, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
 	3,  // 4: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
 	4,  // 5: cordon.v1.Message.change_notice:type_name -> cordon.v1.ChangeNotice
-	26, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	27, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	28, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	29, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	30, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	31, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	32, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	33, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	27, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	28, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	29, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	30, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	31, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	32, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	33, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	34, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
 	5,  // 14: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
 	17, // 15: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
 	18, // 16: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
@@ -2655,43 +2741,44 @@ var file_cordon_v1_message_proto_depIdxs = []int32{
 	12, // 22: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
 	13, // 23: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
 	14, // 24: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
-	34, // 25: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	35, // 26: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	36, // 27: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	35, // 25: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	36, // 26: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	37, // 27: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
 	6,  // 28: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	19, // 29: cordon.v1.Message.block_rate_limit:type_name -> cordon.v1.BlockRateLimit
-	37, // 30: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	38, // 31: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	39, // 32: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	40, // 33: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	41, // 34: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	42, // 35: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	43, // 36: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
-	44, // 37: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	45, // 38: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	46, // 39: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	20, // 40: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	21, // 41: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	47, // 42: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	48, // 43: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	10, // 44: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	49, // 45: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	38, // 46: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	15, // 47: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	45, // 48: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	49, // 49: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	50, // 50: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	0,  // 51: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
-	38, // 52: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	51, // 53: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
-	38, // 54: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	22, // 55: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
-	1,  // 56: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	20, // 29: cordon.v1.Message.block_rate_limit:type_name -> cordon.v1.BlockRateLimit
+	19, // 30: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
+	38, // 31: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	39, // 32: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	40, // 33: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	41, // 34: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	42, // 35: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	43, // 36: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	44, // 37: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
+	45, // 38: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	46, // 39: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	47, // 40: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	21, // 41: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	22, // 42: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	48, // 43: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	49, // 44: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	10, // 45: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	50, // 46: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	39, // 47: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	15, // 48: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	46, // 49: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	50, // 50: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	51, // 51: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	0,  // 52: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
+	39, // 53: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	52, // 54: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
+	39, // 55: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	23, // 56: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
+	1,  // 57: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2738,6 +2825,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Availability)(nil),
 		(*Message_Ping)(nil),
 		(*Message_BlockRateLimit)(nil),
+		(*Message_RetentionStatus)(nil),
 		(*Message_Attestations)(nil),
 		(*Message_Checkpoint)(nil),
 		(*Message_AnchorRequest)(nil),
@@ -2759,7 +2847,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,7 +13,7 @@ func init() {
 		{"Backfill: a voter's bodies", verification, "return header.CheckBatches(shard, block.Batches)", "return nil"},
 		{"Backfill: a follower's bodies", verification,
 			"errors.Join(header.CheckSection(shard, own), header.CheckSection(crossSection, cross))", "nil"},
-		disable("Backfill: before readiness", orderer+"status.go", "l.store.firstHeight > 1"),
+		disable("Backfill: before readiness", orderer+"status.go", "l.store.firstHeight > l.store.horizon"),
 		{"Backfill: durable before readiness", orderer + "anchors.go", "l.store.Sync(func() {", "l.disk.AwaitSync(0, func() {"},
 		{"Anchor: one atomic write", "internal/storage/votelog/log.go", "node.StartTimer(l.startTimer, 0)", "l.startFlush()"},
 	}...)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/bench/history"
+	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
@@ -31,7 +32,11 @@ type consortium struct {
 }
 
 func startConsortium(t *testing.T, topology harness.Topology, options ...harness.SpecOption) *consortium {
-	c := &consortium{Deployment: harness.Start(t, harness.NewWorkload(topology), options...), t: t}
+	return startConsortiumWith(t, harness.NewWorkload(topology), options...)
+}
+
+func startConsortiumWith(t *testing.T, w *workload.Workload, options ...harness.SpecOption) *consortium {
+	c := &consortium{Deployment: harness.Start(t, w, options...), t: t}
 	for _, node := range c.Nodes {
 		c.pids = append(c.pids, c.GetPID(node))
 	}

@@ -146,7 +146,7 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 			slices.ContainsFunc(earlierSpec, func(c provision.Collection) bool { return c.IsAbandoned && c.Name == collection.Name })
 		d.addRecoveredCollection(collection)
 		recovered := directory.FindCollection(directory.ComputeCollectionID(descriptor.Name))
-		agreement.Delegations, agreement.Restarts = recovered.Delegations, recovered.Restarts
+		agreement.Delegations, agreement.Restarts, agreement.LogRetention = recovered.Delegations, recovered.Restarts, recovered.LogRetention
 		adopted := &collectionState{Agreement: agreement, IsAccepted: true}
 		lastKeyEpoch := adopted.getLastKeyEpoch()
 		if c := earlier[descriptor.Name]; c.isSigned() && bytes.Equal(c.Agreement.Descriptor.EncodedDescriptor, signed.EncodedDescriptor) {

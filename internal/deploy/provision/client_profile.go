@@ -131,7 +131,7 @@ func (m *Member) buildProfile(
 // encodeClientDirectory keeps only the certificate generations of orderers, since a client reaches no other node.
 func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.Directory {
 	directory := proto.CloneOf(m.encodeDirectory(collections, false))
-	directory.LastRefusedKey = nil
+	directory.LastRefusedKey, directory.LogRetentions = nil, nil
 	directory.Delegations, directory.Restarts = nil, nil
 	for _, company := range directory.Companies {
 		company.CertificateGenerations = slices.DeleteFunc(company.CertificateGenerations, func(entry *wire.CertificateGeneration) bool {

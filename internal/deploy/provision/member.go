@@ -20,6 +20,8 @@ type Agreement struct {
 	Delegations []*wire.KeyDelegation `json:",omitempty"`
 	// Restarts are those of a private collection, oldest first.
 	Restarts []*wire.Restart `json:",omitempty"`
+	// LogRetention is nil unless the company has ever set one.
+	LogRetention *wire.LogRetention `json:",omitempty"`
 	// IsAbandoned is Collection.IsAbandoned, which the specification stores.
 	IsAbandoned bool `json:"-"`
 	// WithheldKeyEpochs are those of the rotations in Approvals whose signatures no node may get yet.
@@ -75,6 +77,9 @@ func (c *Company) Join(env Environment, manifests []*wire.Company, agreements []
 		encoded.Approvals = append(encoded.Approvals, agreement.Approvals...)
 		encoded.Delegations = append(encoded.Delegations, agreement.Delegations...)
 		encoded.Restarts = append(encoded.Restarts, agreement.Restarts...)
+		if agreement.LogRetention != nil {
+			encoded.LogRetentions = append(encoded.LogRetentions, agreement.LogRetention)
+		}
 		if agreement.IsAbandoned {
 			encoded.AbandonedCollections = append(encoded.AbandonedCollections, descriptor.Name)
 		}
@@ -120,6 +125,9 @@ func (m *Member) encodeDirectory(collections []*ledger.Collection, isForOrderer 
 		// Only orderers use these, but a lost company directory may have to recover them from an executor.
 		directory.Delegations = append(directory.Delegations, collection.Delegations...)
 		directory.Restarts = append(directory.Restarts, collection.Restarts...)
+		if collection.LogRetention != nil {
+			directory.LogRetentions = append(directory.LogRetentions, collection.LogRetention)
+		}
 	}
 	for _, company := range m.Directory.Companies {
 		manifest := m.manifests[company.ID]

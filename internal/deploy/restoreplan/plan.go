@@ -46,7 +46,20 @@ func Build(directory *ledger.Directory, collection *ledger.Collection, reports [
 	for shard := range directory.ShardCount {
 		p.Checkpoints = append(p.Checkpoints, p.selectCheckpoint(shard))
 	}
-	return p, nil
+	return p, p.checkHorizons()
+}
+
+// checkHorizons requires that the retention has deleted no block that a shard must fetch or execute again.
+func (p *Plan) checkHorizons() error {
+	for shard, checkpoint := range p.Checkpoints {
+		for _, orderer := range p.orderers {
+			if orderer.Horizon > max(checkpoint.Height, 1) {
+				return fmt.Errorf("collection %q: shard %d can resume only from block %d, but the retention has deleted the blocks before %d from %s; "+
+					"use later backups or, for every cluster, backups of about the same time", p.Collection.Name, shard, checkpoint.Height, orderer.Horizon, orderer.path)
+			}
+		}
+	}
+	return nil
 }
 
 // isComplete reports whether every shard can get its batches of all blocks through the tip of candidate.

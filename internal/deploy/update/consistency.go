@@ -53,6 +53,9 @@ func checkCollectionsKept(earlier, later *ledger.Directory) error {
 		if updated.Restarts.GetPosition() < held.Restarts.GetPosition() {
 			return fmt.Errorf("it lacks the restart of collection %q at position %d", held.Name, held.Restarts.GetPosition())
 		}
+		if held.LogRetention != nil && updated.LogRetention == nil {
+			return fmt.Errorf("it lacks the retention of collection %q", held.Name)
+		}
 		for _, approval := range held.Approvals {
 			isKept := slices.ContainsFunc(updated.Approvals, func(other *ledger.Approval) bool {
 				isLaterSeat := approval.Seat != nil && other.Seat.GetRevision() > approval.Seat.Revision

@@ -26,6 +26,8 @@ func IsPageFull(blockCount, byteCount int) bool {
 type Log interface {
 	// GetFirstHeight returns the lowest stored block, or 1 if no block is missing.
 	GetFirstHeight() uint64
+	// GetHorizon returns the lowest block that the log must hold.
+	GetHorizon() uint64
 	GetHeader(height uint64) *ledger.Header
 	FindCommittee(height uint64) *consensus.Committee
 	// PrependBlocks stores the ancestors of the lowest block, from its parent downward, and calls then once they are durable.
@@ -38,8 +40,12 @@ type Backfill struct {
 	env node.Env
 	log Log
 	// throttle lets one page of all collections be verified and stored at a time, which leaves a core to the live blocks.
-	throttle *peers.Throttle
+	throttle  *peers.Throttle
+	isStoring bool
 }
+
+// IsStoring reports whether a received page is on its way to Log.PrependBlocks, or to the disk.
+func (b *Backfill) IsStoring() bool { return b.isStoring }
 
 // NewBackfill returns a backfill that has sent nothing. The backfills of an orderer share throttle.
 func NewBackfill(env node.Env, config Config, collection *ledger.Collection, log Log, throttle *peers.Throttle) *Backfill {
@@ -49,7 +55,7 @@ func NewBackfill(env node.Env, config Config, collection *ledger.Collection, log
 // RequestPage fetches the next page, and then the following ones until the log is complete.
 func (b *Backfill) RequestPage() {
 	lastHeight := b.log.GetFirstHeight() - 1
-	if lastHeight == 0 {
+	if lastHeight < b.log.GetHorizon() {
 		return
 	}
 	b.Fetcher.StartTransfer(fetch.Request{
@@ -68,6 +74,9 @@ func (b *Backfill) RequestPage() {
 
 func (b *Backfill) handlePage(source ledger.NodeID, page *wire.HistoryPage) error {
 	firstHeight := b.log.GetFirstHeight()
+	if firstHeight <= b.log.GetHorizon() {
+		return nil // The retention has passed the requested blocks.
+	}
 	if page.GetLastHeight() != firstHeight-1 || len(page.Blocks) == 0 {
 		return fetch.ErrUnavailable
 	}
@@ -78,20 +87,22 @@ func (b *Backfill) handlePage(source ledger.NodeID, page *wire.HistoryPage) erro
 	for index := range committees {
 		committees[index] = b.log.FindCommittee(page.LastHeight - uint64(index))
 	}
+	b.isStoring = true
 	b.throttle.ServeAsync(b.Self, func(finish func(int)) {
+		requestNextPage := func() {
+			b.isStoring = false
+			finish(0)
+			b.RequestPage()
+		}
 		var blocks []*Block
 		var err error
 		b.env.RunAsync(func() { blocks, err = b.verifyPage(child, committees, page) }, func() {
 			if err != nil {
 				b.Fetcher.RejectPeer(source, fmt.Errorf("history page: %w", err))
-				finish(0)
-				b.RequestPage()
+				requestNextPage()
 				return
 			}
-			b.log.PrependBlocks(blocks, func() {
-				finish(0)
-				b.RequestPage()
-			})
+			b.log.PrependBlocks(blocks, requestNextPage)
 		})
 	})
 	return nil

@@ -35,6 +35,8 @@ type Anchor struct {
 	Block
 	// EpochEnds holds the argument of consensus.Storage.SaveEpochEnd for each earlier epoch.
 	EpochEnds []*wire.Blocks
+	// EndBlocks has the header and the attestations of each of those epochs' last blocks.
+	EndBlocks []*Block
 }
 
 // verifier checks one collection's blocks. It has no state of its own, and may run off the event loop.
@@ -99,7 +101,7 @@ func filterSection(batches []*ledger.Batch, section int) []*ledger.Batch {
 }
 
 // verifyEpochEnd returns the last header of committee's epoch, and the proof to store for it.
-func (v verifier) verifyEpochEnd(committee *consensus.Committee, encoded *wire.EpochEnd) (*ledger.Header, *wire.Blocks, error) {
+func (v verifier) verifyEpochEnd(committee *consensus.Committee, encoded *wire.EpochEnd) (*Block, *wire.Blocks, error) {
 	blocks := encoded.GetProof().GetBlocks()
 	if len(blocks) == 0 {
 		return nil, nil, errors.New("the proof has no block")
@@ -112,10 +114,10 @@ func (v verifier) verifyEpochEnd(committee *consensus.Committee, encoded *wire.E
 		return nil, nil, fmt.Errorf("block %d does not end that epoch", end.Header.Height)
 	}
 	if !v.isVoterIn(committee) {
-		return end.Header, &wire.Blocks{Blocks: []*wire.Block{{Header: end.Header.Encoded}}}, nil
+		return end, &wire.Blocks{Blocks: []*wire.Block{{Header: end.Header.Encoded}}}, nil
 	}
 	proof, err := v.verifyFinalizedChain(committee, blocks)
-	return end.Header, proof, err
+	return end, proof, err
 }
 
 // verifyFinalizedChain checks that blocks, which is not empty, is a certified chain that ends with a finalization.
@@ -165,7 +167,8 @@ func (v verifier) verifyAnchor(encoded *wire.Anchor) (*Anchor, error) {
 		if err != nil {
 			return nil, fmt.Errorf("end of epoch %d: %w", committee.Epoch, err)
 		}
-		anchor.EpochEnds, committee = append(anchor.EpochEnds, proof), committee.BuildNext(v.Directory, v.Self.Cluster().Company, end)
+		anchor.EpochEnds, committee = append(anchor.EpochEnds, proof), committee.BuildNext(v.Directory, v.Self.Cluster().Company, end.Header)
+		anchor.EndBlocks = append(anchor.EndBlocks, end)
 	}
 	return anchor, v.addContent(&anchor.Block, committee, encoded.Block.Block)
 }

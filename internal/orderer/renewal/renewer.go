@@ -24,10 +24,8 @@ const (
 // Log is the collection's log, as far as a renewal needs it.
 type Log interface {
 	GetDelivered() *ledger.Header
-	// GetFirstHeight returns the lowest stored block, or 1 if no block is missing.
-	GetFirstHeight() uint64
-	// GetHeader returns the header at a delivered height.
-	GetHeader(height uint64) *ledger.Header
+	// FindDeliveredHeader returns the header at height, or nil if the block is not delivered or not stored.
+	FindDeliveredHeader(height uint64) *ledger.Header
 	// ResumeStreams runs when FindAttestations may have a new result.
 	ResumeStreams()
 }
@@ -136,10 +134,11 @@ func (r *Renewer) frameQuery(query *wire.Renewal) (messages [][]byte) {
 		return [][]byte{ledger.FrameCheckpointAttestation(statement)}
 	}
 	for _, height := range query.GetHeights() {
-		if height < r.log.GetFirstHeight() || height > r.log.GetDelivered().Height {
+		header := r.log.FindDeliveredHeader(height)
+		if header == nil {
 			return nil
 		}
-		messages = append(messages, ledger.FrameBlockAttestation(r.log.GetHeader(height).Hash))
+		messages = append(messages, ledger.FrameBlockAttestation(header.Hash))
 	}
 	return messages
 }

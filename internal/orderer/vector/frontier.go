@@ -23,6 +23,8 @@ type Log interface {
 	IsReadableBy(members []ledger.CompanyID) bool
 	// GetFirstHeight returns the lowest stored block, or 1 if no block is missing.
 	GetFirstHeight() uint64
+	// GetHorizon returns the height below which no orderer has to hold a block.
+	GetHorizon() uint64
 	// GetHeader returns the header at a delivered height.
 	GetHeader(height uint64) *ledger.Header
 	// GetAnsweredHeight returns a height that this cluster's executors have passed.

@@ -15,6 +15,7 @@ type independentLog struct {
 }
 
 func (l *independentLog) GetDelivered() *ledger.Header { return l.GetHeader(l.height) }
+func (*independentLog) GetHorizon() uint64             { return 1 }
 func (*independentLog) GetFirstHeight() uint64         { return 1 }
 
 func (*independentLog) GetHeader(height uint64) *ledger.Header {

@@ -71,6 +71,9 @@ func (b *vectorBuilder) setEntry(index int, height uint64) {
 	if height == 0 {
 		return
 	}
+	if b.frontiers.isPruned(b.dependencies[index], height) && height == b.header.DependencyHeights[index] {
+		return
+	}
 	frontier := b.frontiers[b.dependencies[index]]
 	if height < frontier.getFirstHeight() {
 		b.lacksBlock = true
@@ -79,7 +82,11 @@ func (b *vectorBuilder) setEntry(index int, height uint64) {
 	named := frontier.log.GetHeader(height)
 	b.header.DependencyHeights[index], b.header.DependencyPositions[index] = height, named.GetLastPosition()
 	for namedIndex, id := range named.Dependencies {
-		b.raiseEntry(id, named.DependencyHeights[namedIndex])
+		namedHeight, ownIndex := named.DependencyHeights[namedIndex], slices.Index(b.dependencies, id)
+		if ownIndex >= 0 && namedHeight > b.header.DependencyHeights[ownIndex] && b.frontiers.isPruned(id, namedHeight) {
+			b.header.DependencyHeights[ownIndex], b.header.DependencyPositions[ownIndex] = namedHeight, named.DependencyPositions[namedIndex]
+		}
+		b.raiseEntry(id, namedHeight)
 	}
 }
 
@@ -127,10 +134,15 @@ func isNamedByAny(headers []*ledger.Header, id ledger.CollectionID, height uint6
 // entries name. A quorum has checked the entries equal to the parent's, unless the vector has grown.
 func (all Frontiers) checkChangedEntries(header, parent *ledger.Header) (namedHeaders []*ledger.Header, deferral error) {
 	hasGrown := len(header.Dependencies) > len(parent.Dependencies)
+	var prunedIndexes []int
 	for index, id := range header.Dependencies {
 		height, position, target := header.DependencyHeights[index], header.DependencyPositions[index], all[id]
 		if height == 0 && position == 0 ||
 			!hasGrown && height == parent.DependencyHeights[index] && position == parent.DependencyPositions[index] {
+			continue
+		}
+		if all.isPruned(id, height) {
+			prunedIndexes = append(prunedIndexes, index)
 			continue
 		}
 		if !all.holdsBlock(id, height) {
@@ -154,7 +166,23 @@ func (all Frontiers) checkChangedEntries(header, parent *ledger.Header) (namedHe
 		}
 		namedHeaders = append(namedHeaders, named)
 	}
+	for _, index := range prunedIndexes {
+		// A quorum has checked an equal entry of a committed block, and that block's vector is closed over it.
+		hasEqualEntry := func(other *ledger.Header) bool {
+			otherIndex, found := other.FindDependency(header.Dependencies[index])
+			return found && other.DependencyHeights[otherIndex] == header.DependencyHeights[index] &&
+				other.DependencyPositions[otherIndex] == header.DependencyPositions[index]
+		}
+		if !hasEqualEntry(parent) && !slices.ContainsFunc(namedHeaders, hasEqualEntry) {
+			deferral = consensus.ErrDeferred
+		}
+	}
 	return namedHeaders, deferral
+}
+
+// isPruned reports whether the retention may have deleted the block at height, or the base of its vector.
+func (all Frontiers) isPruned(id ledger.CollectionID, height uint64) bool {
+	return height > 0 && all[id] != nil && all[id].log.GetHorizon() > 1 && height < all[id].log.GetHorizon()+ledger.MaxBlocksPerCheckpoint
 }
 
 // holdsBlock reports whether a block of another collection is delivered and stored. It demands an undelivered one.

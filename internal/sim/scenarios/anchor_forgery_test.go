@@ -40,6 +40,8 @@ func (s *scenario) recordRejoin(collection *ledger.Collection, cluster ledger.Cl
 	return r
 }
 
+func (*recordedRejoin) GetHorizon() uint64 { return 1 }
+
 func (r *recordedRejoin) GetFirstHeight() uint64 { return r.page.LastHeight + 1 }
 func (r *recordedRejoin) GetHeader(height uint64) *ledger.Header {
 	return r.ListHeaders(r.collection)[height]

@@ -3,6 +3,7 @@ package batchlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"pinegate.example/cordon/internal/storage/files"
 )
@@ -47,10 +48,20 @@ const (
 
 func formatSegmentName(segment uint32) string { return fmt.Sprintf(segmentNameFormat, segment) }
 
-// Open returns the log whose segment n has lengths[n-1] synced bytes.
+// Open returns the log whose segment n has lengths[n-1] synced bytes, or is removed if that is zero.
 // It returns files.ErrCorrupt if a segment is missing or shorter.
 func Open(directory files.Directory, lengths []uint32, segmentBytes uint32) (*Log, error) {
+	names, err := directory.List(segmentNamePrefix)
+	if err != nil {
+		return nil, err
+	}
 	for index, length := range lengths {
+		if length == 0 {
+			if _, remains := slices.BinarySearch(names, formatSegmentName(uint32(index+1))); remains {
+				err = errors.Join(err, RemoveSegment(directory, uint32(index+1)))
+			}
+			continue
+		}
 		file, err := directory.Open(formatSegmentName(uint32(index + 1)))
 		if err != nil {
 			return nil, err
@@ -65,7 +76,7 @@ func Open(directory files.Directory, lengths []uint32, segmentBytes uint32) (*Lo
 	return &Log{
 		directory: directory, segmentBytes: segmentBytes, next: Location{Segment: uint32(len(lengths) + 1)},
 		unwritten: map[Location][]byte{}, writer: segmentWriter{directory: directory},
-	}, nil
+	}, err
 }
 
 // AppendBody returns the location of body, without I/O. The caller must not modify body afterwards.

@@ -106,6 +106,13 @@ func (l *Log) DeleteRecord(key []byte, version uint64) {
 	l.scheduleFlush()
 }
 
+// DeleteRecords removes every version of the keys in [start, end). GetRecord may return them until they are synced.
+func (l *Log) DeleteRecords(start, end []byte) {
+	l.buffer.DeleteRange(start, end)
+	l.writeCount++
+	l.scheduleFlush()
+}
+
 // GetRecord returns exactly one version of key. The caller owns the value.
 func (l *Log) GetRecord(key []byte, version uint64) (value []byte, found bool, err error) {
 	isBuffered := false

@@ -1,6 +1,7 @@
 package votelog
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"pinegate.example/cordon/internal/storage/batchlog"
@@ -27,6 +28,10 @@ func (s *Scrubber) VerifyNext(maxBytes int64) (isPassFinished bool, err error) {
 	segment, _ := binary.Uvarint(finished.Value)
 	segment++
 	entry, _, err := s.store.Get(segmentLengthKey, segment)
+	for err == nil && entry.Version == segment && bytes.Equal(entry.Value, []byte{0}) {
+		segment, s.offset = segment+1, 0
+		entry, _, err = s.store.Get(segmentLengthKey, segment)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -36,6 +41,10 @@ func (s *Scrubber) VerifyNext(maxBytes int64) (isPassFinished bool, err error) {
 	length, _ := binary.Uvarint(entry.Value)
 	s.offset, err = batchlog.VerifySegment(s.store.GetFiles(), uint32(segment), s.offset, min(s.offset+maxBytes, int64(length)))
 	if err != nil {
+		// The segment may have been removed since its length was read.
+		if entry, _, lengthErr := s.store.Get(segmentLengthKey, segment); lengthErr == nil && bytes.Equal(entry.Value, []byte{0}) {
+			return false, s.finishSegment(segment)
+		}
 		if gapEnd := findGapEnd(s.store, uint32(segment), s.offset); gapEnd > 0 {
 			s.offset, err = gapEnd, nil
 		}
