@@ -268,7 +268,8 @@ func (r *Replica) GetLeader() ledger.NodeID { return r.committee.GetLeader(r.rul
 func (r *Replica) DescribeWait() string {
 	switch {
 	case r.joining.isRecovering && r.isQuorumLost():
-		return "all orderers of its cluster, and a voting record in every quorum, since more than f have lost their votes or run on copied files"
+		return "all orderers of its cluster, and a voting record in every quorum, since more than f have lost their votes or run on copied files; " +
+			"without such a record, \"cordon company restore\""
 	case !r.joining.hasQuorum:
 		return "the status of a quorum of the committee"
 	case r.findMissingCertificate() != nil:

@@ -41,10 +41,10 @@ func isRestartCertificate(votes *wire.Votes) bool {
 }
 
 func (c *Committee) verifyRestartCertificate(directory *ledger.Directory, ballot Ballot, votes *wire.Votes) error {
-	if len(c.collection.Committee) > 1 || ballot.Kind != kindFinalize || ballot.Term != uint64(c.Epoch)<<epochShift|restartTermNumber {
-		return errors.New("an authority can certify only a restart of its private collection")
+	if c.countSeats() > 1 || ballot.Kind != kindFinalize || ballot.Term != uint64(c.Epoch)<<epochShift|restartTermNumber {
+		return errors.New("an authority can certify only a restart of a log that its company orders alone")
 	}
-	if !directory.FindCompany(c.collection.Committee[0].Company).Authority.Verify(ballot.Frame(c.collection.ID), votes.Signatures[0].GetSignature()) {
+	if !directory.FindCompany(c.Members[0]).Authority.Verify(ballot.Frame(c.collection.ID), votes.Signatures[0].GetSignature()) {
 		return errors.New("restart has an invalid signature of the authority")
 	}
 	return nil

@@ -85,7 +85,7 @@ func checkUser(dataDirectory string) error {
 	return err
 }
 
-// buildReport describes store. A running executor passes its status, since only its machine may read the value log.
+// buildReport describes store. A running node passes its status, since only an executor's machine may read its value log.
 func (c configuration) buildReport(store kv.Store, status *node.Status) (*wire.StoreReport, error) {
 	self := ledger.NodeID(c.config.Node)
 	report := &wire.StoreReport{Node: c.config.Node, AuthorityKey: findOwnCompany(c.config).AuthorityKey, TimeNs: time.Now().UnixNano()}
@@ -93,7 +93,7 @@ func (c configuration) buildReport(store kv.Store, status *node.Status) (*wire.S
 		var part *wire.CollectionReport
 		var err error
 		if self.Role() == ledger.RoleOrderer {
-			part, err = orderer.ReportCollection(store, c.directory, self, collection)
+			part, err = c.reportLog(store, collection, findCollectionStatus(status, collection).Height)
 		} else {
 			part, err = reportRecords(records.NewStore(store), collection, status)
 		}
@@ -103,8 +103,29 @@ func (c configuration) buildReport(store kv.Store, status *node.Status) (*wire.S
 		part.Name, report.Collections = collection.Name, append(report.Collections, part)
 	}
 	report.NodeName, report.ShardCount = c.directory.FormatNodeName(self), uint32(c.directory.ShardCount)
-	report.RestartPosition = ledger.Restarts(c.config.Directory.Restarts).GetPosition()
+	report.RestartPosition = ledger.FindLatestRestartPosition(c.config.Directory.Restarts)
 	return report, nil
+}
+
+func findCollectionStatus(status *node.Status, collection *ledger.Collection) node.CollectionStatus {
+	for index := 0; status != nil && index < len(status.Collections); index++ {
+		if status.Collections[index].Name == collection.Name {
+			return status.Collections[index]
+		}
+	}
+	return node.CollectionStatus{}
+}
+
+// reportLog waits until a running orderer has flushed the blocks through deliveredHeight, so that a backup
+// covers the receipts from before it began. After flushTimeout it reports what the store has.
+func (c configuration) reportLog(store kv.Store, collection *ledger.Collection, deliveredHeight uint64) (*wire.CollectionReport, error) {
+	const flushTimeout, pollInterval = 5 * time.Second, 20 * time.Millisecond
+	for deadline := time.Now().Add(flushTimeout); ; time.Sleep(pollInterval) {
+		report, err := orderer.ReportCollection(store, c.directory, ledger.NodeID(c.config.Node), collection)
+		if err != nil || report.Height >= deliveredHeight || time.Now().After(deadline) {
+			return report, err
+		}
+	}
 }
 
 func reportRecords(store *records.Store, collection *ledger.Collection, status *node.Status) (*wire.CollectionReport, error) {
@@ -116,11 +137,8 @@ func reportRecords(store *records.Store, collection *ledger.Collection, status *
 		}
 		report.Height, report.Position = progress.Height, progress.Position
 	} else {
-		for _, reached := range status.Collections {
-			if reached.Name == collection.Name {
-				report.Height, report.Position = reached.Height, reached.Position
-			}
-		}
+		reached := findCollectionStatus(status, collection)
+		report.Height, report.Position = reached.Height, reached.Position
 	}
 	return report, store.CheckComplete(report.Collection)
 }

@@ -11,7 +11,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// A restart continues a private collection from an earlier block after a disaster. The blocks that followed that one are
+// A restart continues a private or closed collection from an earlier block after a disaster. The blocks that followed that one are
 // abandoned. Their heights are used again, and their positions never are. See docs/protocol.md, "Restarts".
 const (
 	// MaxRestartCount bounds the size of a header.
@@ -79,6 +79,17 @@ func (r Restarts) ComputeSigningID(id CollectionID) CollectionID {
 // GetSigningID returns the signing ID after all restarts in the directory.
 func (c *Collection) GetSigningID() CollectionID { return c.Restarts.ComputeSigningID(c.ID) }
 
+// HasOneSeat reports whether one company orders the blocks after h by itself, so that no partner holds them.
+func (h *Header) HasOneSeat() bool { return len(h.collection.Committee) == 1 || h.IsClosed() }
+
+// FindLatestRestartPosition returns the highest next position among the restarts of any collections, or zero.
+func FindLatestRestartPosition(restarts []*wire.Restart) (position uint64) {
+	for _, restart := range restarts {
+		position = max(position, restart.GetNextPosition())
+	}
+	return position
+}
+
 // IsRestart reports whether the block is the first one after a restart.
 func (h *Header) IsRestart() bool {
 	return len(h.Restarts) > 0 && h.Restarts.GetLast().Height+1 == h.Height
@@ -123,9 +134,10 @@ func checkRestarts(header, parent *Header) error {
 	expected := parent.Restarts
 	if header.IsRestart() {
 		isEmpty := header.CountBytes()+header.CountTransactions() == 0
-		if !parent.GetRules().HasRestarts || len(header.collection.Committee) > 1 || !header.EndsEpoch() || !isEmpty ||
+		replacesOnlySeat := header.Change != nil && header.Change.Seat != nil && parent.HasOneSeat()
+		if !parent.GetRules().HasRestarts || !replacesOnlySeat || !isEmpty ||
 			header.FirstPosition < parent.GetLastPosition()+minSkippedPositions {
-			return fmt.Errorf("restart in block %d is not an empty block of a private collection that skips positions and ends its epoch", header.Height)
+			return fmt.Errorf("restart in block %d is not an empty block that skips positions and replaces the only seat", header.Height)
 		}
 		expected = append(slices.Clip(expected), &wire.Restart{
 			Collection: header.Collection, Height: parent.Height, LastPosition: parent.GetLastPosition(), NextPosition: header.FirstPosition,
@@ -140,8 +152,8 @@ func checkRestarts(header, parent *Header) error {
 func (d *Directory) addRestarts(restarts []*wire.Restart) error {
 	for _, restart := range restarts {
 		collection := d.FindCollection(CollectionID(restart.GetCollection()))
-		if collection == nil || len(collection.Committee) > 1 || restart.NextPosition <= collection.Restarts.GetPosition() {
-			return errors.New("restart is out of order, or not of a private collection in the directory")
+		if collection == nil || restart.NextPosition <= collection.Restarts.GetPosition() {
+			return errors.New("restart is out of order, or not of a collection in the directory")
 		}
 		collection.Restarts = append(collection.Restarts, restart)
 	}

@@ -60,7 +60,7 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		status.Term, status.Leader = consensus.GetTermNumber(l.voter.replica.GetTerm()), l.directory.FormatNodeName(l.getLeader())
 		status.WaitingFor, status.MissingFormatApprovals = l.voter.describeWait(), l.voter.changes.listMissingFormatApprovals()
 	case l.deliverer.IsAwaitingBodies():
-		status.WaitingFor = fmt.Sprintf("batches of block %d from this cluster's other orderers", status.Height+1)
+		status.WaitingFor = fmt.Sprintf("batches of block %d from this cluster's other orderers, or \"cordon company restore\" if all have lost them", status.Height+1)
 	case !l.catchUp.isCaughtUp():
 		status.WaitingFor = "blocks from the cluster that holds this company's seat"
 	}

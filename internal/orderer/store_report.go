@@ -3,6 +3,7 @@ package orderer
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
@@ -31,13 +32,13 @@ func ReportCollection(store kv.Store, directory *ledger.Directory, self ledger.N
 			return nil, err
 		}
 	}
-	if report.Checkpoints, err = s.sampleCheckpoints(tip.Height); err != nil || len(collection.Committee) > 1 {
+	if report.Checkpoints, err = s.sampleCheckpoints(tip.Height); err != nil || !tip.HasOneSeat() {
 		return report, err
 	}
 	record := &wire.VotingRecord{}
 	found, err := s.readOptional(keyVotingRecord, record)
 	report.HasVotes = found && !record.Recovering && !record.Copied && (record.Voter == 0 || ledger.NodeID(record.Voter) == self)
-	return report, errors.Join(err, s.reportVectorBase(report, tip), s.reportSeat(report, tip),
+	return report, errors.Join(err, s.reportVectorBase(report, tip), s.reportSeat(report, tip, self.Cluster().Company),
 		s.reportRequiredHeights(report, tip), s.reportPendingHeights(report))
 }
 
@@ -91,15 +92,19 @@ func (s *logStore) reportVectorBase(report *wire.CollectionReport, tip *ledger.H
 	return errors.Join(headerErr, err)
 }
 
-func (s *logStore) reportSeat(report *wire.CollectionReport, tip *ledger.Header) error {
-	report.SeatShard = uint32(s.collection.Committee[0].Shard)
-	if epoch := consensus.GetNextEpoch(tip); epoch > 0 {
+func (s *logStore) reportSeat(report *wire.CollectionReport, tip *ledger.Header, company ledger.CompanyID) error {
+	for epoch := consensus.GetNextEpoch(tip); epoch > 0; epoch-- {
 		end, _, err := s.readEpochEnd(epoch-1, tip.Height)
 		if end == nil {
-			return errors.Join(err, errors.New("the store lacks the end of the last epoch"))
+			return errors.Join(err, fmt.Errorf("the store lacks the end of epoch %d", epoch-1))
 		}
-		report.SeatShard = end.Change.Seat.Shard
+		if seat := end.Change.Seat; ledger.CompanyID(seat.GetCompany()) == company {
+			report.SeatShard = seat.Shard
+			return nil
+		}
 	}
+	index, _ := s.collection.FindSeat(company)
+	report.SeatShard = uint32(s.collection.Committee[index].Shard)
 	return nil
 }
 

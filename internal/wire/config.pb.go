@@ -1096,7 +1096,7 @@ type Directory struct {
 	LastRefusedKey []byte `protobuf:"bytes,20,opt,name=last_refused_key,json=lastRefusedKey,proto3" json:"last_refused_key,omitempty"`
 	// The latest of each of this company's clusters that has one. Manifests omit them, since a partner may run v0.2.0.
 	ReleaseKeys []*ReleaseKeyCertificate `protobuf:"bytes,10,rep,name=release_keys,json=releaseKeys,proto3" json:"release_keys,omitempty"`
-	// Those of this company's private collection, oldest first. A client profile has none.
+	// Those of this company's private and closed collections, each oldest first. A client profile has none.
 	Restarts []*Restart `protobuf:"bytes,40,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	// One for each collection whose retention this company has ever set. A client profile has none.
 	LogRetentions []*LogRetention `protobuf:"bytes,41,rep,name=log_retentions,json=logRetentions,proto3" json:"log_retentions,omitempty"`

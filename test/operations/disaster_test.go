@@ -195,7 +195,9 @@ func (d *disaster) restoreNodes() {
 	d.KillNodes(nodes...)
 	d.StartNodes(nodes...)
 	d.t.Logf("%s: the nodes were restored and ready in %s", d.name, time.Since(startedAt).Round(time.Millisecond))
-	d.load.WaitForReceipts()
+	if d.load != nil {
+		d.load.WaitForReceipts()
+	}
 }
 
 // checkRecoveryPoint requires that position can be read, and that the next one fails in every kind of request.
@@ -255,4 +257,25 @@ func (d *disaster) checkSurvivingHistory() {
 		d.t.Errorf("%d restarts lost %d transactions, expected 2 restarts and some transactions", len(restarts), lostCount)
 	}
 	require.Value(bench.CheckFile(d.t.Context(), d.Workload, d.writeFile("surviving.jsonl", string(surviving)), check.Options{}))
+}
+
+// No partner orders a closed collection, so it needs a restart too.
+func TestSiteRestoreRecoversClosedCollection(t *testing.T) {
+	c := &consortium{Deployment: harness.Start(t, harness.NewWorkload(twoCompanies)), t: t}
+	profile := c.issueClient("maker", "clerk")
+	c.expectOutput("applied", "put", "maker+supplier", "order", "shipped", profile)
+	c.runAs("maker", "collection close --collection maker+supplier --without supplier")
+	c.updateNodes("maker")
+	c.KillNodes(c.ListCompanyNodes("supplier")...)
+	c.expectOutput("shipped", "get", "maker+supplier", "order", profile)
+
+	c.runCommand("backup create-key --secret-key %s --public-key %s", c.getPath("recovery.key"), c.getPath("recovery.pub"))
+	d := c.newDisaster("site", func(local.Node) bool { return true })
+	c.expectOutput("applied", "put", "maker", "note", "last write", profile)
+	for _, node := range []local.Node{c.FindNode("maker-s0-executor1"), c.FindNode("maker-s0-orderer1")} {
+		c.runCommand("node backup --config %s --output %s", node.GetConfigPath(), d.getBackupPath(node))
+	}
+	d.restoreWithLoss()
+	c.expectOutput("last write", "get", "maker", "note", profile)
+	c.expectOutput("shipped", "get", "maker+supplier", "order", profile)
 }

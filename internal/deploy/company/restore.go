@@ -94,7 +94,8 @@ func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptio
 		if !plan.NeedsRestart {
 			continue
 		}
-		if point := FormatRecoveryPoint(plan); options.AcceptedLoss != point {
+		// The blocks after a closure hold no write.
+		if point := FormatRecoveryPoint(plan); !plan.Tip.IsClosed() && options.AcceptedLoss != point {
 			return fmt.Errorf("nothing was written, because transactions after %s may be lost; add the reports of further stores or, "+
 				"once every machine that does not take part is disconnected for good, pass --accept-loss-after %s", point, point)
 		}
@@ -138,6 +139,9 @@ func (d *Directory) authorizeRestart(member *provision.Member, plan *restoreplan
 	signed.Signatures = [][]byte{authority.Sign(plan.Collection.FrameChange(signed.Change))}
 	usedPosition := max(plan.Tip.GetLastPosition(), ledger.Restarts(agreement.Restarts).GetPosition())
 	header, err := member.Parameters.NewRestartHeader(plan.Tip, consensus.GetRestartTerm(plan.Tip), signed, usedPosition, d.env.Now)
+	if err == nil {
+		err = member.Parameters.CheckExtends(header, plan.Tip)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"pinegate.example/cordon/internal/ledger"
 )
 
 // Describe returns a line for each of plans, in the order of their collections' names.
@@ -12,7 +14,11 @@ func Describe(plans []*Plan) string {
 	for _, p := range plans {
 		var result string
 		switch position := p.Tip.GetLastPosition(); {
-		case len(p.Collection.Committee) > 1:
+		case p.Tip.IsClosed():
+			result = "it is closed, and all of its records are recovered. Submit the revocations again"
+		case !p.Tip.HasOneSeat() && slices.ContainsFunc(p.Collection.ListMembershipChanges(), func(m *ledger.MembershipChange) bool { return m.Closes }):
+			result = fmt.Sprintf("the stores reach position %d, which precedes its closure. It may not answer again, but \"cordon backup export\" reads it", position)
+		case !p.Tip.HasOneSeat():
 			result = fmt.Sprintf("nothing is lost. The stores reach position %d, and the other members supply the rest", position)
 		case !p.NeedsRestart:
 			result = fmt.Sprintf("nothing is lost. The stores reach position %d", position)

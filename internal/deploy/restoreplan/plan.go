@@ -38,11 +38,10 @@ func Build(directory *ledger.Directory, collection *ledger.Collection, reports [
 	if len(sources) > 0 {
 		p.ReportedPosition = sources[0].Position
 	}
-	isPrivate := len(collection.Committee) == 1
-	if index := slices.IndexFunc(p.orderers, func(s *source) bool { return !isPrivate || p.isComplete(s) }); index >= 0 {
+	if index := slices.IndexFunc(p.orderers, func(s *source) bool { return !s.tip.HasOneSeat() || p.isComplete(s) }); index >= 0 {
 		p.Tip, p.SeatShard = p.orderers[index].tip, int(p.orderers[index].SeatShard)
 	}
-	p.NeedsRestart = isPrivate && !p.excludesLoss(2*directory.OrdererFaults+1)
+	p.NeedsRestart = p.Tip.HasOneSeat() && !p.excludesLoss(2*directory.OrdererFaults+1)
 	for shard := range directory.ShardCount {
 		p.Checkpoints = append(p.Checkpoints, p.selectCheckpoint(shard))
 	}

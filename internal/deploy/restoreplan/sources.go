@@ -84,7 +84,7 @@ func (s *source) verifyOrdererReport(directory *ledger.Directory, collection *le
 		}
 	}
 	hasEveryShard := len(s.RequiredHeights) == directory.ShardCount && len(s.PendingHeights) == directory.ShardCount && int(s.SeatShard) < directory.ShardCount
-	if s.tip.Height != s.Height || s.tip.GetLastPosition() != s.Position || len(collection.Committee) == 1 && !hasEveryShard {
+	if s.tip.Height != s.Height || s.tip.GetLastPosition() != s.Position || s.tip.HasOneSeat() && !hasEveryShard {
 		return errors.New("the report's numbers do not match its header")
 	}
 	for _, proof := range s.Checkpoints {

@@ -46,7 +46,8 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 	if err := checkConsistency(current, changes, directory); err != nil {
 		return nil, err
 	}
-	if update.RestorePlan == nil && ledger.Restarts(changes.Directory.Restarts).GetPosition() != ledger.Restarts(current.Directory.Restarts).GetPosition() {
+	isEqual := func(a, b *wire.Restart) bool { return proto.Equal(a, b) }
+	if update.RestorePlan == nil && !slices.EqualFunc(changes.Directory.Restarts, current.Directory.Restarts, isEqual) {
 		return nil, errors.New("it follows an update from \"cordon company restore\" that this node lacks; apply that first, or replace the node")
 	}
 	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, cmp.Or(changes.Tls, merged.Tls)
