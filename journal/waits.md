@@ -55,7 +55,12 @@ more than executors with enough cores need. The load's term now grows with its s
 | Queueing model, p50 with 16 collections at 20,000 tx/s | 57 | 63 |
 | Queueing model, tx/s under a lasting threefold overload in 1; 16 collections | 24,900; 28,400 | 21,600; 28,300 |
 
-The loss under overload in one collection is a single seed, and was not explained.
+**The loss under overload in one collection is real, and not explained.** With the merged constants, ten offered rates completed 22,800 to 25,000 tx/s,
+against 24,700 to 25,400 before. The virtual queue itself is unchanged.
+
+After all changes, the simulator's best encodings with jobs of 8 ms carried 1.5 and 8.6 bit/s in one collection, with the faulty filter in row 0 and in row 1,
+and 2.1 and 9.9 in eight. With an honest executor down, one collection carried 10.8. The noiseless sender with delays up to 140 ms got 5.0 and 5.4 bit/s
+through one filter, in one and eight collections, against 5.0 and 5.3 before. The experiments on real processes were not repeated.
 
 **Failed:** the plain square root. Its term was a twentieth of an idle cluster's delay, which slowed the first adaptation, and
 `TestOmittedBodyDoesNotMoveRelease` saw one more miss. The term is now linear at a low load.
