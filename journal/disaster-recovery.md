@@ -42,6 +42,16 @@ own batch looked simpler, but an executor that passed it in a state transfer has
 
 The plan travels in an ordinary update and runs at the node's next start. A separate command would have let a node start with the update and without the cut.
 
+## Measurement
+
+`BenchmarkBackup` ran once on 4 busy shared cores, with one shard and an offered load of 400 writes of 16,000 bytes per second. The backup was on the node's own
+disk, and the data fit in the page cache, so these times do not predict those of terabytes. With 2.5 MiB, no command took more than 0.34 s.
+
+| Node | First backup | Second backup | Verify | Restore | Start until ready |
+|---|---|---|---|---|---|
+| Orderer | 393 MiB, 4.2 s | 35 MiB, 1.1 s | 0.5 s | 1.7 s | 0.9 s |
+| Executor | 442 MiB, 3.6 s | 30 MiB, 0.7 s | 0.4 s | 2.1 s | 1.3 s |
+
 ## Review
 
 An independent model-written review found three faults. Positions started at the larger of a fixed jump and the clock, so after one

@@ -36,3 +36,9 @@ Anchors carry the attestations of each epoch's end, which a rebuilt orderer used
 
 An independent model-written review found that a rebuilt orderer dropped its peers' statuses while it fetched its anchors. On an idle collection they were never
 repeated, so it waited for deleted blocks. It now announces its own status when its log starts, and a peer answers one with a lower horizon.
+
+## Measurement
+
+`BenchmarkRetention` ran once for 30 minutes, with one shard, an offered load of 1,000 tx/s and a retention of 1 minute, on 4 overloaded shared cores.
+One orderer's segments stayed between 27 and 53 MiB, and its tables at 7 MiB or less. Its resident memory rose from 210 to 258 MiB in 12 minutes, and then
+stayed there. Emptied at the end, it was ready after 3.1 s. The cost in throughput is not measured.
