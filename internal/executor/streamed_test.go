@@ -166,11 +166,12 @@ func TestUncommittedEncapsulationsHaveAQuota(t *testing.T) {
 			t.Fatalf("%d partial values were sent for one origin, expected %d", *valueCount, originQuota)
 		}
 		// The other origin's batch is of the cross section, so the observed executor prepares it too.
+		// Its cluster does not reply, so it derives only the session of the ciphertext.
 		other := w.all.newDraft(maker, w.all.newTransaction(newTransfer(1, formatKeyOnShard(w, 1, 0), formatKeyOnShard(w, 0, 0))))
 		other.ResultBytes = []int{ledger.BytesPerEncapsulation}
 		w.streamBatches(w.all, w.all.sealDraft(other))
-		if *valueCount != originQuota+2 {
-			t.Fatalf("%d partial values were sent for another origin during the flood, expected 2", *valueCount-originQuota)
+		if *valueCount != originQuota+1 {
+			t.Fatalf("%d partial values were sent for another origin during the flood, expected 1", *valueCount-originQuota)
 		}
 		// The batches expire, which frees the quota.
 		w.waitUntilIdle()
