@@ -22,6 +22,12 @@ func (q *QueryCommand) RunMirror(ctx context.Context, location, prefix, from str
 			return fmt.Errorf("--from: %w", err)
 		}
 	}
+	// An invalid query must create no database. During an outage, the mirror starts anyway.
+	probe := q.query
+	probe.At, probe.Limit = nil, 1
+	if _, err := q.ledger.GetScanPage(ctx, probe, prefix); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
 	database, err := mirror.OpenDatabase(ctx, location)
 	if err != nil {
 		return fmt.Errorf("open the database: %w", err)

@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -49,6 +51,11 @@ func (s *source) startMirror(t testing.TB, location string, flags ...string) *ha
 func TestMirror(t *testing.T) {
 	s := startSource(t, 40_000)
 	require.Value(s.ledger.ApproveContract(t.Context(), collection, client.Contract{Name: "events", Source: []byte(eventSource)}))
+	unusedPath := filepath.Join(t.TempDir(), "unused.db")
+	invalid := s.startMirror(t, unusedPath, "--via", "unknown").WaitForExit()
+	if _, err := os.Stat(unusedPath); invalid == nil || err == nil {
+		t.Errorf("a mirror with an invalid query succeeded or created its database")
+	}
 	s.KillNodes(s.FindNode("a-s0-executor0"), s.FindNode("a-s1-orderer1"))
 	for _, driver := range []string{"sqlite", "pgx"} {
 		t.Run(driver, func(t *testing.T) { s.testMirrorResumesExactly(t, driver) })
