@@ -60,6 +60,11 @@ second, collection and hub orderer, which was five times what the hub could read
 With 91 collections and 300 µs per event, all complete in 4.8 s without a leader change. With the slower hub, complaints from before the first request still change leaders. A simulated hub with 66 collections and 600 µs per event, which
 is about the floor of 64 blocks per second, did not finish in 20 s even so.
 
+## Other tenants
+
+On 352 virtual machines at 40,000 tx/s, ordering had a p99 of 311 to 516 ms while the orderers used a quarter of their cores. The likely cause, which those samples cannot confirm, is that
+two timers in a row, each delayed 27 ms by another tenant, counted as an overload. With 20 active collections that now takes 300 ms and at least six samples. With 500 ms, the busy collection in the simulator waited up to 0.97 s instead of 0.35. The change was not measured on those machines.
+
 ## Limits
 
 - A member with 2f+1 lying orderers in one cluster can hold its own shared collections at 4 s. With f+1, it can extend their timeouts by as much.

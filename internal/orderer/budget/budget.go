@@ -125,7 +125,7 @@ func (b *Budget) updateLimit(collection ledger.CollectionID, now time.Time) {
 }
 
 func (b *Budget) isOverloaded() bool {
-	return b.probe.isOverloaded() || b.firewallLatencies.IsFull() && b.firewallLatencies.GetMedian() > maxFirewallLatency &&
+	return b.probe.isOverloaded(b.activeCount) || b.firewallLatencies.IsFull() && b.firewallLatencies.GetMedian() > maxFirewallLatency &&
 		timing.GetRemaining(firewallSampleLifetime, b.slowFirewallAt, b.env.Now()) > 0
 }
 

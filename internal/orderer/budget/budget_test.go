@@ -93,11 +93,15 @@ func TestClusterLimitNeedsAnHonestOrderer(t *testing.T) {
 func TestOnlyLastingDelayIsAnOverload(t *testing.T) {
 	b, env := newTestBudget()
 	share := b.NewShare(1)
+	b.activeCount = 200
 	if addLateness(b, time.Hour); b.isOverloaded() || share.GetTimeoutExtension(&ledger.Collection{}) != maxDelayExtension {
 		t.Errorf("after one stall, isOverloaded is %v and the extension is %v", b.isOverloaded(), share.GetTimeoutExtension(&ledger.Collection{}))
 	}
 	if addLateness(b, 30*time.Millisecond); !b.isOverloaded() {
 		t.Error("two late samples in a row are no overload")
+	}
+	if b.activeCount = 20; b.isOverloaded() {
+		t.Error("two late samples are an overload with only 20 active collections")
 	}
 	env.advanceClock(10 * time.Second)
 	if addLateness(b, 0); b.isOverloaded() || share.GetTimeoutExtension(&ledger.Collection{}) > 10*time.Millisecond {

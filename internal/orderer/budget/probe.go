@@ -13,6 +13,9 @@ const (
 	// A sample counts as at most half of that duration, so a single stall is no overload.
 	maxLateness         = 5 * time.Millisecond
 	minOverloadDuration = 100 * time.Millisecond
+	// That duration is overloadCollectionTime divided by the active collections, if that is longer, up to maxOverloadDuration.
+	overloadCollectionTime = 6 * time.Second
+	maxOverloadDuration    = time.Second
 	// peakHalfLife is the time in which the peak lateness halves.
 	peakHalfLife = time.Second
 )
@@ -60,4 +63,8 @@ func (p *Probe) getPeakLateness() time.Duration {
 	return time.Duration(p.peakSeconds.getValue(p.env.Now()) * float64(time.Second))
 }
 
-func (p *Probe) isOverloaded() bool { return p.lateDuration >= minOverloadDuration }
+// isOverloaded requires a longer delay if few collections are active. A virtual machine's other tenants cause short
+// ones, and only the blocks of many collections can build a backlog before a longer one has been measured.
+func (p *Probe) isOverloaded(activeCount int) bool {
+	return p.lateDuration >= min(max(overloadCollectionTime/time.Duration(max(activeCount, 1)), minOverloadDuration), maxOverloadDuration)
+}
