@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
@@ -73,8 +74,10 @@ func TestOperationsAdmitCompany(t *testing.T) {
 	c.finishAndCheck()
 }
 
-// startBundles starts a new company's nodes beside the development deployment.
+// startBundles starts a new company's nodes beside the development deployment, and waits until they are ready.
+// A client that reaches fewer than 2f+1 orderers first sends a key probe, which takes a position in the log.
 func (c *consortium) startBundles(directory string) {
+	var nodes []local.Node
 	for _, bundle := range require.Value(os.ReadDir(directory)) {
 		// Development nodes dial from 127.0.0.1 and not from their published address, which a wiring plan refuses.
 		path := filepath.Join(directory, bundle.Name(), "config.json")
@@ -82,5 +85,15 @@ func (c *consortium) startBundles(directory string) {
 		nodeConfig.Wiring = nil
 		require.NoError(c.t, config.SaveNodeConfig(path, nodeConfig))
 		harness.StartCommand(c.t, nil, "node", "--config", path)
+		nodes = append(nodes, local.Node{Name: bundle.Name(), Directory: filepath.Dir(path)})
 	}
+	harness.WaitUntil(c.t, func() error {
+		statuses, err := local.GetStatuses(c.t.Context(), nodes...)
+		for _, status := range statuses {
+			if !status.Ready {
+				return fmt.Errorf("%s is waiting for %s", status.Name, status.WaitingFor)
+			}
+		}
+		return err
+	})
 }
