@@ -26,3 +26,28 @@ about as much CPU time as the orderer, for its 1,700 to 2,200 socket writes a se
 
 **Question.** With 60 collections, the maker's clusters have twice the blocks of that test bed, and most filters have one core. How much of the
 gain remains at 40,000 tx/s, which role limits the rate now, and what happens when a node of each tier dies and returns?
+
+**Method.** `pinegate` with 200 million records on 352 virtual machines, with non-adjacent tiers cut and seven 8-core generators. Filters have one core, except the
+maker's. A round trip takes at least 3 ms, and other tenants took a median of 0.1 to 0.2 cores, and up to 1.1. Each build ran once, in this order, on the same machines.
+
+| Build | Offered tx/s | Local p50 / p99, ms | Cross-cluster | History |
+|---|---|---|---|---|
+| v0.2.0 | 10,000 | 73 / 152 | 81 / 159 | Passed |
+| | 40,000 | 106 / 195 | 110 / 235 | |
+| 4f0b533 | 10,000 | 59 / 99 | 70 / 149 | Passed |
+| | 40,000 | 96 / 987 | 106 / 989 | One generator sent up to 1.7 s late; it later showed 50% steal. The other six had a local 88-91 / 172-176, and a cross-cluster 98-101 / 468-482 |
+| 94917b2 | 40,000 | 93 / 191 | 101 / 519 | **Not checked**, since the run never drained. These rows are one generator's |
+| | The same, a node of each tier killed | 143 / 744 | 159 / 611 | The longest commit gap was 772 ms |
+| | The same, while they return | 114 / 671 | 140 / 576 | |
+| | 80,000 | 111 / 239 | 126 / 554 | |
+| | 140,000 | 137 / 258 | 171 / 576 | |
+| | 200,000 | 196 / 752 | 254 / dropped | |
+
+**From 200,000 tx/s the consortium collapsed, and did not recover.** Five minutes after the steps of 280,000 and 400,000, it completed about 1,000 tx/s,
+and two fifths of the orderers used a whole core. Their profile had 87% in `recheckReads`: every announcement rechecked every batch that waited for a dependency.
+A saturated loop let the announcements expire, so more batches waited. v0.2.0 has no announcements, and no run on one machine had shown this.
+
+A recheck now pauses the next one in proportion to its size. With 1,000 waiting batches and 1,000 announcements a second, that allows at most 30,000 checks
+instead of a million (`TestAnnouncementsRecheckBacklogOfReadsAtBoundedRate`). **The fix has not run on the full topology.**
+
+The cross-cluster p99 of about 520 ms at 40,000 tx/s is a regression too. It began 5 s into the phase, with orderers at half a core.

@@ -46,6 +46,7 @@ type testVoter struct {
 	batchCount, complaintCount uint64
 	// ciphertextBytes overrides the size of the submission in each batch.
 	ciphertextBytes int
+	readGate        mempool.ReadGate
 }
 
 func newTestVoter(collectionName string) *testVoter {
@@ -77,7 +78,7 @@ func (v *testVoter) newMempool(env node.Env, id ledger.NodeID, log mempool.Log, 
 
 func (v *testVoter) GetCommittee() *consensus.Committee            { return v.committee }
 func (v *testVoter) GetUplinks() *mempool.Uplinks                  { return &mempool.Uplinks{} }
-func (v *testVoter) GetReadGate() mempool.ReadGate                 { return nil }
+func (v *testVoter) GetReadGate() mempool.ReadGate                 { return v.readGate }
 func (v *testVoter) GetLeader() ledger.NodeID                      { return v.leader }
 func (v *testVoter) GetCommitted() *ledger.Header                  { return v.tip }
 func (v *testVoter) GetDelivered() *ledger.Header                  { return v.tip }

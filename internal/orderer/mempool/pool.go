@@ -67,6 +67,9 @@ type pool struct {
 	distrustedAt   map[account]time.Time
 	watchTimer     node.Timer
 	readTimer      node.Timer
+	// The last recheck of reads started at recheckedAt, and covered recheckedCount entries.
+	recheckedAt    time.Time
+	recheckedCount int
 	inlineLimit    inlineLimit
 }
 
