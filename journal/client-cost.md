@@ -120,3 +120,6 @@ it expects another call in that time and many others do too. With a limit of 24 
 Above 200,000 tx/s the executors are the limit, at 3.7 cores each.
 
 An independent model-written review of the window, the packing and the multiproof found one fault: the limit of a multiproof counted only replies, so a faulty orderer could send any number of empty answers.
+
+At 160,000 tx/s, two runs on a quiet host had a p50 / p99 of 249 / 305 and 184 / 243 ms. In four later runs the host withheld 4 to 8 cores on average, and that step completed only 60,000 to 112,000.
+Three of those gave each executor 11 processors instead of 5. The noise hid any effect, so that change was dropped.

@@ -103,3 +103,15 @@ have left nodes running, so the rates rank nothing. The byte counts were stable.
 
 For the two later versions, the summary's CPU time per transaction was 3 to 6 times the cores divided by the completed rate. It is
 omitted here, and should not be trusted at such an overload until that difference is explained.
+
+## Contract calls through HTTP
+
+One run of `BenchmarkIdempotencyKeys` with four shards, 1,024 callers and windows of 1 s gave these rates, in transactions per second.
+
+| Idempotency key | SDK add | HTTP add | SDK call | HTTP call |
+|---|---|---|---|---|
+| Generated | 30,700 | | 28,200 | |
+| Chosen | 17,500 | 16,100 | 16,600 | 15,100 |
+| Chosen, with the record's tag | 33,700 | 24,600 | 30,200 | 22,900 |
+
+The gateway's profile is flat, and its handler takes under 40% of it, so nothing was changed. An untagged key is slower in both interfaces because of its claim.
