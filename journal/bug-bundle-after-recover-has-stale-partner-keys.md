@@ -27,7 +27,5 @@ and did not use yet, and missed a replacement after a resharing.
 **Regression.** An independent model-run test showed that the orderers' addresses also replaced those of a manifest that was added between the
 restore and `recover`. A manifest whose new addresses no plan has used now stays (`TestRecoveryKeepsManifestAddedToRestoredDirectory`).
 
-**Still open.** An independent model-run test restored the exchange directory together with the company directory. An update without
-`--exchange` then gave the orderers the partner's old address (`TestKnownBugStaleManifestOverridesRecoveredAddress`). `refreshPeerAddresses`
-prefers any manifest that is newer than the stored one to a recovered address, and the partner's `accept` had published one with the backup's
-addresses. Another update with the current manifest corrects it. Ignoring such a manifest would also ignore a partner that has moved back.
+An independent model-run test also restored the exchange directory together with the company directory. An update without `--exchange` then took
+the partner's old address from there. It now ignores a manifest from before the recovery that contradicts the orderers, and warns (`TestStaleManifestKeepsRecoveredAddress`).

@@ -16,9 +16,8 @@ have voted, and a company cannot tell whether a partner has started, so this is 
 successors cannot safely vote, whatever their keys. `replace-node` cannot refuse it either, since the offline directory does not know
 which collections have started. Withdrawing an accepted collection was not attempted.
 
-A refusal that asks for a running orderer's status was rejected on paper. If the second machine is lost, its key is gone already, and a refusal
-would only keep the company's other collections without a spare orderer. It would therefore need an override, which an operator's word alone
-decides. The guard is instead [the first replacement's readiness](bug-replacement-ready-before-collection-starts.md), which step 4 waits for.
+The directory now [refuses the second replacement](step-order.md) until a state shows that the collection has started. If that machine is lost,
+its key is gone already, and the company must list the collection as abandoned.
 
 Only a key that the descriptor names can give the successors votes, and the directory would have to keep it for ever, since it never learns of the start.
 Any copy of the directory could then sign for its whole seat in the first epoch of every later collection. That was rejected on paper as worse than
@@ -27,5 +26,5 @@ a collection that holds no data and does not start. A running collection halts l
 **Cost.** 96 more bytes and one more verification per signature of such an orderer, until the seat change that ends the first epoch.
 A copy of the directory from between the proposal and the update can forge its seat's votes in that epoch.
 
-**Tests.** `TestAcceptedCollectionKeepsQuorumUntilItStarts`, `TestDelegationCoversOneKeyOfOneOrderer`, `TestQuorumOfDelegatedKeysCommits`.
-`TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting` is the expected failure.
+**Tests.** `TestAcceptedCollectionKeepsQuorumUntilItStarts`, `TestDelegationCoversOneKeyOfOneOrderer`, `TestQuorumOfDelegatedKeysCommits`,
+`TestSecondReplacementAwaitsStartOfNewCollection`.

@@ -1,4 +1,4 @@
-# A second update makes `node apply` report a disconnected orderer as working (open)
+# A second update makes `node apply` report a disconnected orderer as working
 
 **Found by** an independent model-run test of the operator's procedures, on real processes.
 
@@ -10,12 +10,9 @@ to the shared collection got no receipt within 8 s. No data was lost.
 **Cause.** `listMovedPeers` compares only the configurations before and after one update, and its result stays in that update's
 directory. The second update changes no address, so `reloadTracker.lackedPartners` takes the disconnection for a partner's outage.
 
-**No fix.** These were considered, and none was implemented:
+**Fix.** A file beside the configuration lists the moved peers until an `apply` has seen the node work.
 
-- Store the moved peers beside the configuration until they connect. `apply` cannot see a connection that starts after it has timed out,
-  so the stale list would block an update during a later, plain outage of that partner.
-- Let the node track the peers that have not connected since their address changed. That takes new state across reloads and restarts.
-  It also takes an override, since a second update is what lets `apply` succeed on a running orderer if the partner fails during its move.
+**Cost.** `apply` cannot see a connection that starts after it has timed out. If the next update then falls into a plain outage of that
+partner, it times out too. Its error names the file, which the operator may delete.
 
-**Test.** `TestKnownBugSecondUpdateHidesDisconnectedOrderer`, an expected failure. It gives `reloadTracker` the statuses of both
-updates, so a fix must also pass its new state there.
+**Test.** `TestLaterUpdateAwaitsPeersThatEarlierOneDisconnected`.

@@ -28,6 +28,10 @@ Under load, the slowest transaction of a whole replacement took 413 ms (one run 
 
 A faulty orderer that is updated first, and a faulty filter, can announce the key to the inner rows alone. Receipts then wait for an honest orderer's update.
 
+**Cost.** If over g survivors are restored from their earlier backups after the switch, receipts pause until they apply an update. In v0.2.0 those
+backups still signed, which is the very problem. The reproducer of that restoration expected a receipt meanwhile, so
+`TestOperationsRestoreBothSurvivorsDuringReplacement` ports it, and expects none.
+
 ## What has no fix
 
 The first plan was to put each key's last positions into the certificate. It gains nothing: the forger writes the statement, and so chooses an early

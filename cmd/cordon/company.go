@@ -43,8 +43,8 @@ func newDirectoryCommand(use, summary string, run func(*company.Directory) (stri
 func newCompanyCommand() *cobra.Command {
 	return newGroupCommand("company", "Provision one company's keys and machines",
 		newCompanyInitCommand(), newManifestCommand(), newAddPeerCommand(), newBundleCommand(),
-		newReplaceNodeCommand(), newReplaceExecutorCommand(), newFinishReshareCommand(), newUpdateCommand(), newConfirmCommand(), newRecoverCommand(),
-		newCompanyRestoreCommand())
+		newReplaceNodeCommand(), newReplaceExecutorCommand(), newFinishReshareCommand(), newUpdateCommand(), newConfirmCommand(),
+		newCompanyStatusCommand(), newRecoverCommand(), newCompanyRestoreCommand())
 }
 
 func newCompanyInitCommand() *cobra.Command {

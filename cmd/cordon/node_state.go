@@ -46,6 +46,20 @@ func newConfirmCommand() (command *cobra.Command) {
 	return command
 }
 
+func newCompanyStatusCommand() *cobra.Command {
+	return newDirectoryCommand("status", "List the steps that are open, by the nodes' confirmed states", func(directory *company.Directory) (string, error) {
+		steps, err := directory.ListNextSteps()
+		if len(steps) == 0 {
+			return fmt.Sprintf("Revision %d. No step is open.", directory.GetRevision()), err
+		}
+		lines := []string{fmt.Sprintf("Revision %d. Next:", directory.GetRevision())}
+		for index, step := range steps {
+			lines = append(lines, fmt.Sprintf("%d. %s", index+1, step))
+		}
+		return strings.Join(lines, "\n") + describeWithheldRotations(directory), err
+	})
+}
+
 // describeWithheldRotations returns a line, with a leading newline, for each group of rotations that need the same step.
 func describeWithheldRotations(directory *company.Directory) string {
 	var steps []string

@@ -65,7 +65,8 @@ func newFinishReshareCommand() *cobra.Command {
 	var transcriptPath, outputDirectory string
 	const summary = "Verify a complete transcript, and write the updates with which the cluster accepts the new shares"
 	command := newDirectoryCommand("finish-reshare", summary, func(directory *company.Directory) (string, error) {
-		return fmt.Sprintf("Apply the updates in %s. Then start the new executor and wait until it is ready. Last, to erase the old shares: cordon company update",
+		return fmt.Sprintf("Apply the updates in %s, and confirm the states. Then start the new executor and wait until it is ready. "+
+			"Last, to erase the old shares: cordon company update",
 			outputDirectory), directory.FinishReshare(transcriptPath, outputDirectory)
 	})
 	addRequiredFlag(command, &transcriptPath, "transcript", "the transcript `file`")

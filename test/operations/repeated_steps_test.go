@@ -22,18 +22,49 @@ func startIdleConsortium(t *testing.T) *consortium {
 	return &consortium{Deployment: harness.Start(t, harness.NewWorkload(twoCompanies)), t: t}
 }
 
+// reshareExecutor runs steps 1 and 2 of an executor's replacement, and returns the path of the transcript.
+func (c *consortium) reshareExecutor(replaced local.Node, survivors []local.Node) string {
+	c.KillNodes(replaced)
+	c.runAs("maker", "company replace-executor --reuse-addresses %s --output %s", replaced.GetConfigPath(), c.getPath("replacement"))
+	require.NoError(c.t, os.Rename(c.getPath("replacement", replaced.Name, "config.json"), replaced.GetConfigPath()))
+	transcriptPath := c.getPath("replacement", "reshare.json")
+	for _, node := range []local.Node{survivors[0], replaced, survivors[1], survivors[0], replaced, survivors[1]} {
+		harness.RunCommand(c.t, "node", "reshare", "--config", node.GetConfigPath(), transcriptPath)
+	}
+	return transcriptPath
+}
+
+func TestOperationsRestoreBothSurvivorsDuringReplacement(t *testing.T) {
+	c := startIdleConsortium(t)
+	replaced, survivors := c.FindNode("maker-s0-executor1"), []local.Node{c.FindNode("maker-s0-executor0"), c.FindNode("maker-s0-executor2")}
+	profile := c.issueClient("maker", "writer")
+	c.expectOutput("applied", "put", "maker", "lot", "first", profile)
+	c.updateNodes("maker")
+	backups := [][]byte{require.Value(os.ReadFile(survivors[0].GetConfigPath())), require.Value(os.ReadFile(survivors[1].GetConfigPath()))}
+	c.runAs("maker", "company finish-reshare --transcript %s --output %s", c.reshareExecutor(replaced, survivors), c.getPath("reshare"))
+	harness.RunCommand(t, "dev", "apply", "--dir", c.Directory, c.getPath("reshare"))
+	harness.EraseDisk(t, replaced.GetDataDirectory())
+	c.StartNodes(replaced)
+	for index, survivor := range survivors {
+		c.expectOutput("applied", "put", "maker", "lot", survivor.Name, profile)
+		c.KillNodes(survivor)
+		require.NoError(t, os.WriteFile(survivor.GetConfigPath(), backups[index], 0o600))
+		c.StartNodes(survivor)
+	}
+	// The backups have only shares of the retired key.
+	expectFailure(t, "no_reply", "put", "maker", "lot", "unsigned", profile, "--timeout=2s")
+	c.updateNodes("maker")
+	c.KillNodes(replaced)
+	c.expectOutput("unsigned", "get", "maker", "lot", profile)
+	c.expectOutput("applied", "put", "maker", "lot", "last", profile)
+}
+
 func TestOperationsReplaceExecutorAfterLostUpdates(t *testing.T) {
 	c := startIdleConsortium(t)
 	replaced, survivors := c.FindNode("maker-s0-executor1"), []local.Node{c.FindNode("maker-s0-executor0"), c.FindNode("maker-s0-executor2")}
 	profile := c.issueClient("maker", "writer")
 	c.expectOutput("applied", "put", "maker", "lot", "first", profile)
-	c.KillNodes(replaced)
-	c.runAs("maker", "company replace-executor --reuse-addresses %s --output %s", replaced.GetConfigPath(), c.getPath("replacement"))
-	require.NoError(t, os.Rename(c.getPath("replacement", replaced.Name, "config.json"), replaced.GetConfigPath()))
-	transcriptPath := c.getPath("replacement", "reshare.json")
-	for _, node := range []local.Node{survivors[0], replaced, survivors[1], survivors[0], replaced, survivors[1]} {
-		harness.RunCommand(t, "node", "reshare", "--config", node.GetConfigPath(), transcriptPath)
-	}
+	transcriptPath := c.reshareExecutor(replaced, survivors)
 
 	// The repetition cannot tell whether the earlier command was killed before its reload.
 	socketPath := require.Value(config.LoadNodeConfig(survivors[1].GetConfigPath())).AdminSocket
@@ -44,18 +75,15 @@ func TestOperationsReplaceExecutorAfterLostUpdates(t *testing.T) {
 	}
 
 	c.runAs("maker", "company finish-reshare --transcript %s --output %s", transcriptPath, c.getPath("lost"))
+	expectFailure(t, "repeat finish-reshare", "company", "update", "--dir", c.GetCompanyDirectory("maker"), "--output", c.getPath("early"))
+	c.runAs("maker", "company finish-reshare --transcript %s --output %s", transcriptPath, c.getPath("repeated"))
+	harness.RunCommand(t, "dev", "apply", "--dir", c.Directory, c.getPath("repeated"))
+	if output := harness.RunCommand(t, "company", "status", "--dir", c.GetCompanyDirectory("maker")); !strings.Contains(output, "1. start the new executor") {
+		t.Errorf("the company's status is %q, expected the start of the new executor", output)
+	}
 	output := c.writeUpdates("maker")
-	buildArguments := func(node local.Node, flags ...string) []string {
-		return append([]string{"node", "apply", "--config", node.GetConfigPath(), filepath.Join(output, node.Name)}, flags...)
-	}
-	expectFailure(t, "update this cluster's filters", buildArguments(survivors[0])...)
-	c.expectOutput("applied", "put", "maker", "lot", "refused", profile)
-	for _, filter := range c.SelectNodes(func(node local.Node) bool { return strings.HasPrefix(node.Name, "maker-s0-row") }) {
-		harness.RunCommand(t, buildArguments(filter)...)
-		c.expectOutput("applied", "put", "maker", "lot", filter.Name, profile)
-	}
 	for _, survivor := range survivors {
-		harness.RunCommand(t, buildArguments(survivor, "--after-loss")...)
+		harness.RunCommand(t, "node", "apply", "--config", survivor.GetConfigPath(), filepath.Join(output, survivor.Name))
 		c.expectOutput("applied", "put", "maker", "lot", survivor.Name, profile)
 	}
 }

@@ -43,12 +43,12 @@ func TestOperationsReplaceExecutor(t *testing.T) {
 		}
 	}
 	harness.RunCommand(t, finish...)
-	expectFailure(t, "not the transcript of the replacement in progress", finish...)
 	harness.RunCommand(t, "dev", "apply", "--dir", c.Directory, c.getPath("filters"))
 	c.StartNodes(replaced)
 	c.load.WaitForReceipts()
 	waitForReport(t, c.Deployment, "no problem with two generations", func(report monitor.Report) bool { return len(report.Problems) == 0 })
 	c.updateNodes("maker")
+	expectFailure(t, "not the transcript of the replacement in progress", finish...)
 
 	// Receipts now need the replacement's share, and verify with the keys from before.
 	c.PauseNodes(executors[0])

@@ -53,6 +53,11 @@ func (d *Directory) WriteBundles(options BundleOptions) (bundleCount int, err er
 	if err != nil {
 		return 0, err
 	}
+	if d.state.IssuedDigest == nil && d.state.Revision == 0 {
+		if d.state.IssuedDigest, err = d.computeIssuedDigest(); err != nil {
+			return 0, err
+		}
+	}
 	d.state.Inventory = newSavedInventory(options.Inventory)
 	return len(configs), d.commitOutput(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, nodeConfig := range configs {

@@ -149,16 +149,6 @@ func (c ceremony) requireAbandonedPair() {
 	}
 }
 
-// Both replaced orderers had the collection, and may have voted in it.
-func TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting(t *testing.T) {
-	t.Parallel()
-	c := startBundledCeremony(t)
-	c.runSteps("ac", c.proposePair, c.sign, c.accept)
-	c.updateNodes("updates", allOrderers...)
-	c.replaceOrderers(allOrderers[:2]...)
-	require.ExpectFailure(t, c.checkFirstEpochHasQuorum(), "2 orderers can vote in the first epoch, expected at least 3")
-}
-
 func TestRecoveryKeepsDelegationsThatOnlyExecutorsHave(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)

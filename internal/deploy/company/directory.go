@@ -70,6 +70,12 @@ type state struct {
 	ReshareRequest []byte `json:"reshare_request,omitempty"`
 	// ReshareSecret is the secret of that request's recovery key.
 	ReshareSecret []byte `json:"reshare_secret,omitempty"`
+	// ShareSwitch is set from FinishReshare until the next update.
+	ShareSwitch *shareSwitch `json:"share_switch,omitempty"`
+	// UpdateDirectory is the absolute path of the last updates.
+	UpdateDirectory string `json:"update_directory,omitempty"`
+	// IssuedDigest is the result of computeIssuedDigest at the last update or the first bundle, or nil if v0.2.0 wrote that.
+	IssuedDigest []byte `json:"issued_digest,omitempty"`
 	// ReleaseKeys certifies the current key of each cluster that has replaced its first.
 	ReleaseKeys []*wire.ReleaseKeyCertificate `json:"release_keys,omitempty"`
 	// ExecutorKeys is by node ID. It lacks the executors of v0.1.0 until their states are confirmed.
@@ -108,6 +114,8 @@ type collectionState struct {
 	WithheldKeys map[uint32]withheldKey `json:"withheld_keys,omitempty"`
 	// DelegationSeed is the secret of Offer.Seat.DelegationKey, until the first update with the collection.
 	DelegationSeed []byte `json:"delegation_seed,omitempty"`
+	// UnstartedGeneration is the company's key generation at the update that introduced the collection, until a state shows its start.
+	UnstartedGeneration *uint32 `json:"unstarted_generation,omitempty"`
 	// ReservedKeyEpoch is the highest key epoch in which executors may have a key that RecoverState has abandoned.
 	ReservedKeyEpoch uint32 `json:"reserved_key_epoch,omitempty"`
 }

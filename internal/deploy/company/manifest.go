@@ -121,7 +121,11 @@ func (d *Directory) refreshPeerAddresses() {
 	for _, name := range d.listPeerNames() {
 		known := d.state.Peers[name]
 		manifest, isNewer, err := d.readPeerManifest(d.state.ExchangeDirectory, name)
-		if isNewer && (!areAddressesEqual(manifest.Orderers, known.Orderers) || d.state.RecoveredOrderers[name] != nil) {
+		switch recovered := d.state.RecoveredOrderers[name]; {
+		case !isNewer:
+		case recovered != nil && manifest.IssuedAtNs < d.state.RecoveryTimeNs && !areAddressesEqual(manifest.Orderers, recovered):
+			err = errors.New("it predates the recovery, and the orderers use other addresses; if it is current, pass --exchange")
+		case recovered != nil || !areAddressesEqual(manifest.Orderers, known.Orderers):
 			if err = update.CheckCompaniesKept([]*wire.Company{known.Company}, []*wire.Company{manifest.Company}); err == nil {
 				d.storePeer(manifest)
 			}

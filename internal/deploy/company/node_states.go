@@ -24,11 +24,18 @@ type confirmedState struct {
 
 // ConfirmStates verifies and stores the node states in paths, which are files or directories, and returns the number of nodes.
 func (d *Directory) ConfirmStates(paths []string) (nodeCount int, _ error) {
-	member, err := d.join()
+	files, err := nodestate.ListFiles(paths)
+	if err == nil {
+		nodeCount, err = d.storeStates(files)
+	}
 	if err != nil {
 		return 0, err
 	}
-	files, err := nodestate.ListFiles(paths)
+	return nodeCount, d.saveState()
+}
+
+func (d *Directory) storeStates(files []string) (nodeCount int, _ error) {
+	member, err := d.join()
 	if err != nil {
 		return 0, err
 	}
@@ -58,7 +65,7 @@ func (d *Directory) ConfirmStates(paths []string) (nodeCount int, _ error) {
 		}
 		isStored[state.Node] = true
 	}
-	return len(isStored), d.saveState()
+	return len(isStored), nil
 }
 
 // refuseKeys makes later updates refuse at least the first keyCount retired orderer keys.
@@ -76,7 +83,9 @@ func (d *Directory) storeNodeState(state nodestate.State, directory *ledger.Dire
 				_, isWithheld := d.state.Collections[collection.Name].WithheldKeys[key.KeyEpoch]
 				return !isWithheld
 			})
-			collections = append(collections, reported)
+			if collections = append(collections, reported); reported.IsStarted {
+				d.state.Collections[collection.Name].UnstartedGeneration = nil
+			}
 		}
 	}
 	if d.state.NodeStates == nil {

@@ -49,6 +49,14 @@ func (d *Directory) commitOutput(outputDirectory string, write func(stagingDirec
 	return d.finishOutput()
 }
 
+// commitUpdates is commitOutput for a directory in which "cordon node apply" leaves the nodes' states.
+func (d *Directory) commitUpdates(outputDirectory string, write func(stagingDirectory string) error) (err error) {
+	if d.state.UpdateDirectory, err = filepath.Abs(outputDirectory); err != nil {
+		return err
+	}
+	return d.commitOutput(outputDirectory, write)
+}
+
 // resolveOutputPath returns the absolute path of outputDirectory, or an error if Open has completed that output.
 func (d *Directory) resolveOutputPath(outputDirectory string) (string, error) {
 	path, err := filepath.Abs(outputDirectory)
@@ -59,8 +67,11 @@ func (d *Directory) resolveOutputPath(outputDirectory string) (string, error) {
 }
 
 // finishOutput deletes the files that the saved state no longer needs.
-func (d *Directory) finishOutput() error {
-	return errors.Join(d.removeIssuedRecords(), d.removeResharedKeys(), d.removePendingOutput())
+func (d *Directory) finishOutput() (err error) {
+	if d.state.ShareSwitch == nil {
+		err = d.removeReshareUpdates()
+	}
+	return errors.Join(err, d.removeIssuedRecords(), d.removeResharedKeys(), d.removePendingOutput())
 }
 
 func (d *Directory) removePendingOutput() error {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"pinegate.example/cordon/internal/deploy/wiring"
@@ -112,7 +111,7 @@ func TestRecoveryKeepsManifestAddedToRestoredDirectory(t *testing.T) {
 	c.requireAddressAfterUpdate("plain", address)
 }
 
-func TestKnownBugStaleManifestOverridesRecoveredAddress(t *testing.T) {
+func TestStaleManifestKeepsRecoveredAddress(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	manifestPath := getManifestPath(c.exchange, "b")
@@ -121,14 +120,7 @@ func TestKnownBugStaleManifestOverridesRecoveredAddress(t *testing.T) {
 	currentManifest := require.Value(os.ReadFile(manifestPath))
 	c.requireNoError(os.WriteFile(manifestPath, staleManifest, 0o600))
 	c.writeUpdatesWith("stale", UpdateOptions{Inventory: &wiring.Inventory{}})
-	c.requireNoError(c.applyUpdate("stale", firstOrderer))
-	var violation error
-	if !slices.ContainsFunc(c.readConfig(firstOrderer).Peers, func(peer *wire.Endpoint) bool { return peer.Address == usedAddress }) {
-		violation = fmt.Errorf("the update of %s lacks the recovered address %s", firstOrderer, usedAddress)
-	}
-	require.ExpectFailure(t, violation, "lacks the recovered address")
-
-	// The README names this workaround.
+	c.requireAddressAfterUpdate("stale", usedAddress)
 	c.requireNoError(os.WriteFile(manifestPath, currentManifest, 0o600))
 	c.writeUpdatesWith("current", UpdateOptions{Inventory: &wiring.Inventory{}})
 	c.requireAddressAfterUpdate("current", usedAddress)

@@ -14,6 +14,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/wiring"
@@ -28,7 +29,19 @@ func (c ceremony) readConfig(node string) *wire.NodeConfig {
 }
 
 // replaceMachine installs a replacement of node, and leaves the other nodes' updates in the directory "replacement".
+// For an executor, the directory gets the states that its next step needs.
 func (c ceremony) replaceMachine(node string, inventory *wiring.Inventory) {
+	c.replaceUnconfirmed(node, inventory)
+	var pending *shareSwitch
+	c.runSteps("a", func(d *Directory) error { pending = d.state.ShareSwitch; return nil })
+	if pending != nil {
+		for _, verifier := range pending.Verifiers {
+			c.confirmRunningNodes(func(state *nodestate.State) { state.Revision = pending.Revision }, verifier.FormatName("a"))
+		}
+	}
+}
+
+func (c ceremony) replaceUnconfirmed(node string, inventory *wiring.Inventory) {
 	isExecutor := ledger.NodeID(c.readConfig(node).Node).Role() == ledger.RoleExecutor
 	output := filepath.Join(c.root, "replacement")
 	options := BundleOptions{Inventory: inventory, NodeNames: []string{node}, OutputDirectory: output}

@@ -26,6 +26,9 @@ const TranscriptName = "reshare.json"
 // transcript of their cluster's resharing. It abandons any earlier one. options.ReusedConfigPath instead names one
 // executor by its configuration, whose addresses and mode the new one takes; that bundle has no system files.
 func (d *Directory) ReplaceExecutors(options BundleOptions) error {
+	if err := d.requireShareSwitch(0); err != nil {
+		return err
+	}
 	member, err := d.joinForReshare()
 	if err != nil {
 		return err
@@ -118,16 +121,23 @@ func (d *Directory) joinForReshare() (*provision.Member, error) {
 
 // FinishReshare adopts the share keys of a complete transcript, and writes to outputDirectory the updates
 // with which the cluster accepts them, and every peer of a replaced executor refuses its certificate.
-// The next ordinary update makes the executors erase their old shares.
+// The next ordinary update makes the executors erase their old shares. Until then, a repetition writes the same updates again.
 func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error {
 	if _, err := d.resolveOutputPath(outputDirectory); err != nil {
 		return err
+	}
+	encoded, err := config.LoadReshareTranscript(transcriptPath)
+	if err != nil {
+		return err
+	}
+	if d.state.ShareSwitch != nil && bytes.Equal(encoded.Request, d.state.ShareSwitch.Request) {
+		return d.rewriteReshareUpdates(outputDirectory)
 	}
 	member, err := d.joinForReshare()
 	if err != nil {
 		return err
 	}
-	transcript, err := d.loadCompleteTranscript(member, transcriptPath)
+	transcript, err := d.verifyCompleteTranscript(member, encoded, transcriptPath)
 	if err != nil {
 		return err
 	}
@@ -153,26 +163,29 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 	d.advanceRevision()
 	d.state.Inventory = cmp.Or(d.state.ReshareInventory, d.state.Inventory)
 	d.state.ReshareRequest, d.state.ReshareInventory, d.state.ReshareSecret = nil, nil, nil
-	return d.commitOutput(outputDirectory, func(stagingDirectory string) error {
+	return d.commitUpdates(outputDirectory, func(stagingDirectory string) error {
+		if err := d.removeReshareUpdates(); err != nil {
+			return err
+		}
 		// The executors' updates lack the new share keys, so that no survivor switches before the filters have those.
 		if err := d.writeReshareUpdates(stagingDirectory, member, plan, transcript, executors); err != nil {
 			return err
 		}
 		// member shares these keys with the manifest.
 		keys := d.state.Manifest.Company.Clusters[transcript.Cluster.Shard]
-		recipients := member.Parameters.ListOuterNeighbors(replaced[0])
+		recipients, faultBound := member.Parameters.ListOuterNeighbors(replaced[0]), member.Parameters.FilterFaults
 		if transcript.Request.ReplacesReleaseKey {
 			// The filters learn a new key from the orderers, so that all of them switch together.
 			if err := errors.Join(d.writeReshareUpdates(stagingDirectory, member, plan, transcript, recipients), d.certifyReleaseKey(transcript)); err != nil {
 				return err
 			}
-			recipients = member.Parameters.ListOrderers(transcript.Cluster)
+			recipients, faultBound = member.Parameters.ListOrderers(transcript.Cluster), member.Parameters.OrdererFaults
 		} else {
 			keys.PreviousShareKeys = keys.ShareKeys
 		}
 		keys.ShareKeys, keys.ShareGeneration = transcript.NextKeys.ShareKeys, transcript.NextKeys.ShareGeneration
 		err := d.writeReshareUpdates(stagingDirectory, member, plan, transcript, recipients)
-		keys.PreviousShareKeys = nil
+		keys.PreviousShareKeys, d.state.ShareSwitch = nil, &shareSwitch{encoded.Request, d.state.Revision, recipients, faultBound}
 		return errors.Join(err, d.signManifest())
 	})
 }
@@ -203,8 +216,10 @@ func (d *Directory) writeReshareUpdates(
 			update.ReshareTranscript = wire.Encode(transcript.Encoded)
 			update.RecoverySalt = d.state.ExecutorKeys[uint32(node)].RecoverySalt
 		}
-		if err := config.SaveNodeUpdate(filepath.Join(parentDirectory, node.FormatName(d.getName())), update); err != nil {
-			return err
+		for _, parent := range []string{parentDirectory, filepath.Join(d.path, reshareUpdatesName)} {
+			if err := config.SaveNodeUpdate(filepath.Join(parent, node.FormatName(d.getName())), update); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -230,13 +245,9 @@ func (d *Directory) encodeLastTranscript(shard int) ([]byte, error) {
 	return wire.Encode(transcript), nil
 }
 
-func (d *Directory) loadCompleteTranscript(member *provision.Member, path string) (*reshare.Transcript, error) {
-	encoded, err := config.LoadReshareTranscript(path)
-	if err != nil {
-		return nil, err
-	}
+func (d *Directory) verifyCompleteTranscript(member *provision.Member, encoded *wire.ReshareTranscript, path string) (*reshare.Transcript, error) {
 	if len(d.state.ReshareRequest) == 0 || !bytes.Equal(encoded.Request, d.state.ReshareRequest) {
-		return nil, fmt.Errorf("%s is not the transcript of the replacement in progress; if an earlier command has finished it, apply that command's updates", path)
+		return nil, fmt.Errorf("%s is not the transcript of the replacement in progress", path)
 	}
 	transcript, err := reshare.Verify(member.Directory, ledger.CompanyID(member.Manifest.Id), encoded)
 	if err != nil {

@@ -46,6 +46,9 @@ func TestExecutorsAreReplacedInTurn(t *testing.T) {
 		if keys := announced.Directory.ReleaseKeys; len(keys) != 1 || int(keys[0].Generation) != index+1 {
 			t.Errorf("the orderers' update has the release keys %v, expected generation %d", keys, index+1)
 		}
+		for _, orderer := range allOrderers {
+			require.Value(update.Apply(t.Context(), getPath("bundles/%s/config.json", orderer), getPath("filters%d/%s", index, orderer)))
+		}
 
 		require.Value(d.WriteUpdates(UpdateOptions{OutputDirectory: getPath("updates%d", index)}))
 		_, err = update.Apply(t.Context(), replacedPath, getPath("updates%d/%s", index, name))

@@ -106,6 +106,7 @@ func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptio
 	if err := d.retireAllCertificates(); err != nil {
 		return err
 	}
+	d.state.ShareSwitch = nil // Every node applies its update before any starts.
 	options.extendUpdate = func(path string, update *wire.NodeUpdate) error {
 		node := ledger.NodeID(update.Config.Node)
 		update.RestorePlan = &wire.RestorePlan{Revision: d.state.Revision}

@@ -127,6 +127,13 @@ func (d *Directory) ReplaceNode(options BundleOptions) (needsUpdatesFirst bool, 
 		return false, errors.New("an executor's share must be reshared; run \"cordon company replace-executor\"")
 	}
 	isOrderer := node.Role() == ledger.RoleOrderer
+	// A state of the old machine verifies only until its certificate is retired.
+	if err = d.requireShareSwitch(node); err == nil && isOrderer {
+		err = d.requireConfirmation(func() error { return d.checkFirstQuorums(member, node) })
+	}
+	if err != nil {
+		return false, err
+	}
 	generation := ledger.FindCertificateGeneration(member.Manifest.CertificateGenerations, node) + 1
 	if err := errors.Join(d.issueCertificate(nodeConfig, generation), d.retireCertificates(node, generation)); err != nil {
 		return false, err

@@ -40,6 +40,10 @@ type UpdateOptions struct {
 // WriteUpdates writes, for each node, the company's collections and partners, the secrets that it
 // lacks and a new TLS identity. It erases those secrets, and returns the new revision.
 func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err error) {
+	if err := d.requireShareSwitch(options.replaced); err != nil {
+		return 0, err
+	}
+	d.state.ShareSwitch = nil
 	// RotateKeys changes the format too, so UpgradeCollections may not have run.
 	if member, err := d.join(); err == nil && d.hasUnissuedCollections() {
 		if err := d.retireFormat1Certificates(member.Directory); err != nil {
@@ -95,8 +99,17 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	}
 	d.state.CertificateLifetime = cmp.Or(options.CertificateLifetime, d.state.CertificateLifetime)
 	member.TLSAuthority.Lifetime = d.state.CertificateLifetime
+	if d.state.IssuedDigest, err = d.computeIssuedDigest(); err != nil {
+		return 0, err
+	}
+	generation := uint32(len(member.Manifest.RetiredKeys))
+	for _, c := range d.state.Collections {
+		if c.IsAccepted && c.Agreement.Secret != nil {
+			c.UnstartedGeneration = &generation
+		}
+	}
 	d.advanceRevision()
-	return d.state.Revision, d.commitOutput(options.OutputDirectory, func(stagingDirectory string) error {
+	return d.state.Revision, d.commitUpdates(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, node := range nodes {
 			if node == options.replaced {
 				if err := options.writeBundle(stagingDirectory); err != nil {

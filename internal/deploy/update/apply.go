@@ -40,8 +40,7 @@ func Apply(ctx context.Context, configPath, updateDirectory string) (Outcome, er
 }
 
 // ApplyAfterLoss is Apply for a node that cannot get an earlier update, or this one's imported records. The
-// caller asserts that the node has never run a collection that its configuration lacks and, for a survivor of a
-// resharing, that the last row of filters accepts the new share generation.
+// caller asserts that the node has never run a collection that its configuration lacks.
 func ApplyAfterLoss(ctx context.Context, configPath, updateDirectory string) (Outcome, error) {
 	return applyAndWriteState(ctx, configPath, updateDirectory, true)
 }
@@ -85,9 +84,6 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		}
 		if err == nil && !hasChecksum {
 			err = checkStoredSecrets(merged, approvals)
-		}
-		if err == nil && !isAfterLoss {
-			err = checkShareSwitch(stored, merged, paths.DataDirectory)
 		}
 		if err == nil {
 			newCollections, err = listNewCollections(stored, update, paths.DataDirectory, isAfterLoss)
@@ -137,7 +133,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	case isLoaded:
 		return "", fmt.Errorf("update %s: %w", updateDirectory, newRevisionError(update.Config, stored))
 	default:
-		return pending.awaitOutcome(ctx, paths.AdminSocket, updateDirectory)
+		return pending.awaitOutcome(ctx, configPath, paths.AdminSocket, updateDirectory)
 	}
 }
 

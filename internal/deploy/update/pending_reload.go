@@ -3,9 +3,12 @@ package update
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
@@ -55,17 +58,47 @@ func loadPendingReload(updateDirectory string) (pending pendingReload, err error
 }
 
 // awaitOutcome waits until the node works again, and then deletes the file of saveFile.
-func (p pendingReload) awaitOutcome(ctx context.Context, socketPath, updateDirectory string) (Outcome, error) {
+func (p pendingReload) awaitOutcome(ctx context.Context, configPath, socketPath, updateDirectory string) (Outcome, error) {
 	outcome, before := OutcomeLoaded, *p.Before
 	if isExpiredOrderer(p.Before, p.Node.Role()) {
 		outcome = OutcomeNeedsPeers
 	} else if p.NeedsExecutors {
 		outcome, before.Collections, before.Network.InnerConnectionCount = OutcomeNeedsExecutors, nil, 0
 	}
-	if err := awaitReload(ctx, socketPath, p.Revision, &before, p.Node.Role(), p.MovedPeers); err != nil {
+	// The record is beside the configuration, since a later update has another directory.
+	path := configPath + ".moved-peers"
+	if err := awaitReload(ctx, socketPath, p.Revision, &before, p.Node.Role(), trackMovedPeers(path, &before, p.MovedPeers)); err != nil {
+		if len(p.MovedPeers) == 0 && !durable.IsAbsent(path) {
+			err = fmt.Errorf("%w; an earlier update changed the addresses of the peers in %s, so delete that file only if they are down", err, path)
+		}
 		return outcome, err
 	}
-	return outcome, os.RemoveAll(getPendingReloadPath(updateDirectory))
+	return outcome, errors.Join(os.RemoveAll(path), os.RemoveAll(getPendingReloadPath(updateDirectory)))
+}
+
+// trackMovedPeers returns movedPeers and those of earlier updates after which the node has not worked. The file at path
+// lists the peers that were connected until their addresses changed. It edits before, so that they count as no outage.
+func trackMovedPeers(path string, before *host.Status, movedPeers []string) []string {
+	var disconnected []string
+	if content, err := os.ReadFile(path); err == nil {
+		disconnected = strings.Fields(string(content))
+	}
+	downPeers := slices.DeleteFunc(slices.Clone(before.Network.DownPeers), func(peer string) bool { return slices.Contains(disconnected, peer) })
+	if len(downPeers) < len(before.Network.DownPeers) {
+		before.Network.DownPeers, before.Collections = downPeers, slices.Clone(before.Collections)
+		for index := range before.Collections {
+			before.Collections[index].LacksPartners = false
+		}
+	}
+	for _, peer := range movedPeers {
+		if !slices.Contains(downPeers, peer) && !slices.Contains(disconnected, peer) {
+			disconnected = append(disconnected, peer)
+		}
+	}
+	if len(disconnected) > 0 {
+		_ = durable.ReplaceFile(path, []byte(strings.Join(disconnected, "\n")), 0o600) // A full disk must not prevent the wait.
+	}
+	return append(disconnected, movedPeers...)
 }
 
 // resumeReload finishes a call of Apply that was interrupted, or timed out, after it had deleted the update.
@@ -92,5 +125,5 @@ func resumeReload(ctx context.Context, configPath, updateDirectory string) (Outc
 	if pending.Before == nil {
 		return OutcomeNeedsRestart, os.Remove(path)
 	}
-	return pending.awaitOutcome(ctx, nodeConfig.AdminSocket, updateDirectory)
+	return pending.awaitOutcome(ctx, configPath, nodeConfig.AdminSocket, updateDirectory)
 }

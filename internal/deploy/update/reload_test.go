@@ -1,14 +1,13 @@
 package update
 
 import (
-	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -89,20 +88,21 @@ func TestReloadWaitsForUnresponsivePartnerOnlyAtNewAddress(t *testing.T) {
 	}
 }
 
-func TestKnownBugSecondUpdateHidesDisconnectedOrderer(t *testing.T) {
+func TestLaterUpdateAwaitsPeersThatEarlierOneDisconnected(t *testing.T) {
 	peers := []string{"b-s0-orderer0", "b-s0-orderer1"}
 	connected, disconnected := buildStatus(10, "", 1), buildStatus(10, "a quorum of votes", 1)
 	disconnected.Collections[0].LacksPartners, disconnected.Collections[0].Leader = true, "a-s0-orderer0"
 	disconnected.Network.DownPeers, disconnected.Network.UnresponsivePeers = peers, peers
-	firstTracker := newReloadTracker(connected, ledger.RoleOrderer)
-	firstTracker.movedPeers = peers
-	if firstTracker.observeStatus(disconnected) == "" {
-		t.Fatalf("the update that changed the addresses of %v does not wait for them", peers)
+	path := filepath.Join(t.TempDir(), "moved-peers")
+	// Only the first update changes an address.
+	for index, before := range []host.Status{*connected, *disconnected, *disconnected} {
+		movedPeers := trackMovedPeers(path, &before, [][]string{peers, nil, nil}[index])
+		tracker := newReloadTracker(&before, ledger.RoleOrderer)
+		if tracker.movedPeers = movedPeers; tracker.observeStatus(disconnected) == "" {
+			t.Errorf("the disconnected orderer counts as working after update %d", index)
+		}
+		if wait := tracker.observeStatus(connected); wait != "" {
+			t.Errorf("after update %d, the connected orderer waits for %s", index, wait)
+		}
 	}
-	// The second update changes no address, so its movedPeers is empty.
-	var violation error
-	if newReloadTracker(disconnected, ledger.RoleOrderer).observeStatus(disconnected) == "" {
-		violation = errors.New("the orderer counts as working after the second update, although the first one disconnected it")
-	}
-	require.ExpectFailure(t, violation, "the orderer counts as working after the second update, although the first one disconnected it")
 }

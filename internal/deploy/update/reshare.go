@@ -1,10 +1,8 @@
 package update
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 
 	"pinegate.example/cordon/internal/config"
@@ -68,32 +66,6 @@ func recoverShare(nodeConfig *wire.NodeConfig, directory *ledger.Directory, upda
 		return fmt.Errorf("verify its resharing transcript: %w", err)
 	}
 	return transcript.RecoverShare(nodeConfig, update.RecoverySalt)
-}
-
-// checkShareSwitch keeps a running survivor from erasing its old share if it has skipped the update of finish-reshare.
-// The filters may then lack theirs too, and accept only the old generation.
-func checkShareSwitch(stored, merged *wire.NodeConfig, dataDirectory string) error {
-	if bytes.Equal(stored.ReleaseShare, merged.ReleaseShare) || !bytes.Equal(stored.Reshare.GetNextShare(), merged.ReleaseShare) ||
-		!retiresReplacedExecutor(stored, merged) {
-		return nil
-	}
-	if pid, err := daemon.FindLockHolder(dataDirectory); err != nil || pid == 0 {
-		return err
-	}
-	return errors.New("it erases the old share, which the filters may still need, and this executor lacks the update of " +
-		"\"cordon company finish-reshare\"; apply those updates first or, if they are lost, update " +
-		"this cluster's filters now, from row 0 inward, and then repeat this command with --after-loss")
-}
-
-// retiresReplacedExecutor reports whether merged, unlike stored, has the certificate generation of stored's resharing.
-func retiresReplacedExecutor(stored, merged *wire.NodeConfig) bool {
-	cluster, serial := ledger.NodeID(stored.Node).Cluster(), stored.Reshare.GetRequestSerial()
-	for index := range ledger.FindEncodedClusterKeys(stored.Directory, cluster).GetShareKeys() {
-		if executor := cluster.Executor(index); findGeneration(stored, executor) < serial && findGeneration(merged, executor) == serial {
-			return true
-		}
-	}
-	return false
 }
 
 func reloadIfRunning(ctx context.Context, configPath string) error {

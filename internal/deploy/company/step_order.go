@@ -1,0 +1,168 @@
+package company
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/nodestate"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// reshareUpdatesName is the subdirectory with copies of the updates of FinishReshare, until the next step. They have no
+// secret that the company directory lacks.
+const reshareUpdatesName = "reshare-updates"
+
+// shareSwitch is a resharing whose survivors must keep their old shares until Verifiers accept the new ones.
+type shareSwitch struct {
+	// Request is the encoded wire.ReshareRequest, and Revision that of the updates of FinishReshare.
+	Request  []byte `json:"request"`
+	Revision uint64 `json:"revision"`
+	// Verifiers get the new share keys in those updates. FaultBound of them may never confirm that.
+	Verifiers  []ledger.NodeID `json:"verifiers"`
+	FaultBound int             `json:"fault_bound"`
+}
+
+// requireConfirmation returns the error of check. Before it fails, it confirms the states that are in the last update's directory.
+func (d *Directory) requireConfirmation(check func() error) error {
+	err := check()
+	if err == nil {
+		return nil
+	}
+	files, _ := nodestate.ListFiles([]string{d.state.UpdateDirectory}) // The operator may have moved it.
+	if _, err := d.storeStates(files); err != nil {
+		return err
+	}
+	return check()
+}
+
+// listUnconfirmedNodes returns those of nodes that have confirmed no state of at least revision.
+func (d *Directory) listUnconfirmedNodes(nodes []ledger.NodeID, revision uint64) []ledger.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node ledger.NodeID) bool {
+		state, found := d.findNodeState(node)
+		return found && state.Revision >= revision
+	})
+}
+
+// checkShareSwitch needs no state of replaced, which may be zero, since its bundle has the new share keys.
+func (d *Directory) checkShareSwitch(replaced ledger.NodeID) error {
+	pending := d.state.ShareSwitch
+	if pending == nil {
+		return nil
+	}
+	awaited := slices.DeleteFunc(d.listUnconfirmedNodes(pending.Verifiers, pending.Revision), func(node ledger.NodeID) bool { return node == replaced })
+	if len(awaited) <= pending.FaultBound {
+		return nil
+	}
+	return fmt.Errorf(`apply the updates of "cordon company finish-reshare", and pass the states of %d of %s to "cordon company confirm"; `+
+		"if those updates are lost, repeat finish-reshare", len(awaited)-pending.FaultBound, d.formatNodeNames(awaited))
+}
+
+func (d *Directory) requireShareSwitch(replaced ledger.NodeID) error {
+	if err := d.requireConfirmation(func() error { return d.checkShareSwitch(replaced) }); err != nil {
+		return fmt.Errorf("the cluster of the last replaced executor may still need the old shares: %w", err)
+	}
+	return nil
+}
+
+// rewriteReshareUpdates omits the nodes that have confirmed theirs.
+func (d *Directory) rewriteReshareUpdates(outputDirectory string) error {
+	return d.commitUpdates(outputDirectory, func(stagingDirectory string) error {
+		for _, node := range d.listUnconfirmedNodes(d.company.Parameters.ListCompanyNodes(d.company.GetID()), d.state.ShareSwitch.Revision) {
+			name := node.FormatName(d.getName())
+			update, err := config.LoadNodeUpdate(filepath.Join(d.path, reshareUpdatesName, name))
+			if errors.Is(err, fs.ErrNotExist) {
+				continue
+			} else if err == nil {
+				err = config.SaveNodeUpdate(filepath.Join(stagingDirectory, name), update)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (d *Directory) removeReshareUpdates() error {
+	return os.RemoveAll(filepath.Join(d.path, reshareUpdatesName))
+}
+
+// checkFirstQuorums refuses the replacement of orderer if a collection that may not have started could then never start.
+// Only the keys of its descriptor and its delegations vote in the first epoch.
+func (d *Directory) checkFirstQuorums(member *provision.Member, orderer ledger.NodeID) error {
+	company := member.Directory.FindCompany(member.GetID())
+	for _, collection := range member.Directory.Collections {
+		generation := d.state.Collections[collection.Name].UnstartedGeneration
+		if generation == nil || collection.IsAbandoned || !slices.Contains(collection.Committee, orderer.Cluster()) {
+			continue
+		}
+		replaced := slices.DeleteFunc(member.Parameters.ListOrderers(orderer.Cluster()), func(other ledger.NodeID) bool {
+			return other == orderer || company.GetKeyGeneration(other) <= *generation
+		})
+		if len(replaced) > 0 && len(replaced) >= member.Parameters.OrdererFaults {
+			return fmt.Errorf("collection %q may not have started, and never could without the old keys of both this orderer and %s; "+
+				`once it has, pass an orderer's state to "cordon company confirm", or else list it as abandoned`, collection.Name, d.formatNodeNames(replaced))
+		}
+	}
+	return nil
+}
+
+// ListNextSteps describes what the operator has yet to do, in order, as far as the confirmed states show.
+func (d *Directory) ListNextSteps() (steps []string, _ error) {
+	if d.checkNoReplacement() != nil {
+		return []string{`run "cordon node reshare" on the executors, and then "cordon company finish-reshare"; an update would abandon that replacement`}, nil
+	}
+	if err := d.checkShareSwitch(0); err != nil {
+		return []string{err.Error()}, nil
+	}
+	addStep := func(isNeeded bool, format string, arguments ...any) {
+		if isNeeded {
+			steps = append(steps, fmt.Sprintf(format, arguments...))
+		}
+	}
+	var proposed, unstarted []string
+	for _, name := range slices.Sorted(maps.Keys(d.state.Collections)) {
+		if c := d.state.Collections[name]; !c.IsAccepted {
+			proposed = append(proposed, name)
+		} else if c.UnstartedGeneration != nil && !slices.Contains(d.listAbandonedNames(), name) {
+			unstarted = append(unstarted, name)
+		}
+	}
+	addStep(len(d.state.Collections) == 0, `agree on the collections, starting with "cordon collection propose"`)
+	addStep(len(proposed) > 0, `finish the agreement on %q with "cordon collection sign" and "accept"`, proposed)
+	nodes := d.company.Parameters.ListCompanyNodes(d.company.GetID())
+	if slices.ContainsFunc(nodes, d.hasKey) {
+		return append(steps, `write the remaining nodes' bundles with "cordon company bundle"`), nil
+	}
+	behind := d.listUnconfirmedNodes(nodes, d.state.Revision)
+	addStep(len(behind) > 0 && d.state.Revision > 0 && d.state.ShareSwitch == nil && d.state.RevisionGap == 0,
+		`apply revision %d, and pass the states to "cordon company confirm": %s`, d.state.Revision, d.formatNodeNames(behind))
+	digest, err := d.computeIssuedDigest()
+	hasChange := d.state.IssuedDigest != nil && !slices.Equal(digest, d.state.IssuedDigest) || d.state.RevisionGap > 0 ||
+		d.hasUnissuedCollections() || slices.ContainsFunc(d.ListWithheldRotations(), WithheldRotation.IsConfirmed)
+	addStep(d.state.ShareSwitch != nil, "start the new executor, and wait until it is ready")
+	addStep(hasChange || d.state.ShareSwitch != nil, `run "cordon company update", since the directory has a change that no update has`)
+	addStep(len(steps) == 0 && len(unstarted) > 0, "once the other members have started %q, confirm an orderer's state", unstarted)
+	return steps, err
+}
+
+// computeIssuedDigest covers the public content of an update, apart from certificates and addresses.
+func (d *Directory) computeIssuedDigest() ([]byte, error) {
+	member, err := d.join()
+	if err != nil {
+		return nil, err
+	}
+	content := &wire.NodeConfig{Node: uint32(ledger.ClusterID{Company: member.GetID()}.Orderer(0)), Directory: member.EncodeOrdererDirectory()}
+	err = d.addRevokedCertificates(content)
+	digest := sha256.Sum256(wire.Encode(content))
+	return digest[:], err
+}
