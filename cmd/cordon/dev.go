@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -8,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/console"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/namespaces"
+	"pinegate.example/cordon/internal/deploy/specfile"
 )
 
 // devFlags holds the flags that the "cordon dev" commands share.
@@ -27,7 +30,7 @@ func newDevCommand() *cobra.Command {
 	flags := &devFlags{}
 	command.PersistentFlags().StringVar(&flags.directory, "dir", ".cordon", "`directory` of the deployment")
 	command.AddCommand(flags.newUpCommand(), flags.newStatusCommand(), flags.newStartCommand(), flags.newStopCommand(), flags.newDownCommand())
-	command.AddCommand(flags.newApplyCommand(), flags.newExecCommand(), newSupervisorCommand())
+	command.AddCommand(flags.newApplyCommand(), flags.newExtendCommand(), flags.newExecCommand(), newSupervisorCommand())
 	return command
 }
 
@@ -48,6 +51,34 @@ func (f *devFlags) newUpCommand() *cobra.Command {
 	command.Flags().StringVar(&options.ConfigPath, "config", "", "consortium YAML `file` for a new directory")
 	command.Flags().BoolVar(&options.Foreground, "foreground", false, "keep running until Ctrl-C, then stop all nodes")
 	command.Flags().BoolVar(&options.Isolate, "isolate", false, "rehearse the wiring plan, with a network namespace per node (Linux)")
+	f.addTimeoutFlag(command)
+	return command
+}
+
+func (f *devFlags) newExtendCommand() *cobra.Command {
+	var specPath string
+	command := &cobra.Command{
+		Use:   "extend",
+		Short: "Admit the further companies, and create the further collections, of a consortium file",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			spec, err := specfile.Load(specPath)
+			if err != nil {
+				return err
+			}
+			deployment, err := local.Open(f.directory)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
+			defer cancel()
+			if err = deployment.ExtendConsortium(ctx, spec, local.StartOptions{Timeout: f.timeout}); err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "The deployment has %d companies and %d collections.\n", len(spec.Companies), len(spec.Collections))
+			}
+			return err
+		},
+	}
+	addRequiredFlag(command, &specPath, "config", "consortium YAML `file`, with the deployment's companies first")
 	f.addTimeoutFlag(command)
 	return command
 }

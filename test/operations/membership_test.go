@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/monitor"
 	"pinegate.example/cordon/internal/require"
@@ -126,11 +128,17 @@ func isClosed(status monitor.Collection) bool { return status.IsClosed }
 
 func TestOperationsCloseCollection(t *testing.T) {
 	c := startConsortiumWithRival(t)
-	maker, supplier := c.openClient("maker", "orders", ""), c.openClient("supplier", "orders", "")
+	maker, supplier := c.openClient("maker", "orders", "--administer-contracts"), c.openClient("supplier", "orders", "")
 	revokedProfile, operatorProfile := c.issueClient("maker", "revoked"), c.issueClient("maker", "operator")
 	stopIncrements := startIncrements(t, maker, supplier)
 	c.load.WaitForReceipts()
 	c.load.FinishAndCheck()
+	source := "def count_keys(args):\n    return [read('count', 'all')]\n\ndef count(ctx, args):\n    return 'recall'\n"
+	require.Value(maker.ApproveContract(t.Context(), "maker", client.Contract{Name: "totals", Source: []byte(source)}))
+	output := c.runAs("maker", "collection close --collection all --alone --check %s", operatorProfile)
+	if !regexp.MustCompile(`\nmaker +totals +2\n`).MatchString(output) {
+		t.Errorf("the output does not name line 2 of the contract: %s", output)
+	}
 	c.KillNodes(c.ListCompanyNodes("rival")...)
 
 	for _, company := range []string{"maker", "supplier", "maker"} {
@@ -228,4 +236,33 @@ func TestOperationsChangeMembers(t *testing.T) {
 		t.Errorf("the rival reads %+v, expected only the record from before its removal", read.Values)
 	}
 	c.CheckLogs()
+}
+
+func TestOperationsRehearseAdmission(t *testing.T) {
+	c := startIdleConsortium(t)
+	extend := func(content string) []string {
+		return []string{"dev", "extend", "--dir", c.Directory, "--config", c.writeFile("consortium.yaml", content)}
+	}
+	runClient := func(company string, arguments ...string) string {
+		return harness.RunCommand(t, append(arguments, "--dir", c.Directory, "--as", company)...)
+	}
+	t.Cleanup(func() {
+		require.NoError(t, local.KillNodes(require.Value(local.Open(c.Directory)).Nodes[len(c.Nodes):]...))
+	})
+	const collections = "collections:\n- members: [maker, supplier]\n- {name: all, members: [maker, supplier, hospital]}\n"
+	expectFailure(t, "may only add", extend("companies: [maker, hospital, supplier]\n"+collections)...)
+	expectFailure(t, "may only add", extend("companies: [maker, supplier, hospital]\n")...)
+
+	// The first call is interrupted during the updates.
+	arguments := extend("companies: [maker, supplier, hospital]\n" + collections)
+	c.PauseNodes(c.FindNode("supplier-s0-orderer1"))
+	expectFailure(t, "supplier-s0-orderer1", append(slices.Clone(arguments), "--timeout=10s")...)
+	c.ResumeNodes(c.FindNode("supplier-s0-orderer1"))
+	for range 2 {
+		harness.RunCommand(t, arguments...)
+	}
+	runClient("hospital", "put", "all", "order", "seven")
+	if output := runClient("supplier", "get", "all", "order"); !strings.Contains(output, "seven") {
+		t.Errorf("the supplier reads %q, expected the hospital's record", output)
+	}
 }

@@ -15,7 +15,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-var errAccepted = errors.New("every collection is already accepted; add one to the consortium file, and pass that to \"cordon collection propose --config\"")
+// ErrAccepted is the error of a step of an agreement that is complete.
+var ErrAccepted = errors.New("every collection is already accepted; add one to the consortium file, and pass that to \"cordon collection propose --config\"")
 
 // offer is one member's view of a collection, and its contribution to it.
 type offer struct {
@@ -79,7 +80,7 @@ func (d *Directory) Propose(exchangeDirectory string) error {
 	pending := d.listPending(d.getName())
 	// The consortium file's list of abandoned collections may be the only change to save.
 	if len(pending) == 0 && len(d.state.Collections) == len(d.state.Spec.Collections) && len(d.listAbandonedNames()) == 0 {
-		return errAccepted
+		return ErrAccepted
 	}
 	if err := d.checkSignedTerms(); err != nil {
 		return err
@@ -234,7 +235,7 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, error) {
 	pending := d.listPending(d.getName())
 	if len(pending) == 0 {
-		return nil, errors.Join(errAccepted, d.finishAcceptance(exchangeDirectory))
+		return nil, errors.Join(ErrAccepted, d.finishAcceptance(exchangeDirectory))
 	}
 	if d.isPartlyBundled() {
 		return nil, errors.New("only some nodes have a bundle, and they would never get the new collections; finish \"cordon company bundle\" first")

@@ -11,8 +11,8 @@ import (
 )
 
 // SaveConsortium writes parentDirectory/NAME for each company of a consortium that was provisioned
-// in one process. Each is the directory of a company that has bundled all of its nodes.
-func SaveConsortium(parentDirectory string, spec provision.Spec, consortium *provision.Consortium, getAddress provision.AddressFunc) error {
+// in one process. Each is the directory of a company that has bundled all of its nodes and, if addsPeers, has added the others.
+func SaveConsortium(parentDirectory string, spec provision.Spec, consortium *provision.Consortium, getAddress provision.AddressFunc, addsPeers bool) error {
 	directories := make([]*Directory, len(consortium.Members))
 	for index, member := range consortium.Members {
 		directories[index] = &Directory{path: filepath.Join(parentDirectory, member.Manifest.Name), env: newEnvironment()}
@@ -27,7 +27,7 @@ func SaveConsortium(parentDirectory string, spec provision.Spec, consortium *pro
 	}
 	for _, d := range directories {
 		for _, peer := range directories {
-			if peer != d {
+			if peer != d && addsPeers {
 				d.state.Peers[peer.getName()] = peer.state.Manifest
 			}
 		}

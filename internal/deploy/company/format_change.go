@@ -144,7 +144,7 @@ func (d *Directory) finishAcceptance(exchangeDirectory string) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(writeJSON(getManifestPath(exchangeDirectory, d.getName()), d.state.Manifest, 0o644), d.flushMessages(exchangeDirectory))
+	err = errors.Join(writeJSON(GetManifestPath(exchangeDirectory, d.getName()), d.state.Manifest, 0o644), d.flushMessages(exchangeDirectory))
 	hadUnissuedCollections := d.hasUnissuedCollections()
 	accepted := slices.DeleteFunc(d.state.Spec.ListCollections(d.getName()), func(collection provision.Collection) bool {
 		c := d.state.Collections[collection.Name]

@@ -51,7 +51,8 @@ func (m Manifest) computeFingerprint() string {
 	return hex.EncodeToString(digest[:])
 }
 
-func getManifestPath(directory, company string) string {
+// GetManifestPath returns the path of the manifest of company in an exchange directory.
+func GetManifestPath(directory, company string) string {
 	return filepath.Join(directory, company+".manifest.json")
 }
 
@@ -90,7 +91,7 @@ func (d *Directory) PublishManifest(outputDirectory string) error {
 	if err := d.saveState(); err != nil {
 		return err
 	}
-	return writeJSON(getManifestPath(outputDirectory, d.getName()), d.state.Manifest, 0o644)
+	return writeJSON(GetManifestPath(outputDirectory, d.getName()), d.state.Manifest, 0o644)
 }
 
 // refreshPeers takes each known peer's manifest from exchangeDirectory, if that one is newer.
@@ -142,7 +143,7 @@ func areAddressesEqual(a, b []*wire.Endpoint) bool {
 
 // readPeerManifest verifies the manifest of a known peer in exchangeDirectory, if that exists and is newer than the stored one.
 func (d *Directory) readPeerManifest(exchangeDirectory, name string) (manifest Manifest, isNewer bool, err error) {
-	path := getManifestPath(exchangeDirectory, name)
+	path := GetManifestPath(exchangeDirectory, name)
 	err = readJSON(path, &manifest, &manifest.FormatVersion)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && manifest.IssuedAtNs <= d.state.Peers[name].IssuedAtNs {
 		return manifest, false, nil

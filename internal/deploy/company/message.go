@@ -107,7 +107,7 @@ func (d *Directory) sendSignatures(exchangeDirectory string, isResend bool) erro
 		return !d.isInAgreement(peer) && (!isResend || durable.IsAbsent(path))
 	})
 	if len(recipients) == 0 && len(d.listPending(d.getName())) == 0 {
-		return fmt.Errorf("%w; to resend the signatures to a peer, put its signature file in %s", errAccepted, exchangeDirectory)
+		return fmt.Errorf("%w; to resend the signatures to a peer, put its signature file in %s", ErrAccepted, exchangeDirectory)
 	}
 	if err := os.MkdirAll(exchangeDirectory, 0o755); err != nil {
 		return err

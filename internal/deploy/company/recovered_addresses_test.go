@@ -56,7 +56,7 @@ func TestRecoveredAddressLastsUntilUpdateWithExchangeDirectory(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	usedAddress := c.recoverAfterPartnerMove()
-	c.requireNoError(os.Remove(getManifestPath(c.exchange, "b")))
+	c.requireNoError(os.Remove(GetManifestPath(c.exchange, "b")))
 	c.writeUpdatesWith("plain", UpdateOptions{Inventory: &wiring.Inventory{}})
 	c.requireAddressAfterUpdate("plain", usedAddress)
 	c.writeUpdatesWith("exchanged", UpdateOptions{ExchangeDirectory: c.exchange})
@@ -103,7 +103,7 @@ func TestRecoveryKeepsManifestAddedToRestoredDirectory(t *testing.T) {
 	c.replaceTree(companyPath, backupPath)
 	address := c.publishPartnerPort(7777)
 	c.runSteps("a", func(d *Directory) error {
-		_, err := d.AddPeer(getManifestPath(c.exchange, "b"), d.state.Peers["b"].computeFingerprint())
+		_, err := d.AddPeer(GetManifestPath(c.exchange, "b"), d.state.Peers["b"].computeFingerprint())
 		return err
 	})
 	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
@@ -114,7 +114,7 @@ func TestRecoveryKeepsManifestAddedToRestoredDirectory(t *testing.T) {
 func TestStaleManifestKeepsRecoveredAddress(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
-	manifestPath := getManifestPath(c.exchange, "b")
+	manifestPath := GetManifestPath(c.exchange, "b")
 	staleManifest := require.Value(os.ReadFile(manifestPath))
 	usedAddress := c.recoverAfterPartnerMove()
 	currentManifest := require.Value(os.ReadFile(manifestPath))

@@ -44,11 +44,11 @@ func TestRepeatedAcceptWritesManifestOfInterruptedCall(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("ac", c.proposePair, c.sign)
-	path := getManifestPath(c.exchange, "a")
+	path := GetManifestPath(c.exchange, "a")
 	staleManifest := require.Value(os.ReadFile(path))
 	c.runSteps("ca", c.accept)
 	c.requireNoError(os.WriteFile(path, staleManifest, 0o600))
-	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
+	require.ErrorIs(t, c.runStep("a", c.accept), ErrAccepted)
 	c.requireNoError(c.rotateKeys("c", "a+c"))
 	c.requireNoError(c.acceptKeys("a", "c"))
 }
@@ -70,7 +70,7 @@ func TestRepeatedFinishReshareNamesCompletedOutput(t *testing.T) {
 
 // interruptAccept makes Accept fail after it has saved the state, with a directory at the manifest's path.
 func (c ceremony) interruptAccept(company string) {
-	path := getManifestPath(c.exchange, company)
+	path := GetManifestPath(c.exchange, company)
 	c.requireNoError(errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
 	c.requireError(c.runStep(company, c.accept), filepath.Base(path))
 	c.requireNoError(os.Remove(path))
@@ -86,7 +86,7 @@ func TestRepeatedAcceptChangesFormat(t *testing.T) {
 	c.runSteps("ac", c.proposePair, c.sign, c.signPairInFormat1)
 	for _, company := range []string{"a", "c"} {
 		c.interruptAccept(company)
-		require.ErrorIs(t, c.runStep(company, c.accept), errAccepted)
+		require.ErrorIs(t, c.runStep(company, c.accept), ErrAccepted)
 		c.runSteps(company, checkPairFormat)
 	}
 }
@@ -102,7 +102,7 @@ func TestRepeatedAcceptAfterUpdateChangesFormat(t *testing.T) {
 			return err
 		})
 		for range 2 {
-			require.ErrorIs(t, c.runStep(company, c.accept), errAccepted)
+			require.ErrorIs(t, c.runStep(company, c.accept), ErrAccepted)
 			c.runSteps(company, checkPairFormat, func(d *Directory) error {
 				if count := len(d.state.Collections["a+c"].Agreement.RotatedSecrets); count != 1 {
 					t.Errorf("%s has approved %d rotations, expected 1", company, count)
@@ -124,8 +124,8 @@ func TestRepeatedAcceptAfterRecoveryChangesFormat(t *testing.T) {
 	c.updateNodes("early", allOrderers...)
 	c.replaceTree(companyPath, backupPath)
 	c.requireNoError(c.recoverFromNodes(allOrderers[:2]...))
-	require.ErrorIs(t, c.runStep("a", c.accept), errAccepted)
-	require.ErrorIs(t, c.runStep("c", c.accept), errAccepted)
+	require.ErrorIs(t, c.runStep("a", c.accept), ErrAccepted)
+	require.ErrorIs(t, c.runStep("c", c.accept), ErrAccepted)
 	c.runSteps("ac", checkPairFormat)
 }
 

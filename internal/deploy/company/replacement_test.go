@@ -164,7 +164,7 @@ func TestUpdateTakesNewAddressFromLastExchangeDirectory(t *testing.T) {
 	c.replaceTree(filepath.Join(c.root, "backup"), filepath.Join(c.root, "b"))
 	c.runSteps("b", c.buildReplaceStep("b-s0-orderer1"))
 	address := publishPort(7777)
-	c.requireNoError(os.WriteFile(getManifestPath(c.exchange, "c"), []byte("invalid"), 0o600))
+	c.requireNoError(os.WriteFile(GetManifestPath(c.exchange, "c"), []byte("invalid"), 0o600))
 	c.updateNodes("updates", firstOrderer)
 	c.requirePeerAddress(c.readConfig(firstOrderer), address)
 

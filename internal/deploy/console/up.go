@@ -121,7 +121,7 @@ func openOrPrepare(ctx context.Context, options UpOptions, display *ProgressDisp
 	case errors.Is(err, local.ErrNoDeployment):
 		return local.Prepare(ctx, options.Directory, spec, local.Options{OnProgress: display.Update})
 	case err == nil && options.ConfigPath != "" && !deployment.Spec.IsEquivalent(spec):
-		return nil, fmt.Errorf("%s holds a consortium that differs from %s; omit --config to start it, or choose another --dir",
+		return nil, fmt.Errorf("%s holds a consortium that differs from %s; omit --config to start it, run \"cordon dev extend\", or choose another --dir",
 			options.Directory, options.ConfigPath)
 	default:
 		return deployment, err

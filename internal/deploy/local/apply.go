@@ -17,13 +17,16 @@ import (
 	"pinegate.example/cordon/internal/storage/durable"
 )
 
-var errNoUpdate = errors.New("no update")
+var (
+	errNoUpdate       = errors.New("no update")
+	errIsolatedUpdate = errors.New("the nodes of an isolated deployment use derived configurations; run \"cordon dev down\" first")
+)
 
 // ApplyUpdates applies the nodes' updates in updateDirectory, confirms their states, and returns their number.
 // If the states confirm a rotated key, it also writes and applies the updates that approve it.
 func (d *Deployment) ApplyUpdates(ctx context.Context, updateDirectory string) (updateCount int, err error) {
 	if d.IsIsolated() {
-		return 0, errors.New("the nodes of an isolated deployment use derived configurations; run \"cordon dev down\" first")
+		return 0, errIsolatedUpdate
 	}
 	if updateCount, err = d.applyAndConfirm(ctx, updateDirectory); err == nil && updateCount == 0 {
 		err = fmt.Errorf("%s has %w for a node of %s", updateDirectory, errNoUpdate, d.Directory)

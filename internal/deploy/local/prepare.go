@@ -43,6 +43,9 @@ type Options struct {
 	// Sources holds initial records, by collection name. Other collections start empty.
 	Sources    map[string]genesis.Source
 	OnProgress ProgressFunc
+
+	// consortiumID is that of an existing consortium, or nil. If it is set, the companies know no peer.
+	consortiumID []byte
 }
 
 // Prepare provisions spec into directory, which it creates if necessary and which
@@ -128,6 +131,9 @@ func (p *preparation) writeDeployment(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if p.options.consortiumID != nil {
+		consortiumID = p.options.consortiumID
+	}
 	parameters := p.spec.GetParameters(consortiumID)
 	genesisDirectory := filepath.Join(p.deployment.Directory, nodesDirectoryName, ".genesis")
 	artifacts, err := buildGenesis(ctx, genesisDirectory, p.spec, parameters, p.options)
@@ -173,7 +179,7 @@ func (p *preparation) writeDeployment(ctx context.Context) error {
 			}
 		}
 	}
-	if err := company.SaveConsortium(filepath.Join(p.deployment.Directory, companiesDirectoryName), p.spec, consortium, p.getAddress); err != nil {
+	if err := company.SaveConsortium(filepath.Join(p.deployment.Directory, companiesDirectoryName), p.spec, consortium, p.getAddress, p.options.consortiumID == nil); err != nil {
 		return err
 	}
 	for name, keys := range p.clientKeys {

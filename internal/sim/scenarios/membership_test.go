@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/byzantine"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -48,6 +49,9 @@ func (s *scenario) stopCompany(company ledger.CompanyID) {
 func (s *scenario) awaitMembershipChange(collection *ledger.Collection, change *ledger.MembershipChange) {
 	s.t.Helper()
 	isBehind := func(n *sim.Node) bool {
+		if n.IsByzantine() {
+			return false
+		}
 		status := s.getStatus(n.ID, collection)
 		hasChange := status.IsClosed || !change.Closes && len(status.RemovedMembers)+len(change.Approvers) == len(collection.Committee)
 		return !s.GetOperator(n.ID.Cluster().Company).IsIdle() || !n.GetStatus().Ready || n.ID.Role() == ledger.RoleOrderer && !hasChange
@@ -155,6 +159,30 @@ func TestMembershipChangeKeepsEveryConfirmedWrite(t *testing.T) {
 					s.requireTrue(count == appliedCount, "company %d has %d increments, expected %d", company, count, appliedCount)
 				}
 				s.requireTrue(*outsiderMessageCount == 0, "the other members got %d messages after the change", *outsiderMessageCount)
+			})
+		})
+	}
+}
+
+func TestMembershipChangeToleratesByzantineVoters(t *testing.T) {
+	for name, change := range map[string]*ledger.MembershipChange{"closure": newClosure(1, 2), "removal": newRemoval(1, 2)} {
+		t.Run(name, func(t *testing.T) {
+			runMembershipScenario(t, newTopology(1, "a+b+c"), func(s *scenario) {
+				collection, variants := s.FindCollection("a+b+c"), byzantine.ListVariants(ledger.RoleOrderer)
+				for _, seat := range collection.Committee {
+					s.Random.Shuffle(len(variants), func(a, b int) { variants[a], variants[b] = variants[b], variants[a] })
+					s.GetNode(seat.Orderer(s.Random.IntN(4))).RunVariants(time.Second, slices.Clone(variants[:3])...)
+				}
+				s.startNodes()
+				stopIncrements := s.startIncrements(collection, change.Approvers)
+				s.runFor(2 * time.Second)
+				s.ChangeMembership(collection, change)
+				s.awaitMembershipChange(collection, change)
+				appliedCount := stopIncrements()
+				for _, company := range change.Approvers {
+					count := s.readIncrementCount(company, collection)
+					s.requireTrue(count == appliedCount, "company %d has %d increments, expected %d", company, count, appliedCount)
+				}
 			})
 		})
 	}
