@@ -1,10 +1,15 @@
 package operations
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -16,8 +21,12 @@ import (
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/monitor"
 	"pinegate.example/cordon/internal/require"
+	simbyzantine "pinegate.example/cordon/internal/sim/byzantine"
+	"pinegate.example/cordon/test/byzantine"
+	"pinegate.example/cordon/test/byzantine/control"
 	"pinegate.example/cordon/test/harness"
 )
 
@@ -236,6 +245,68 @@ func TestOperationsChangeMembers(t *testing.T) {
 		t.Errorf("the rival reads %+v, expected only the record from before its removal", read.Values)
 	}
 	c.CheckLogs()
+}
+
+// runAfterKills kills the command at increasing times after its start, and then lets it finish.
+func (c *consortium) runAfterKills(company, command string) {
+	for delay := 2 * time.Millisecond; delay < 200*time.Millisecond; delay += delay / 4 {
+		ctx, cancel := context.WithTimeout(c.t.Context(), delay)
+		arguments := append(strings.Fields(command), "--dir", c.GetCompanyDirectory(company))
+		_ = exec.CommandContext(ctx, harness.BuildExecutable(c.t, harness.CordonPackage), arguments...).Run()
+		cancel()
+	}
+	c.runAs(company, "%s", command)
+}
+
+// All of the rival's orderers are Byzantine, with another variant every 200 ms.
+func TestOperationsRemoveLyingMember(t *testing.T) {
+	c := startConsortiumWithRival(t)
+	c.load.Finish() // It includes the rival's own collection, which the variants halt.
+	liars := slices.DeleteFunc(c.ListCompanyNodes("rival"), func(node local.Node) bool { return node.ID.Role() != ledger.RoleOrderer })
+	adversary, variants := byzantine.NewAdversary(t, c.Deployment, liars...), simbyzantine.ListVariants(ledger.RoleOrderer)
+	c.KillNodes(liars...)
+	c.StartNodes(liars...)
+	maker, supplier := c.openClient("maker", "orders", ""), c.openClient("supplier", "orders", "")
+	applyTransaction(t, maker, "all", "", client.Put("notice", []byte("before-the-removal")))
+	hasRivalStored := func(text string) (isStored bool) {
+		for _, node := range c.ListCompanyNodes("rival") {
+			_ = filepath.WalkDir(node.Directory, func(path string, entry fs.DirEntry, err error) error {
+				if err == nil && entry.Type().IsRegular() {
+					content, _ := os.ReadFile(path) // The node may have deleted it.
+					isStored = isStored || bytes.Contains(content, []byte(text))
+				}
+				return nil
+			})
+		}
+		return isStored
+	}
+	stopIncrements := startIncrements(t, maker, supplier)
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() {
+		for index := 0; t.Context().Err() == nil; index++ {
+			for _, liar := range liars {
+				if err := control.WriteVariantName(liar.GetConfigPath(), variants[index%len(variants)].Name); err != nil {
+					t.Error(err)
+				}
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
+
+	command := "collection change-members --collection all --remove rival --exchange " + c.getPath("exchange")
+	c.runAfterKills("maker", command)
+	c.runAfterKills("supplier", command+" --from maker")
+	c.updateNodes("maker", "supplier")
+	c.waitForMembership(func(status monitor.Collection) bool { return len(status.RemovedMembers) == 1 }, "maker", "supplier")
+	applyTransaction(t, supplier, "all", "", client.Put("notice", []byte("after-the-removal")))
+	checkIncrements(t, stopIncrements(), maker, supplier)
+	if !hasRivalStored("before-the-removal") || hasRivalStored("after-the-removal") {
+		t.Error("the rival's disks do not have exactly the value from before its removal")
+	}
+	if !slices.ContainsFunc(variants, func(variant simbyzantine.Variant) bool { return adversary.HasActed(variant.Name, liars...) }) {
+		t.Error("no orderer of the rival has deviated from the protocol")
+	}
 }
 
 func TestOperationsRehearseAdmission(t *testing.T) {

@@ -406,3 +406,43 @@ func TestLeavingMemberAwaitsEveryVoter(t *testing.T) {
 		s.requireTrue(s.readIncrementCount(1, collection) == 1, "a lacks the block that its voter has committed")
 	})
 }
+
+// A faulty voter of a reports no block, and then passes the others' finalized block to a voter that has also reported.
+func TestLeavingVoterCommitsNothingAboveItsReport(t *testing.T) {
+	runMembershipScenario(t, newTopology(1, "a+b+c+d"), func(s *scenario) {
+		collection, faulty, victim := s.FindCollection("a+b+c+d"), s.GetNode(firstCluster.Orderer(0)), firstCluster.Orderer(1)
+		s.startNodes()
+		s.isDropped = func(to ledger.NodeID, _ *wire.Message) bool { return to.Cluster() == firstCluster }
+		s.awaitReceipt(s.submitAdd(2, collection, 0))
+		var answers []*wire.Message
+		s.SendObservers = append(s.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
+			if from == collection.Committee[1].Orderer(0) && to == faulty.ID && (message.GetBlocks() != nil || message.GetStatus().GetAnswerTo() == 2) {
+				answers = append(answers, message)
+			}
+		})
+		for _, request := range []*wire.Message{
+			{Body: &wire.Message_Status{Status: &wire.Status{Request: 2}}}, {Body: &wire.Message_BlockRequest{BlockRequest: &wire.BlockRequest{FirstHeight: 1}}},
+		} {
+			request.Collection = uint64(collection.ID)
+			faulty.Host.GetEnv().Send(request, collection.Committee[1].Orderer(0))
+		}
+		s.runUntil("the answers of b", func() bool { return len(answers) == 2 })
+		for _, seat := range collection.Committee[1:] {
+			s.stopCompany(seat.Company)
+		}
+		s.runFor(time.Second)
+		s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool {
+			return message.Collection == uint64(collection.ID) && message.GetVotes().GetKind() == wire.VoteKind_VOTE_KIND_FINALIZE
+		}
+		proposals := s.recordProposals(collection)
+		s.ChangeMembership(collection, newClosure(1))
+		s.runUntil("the closure's proposal", func() bool { return slices.ContainsFunc(*proposals, (*ledger.Header).IsClosed) })
+		for range 10 {
+			for _, answer := range answers {
+				faulty.Host.GetEnv().Send(answer, victim)
+				s.runFor(100 * time.Millisecond)
+			}
+		}
+		s.requireTrue(s.getStatus(victim, collection).Position == 0, "the voter has committed a block that the closure omits")
+	})
+}
