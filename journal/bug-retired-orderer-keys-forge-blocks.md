@@ -32,12 +32,19 @@ signatures closes this, and each remaining option needs a new protocol.
 **The renewal** is one query of the fetcher for up to 32 blocks, so it adds no timer. Renewed attestations of blocks stay in memory; that of the
 stable checkpoint is stored. It needs f+1 orderers of the cluster with the block. A cluster with fewer cannot serve such blocks until it has recovered.
 
+**Certificates.** A whole quorum of retired keys could still finalize a fork for a voter that catches up. If its own seat has a refused key in that epoch, the voter
+now asks its cluster for the hash at the height that it would commit, and needs 2f answers that do not conflict (`TestQuorumOfRefusedKeysCommitsNoEarlierBlock`).
+At most f peers lie and at most f orderers lag, and the voter is itself one of either, so 2f answers include an honest one from after the epoch's end.
+Requiring f+1 peers that *have* the block was rejected on paper: nobody has it yet in a live epoch, or after the loss of a site.
+It costs one round trip in the cluster for each commit in such an epoch.
+
 **What remains.** `TestRetiredKeysAttestEarlierBlocksUntilTheyAreRefused` tests the first boundary.
 
 - A node whose configuration predates the refusal has the same inputs in an execution in which the keys are still current and honest.
 - A voter accepts an earlier epoch's certificates. After a company has lost its whole seat, those are the only evidence that its new voters can get,
-  and a company is not told which of its partners' keys are retired. Forging one takes a quorum of keys, and not f+1. A voter whose cluster has
-  survived could ask its peers first. That was not built.
+  and a company is not told which of its partners' keys are retired. Forging one takes a quorum of keys, and not f+1.
+- A forged certificate of a higher round than the genuine ones can stall a voter that catches up. It commits nothing wrong. That was not fixed.
 
-An independent model-written review, by reading only, accepted the renewal and the first argument. It counts the second
-case as unfinished rather than impossible, for a voter whose cluster has survived.
+An independent model-written review, by reading only, accepted the renewal and the first argument. A second one accepted the confirmation's
+count and the second argument. It found that the confirmed chain included the dropped blocks after an epoch's end, which stalled
+an honest voter (`TestEmptiedVoterPassesRefusedEpochWithClosingBlock`).

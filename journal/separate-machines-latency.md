@@ -51,3 +51,6 @@ A recheck now pauses the next one in proportion to its size. With 1,000 waiting 
 instead of a million (`TestAnnouncementsRecheckBacklogOfReadsAtBoundedRate`). **The fix has not run on the full topology.**
 
 The cross-cluster p99 of about 520 ms at 40,000 tx/s is a regression too. It began 5 s into the phase, with orderers at half a core.
+The likely cause is that the block budget took other tenants for an overload, and requested intervals of 500 ms. That is unconfirmed, because the
+traffic counters omitted all message types above 62, the budget's among them. They now count those. With about 20 active collections, lateness must now last
+300 ms instead of 100. That has not run there either.

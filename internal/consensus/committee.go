@@ -52,6 +52,11 @@ func (c *Committee) BuildNext(directory *ledger.Directory, owner ledger.CompanyI
 // GetFirstTerm returns the first term of the epoch.
 func (c *Committee) GetFirstTerm() uint64 { return uint64(c.Epoch)<<epochShift | FirstTerm }
 
+// GetGeneration returns that of the keys in the seat of company, which must be a member.
+func (c *Committee) GetGeneration(company ledger.CompanyID) uint32 {
+	return c.seats[slices.Index(c.Members, company)].Generation
+}
+
 // GetCluster returns the cluster that holds the seat of company, or the zero value if it has none.
 func (c *Committee) GetCluster(company ledger.CompanyID) ledger.ClusterID {
 	seat := slices.Index(c.Members, company)

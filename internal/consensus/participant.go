@@ -22,6 +22,9 @@ type Config struct {
 	Signer     crypto.Signer
 	// IsFormerMember reports whether the log no longer exchanges messages with a node. Only an Archive uses it.
 	IsFormerMember func(ledger.NodeID) bool
+	// ConfirmChain is set in an epoch whose certificates retired keys could forge. The replica
+	// then commits chain, which extends the committed block, only after a later call of confirm.
+	ConfirmChain func(chain []*Block, confirm func())
 	// GetTimeoutExtension returns the delay of a commit that an overload explains. It must be bounded.
 	GetTimeoutExtension func() time.Duration
 	// GetBlockInterval returns the time between blocks that the members' load requires. Nil means zero.

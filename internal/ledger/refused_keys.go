@@ -19,6 +19,13 @@ func (d *Directory) RefuseKeys(lastKey []byte) {
 // GetRefusedKeyCount returns the number of the company's retired keys that are refused.
 func (c *Company) GetRefusedKeyCount() uint32 { return c.refusedKeyCount }
 
+// HasRefusedKey reports whether an orderer of cluster had a key in generation that is now refused.
+func (c *Company) HasRefusedKey(cluster ClusterID, generation uint32) bool {
+	return slices.ContainsFunc(c.retiredKeys[min(generation, c.refusedKeyCount):c.refusedKeyCount], func(key retiredKey) bool {
+		return key.orderer.Cluster() == cluster
+	})
+}
+
 // GetAttestingGeneration returns the lowest generation whose keys may attest a block or checkpoint of generation for company.
 func (d *Directory) GetAttestingGeneration(company CompanyID, generation uint32) uint32 {
 	if found := d.FindCompany(company); found != nil && !d.trustsRetiredKeys {

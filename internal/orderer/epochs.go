@@ -20,7 +20,7 @@ type pastEpoch struct {
 }
 
 func (l *collectionLog) buildConsensusConfig() consensus.Config {
-	return consensus.Config{
+	config := consensus.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
 		GetTimeoutExtension: func() time.Duration { return l.budgetShare.GetTimeoutExtension(l.collection) }, IsFormerMember: l.isFormerMember,
 		GetBlockInterval: func() time.Duration {
@@ -28,6 +28,22 @@ func (l *collectionLog) buildConsensusConfig() consensus.Config {
 		},
 		Speeds: l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies,
 	}
+	if l.hasRefusedVoterKey() && l.directory.OrdererFaults > 0 {
+		config.ConfirmChain = func(chain []*consensus.Block, confirm func()) {
+			var hashes []ledger.Hash
+			for _, block := range chain {
+				hashes = append(hashes, block.Header.Hash)
+			}
+			l.history.renewer.ConfirmChain(chain[0].Header.Height, hashes, confirm)
+		}
+	}
+	return config
+}
+
+// hasRefusedVoterKey reports whether the company's seat in the current epoch has a key that is now refused.
+func (l *collectionLog) hasRefusedVoterKey() bool {
+	company := l.self.Cluster().Company
+	return l.directory.FindCompany(company).HasRefusedKey(l.committee.GetCluster(company), l.committee.GetGeneration(company))
 }
 
 func (l *collectionLog) hasSeatIn(committee *consensus.Committee) bool {

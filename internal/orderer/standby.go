@@ -34,7 +34,7 @@ type standby struct {
 
 func (s *standby) isNeeded() bool {
 	l, memberCount := s.log, len(s.log.committee.Members)
-	return l.voter == nil && consensus.CountQuorumClusters(memberCount) < memberCount &&
+	return l.voter == nil && consensus.CountQuorumClusters(memberCount) < memberCount && !l.hasRefusedVoterKey() &&
 		l.history.committed.GetRules().AdvancesOnlyReadDependencies && l.announcer.IsUnreachable(l.committee.GetCluster(l.self.Cluster().Company))
 }
 

@@ -255,6 +255,7 @@ func (v *voter) FindUncheckedBatch(digest ledger.Hash) *ledger.Batch {
 func (v *voter) HandleCommit(block *consensus.Block) {
 	v.log.prober.NoteCommit(v.log.collection.ID)
 	v.idleSince = v.log.env.Now()
+	v.log.history.renewer.CancelConfirmations(block.Header)
 	v.log.noteCommitted(block)
 	v.watchIdleCheckpoint()
 	if v.log.deliverer.DeliverFinalized(block) {

@@ -82,3 +82,11 @@ func FuzzIdentity(f *testing.F) {
 		}
 	})
 }
+
+func TestTrafficTableHasEveryMessageField(t *testing.T) {
+	for index := range messageDescriptor.Fields().Len() {
+		if field := messageDescriptor.Fields().Get(index); int(field.Number()) >= len(trafficTable{})-1 {
+			t.Errorf("field %s has no entry of its own", field.Name())
+		}
+	}
+}

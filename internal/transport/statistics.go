@@ -35,7 +35,7 @@ type Traffic struct {
 }
 
 // trafficTable is indexed by field number in wire.Message.
-type trafficTable [64]Traffic
+type trafficTable [256]Traffic
 
 // findEntry returns the counters for an encoded message: those of its first body field.
 func (t *trafficTable) findEntry(encoded []byte) *Traffic {

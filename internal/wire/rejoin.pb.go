@@ -335,7 +335,10 @@ type Renewal struct {
 	CheckpointStatement []byte   `protobuf:"bytes,1,opt,name=checkpoint_statement,json=checkpointStatement,proto3" json:"checkpoint_statement,omitempty"`
 	Heights             []uint64 `protobuf:"varint,2,rep,packed,name=heights,proto3" json:"heights,omitempty"`
 	// The response has one for each queried item, or none.
-	Signatures    [][]byte `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures [][]byte `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// A query with only last_height asks for the receiver's last delivered block through it. The response has that block's height and hash.
+	LastHeight    uint64 `protobuf:"varint,4,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	LastHash      []byte `protobuf:"bytes,5,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +394,20 @@ func (x *Renewal) GetSignatures() [][]byte {
 	return nil
 }
 
+func (x *Renewal) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
+	}
+	return 0
+}
+
+func (x *Renewal) GetLastHash() []byte {
+	if x != nil {
+		return x.LastHash
+	}
+	return nil
+}
+
 var File_cordon_v1_rejoin_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_rejoin_proto_rawDesc = "" +
@@ -414,13 +431,16 @@ const file_cordon_v1_rejoin_proto_rawDesc = "" +
 	"\vHistoryPage\x120\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x18.cordon.v1.AttestedBlockR\x06blocks\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +
-	"lastHeight\"v\n" +
+	"lastHeight\"\xb4\x01\n" +
 	"\aRenewal\x121\n" +
 	"\x14checkpoint_statement\x18\x01 \x01(\fR\x13checkpointStatement\x12\x18\n" +
 	"\aheights\x18\x02 \x03(\x04R\aheights\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x03(\fR\n" +
-	"signaturesB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"signatures\x12\x1f\n" +
+	"\vlast_height\x18\x04 \x01(\x04R\n" +
+	"lastHeight\x12\x1b\n" +
+	"\tlast_hash\x18\x05 \x01(\fR\blastHashB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_rejoin_proto_rawDescOnce sync.Once

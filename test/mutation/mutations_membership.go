@@ -8,6 +8,7 @@ func init() {
 		disable("Membership: a former member replaces no seat", "internal/ledger/change.go", "!slices.Contains(members, approvers[0])"),
 		mutation{"Membership: every report of a leaving member", consensusFile, "!slices.ContainsFunc(r.committee.Voters, isMissing)", "isMissing != nil"},
 		disable("Membership: no commit above a report", "internal/consensus/chain.go", "r.ignoresOrdinaryCommits()"),
+		mutation{"Refused keys: the cluster confirms a commit", "internal/orderer/renewal/confirmation.go", "2*r.Directory.OrdererFaults", "r.Directory.OrdererFaults"},
 		mutation{"Membership: no message to a former member", ordererFile, "return l.collection.HasMember(company)", "return false"},
 		disable("Membership: a removed member writes nothing", "internal/submission/opened.go", "header.HasRemoved(ledger.CompanyID(envelope.Company))"),
 		disable("Membership: a closed collection takes no write", "internal/executor/apply/transaction.go", "r.Block.Header.IsClosed()"),

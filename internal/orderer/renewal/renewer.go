@@ -56,6 +56,7 @@ type Renewer struct {
 	renewedByHeight map[uint64][]*wire.Signature
 	// isStreamWaiting is set while the renewal that FindAttestations has started is running.
 	isStreamWaiting bool
+	confirmations   []*confirmation
 }
 
 // New returns a renewer that has sent nothing.
@@ -203,7 +204,7 @@ func (r *Renewer) HandleQuery(from ledger.NodeID, message *wire.Message) error {
 		return errors.New("renewal query is from another cluster, has no request ID, or has too many heights")
 	}
 	r.Fetcher.ServeQuery(from, message, fetch.PriorityCatchUp, func(respond fetch.Responder) {
-		response := &wire.Renewal{}
+		response := r.describeLastBlock(message.GetRenewal().GetLastHeight())
 		for _, signed := range r.frameQuery(message.GetRenewal()) {
 			response.Signatures = append(response.Signatures, r.Signer.Sign(signed))
 		}

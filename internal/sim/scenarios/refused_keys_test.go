@@ -136,8 +136,8 @@ func TestEmptiedOrdererStartsAtRenewedAnchor(t *testing.T) {
 	})
 }
 
-// The emptied voter hears only the faulty orderer, which answers its request with a block that three refused keys have finalized.
-func TestKnownBugQuorumOfRetiredKeysCertifiesEarlierBlock(t *testing.T) {
+// The emptied voter gets blocks only from the faulty orderer, which sends and confirms one that three refused keys have finalized.
+func TestQuorumOfRefusedKeysCommitsNoEarlierBlock(t *testing.T) {
 	s := &scenario{World: require.Value(sim.NewWorld(0, newTopology(2, "a"), sim.Options{})), t: t, delivered: map[ledger.CollectionID][]*ledger.Header{}}
 	collection := s.FindCollection("a")
 	seat, member := collection.Committee[0], s.Consortium.GetMember(1)
@@ -156,12 +156,14 @@ func TestKnownBugQuorumOfRetiredKeysCertifiesEarlierBlock(t *testing.T) {
 	s.refuseRetiredKeys()
 	s.awaitEpoch(collection, 3)
 
-	victim := s.GetNode(seat.Orderer(3))
+	victim, hasConfirmed := s.GetNode(seat.Orderer(3)), false
 	s.Network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
 		switch {
 		case to.GetID() != victim.ID || message.GetAnchor() != nil:
 		case from.GetID() != seat.Orderer(2):
-			return false
+			return message.GetRenewal() != nil
+		case message.GetRenewal() != nil:
+			message.GetRenewal().LastHash, hasConfirmed = header.Hash[:], true
 		case message.GetStatus() != nil:
 			message.GetStatus().Certificates = []*wire.Votes{certificate}
 		case message.GetBlocks() != nil:
@@ -171,5 +173,45 @@ func TestKnownBugQuorumOfRetiredKeysCertifiesEarlierBlock(t *testing.T) {
 	}
 	s.requireTrue(victim.EraseDisk(), "the fault bound is reached")
 	victim.Restart()
-	require.ExpectFailure(t, s.RunFor(10*time.Second), "orderer3 committed block 1 of a: an honest orderer committed a different block")
+	s.runFor(10 * time.Second)
+	s.requireTrue(hasConfirmed && s.getStatus(victim.ID, collection).Height == 0, "the voter has not received, or has committed, the forged block")
+	s.Network.OnDeliver = nil
+	s.runUntil("readiness", func() bool { return victim.GetStatus().Ready })
+}
+
+// One peer is down, so both others must confirm the earlier epochs.
+func TestEmptiedVoterCatchesUpThroughEpochsWithRefusedKeys(t *testing.T) {
+	runScenario(t, newTopology(2, "a+b"), func(s *scenario) {
+		collection := s.FindCollection("a+b")
+		seat := collection.Committee[0]
+		s.startNodes()
+		s.extendLog(collection, 40)
+		s.replaceFirstOrderers(collection, seat, 2)
+		s.refuseRetiredKeys()
+		s.awaitEpoch(collection, 2)
+		emptied := s.GetNode(seat.Orderer(3))
+		s.requireTrue(emptied.EraseDisk(), "the fault bound is reached")
+		s.GetNode(seat.Orderer(2)).Crash(sim.KillProcess)
+		emptied.Restart()
+		height := s.getStatus(seat.Orderer(0), collection).Height
+		s.runUntil("the catch-up", func() bool { return s.getStatus(emptied.ID, collection).Height >= height })
+	})
+}
+
+// The block that finalizes the epoch's end is dropped, so the peers have another block at its height.
+func TestEmptiedVoterPassesRefusedEpochWithClosingBlock(t *testing.T) {
+	runScenario(t, newTopology(2, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		seat := collection.Committee[0]
+		s.startNodes()
+		s.extendLog(collection, 10)
+		s.dropFirstEpochEndFinalization(collection)
+		s.GetOperator(1).MoveSeat(collection, getFollowingCluster(collection).Shard)
+		s.awaitEpoch(collection, 1)
+		s.isDropped = nil
+		s.replaceFirstOrderers(collection, seat, 1)
+		s.refuseRetiredKeys()
+		s.awaitEpoch(collection, 2)
+		s.eraseDisksInTurn(seat.Orderer(3))
+	})
 }
