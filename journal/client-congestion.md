@@ -104,3 +104,6 @@ One pair of runs of `workloads/overload/companies.json` on 32 cores compared bot
 |---|---|---|---|
 | Before | 76,900 | 106,400 | 1,496 |
 | After | 91,000 | 117,800 | 1,216 |
+
+**Recovery within 10 s is still missed.** The backlogs of those runs drained after 22 s and after 41 to 47 s. In one later run, whose generator also recorded its history through several queues, they took 18.5 and 17.1 s.
+We suspect the generator's limit of three times each destination's best second, since single seconds exceed the mean severalfold. That was not confirmed.

@@ -123,3 +123,4 @@ An independent model-written review of the window, the packing and the multiproo
 
 At 160,000 tx/s, two runs on a quiet host had a p50 / p99 of 249 / 305 and 184 / 243 ms. In four later runs the host withheld 4 to 8 cores on average, and that step completed only 60,000 to 112,000.
 Three of those gave each executor 11 processors instead of 5. The noise hid any effect, so that change was dropped.
+Three runs of commit 3edcea87 on a quiet host then had 226 / 310, 133 / 188 and 136 / 192 ms, and their histories passed.
