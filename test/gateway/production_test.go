@@ -107,7 +107,8 @@ func (c *consortium) testReloadedProfileAndToken(t *testing.T) {
 	g.putRecord(t, "maker-a", "reloaded", "v")
 }
 
-const nginxConfiguration = `daemon off; master_process off; pid nginx.pid; events {}
+// nginxConfiguration names a user, since a build's default group may not exist. nginx ignores that unless it runs as root.
+const nginxConfiguration = `user root; daemon off; master_process off; pid nginx.pid; events {}
 http {
   access_log off; client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
   server { listen %s ssl; ssl_certificate certificate.pem; ssl_certificate_key key.pem; location / { proxy_pass %s; } }
