@@ -423,3 +423,10 @@ damage is detected. Its assertions and limits are unchanged.
 |---|---|---|
 | 910347 | A receipt lists dependencies in its credential's order, and a query page in the header's. The check compared them by index; the SDK uses their IDs | It compares every position by its collection's ID |
 | 920018 | The run stopped after one of two members had approved the format. Its orderers repeat the offer every 16 s, so quiescence was impossible | In a run that requires quiescence, the remaining companies then upgrade and approve too |
+
+## The promise check took an unexecuted call for a read
+
+One run reported that a transaction, refused with `idempotency_key_reused`, had the entry `all:998` after its client had seen 999. The log did not show its operations.
+By the code, only one encoding lacks the minimum: the call of a removed function, which declares no keys. Since format 3, an entry that nobody reads
+does not advance. The check now omits calls that are refused with that reason or with `contract_upgraded`, since neither executes. It still covers every
+other operation of such a transaction, and every call that executes.

@@ -366,7 +366,9 @@ func (c *checker) checkOwnWrites(calls []*call) {
 	}
 	for _, each := range calls {
 		for _, o := range each.Request.Operations {
-			if o.From == "" || !each.hasReceipt() {
+			// A call that no installed version accepts declares no keys. These refusals precede its execution, and have no value.
+			isUnexecutedCall := o.Kind == "call" && (each.Reason == client.ReasonContractUpgraded || each.Reason == client.ReasonIdempotencyKeyReused)
+			if o.From == "" || !each.hasReceipt() || isUnexecutedCall {
 				continue
 			}
 			var bounds []uint64
