@@ -427,6 +427,7 @@ damage is detected. Its assertions and limits are unchanged.
 ## The promise check took an unexecuted call for a read
 
 One run reported that a transaction, refused with `idempotency_key_reused`, had the entry `all:998` after its client had seen 999. The log did not show its operations.
-By the code, only one encoding lacks the minimum: the call of a removed function, which declares no keys. Since format 3, an entry that nobody reads
+By the code, only one encoding lacks the minimum: that of a removed function or a fenced call, which declares no keys. Since format 3, an entry that nobody reads
 does not advance. The check now omits calls that are refused with that reason or with `contract_upgraded`, since neither executes. It still covers every
 other operation of such a transaction, and every call that executes.
+An independent model-written review reproduced the symptom with a removed function, found fresh entries in all 16 controls, and accepted the change.
