@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/filter/deadline"
+	"pinegate.example/cordon/internal/node"
 )
 
 // planDeparture returns the next release in sequence and its departure, or nil if that release cannot leave yet.
@@ -69,6 +70,8 @@ func (r *releaseRelay) sendDueReleases(now time.Time) (hasReleased bool) {
 		if !departure.SendAt.IsZero() {
 			r.policy.NoteDeparture(released.statement, departure)
 			r.anomalies.noteDeparture(departure)
+			r.ticker.env.RecordLatency(node.StageDeadline, departure.DueAt.Sub(departure.AcceptedAt))
+			r.ticker.env.RecordLatency(node.StageCertification, entry.certifiedAt.Sub(departure.AcceptedAt))
 		}
 		r.anomalies.noteRelease(entry)
 		if released.statement.IsCheckpoint() {

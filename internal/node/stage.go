@@ -11,6 +11,10 @@ const (
 	StageSync Stage = "orderer/sync"
 	// StageFirewall runs from a delivery to its bundle, and includes the stages below.
 	StageFirewall Stage = "orderer/firewall"
+	// StageDeadline runs from a filter's acceptance of a block until its release is due.
+	StageDeadline Stage = "filter/deadline"
+	// StageCertification runs from that acceptance until the release is certified, and includes the stages below.
+	StageCertification Stage = "filter/certification"
 	// StagePreparation runs from a block's arrival until it is decrypted and authenticated.
 	StagePreparation Stage = "executor/preparation"
 	// StageQueue is the wait for earlier blocks and for dependencies.
