@@ -66,7 +66,8 @@ func (f *fixture) expectFiles(expected map[string][]byte) {
 		f.t.Errorf("the backup has %d files, expected %d", len(entries), len(expected))
 	}
 	for name, content := range expected {
-		if !bytes.Equal(require.Value(os.ReadFile(filepath.Join(path, name))), content) {
+		extracted, read := require.Value(os.ReadFile(filepath.Join(path, name))), require.Value(io.ReadAll(directory.OpenFiles()[name]))
+		if !bytes.Equal(extracted, content) || !bytes.Equal(read, content) {
 			f.t.Errorf("%s differs from the store's", name)
 		}
 	}

@@ -37,12 +37,16 @@ type chunk struct {
 
 func countChunks(byteCount int64) int64 { return (byteCount + chunkBytes - 1) / chunkBytes }
 
+func getChunk(file *wire.BackupFile, index int64) chunk {
+	offset := index * chunkBytes
+	return chunk{file, offset, min(chunkBytes, file.ByteCount-offset), file.ChunkHashes[index*sha256.Size:][:sha256.Size]}
+}
+
 func iterateChunks(files ...*wire.BackupFile) iter.Seq[chunk] {
 	return func(yield func(chunk) bool) {
 		for _, file := range files {
 			for index := range countChunks(file.ByteCount) {
-				offset := index * chunkBytes
-				if !yield(chunk{file, offset, min(chunkBytes, file.ByteCount-offset), file.ChunkHashes[index*sha256.Size:][:sha256.Size]}) {
+				if !yield(getChunk(file, index)) {
 					return
 				}
 			}

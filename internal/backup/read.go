@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
 
 	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // ExtractFiles writes the store's verified files into the empty directory destination, and does not sync them.
@@ -29,6 +31,44 @@ func (d *Directory) ExtractFiles(ctx context.Context, destination string) error 
 		_, err = output.WriteAt(buffer, c.offset)
 		return errors.Join(err, output.Close())
 	})
+}
+
+// OpenFiles returns the verified content of each of the store's files, by name. A file that was read keeps one chunk in memory.
+func (d *Directory) OpenFiles() map[string]*io.SectionReader {
+	contents := map[string]*io.SectionReader{}
+	for _, file := range d.manifest.Files {
+		contents[file.Name] = io.NewSectionReader(&fileReader{directory: d, file: file}, 0, file.ByteCount)
+	}
+	return contents
+}
+
+type fileReader struct {
+	directory *Directory
+	file      *wire.BackupFile
+
+	mutex sync.Mutex
+	// content is that of the chunk at chunkIndex, or nil.
+	content    []byte
+	chunkIndex int64
+}
+
+// ReadAt implements io.ReaderAt for a range within the file.
+func (r *fileReader) ReadAt(buffer []byte, offset int64) (byteCount int, _ error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for byteCount < len(buffer) {
+		next := offset + int64(byteCount)
+		if index := next / chunkBytes; r.content == nil || r.chunkIndex != index {
+			c := getChunk(r.file, index)
+			content := make([]byte, c.byteCount)
+			if err := r.directory.readChunk(c, content); err != nil {
+				return byteCount, err
+			}
+			r.content, r.chunkIndex = content, index
+		}
+		byteCount += copy(buffer[byteCount:], r.content[next%chunkBytes:])
+	}
+	return byteCount, nil
 }
 
 // VerifyChunks reads every chunk. It renames a damaged one if it may, so that the next update writes that chunk again.

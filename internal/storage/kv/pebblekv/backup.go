@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"pinegate.example/cordon/internal/storage/kv"
 )
@@ -14,7 +15,7 @@ import (
 // backupSuffix turns a format marker into one that Open refuses, so that no node starts on an unprepared backup.
 const backupSuffix = "-backup"
 
-// WriteBackup creates directory with a consistent copy of the store. On the store's
+// WriteBackup creates directory with a consistent copy of the store, and checks that it opens. On the store's
 // own file system the copy consists mostly of hard links.
 func (s *Store) WriteBackup(directory string) error {
 	if !s.closeLock.TryRLock() {
@@ -29,12 +30,35 @@ func (s *Store) WriteBackup(directory string) error {
 	if err := s.files.LinkAll(directory, copyEntries); err != nil {
 		return err
 	}
+	if err := s.completeManifest(directory); err != nil {
+		return err
+	}
+	if err := checkDatabaseOpens(s.fileSystem, directory); err != nil {
+		// The store itself is intact, so the result must not match kv.ErrCorrupt.
+		return errors.New("the store's copy cannot be opened: " + err.Error())
+	}
 	if s.hasFormat3Marker.Load() {
 		if err := os.WriteFile(filepath.Join(directory, format3Marker), nil, 0o600); err != nil {
 			return err
 		}
 	}
 	return os.WriteFile(filepath.Join(directory, formatMarker+backupSuffix), nil, 0o600)
+}
+
+// completeManifest replaces an empty manifest in a checkpoint with the store's. Pebble copies only the bytes that this
+// process has written. After an Open that found no log, it keeps the previous manifest, unchanged, until the first flush.
+func (s *Store) completeManifest(directory string) error {
+	names, err := s.fileSystem.List(directory)
+	for _, name := range names {
+		if id, isLog := parseLogName(name); isLog && id.IsManifest {
+			path := filepath.Join(directory, name)
+			if info, err := s.fileSystem.Stat(path); err != nil || info.Size() > 0 {
+				return err
+			}
+			return vfs.Copy(s.fileSystem, filepath.Join(s.directory, name), path)
+		}
+	}
+	return err
 }
 
 // OpenBackup turns a directory from WriteBackup into a store, and opens it.

@@ -1,0 +1,94 @@
+package pebblekv
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/kv"
+)
+
+// writeBatchAndBackup opens the store in directory, adds the batch with that index, and returns the path of a backup.
+func writeBatchAndBackup(t *testing.T, directory string, batchIndex int) string {
+	store, backupPath := openTestStore(t, directory, LogOptions()), filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, errors.Join(store.Apply(buildBatch(batchIndex, 1000)), store.WriteBackup(backupPath), store.Close()))
+	return backupPath
+}
+
+// copyingFS copies a file's directory before it creates the file, and so records the state after a kill.
+type copyingFS struct {
+	vfs.FS
+	t         *testing.T
+	mutex     sync.Mutex
+	copyPaths []string
+}
+
+func (c *copyingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	copyPath := c.t.TempDir()
+	c.copyPaths = append(c.copyPaths, copyPath)
+	if err := os.CopyFS(copyPath, os.DirFS(filepath.Dir(path))); err != nil {
+		return nil, err
+	}
+	return c.FS.Create(path, category)
+}
+
+func (c *copyingFS) Remove(path string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.FS.Remove(path)
+}
+
+// A kill between the flush of the replayed log and the creation of the next leaves no log to replay.
+func TestBackupAfterKilledOpenHasEveryEntry(t *testing.T) {
+	directory, options := t.TempDir(), LogOptions()
+	writeBatchAndBackup(t, directory, 0)
+	fileSystem := &copyingFS{FS: vfs.Default, t: t}
+	options.FileSystem = fileSystem
+	require.NoError(t, openTestStore(t, directory, options).Close())
+	for index, killedDirectory := range append(fileSystem.copyPaths, directory) {
+		restored, err := OpenBackup(writeBatchAndBackup(t, killedDirectory, 1), LogOptions())
+		require.NoError(t, err)
+		for _, key := range []string{"confidential-a/000000", "confidential-b/000001"} {
+			if _, found, err := restored.Get([]byte(key), 0); !found {
+				t.Errorf("after a kill before file %d was created, the backup lacks %s: %v", index, key, err)
+			}
+		}
+		require.NoError(t, restored.Close())
+	}
+}
+
+func TestCheckBackupFindsEmptyOrMissingFile(t *testing.T) {
+	directory := t.TempDir()
+	writeBatchAndBackup(t, directory, 0)
+	path, intact := writeBatchAndBackup(t, directory, 1), map[string]*io.SectionReader{}
+	for _, entry := range require.Value(os.ReadDir(path)) {
+		content := require.Value(os.ReadFile(filepath.Join(path, entry.Name())))
+		intact[entry.Name()] = io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
+	}
+	require.NoError(t, CheckBackup(intact))
+	for name := range intact {
+		damaged := maps.Clone(intact)
+		switch {
+		case strings.HasPrefix(name, "MANIFEST") || strings.HasSuffix(name, ".sst"):
+			damaged[name] = io.NewSectionReader(intact[name], 0, 0)
+		case strings.HasPrefix(name, "marker."):
+			delete(damaged, name)
+		default:
+			continue
+		}
+		if err := CheckBackup(damaged); !errors.Is(err, kv.ErrCorrupt) {
+			t.Errorf("without the content of %s the check returned %v, expected corruption", name, err)
+		}
+	}
+}
