@@ -151,7 +151,7 @@ type Env interface {
 	// depend on the node's input. The event loop pauses for under a millisecond when it fires.
 	NewPreciseTimer(fire func()) Timer
 	// RunAsync runs work off the event loop, then done on it. Jobs finish in
-	// any order. work must not use the Env or state that the loop modifies.
+	// any order, and may start only at the end of the round. work must not use the Env or state that the loop modifies.
 	RunAsync(work, done func())
 	// Random is a source of unpredictable bytes.
 	Random() io.Reader

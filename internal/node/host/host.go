@@ -35,6 +35,7 @@ type host struct {
 	missingReserveBytes             *atomic.Uint64
 	backupMarkerPath                string
 
+	inline      inlineJobs
 	idleWorkers []*worker
 	workerGroup sync.WaitGroup
 	// stopped is closed when the loop ends.
@@ -97,7 +98,7 @@ func Run(ctx context.Context, config *wire.NodeConfig, directory *ledger.Directo
 	close(h.stopped)
 	err = errors.Join(err, h.network.Close())
 	h.workerGroup.Wait()
-	return err
+	return errors.Join(err, h.inline.closeAlarm())
 }
 
 func (h *host) runMachine(ctx context.Context, config *wire.NodeConfig, newMachine func(node.Env) (node.Machine, error)) error {
@@ -113,11 +114,28 @@ func (h *host) runMachine(ctx context.Context, config *wire.NodeConfig, newMachi
 	if !h.isStopping {
 		h.machine.Start()
 	}
-	for h.flushOutput(); !h.isStopping; h.flushOutput() {
-		h.network.Wait(h.getWakeUpTime())
-		h.fireTimers()
+	if !h.usesInlineJobs() {
+		h.runLoop()
+	} else if err := h.runLoopWithStandby(); err != nil {
+		return err
 	}
 	return h.failure
+}
+
+// runLoop runs the event loop until the machine stops, or another goroutine takes it over.
+func (h *host) runLoop() (hasStopped bool) {
+	for h.flushOutput(); !h.isStopping; h.flushOutput() {
+		switch {
+		case h.inline.queued == nil:
+			h.network.Wait(h.getWakeUpTime())
+		case h.runInlineJob():
+			h.network.Poll()
+		default:
+			return false
+		}
+		h.fireTimers()
+	}
+	return true
 }
 
 // flushOutput writes to the sockets. It first handles the

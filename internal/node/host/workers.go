@@ -1,5 +1,7 @@
 package host
 
+import "time"
+
 // maxIdleWorkerCount bounds the goroutines that are kept, with their grown stacks, for later jobs.
 const maxIdleWorkerCount = 32
 
@@ -8,13 +10,19 @@ type worker struct {
 	work chan func()
 	// done belongs to the event loop.
 	done func()
+	// duration is that of the last job.
+	duration time.Duration
 }
 
-// RunAsync implements node.Env. It starts a goroutine if none is idle, so no job waits for another.
+// RunAsync implements node.Env.
 func (h *host) RunAsync(work, done func()) {
-	if h.isStopping {
-		return
+	if added := (job{work, done}); !h.isStopping && !h.queueInlineJob(added) {
+		h.startWorkerJob(added)
 	}
+}
+
+// startWorkerJob starts a goroutine if none is idle, so no job waits for another.
+func (h *host) startWorkerJob(started job) {
 	var w *worker
 	if last := len(h.idleWorkers) - 1; last >= 0 {
 		w, h.idleWorkers = h.idleWorkers[last], h.idleWorkers[:last]
@@ -22,12 +30,12 @@ func (h *host) RunAsync(work, done func()) {
 		w = &worker{work: make(chan func(), 1)}
 		h.workerGroup.Go(func() { h.runWorker(w) })
 	}
-	w.done = done
-	w.work <- work
+	w.done = started.done
+	w.work <- started.work
 }
 
 func (h *host) runWorker(w *worker) {
-	finish := func() { h.finishJob(w) }
+	finish := func() { h.releaseWorker(w) }
 	for {
 		select {
 		case work, isOpen := <-w.work:
@@ -35,7 +43,9 @@ func (h *host) runWorker(w *worker) {
 				return
 			}
 			restoreTimerSlack()
+			startedAt := time.Now()
 			work()
+			w.duration = time.Since(startedAt)
 			h.network.Post(finish)
 		case <-h.stopped:
 			return
@@ -43,7 +53,7 @@ func (h *host) runWorker(w *worker) {
 	}
 }
 
-func (h *host) finishJob(w *worker) {
+func (h *host) releaseWorker(w *worker) {
 	done := w.done
 	w.done = nil
 	if len(h.idleWorkers) < maxIdleWorkerCount {
@@ -51,7 +61,5 @@ func (h *host) finishJob(w *worker) {
 	} else {
 		close(w.work)
 	}
-	if done != nil && !h.isStopping {
-		done()
-	}
+	h.finishJob(done, w.duration)
 }
