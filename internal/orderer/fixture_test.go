@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -57,6 +59,8 @@ type testCluster struct {
 	t        *testing.T
 	orderers [4]*Orderer
 	stores   [4]*memorykv.Store
+	// storeOverrides replaces stores at the next start, where it is not nil.
+	storeOverrides [4]kv.Store
 	// directories and configs hold what each orderer loads at its next start.
 	directories [4]*ledger.Directory
 	configs     [4]*wire.NodeConfig
@@ -98,7 +102,8 @@ func startClusterOf(t *testing.T, consortium *provision.Consortium, directory *l
 			t.Fatal(err)
 		}
 		c.AddHost(id, func(env node.Env) (_ node.Machine, err error) {
-			c.orderers[id.Index()], err = New(env, c.configs[id.Index()], c.directories[id.Index()], c.stores[id.Index()])
+			store := cmp.Or[kv.Store](c.storeOverrides[id.Index()], c.stores[id.Index()])
+			c.orderers[id.Index()], err = New(env, c.configs[id.Index()], c.directories[id.Index()], store)
 			return c.orderers[id.Index()], err
 		})
 	}

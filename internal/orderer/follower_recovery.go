@@ -6,14 +6,8 @@ import (
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
-
-// maxFollowerRecoveryPeriod ends the backoff. A follower that is cut off from its
-// sources would otherwise add a block to the log of every member each second.
-const maxFollowerRecoveryPeriod = 8 * recoveryPeriod
 
 // followerRecovery restores the voting record of a follower that lost its disk,
 // so that it can vote at once if its cluster gets the seat.
@@ -25,8 +19,6 @@ type followerRecovery struct {
 	batches consensus.RecoveryBatches
 	// isNeeded is true until the record is written, and isUnsynced from then until it is durable.
 	isNeeded, isUnsynced bool
-	backoff              timing.Backoff
-	timer                node.Timer
 
 	// record is the last written voting record, and synced has the incarnations of the last durable one.
 	record *wire.VotingRecord
@@ -42,9 +34,7 @@ type followerRecovery struct {
 }
 
 func newFollowerRecovery(log *collectionLog) *followerRecovery {
-	r := &followerRecovery{log: log, backoff: timing.Backoff{Initial: recoveryPeriod, Max: maxFollowerRecoveryPeriod}}
-	r.timer, r.mergedAt = log.env.NewTimer(r.submitBatch), map[ledger.NodeID]time.Time{}
-	return r
+	return &followerRecovery{log: log, mergedAt: map[ledger.NodeID]time.Time{}}
 }
 
 // isRecoveringFollower withholds readiness, so that an operator replaces no further disk.
@@ -73,19 +63,7 @@ func (r *followerRecovery) start() {
 
 func (r *followerRecovery) scheduleBatch() {
 	if r.isNeeded {
-		r.backoff.Reset()
-		r.timer.Reset(recoveryPeriod / 10)
-	}
-}
-
-func (r *followerRecovery) submitBatch() {
-	switch log := r.log; {
-	case !r.isNeeded || r.announced != nil || log.voter != nil || log.isAwaitingUpdate:
-	case log.catchUp.isCaughtUp():
-		log.sendRecoveryBatch(r.batches.BuildBatch(log.env, log.buildConsensusConfig(), log.history.committed.Height))
-		r.timer.Reset(r.backoff.GetNextDelay())
-	default:
-		r.scheduleBatch()
+		r.log.recoveryOffer.scheduleFirstBatch()
 	}
 }
 

@@ -60,6 +60,7 @@ type collectionLog struct {
 	// voter is set while this cluster is the voting one. Otherwise followerRecovery may be active.
 	voter            *voter
 	followerRecovery *followerRecovery
+	recoveryOffer    *recoveryOffer
 	// isPruning is set until a step of pruneBlocks is durable.
 	isPruning bool
 	// isAwaitingUpdate means that the log has reached a later generation than the configuration.
@@ -99,7 +100,7 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 		return nil, err
 	}
 	log.firewall, log.standby = newFirewall(log), &standby{log: log}
-	log.catchUp, log.offer = newCatchUp(log), newApprovalOffer(log)
+	log.catchUp, log.offer, log.recoveryOffer = newCatchUp(log), newApprovalOffer(log), newRecoveryOffer(log)
 	log.followerRecovery, log.horizon = newFollowerRecovery(log), newHorizonTracker(log)
 	if err := log.catchUp.loadCheckpointRecovery(); err != nil {
 		return nil, err

@@ -15,13 +15,6 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-const (
-	// recoveryPeriod separates the recovery batches of an orderer that lost its votes.
-	recoveryPeriod = time.Second
-	// commitSyncDelay bounds how long a backup can miss a delivered block. Under load, the next block's votes sync its commit earlier.
-	commitSyncDelay = 40 * time.Millisecond
-)
-
 // voter is a log's part in the committee, over the consecutive epochs in which its cluster has the seat.
 // It implements consensus.Application.
 type voter struct {
@@ -35,8 +28,6 @@ type voter struct {
 	pacingTimer node.Timer
 	// idleSince is the time of the last commit, or of the last complaint about a missing idle checkpoint.
 	idleSince        time.Time
-	recoveryTimer    node.Timer
-	commitSyncTimer  node.Timer
 	hasDeferredBlock bool
 	// proposalClockOffset is how far the last proposal's timestamp was ahead of this orderer's clock.
 	proposalClockOffset time.Duration
@@ -51,8 +42,6 @@ func newVoter(log *collectionLog) *voter {
 		v.replica.Advance()
 		v.watchIdleCheckpoint()
 	})
-	v.commitSyncTimer = log.env.NewTimer(func() { log.store.Sync(func() {}) })
-	v.recoveryTimer = log.env.NewTimer(v.submitRecoveryBatch)
 	return v
 }
 
@@ -90,7 +79,7 @@ func (v *voter) start() {
 
 func (v *voter) HandleRecoveryStart() {
 	v.wasReady = false
-	v.recoveryTimer.Reset(recoveryPeriod / 10)
+	v.log.recoveryOffer.scheduleFirstBatch()
 }
 
 // stop runs when the cluster loses the seat. The origins offer their batches to the next committee.
@@ -98,7 +87,6 @@ func (v *voter) stop() {
 	v.log.followerRecovery.isChecked = v.isReady()
 	v.log.mempool.RemoveReplica()
 	v.changes.clear()
-	v.recoveryTimer.Stop()
 }
 
 func (v *voter) handleMessage(from ledger.NodeID, message *wire.Message) error {
@@ -113,23 +101,6 @@ func (v *voter) handleMessage(from ledger.NodeID, message *wire.Message) error {
 	default:
 		return fmt.Errorf("unexpected %T", body)
 	}
-}
-
-func (v *voter) submitRecoveryBatch() {
-	if !v.replica.IsRecovering() || v.log.isAwaitingUpdate {
-		return
-	}
-	if v.replica.IsCaughtUp() {
-		v.log.sendRecoveryBatch(v.replica.BuildRecoveryBatch())
-		v.recoveryTimer.Reset(recoveryPeriod)
-	} else {
-		v.recoveryTimer.Reset(recoveryPeriod / 10)
-	}
-}
-
-func (l *collectionLog) sendRecoveryBatch(encoded []byte) {
-	batches := &wire.Batches{Batches: [][]byte{encoded}, Overdue: true}
-	l.send(&wire.Message{Body: &wire.Message_Batches{Batches: batches}}, l.listOtherVoters()...)
 }
 
 func (l *collectionLog) listOtherVoters() []ledger.NodeID {
@@ -259,7 +230,7 @@ func (v *voter) HandleCommit(block *consensus.Block) {
 	v.log.noteCommitted(block)
 	v.watchIdleCheckpoint()
 	if v.log.deliverer.DeliverFinalized(block) {
-		v.commitSyncTimer.Reset(commitSyncDelay)
+		v.log.disk.ScheduleSync() // A backup misses the block until then.
 		return
 	}
 	height := block.Header.Height

@@ -16,6 +16,8 @@ const (
 	// Writes that nobody waits for are flushed at either limit, and synced at the second.
 	maxBufferedBytes = 256 << 10
 	maxBufferedAge   = time.Second
+	// scheduledSyncDelay is how long ScheduleSync waits for a sync that another write needs.
+	scheduledSyncDelay = 40 * time.Millisecond
 	// congestedBytes of buffered writes mean that the disk is slower than the network.
 	congestedBytes = 64 << 20
 )
@@ -45,9 +47,9 @@ type Log struct {
 	// startTimer has no delay. It starts a flush after the other events of the round, whose writes then share the sync.
 	startTimer, ageTimer node.Timer
 
-	// writeCount numbers the writes; the first syncedCount are durable.
-	writeCount, syncedCount uint64
-	waiters                 []syncWaiter
+	// writeCount numbers the writes; the first syncedCount are durable. ScheduleSync covers the first scheduledCount.
+	writeCount, syncedCount, scheduledCount uint64
+	waiters                                 []syncWaiter
 }
 
 type syncWaiter struct {
@@ -174,11 +176,22 @@ func (l *Log) AwaitSync(writeCount uint64, then func()) {
 	l.scheduleFlush()
 }
 
+// ScheduleSync makes the earlier writes durable with the next flush, which starts at most scheduledSyncDelay after the running one ends.
+func (l *Log) ScheduleSync() {
+	if l.scheduledCount <= l.syncedCount {
+		l.ageTimer.Stop()
+	}
+	l.scheduledCount = l.writeCount
+	l.scheduleFlush()
+}
+
 func (l *Log) scheduleFlush() {
 	switch {
 	case l.isFlushing:
 	case len(l.waiters) > 0 || l.countBufferedBytes() >= maxBufferedBytes:
 		node.StartTimer(l.startTimer, 0)
+	case l.scheduledCount > l.syncedCount:
+		node.StartTimer(l.ageTimer, scheduledSyncDelay)
 	case l.writeCount > l.syncedCount:
 		node.StartTimer(l.ageTimer, maxBufferedAge)
 	}
@@ -202,7 +215,7 @@ func (l *Log) startFlush() {
 	for segment, length := range bodies.ListSegmentLengths() {
 		setSegmentLength(records, segment, length)
 	}
-	writeCount, needsSync, startedAt := l.writeCount, len(l.waiters) > 0, l.env.Now()
+	writeCount, needsSync, startedAt := l.writeCount, len(l.waiters) > 0 || l.scheduledCount > l.syncedCount, l.env.Now()
 	var err error
 	l.env.RunAsync(func() {
 		if err = bodies.Write(); err == nil && records.Len() > 0 {

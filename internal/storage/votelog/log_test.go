@@ -189,3 +189,18 @@ func TestWaitersOfOneRoundShareOneSync(t *testing.T) {
 		t.Errorf("the syncs ended at %v, expected twice the same time", syncTimes)
 	}
 }
+
+func TestScheduledSyncIsNotPostponedByOtherWrites(t *testing.T) {
+	store := memorykv.New()
+	log, network := openLog(1, store)
+	log.SetRecord(testKey, 0, nil)
+	for version := range uint64(4) {
+		log.SetRecord(testKey, version+1, nil)
+		log.ScheduleSync()
+		network.RunFor(15 * time.Millisecond)
+	}
+	store.Crash(0)
+	if entry, _, err := store.Get(testKey, kv.LatestVersion); err != nil || entry.Version != 3 {
+		t.Errorf("version %d is durable after 60 ms, with the error %v; expected 3", entry.Version, err)
+	}
+}
