@@ -18,7 +18,22 @@ var (
 	ErrPositionNotReached = query.ErrPositionNotReached
 	// ErrPositionLost means that the query or its cursor names a position whose transactions a disaster has lost.
 	ErrPositionLost = errors.New("the position was lost when the collection was restored; read the current records again")
+	// ErrHistoryPruned matches a *PrunedError.
+	ErrHistoryPruned = errors.New("the history is no longer retained")
 )
+
+// PrunedError is the cause of a QueryError for a position, a cursor or a version that the collection's retention has passed.
+type PrunedError struct {
+	// EarliestPosition is the lowest one at which a query could read, or after which a feed could start.
+	EarliestPosition uint64
+}
+
+func (e *PrunedError) Error() string {
+	return fmt.Sprintf("%v; the earliest position is %d", ErrHistoryPruned, e.EarliestPosition)
+}
+
+// Unwrap returns ErrHistoryPruned.
+func (e *PrunedError) Unwrap() error { return ErrHistoryPruned }
 
 // MaxGetKeys is the most keys of one GetAt. Further calls can pass its Position as Query.At.
 const MaxGetKeys = query.MaxGetKeys

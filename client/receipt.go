@@ -45,6 +45,9 @@ const (
 	ReasonCollectionClosed Reason = "collection_closed"
 	// ReasonPositionLost refuses a RequireUnchangedSince with a position whose transactions a disaster has lost.
 	ReasonPositionLost Reason = "position_lost"
+	// ReasonHistoryPruned refuses a query before the collection's earliest position. For a retry, it means that
+	// the transaction has executed once, and that its receipt is no longer retained.
+	ReasonHistoryPruned Reason = "history_pruned"
 	// ReasonContractInvalid refuses an approval.
 	ReasonContractInvalid Reason = "contract_invalid"
 )

@@ -143,7 +143,8 @@ func (q *QueryCommand) PrintChanges(ctx context.Context, prefix, after string) (
 		}
 	}
 	err = printItems(q, changes, "changes", appendChangeText, clientjson.ConvertChange)
-	if _, isQueryFailure := errors.AsType[*client.QueryError](err); isQueryFailure && !errors.Is(err, client.ErrPositionNotReached) && !errors.Is(err, client.ErrPositionLost) {
+	if _, isQueryFailure := errors.AsType[*client.QueryError](err); isQueryFailure && !errors.Is(err, client.ErrPositionNotReached) &&
+		!errors.Is(err, client.ErrPositionLost) && !errors.Is(err, client.ErrHistoryPruned) {
 		fmt.Fprintf(q.stderr, "resume with --after %d\n", position)
 	}
 	if errors.Is(err, context.Canceled) && q.query.At == nil && q.query.Limit == 0 {

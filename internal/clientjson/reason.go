@@ -9,6 +9,7 @@ var explanations = map[client.Reason]string{
 	client.ReasonPositionNotReached:   "the collection has not reached the condition's position; read the record again",
 	client.ReasonCollectionClosed:     "the collection is closed, and can only be read",
 	client.ReasonDependencyClosed:     "it reads a collection that is closed, or that a member of this one has left; read that collection directly",
+	client.ReasonHistoryPruned:        "the transaction has executed once, and its receipt is no longer retained; do not submit it under a new key",
 	client.ReasonPositionLost:         "the condition's position was lost in a restore; read the record again",
 	client.ReasonOutOfBounds:          "the result would be outside its bounds or the 64-bit range",
 	client.ReasonInsufficientBalance:  "the source balance would be negative",

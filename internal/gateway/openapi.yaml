@@ -332,7 +332,7 @@ components:
         title: {type: string}
         code:
           type: string
-          enum: [invalid_request, not_a_dependency, position_not_reached, position_lost, unauthenticated, browser_request, wrong_host, no_credential,
+          enum: [invalid_request, not_a_dependency, position_not_reached, position_lost, history_pruned, unauthenticated, browser_request, wrong_host, no_credential,
             unknown_path, unknown_collection, unknown_contract, record_absent, wrong_method, refused, body_too_large, overloaded,
             unavailable, unknown_outcome, key_used_before_upgrade, message_rejected, message_pending, misconfigured]
         detail: {type: string}

@@ -20,6 +20,7 @@ var (
 	codeInvalidRequest       = problemCode{"invalid_request", http.StatusBadRequest}
 	codeNotADependency       = problemCode{"not_a_dependency", http.StatusBadRequest}
 	codePositionNotReached   = problemCode{"position_not_reached", http.StatusBadRequest}
+	codeHistoryPruned        = problemCode{"history_pruned", http.StatusBadRequest}
 	codePositionLost         = problemCode{"position_lost", http.StatusBadRequest}
 	codeUnauthenticated      = problemCode{"unauthenticated", http.StatusUnauthorized}
 	codeBrowserRequest       = problemCode{"browser_request", http.StatusForbidden}
@@ -73,6 +74,7 @@ var causeCodes = []struct {
 	{client.ErrNoCredential, codeNoCredential},
 	{client.ErrProfileRejected, codeMisconfigured},
 	{client.ErrPositionNotReached, codePositionNotReached},
+	{client.ErrHistoryPruned, codeHistoryPruned},
 	{client.ErrPositionLost, codePositionLost},
 	{client.ErrQueueFull, codeOverloaded},
 	{client.ErrInvalid, codeInvalidRequest},

@@ -19,6 +19,7 @@ type Change struct {
 	wire.Change
 	Encoded    []byte
 	membership *MembershipChange
+	retention  *wire.VersionRetention
 }
 
 // ParseChange decodes a copy of a change.
@@ -30,11 +31,13 @@ func ParseChange(encoded []byte) (*Change, error) {
 	if err := change.UnmarshalVTUnsafe(change.Encoded); err != nil {
 		return nil, fmt.Errorf("decode change: %w", err)
 	}
-	if err := cmp.Or(checkFormatVersion(change.FormatVersion), change.parseMembership()); err != nil {
+	if err := cmp.Or(checkFormatVersion(change.FormatVersion), change.parseMembership(), change.parseVersionRetention()); err != nil {
 		return nil, fmt.Errorf("change: %w", err)
 	}
 	isRotation, kindCount := change.KeyEpoch != 0, 0
-	for _, isKind := range []bool{isRotation || change.membership != nil, change.AddedDependency != 0, change.Seat != nil, change.IsFormatChange()} {
+	for _, isKind := range []bool{
+		isRotation || change.membership != nil, change.AddedDependency != 0, change.Seat != nil, change.IsFormatChange(), change.retention != nil,
+	} {
 		if isKind {
 			kindCount++
 		}
@@ -81,6 +84,9 @@ func (c *Change) ListApprovers(members []CompanyID) []CompanyID {
 
 // IsPending reports whether a descendant of parent may carry the change. Once false, it stays false.
 func (c *Change) IsPending(parent *Header) bool {
+	if c.retention != nil {
+		return c.retention.Revision > parent.VersionRetention.GetRevision()
+	}
 	if c.AddedDependency != 0 {
 		return !slices.Contains(parent.Dependencies, CollectionID(c.AddedDependency))
 	}
@@ -92,6 +98,9 @@ func (c *Change) IsPending(parent *Header) bool {
 func (c *Change) IsApplicable(parent *Header) bool {
 	if c.membership != nil {
 		return c.membership.isApplicable(parent) && parent.GetFormat() >= Format2
+	}
+	if c.retention != nil {
+		return c.IsPending(parent) && parent.GetRules().HasVersionRetention
 	}
 	if c.IsFormatChange() {
 		return c.GetFormat() == parent.GetFormat()+1
@@ -155,6 +164,9 @@ func checkConfiguration(header, parent *Header) error {
 	}
 	if membership := deriveMembership(parent, header.Change); membership != header.Membership && !proto.Equal(membership, header.Membership) {
 		return errors.New("its membership does not follow from its parent's and its change")
+	}
+	if retention := deriveVersionRetention(parent, header.Change); retention != header.VersionRetention && !proto.Equal(retention, header.VersionRetention) {
+		return errors.New("its version retention does not follow from its parent's and its change")
 	}
 	if !slices.Equal(header.AddedDependencies, expected.AddedDependencies) || header.KeyEpoch != expected.KeyEpoch ||
 		!slices.EqualFunc(header.SeatVersions, expected.SeatVersions, isSameVersion) {

@@ -35,6 +35,8 @@ type Header struct {
 	Membership *wire.Membership
 	// Restarts are those of wire.HeaderExtension.
 	Restarts Restarts
+	// VersionRetention is that of wire.HeaderExtension. It is read-only, and nil until the members set one.
+	VersionRetention *wire.VersionRetention
 
 	collection *Collection
 }
@@ -58,7 +60,7 @@ func (p Parameters) buildHeader(parent *Header, fields *wire.Header, delta *wire
 	fields.ParentHash = parent.Hash[:]
 	fields.FirstPosition = max(parent.GetLastPosition()+1, restarts.GetPosition())
 	extension := &wire.HeaderExtension{FormatStartLogSeconds: deriveFormatStart(fields, parent, change)}
-	extension.Restarts = restarts
+	extension.Restarts, extension.VersionRetention = restarts, deriveVersionRetention(parent, change)
 	p.deriveCheckpointTimer(fields, parent).encodeTimer(extension)
 	fields.LogBytes = parent.LogBytes + p.computeCharge(fields, extension.TimedCheckpoint)
 	extension.Membership = deriveMembership(parent, change)
@@ -105,7 +107,7 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 		if header.VectorDelta = extension.VectorDelta; header.VectorDelta != nil {
 			header.Dependencies = nil
 		}
-		header.Restarts = extension.Restarts
+		header.Restarts, header.VersionRetention = extension.Restarts, extension.VersionRetention
 	}
 	for _, id := range header.AddedDependencies {
 		header.Dependencies = append(header.Dependencies, CollectionID(id))

@@ -39,6 +39,8 @@ type Rules struct {
 	HasRestarts bool
 	// HasLogRetention: orderers may delete the blocks before this one, so every voter must cope with that.
 	HasLogRetention bool
+	// HasVersionRetention: a change may limit how long past positions stay readable.
+	HasVersionRetention bool
 
 	// Decryption and authentication.
 

@@ -15,6 +15,7 @@ func buildFormat3Rules() Rules {
 	rules.HasTimedCheckpoints = true
 	rules.HasRestarts = true
 	rules.HasLogRetention = true
+	rules.HasVersionRetention = true
 
 	// Decryption and authentication.
 	rules.HasPermissions = true

@@ -21,8 +21,9 @@ func (p *pageBuilder) readVersions(key []byte, versions, summaries Iterator) err
 	var summary blockSummary
 	for isValid := versions.Seek(key, p.position); isValid; isValid = versions.Next() {
 		_, position := versions.GetKey()
-		if p.truncateIfFull() {
-			p.page.ResumePosition = position
+		// The block of an earlier version is not retained. The client learns that from the refusal of the next page.
+		if p.truncateIfFull() || p.EarliestPosition > 0 && position <= p.EarliestPosition {
+			p.page.IsTruncated, p.page.ResumePosition = true, position
 			return nil
 		}
 		var source origin

@@ -49,6 +49,8 @@ type Source struct {
 	Storage Storage
 	// Horizon is the last position of a block.
 	Horizon uint64
+	// EarliestPosition is the lowest one at which records can be read. Only the changes after it are retained.
+	EarliestPosition uint64
 	// Restarts are those of the collection through the horizon.
 	Restarts ledger.Restarts
 	// TimestampNs and KeyOwnership are those of the query's own block.
@@ -93,6 +95,9 @@ func (b *Budget) Answer(query *wire.Query, source Source) (*wire.Result, error) 
 	if source.Restarts.IsLost(p.position) || source.Restarts.IsLost(query.GetFeed().GetAfter()) {
 		return &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: wire.Reason_REASON_POSITION_LOST}, nil
 	}
+	if p.isPruned(query) {
+		return BuildPrunedResult(source.EarliestPosition), nil
+	}
 	if query.RowLimit > 0 {
 		p.itemLimit = int(query.RowLimit)
 	}
@@ -107,6 +112,21 @@ func (b *Budget) Answer(query *wire.Query, source Source) (*wire.Result, error) 
 	*rows = p.page.Rows
 	b.remainingWork -= queryWork + p.work
 	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{{Exists: true, Data: wire.Encode(p.page)}}}, nil
+}
+
+func (p *pageBuilder) isPruned(query *wire.Query) bool {
+	switch kind := query.Kind.(type) {
+	case *wire.Query_Feed:
+		return kind.Feed.GetAfter() < p.EarliestPosition
+	case *wire.Query_History:
+		return p.EarliestPosition > 0 && p.position <= p.EarliestPosition
+	}
+	return p.position < p.EarliestPosition
+}
+
+// BuildPrunedResult returns the refusal of a query that needs a position before earliestPosition.
+func BuildPrunedResult(earliestPosition uint64) *wire.Result {
+	return &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: wire.Reason_REASON_HISTORY_PRUNED, EarliestPosition: earliestPosition}
 }
 
 func (p *pageBuilder) answerQuery(query *wire.Query) (err error) {

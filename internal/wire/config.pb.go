@@ -921,10 +921,11 @@ func (x *Change) GetFormatVersion() uint32 {
 // ChangeExtension decodes from the same bytes as a Change of format 3 or later. Its field is not in Change,
 // because a committed change of an earlier format may have any content under that number.
 type ChangeExtension struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Membership    *MembershipChange      `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Membership       *MembershipChange      `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
+	VersionRetention *VersionRetention      `protobuf:"bytes,20,opt,name=version_retention,json=versionRetention,proto3" json:"version_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangeExtension) Reset() {
@@ -960,6 +961,13 @@ func (*ChangeExtension) Descriptor() ([]byte, []int) {
 func (x *ChangeExtension) GetMembership() *MembershipChange {
 	if x != nil {
 		return x.Membership
+	}
+	return nil
+}
+
+func (x *ChangeExtension) GetVersionRetention() *VersionRetention {
+	if x != nil {
+		return x.VersionRetention
 	}
 	return nil
 }
@@ -2703,7 +2711,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x12encoded_descriptor\x18\x01 \x01(\fR\x11encodedDescriptor\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
-	"signatures\"\xe1\x01\n" +
+	"signatures\"\xe7\x01\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2713,11 +2721,12 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12#\n" +
 	"\x04seat\x18\x05 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersionJ\x04\b\a\x10\b\"N\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersionJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15\"\x98\x01\n" +
 	"\x0fChangeExtension\x12;\n" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x1b.cordon.v1.MembershipChangeR\n" +
-	"membership\"H\n" +
+	"membership\x12H\n" +
+	"\x11version_retention\x18\x14 \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\"H\n" +
 	"\x10MembershipChange\x12\x1c\n" +
 	"\tapprovers\x18\x01 \x03(\rR\tapprovers\x12\x16\n" +
 	"\x06closes\x18\x02 \x01(\bR\x06closes\"`\n" +
@@ -2920,8 +2929,9 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*SignedCredential)(nil),       // 29: cordon.v1.SignedCredential
 	(*CredentialExtension)(nil),    // 30: cordon.v1.CredentialExtension
 	(*ClientProfile)(nil),          // 31: cordon.v1.ClientProfile
-	(*Restart)(nil),                // 32: cordon.v1.Restart
-	(*RestorePlan)(nil),            // 33: cordon.v1.RestorePlan
+	(*VersionRetention)(nil),       // 32: cordon.v1.VersionRetention
+	(*Restart)(nil),                // 33: cordon.v1.Restart
+	(*RestorePlan)(nil),            // 34: cordon.v1.RestorePlan
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -2930,38 +2940,39 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	8,  // 3: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
 	8,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
 	13, // 5: cordon.v1.ChangeExtension.membership:type_name -> cordon.v1.MembershipChange
-	0,  // 6: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
-	1,  // 7: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
-	10, // 8: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
-	14, // 9: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
-	9,  // 10: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
-	5,  // 11: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
-	32, // 12: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
-	16, // 13: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
-	20, // 14: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
-	15, // 15: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	18, // 16: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	17, // 17: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	19, // 18: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	22, // 19: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	25, // 20: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	19, // 21: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	21, // 22: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	33, // 23: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
-	19, // 24: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	26, // 25: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	17, // 26: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	27, // 27: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	15, // 28: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	18, // 29: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	17, // 30: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	29, // 31: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	11, // 32: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	32, // 6: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
+	0,  // 7: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
+	1,  // 8: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
+	10, // 9: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
+	14, // 10: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
+	9,  // 11: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
+	5,  // 12: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
+	33, // 13: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
+	16, // 14: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
+	20, // 15: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	15, // 16: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	18, // 17: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	17, // 18: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	19, // 19: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	22, // 20: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	25, // 21: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	19, // 22: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	21, // 23: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	34, // 24: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
+	19, // 25: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	26, // 26: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	17, // 27: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	27, // 28: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	15, // 29: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	18, // 30: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	17, // 31: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	29, // 32: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	11, // 33: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }

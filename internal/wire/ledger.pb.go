@@ -667,9 +667,11 @@ type HeaderExtension struct {
 	// In place of dependency_heights, dependency_positions and added_dependencies. A header without it is self-contained.
 	VectorDelta *VectorDelta `protobuf:"bytes,38,opt,name=vector_delta,json=vectorDelta,proto3" json:"vector_delta,omitempty"`
 	// Every restart of the log through this block, oldest first.
-	Restarts      []*Restart `protobuf:"bytes,39,rep,name=restarts,proto3" json:"restarts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restarts []*Restart `protobuf:"bytes,39,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	// That of the last change that has one.
+	VersionRetention *VersionRetention `protobuf:"bytes,34,opt,name=version_retention,json=versionRetention,proto3" json:"version_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeaderExtension) Reset() {
@@ -747,6 +749,13 @@ func (x *HeaderExtension) GetVectorDelta() *VectorDelta {
 func (x *HeaderExtension) GetRestarts() []*Restart {
 	if x != nil {
 		return x.Restarts
+	}
+	return nil
+}
+
+func (x *HeaderExtension) GetVersionRetention() *VersionRetention {
+	if x != nil {
+		return x.VersionRetention
 	}
 	return nil
 }
@@ -1748,6 +1757,70 @@ func (x *StableCheckpoint) GetReleaseKeyGeneration() uint32 {
 	return 0
 }
 
+// VersionRetention is the members' agreement on deleting old versions of records.
+type VersionRetention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A change applies only if it raises this.
+	Revision uint32 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The log time for which a past position stays readable. Zero means for ever.
+	Seconds uint64 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// The members whose clients may purge records, ascending.
+	PurgingCompanies []uint32 `protobuf:"varint,3,rep,packed,name=purging_companies,json=purgingCompanies,proto3" json:"purging_companies,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *VersionRetention) Reset() {
+	*x = VersionRetention{}
+	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionRetention) ProtoMessage() {}
+
+func (x *VersionRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionRetention.ProtoReflect.Descriptor instead.
+func (*VersionRetention) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *VersionRetention) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *VersionRetention) GetSeconds() uint64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *VersionRetention) GetPurgingCompanies() []uint32 {
+	if x != nil {
+		return x.PurgingCompanies
+	}
+	return nil
+}
+
 var File_cordon_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_ledger_proto_rawDesc = "" +
@@ -1823,7 +1896,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
 	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
 	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\x12*\n" +
-	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"\xe6\x02\n" +
+	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"\xb0\x03\n" +
 	"\x0fHeaderExtension\x127\n" +
 	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\x12)\n" +
 	"\x10timed_checkpoint\x18# \x01(\bR\x0ftimedCheckpoint\x12!\n" +
@@ -1833,7 +1906,8 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"membership\x18! \x01(\v2\x15.cordon.v1.MembershipR\n" +
 	"membership\x129\n" +
 	"\fvector_delta\x18& \x01(\v2\x16.cordon.v1.VectorDeltaR\vvectorDelta\x12.\n" +
-	"\brestarts\x18' \x03(\v2\x12.cordon.v1.RestartR\brestarts\"M\n" +
+	"\brestarts\x18' \x03(\v2\x12.cordon.v1.RestartR\brestarts\x12H\n" +
+	"\x11version_retention\x18\" \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\"M\n" +
 	"\n" +
 	"Membership\x12'\n" +
 	"\x0fremoved_members\x18\x01 \x03(\rR\x0eremovedMembers\x12\x16\n" +
@@ -1921,7 +1995,11 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\fattestations\x18\x02 \x03(\v2\x14.cordon.v1.SignatureR\fattestations\x12+\n" +
 	"\x11release_signature\x18\x03 \x01(\fR\x10releaseSignature\x124\n" +
 	"\x16release_key_generation\x18\n" +
-	" \x01(\rR\x14releaseKeyGenerationB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	" \x01(\rR\x14releaseKeyGeneration\"u\n" +
+	"\x10VersionRetention\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x04R\aseconds\x12+\n" +
+	"\x11purging_companies\x18\x03 \x03(\rR\x10purgingCompaniesB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_ledger_proto_rawDescOnce sync.Once
@@ -1935,7 +2013,7 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
 	(*EnvelopeExtension)(nil), // 1: cordon.v1.EnvelopeExtension
@@ -1958,6 +2036,7 @@ var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Bundle)(nil),            // 18: cordon.v1.Bundle
 	(*SubmissionReplies)(nil), // 19: cordon.v1.SubmissionReplies
 	(*StableCheckpoint)(nil),  // 20: cordon.v1.StableCheckpoint
+	(*VersionRetention)(nil),  // 21: cordon.v1.VersionRetention
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
@@ -1967,14 +2046,15 @@ var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	7,  // 4: cordon.v1.HeaderExtension.membership:type_name -> cordon.v1.Membership
 	8,  // 5: cordon.v1.HeaderExtension.vector_delta:type_name -> cordon.v1.VectorDelta
 	9,  // 6: cordon.v1.HeaderExtension.restarts:type_name -> cordon.v1.Restart
-	13, // 7: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	19, // 8: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
-	13, // 9: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	21, // 7: cordon.v1.HeaderExtension.version_retention:type_name -> cordon.v1.VersionRetention
+	13, // 8: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
+	19, // 9: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	13, // 10: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_ledger_proto_init() }
@@ -1988,7 +2068,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

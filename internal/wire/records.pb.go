@@ -87,8 +87,13 @@ type IndexRun struct {
 	Level uint32 `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`
 	// Every entry that was dropped from it is expired at this time, in seconds.
 	ExpiryHorizon uint64 `protobuf:"varint,10,opt,name=expiry_horizon,json=expiryHorizon,proto3" json:"expiry_horizon,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The height of the base whose versions it omits, or zero.
+	BaseHeight uint64 `protobuf:"varint,11,opt,name=base_height,json=baseHeight,proto3" json:"base_height,omitempty"`
+	// With a base: the lowest offset that an entry points to, or zero, and the highest one that an omitted entry did.
+	MinKeptOffset    int64 `protobuf:"varint,12,opt,name=min_kept_offset,json=minKeptOffset,proto3" json:"min_kept_offset,omitempty"`
+	MaxOmittedOffset int64 `protobuf:"varint,13,opt,name=max_omitted_offset,json=maxOmittedOffset,proto3" json:"max_omitted_offset,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *IndexRun) Reset() {
@@ -156,6 +161,27 @@ func (x *IndexRun) GetExpiryHorizon() uint64 {
 	return 0
 }
 
+func (x *IndexRun) GetBaseHeight() uint64 {
+	if x != nil {
+		return x.BaseHeight
+	}
+	return 0
+}
+
+func (x *IndexRun) GetMinKeptOffset() int64 {
+	if x != nil {
+		return x.MinKeptOffset
+	}
+	return 0
+}
+
+func (x *IndexRun) GetMaxOmittedOffset() int64 {
+	if x != nil {
+		return x.MaxOmittedOffset
+	}
+	return 0
+}
+
 var File_cordon_v1_records_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_records_proto_rawDesc = "" +
@@ -163,14 +189,18 @@ const file_cordon_v1_records_proto_rawDesc = "" +
 	"\x17cordon/v1/records.proto\x12\tcordon.v1\"T\n" +
 	"\rIndexManifest\x12'\n" +
 	"\x04runs\x18\x01 \x03(\v2\x13.cordon.v1.IndexRunR\x04runs\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\fR\bprogress\"\xa8\x01\n" +
+	"\bprogress\x18\x02 \x01(\fR\bprogress\"\x9f\x02\n" +
 	"\bIndexRun\x12#\n" +
 	"\rtable_numbers\x18\x01 \x03(\x04R\ftableNumbers\x12\x17\n" +
 	"\alog_end\x18\x02 \x01(\x03R\x06logEnd\x12!\n" +
 	"\fmax_position\x18\x03 \x01(\x04R\vmaxPosition\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\rR\x05level\x12%\n" +
 	"\x0eexpiry_horizon\x18\n" +
-	" \x01(\x04R\rexpiryHorizonB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	" \x01(\x04R\rexpiryHorizon\x12\x1f\n" +
+	"\vbase_height\x18\v \x01(\x04R\n" +
+	"baseHeight\x12&\n" +
+	"\x0fmin_kept_offset\x18\f \x01(\x03R\rminKeptOffset\x12,\n" +
+	"\x12max_omitted_offset\x18\r \x01(\x03R\x10maxOmittedOffsetB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_records_proto_rawDescOnce sync.Once

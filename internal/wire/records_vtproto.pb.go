@@ -100,6 +100,21 @@ func (m *IndexRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxOmittedOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOmittedOffset))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.MinKeptOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinKeptOffset))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.BaseHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseHeight))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ExpiryHorizon != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryHorizon))
 		i--
@@ -187,6 +202,15 @@ func (m *IndexRun) SizeVT() (n int) {
 	}
 	if m.ExpiryHorizon != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryHorizon))
+	}
+	if m.BaseHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseHeight))
+	}
+	if m.MinKeptOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinKeptOffset))
+	}
+	if m.MaxOmittedOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxOmittedOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -488,6 +512,63 @@ func (m *IndexRun) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiryHorizon |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseHeight", wireType)
+			}
+			m.BaseHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinKeptOffset", wireType)
+			}
+			m.MinKeptOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinKeptOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOmittedOffset", wireType)
+			}
+			m.MaxOmittedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOmittedOffset |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -807,6 +888,63 @@ func (m *IndexRun) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiryHorizon |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseHeight", wireType)
+			}
+			m.BaseHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinKeptOffset", wireType)
+			}
+			m.MinKeptOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinKeptOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOmittedOffset", wireType)
+			}
+			m.MaxOmittedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOmittedOffset |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -128,6 +128,8 @@ const (
 	Reason_REASON_KEY_NOT_CLAIMED Reason = 40
 	// Since format 3: the transaction would write to a closed collection.
 	Reason_REASON_COLLECTION_CLOSED Reason = 55
+	// Since format 3: a query, or the receipt of a retry, needs a position that the retention has passed.
+	Reason_REASON_HISTORY_PRUNED Reason = 61
 )
 
 // Enum value maps for Reason.
@@ -165,6 +167,7 @@ var (
 		426: "REASON_CLIENT_TOO_OLD",
 		40:  "REASON_KEY_NOT_CLAIMED",
 		55:  "REASON_COLLECTION_CLOSED",
+		61:  "REASON_HISTORY_PRUNED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":             0,
@@ -199,6 +202,7 @@ var (
 		"REASON_CLIENT_TOO_OLD":          426,
 		"REASON_KEY_NOT_CLAIMED":         40,
 		"REASON_COLLECTION_CLOSED":       55,
+		"REASON_HISTORY_PRUNED":          61,
 	}
 )
 
@@ -334,9 +338,11 @@ type Result struct {
 	ClockEra uint32 `protobuf:"varint,14,opt,name=clock_era,json=clockEra,proto3" json:"clock_era,omitempty"`
 	// Since format 2: the refusal holds only for the contract versions that this copy names. It is not recorded and has
 	// no proof, since the transaction may have executed, or may still, under other versions.
-	Provisional   bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Provisional bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// With REASON_HISTORY_PRUNED, the earliest position that can be read.
+	EarliestPosition uint64 `protobuf:"varint,20,opt,name=earliest_position,json=earliestPosition,proto3" json:"earliest_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -444,6 +450,13 @@ func (x *Result) GetProvisional() bool {
 		return x.Provisional
 	}
 	return false
+}
+
+func (x *Result) GetEarliestPosition() uint64 {
+	if x != nil {
+		return x.EarliestPosition
+	}
+	return 0
 }
 
 // KeyHolder describes the transaction that had an idempotency key before a KeyClaim.
@@ -1094,7 +1107,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"ciphertext\x12\x1b\n" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x05 \x01(\fR\tpublicKey\"\xb2\x03\n" +
+	"public_key\x18\x05 \x01(\fR\tpublicKey\"\xdf\x03\n" +
 	"\x06Result\x12,\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x12.cordon.v1.VerdictR\averdict\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.cordon.v1.ReasonR\x06reason\x12'\n" +
@@ -1108,7 +1121,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\n" +
 	"client_key\x18\t \x01(\fR\tclientKey\x12\x1b\n" +
 	"\tclock_era\x18\x0e \x01(\rR\bclockEra\x12 \n" +
-	"\vprovisional\x18\x0f \x01(\bR\vprovisional\";\n" +
+	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12+\n" +
+	"\x11earliest_position\x18\x14 \x01(\x04R\x10earliestPosition\";\n" +
 	"\tKeyHolder\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\"\xbb\x03\n" +
@@ -1171,7 +1185,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x18\n" +
-	"\x14VERDICT_NOT_EXECUTED\x10\x03*\x92\a\n" +
+	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xad\a\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x18\n" +
@@ -1205,7 +1219,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x18REASON_VALUES_NOT_STAGED\x10/\x12\x1a\n" +
 	"\x15REASON_CLIENT_TOO_OLD\x10\xaa\x03\x12\x1a\n" +
 	"\x16REASON_KEY_NOT_CLAIMED\x10(\x12\x1c\n" +
-	"\x18REASON_COLLECTION_CLOSED\x107B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x18REASON_COLLECTION_CLOSED\x107\x12\x19\n" +
+	"\x15REASON_HISTORY_PRUNED\x10=B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_reply_proto_rawDescOnce sync.Once

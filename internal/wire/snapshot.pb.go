@@ -103,8 +103,11 @@ type Snapshot struct {
 	// The cost at which the first chunks end.
 	ChunkCost uint64 `protobuf:"varint,5,opt,name=chunk_cost,json=chunkCost,proto3" json:"chunk_cost,omitempty"`
 	// The Merkle root of the chunks' hashes, and their total cost. A pending snapshot has neither.
-	Root          []byte `protobuf:"bytes,6,opt,name=root,proto3" json:"root,omitempty"`
-	Cost          uint64 `protobuf:"varint,7,opt,name=cost,proto3" json:"cost,omitempty"`
+	Root []byte `protobuf:"bytes,6,opt,name=root,proto3" json:"root,omitempty"`
+	Cost uint64 `protobuf:"varint,7,opt,name=cost,proto3" json:"cost,omitempty"`
+	// Set in a base, which includes the genesis and replaces all blocks through height. Its log_seconds and log_cost
+	// are those of the later checkpoint that scheduled it.
+	Base          *BaseOrigin `protobuf:"bytes,8,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +189,13 @@ func (x *Snapshot) GetCost() uint64 {
 		return x.Cost
 	}
 	return 0
+}
+
+func (x *Snapshot) GetBase() *BaseOrigin {
+	if x != nil {
+		return x.Base
+	}
+	return nil
 }
 
 // SnapshotChunk is what an executor stores of a chunk that it has computed.
@@ -273,9 +283,15 @@ type HistoryState struct {
 	// Absent once the history is complete.
 	Gap *HistoryGap `protobuf:"bytes,1,opt,name=gap,proto3" json:"gap,omitempty"`
 	// The parts of the value log that were written while a gap existed, oldest first.
-	LogRanges     []*LogRange `protobuf:"bytes,2,rep,name=log_ranges,json=logRanges,proto3" json:"log_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogRanges []*LogRange `protobuf:"bytes,2,rep,name=log_ranges,json=logRanges,proto3" json:"log_ranges,omitempty"`
+	// With an installed base: the offset from which the value log must exist.
+	LogStart int64 `protobuf:"varint,3,opt,name=log_start,json=logStart,proto3" json:"log_start,omitempty"`
+	// The height of the last base before which no shard and no dependent reads any more.
+	ReleasedHeight uint64 `protobuf:"varint,4,opt,name=released_height,json=releasedHeight,proto3" json:"released_height,omitempty"`
+	// No file holds a version that was replaced at or before this position.
+	ErasedPosition uint64 `protobuf:"varint,5,opt,name=erased_position,json=erasedPosition,proto3" json:"erased_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HistoryState) Reset() {
@@ -320,6 +336,27 @@ func (x *HistoryState) GetLogRanges() []*LogRange {
 		return x.LogRanges
 	}
 	return nil
+}
+
+func (x *HistoryState) GetLogStart() int64 {
+	if x != nil {
+		return x.LogStart
+	}
+	return 0
+}
+
+func (x *HistoryState) GetReleasedHeight() uint64 {
+	if x != nil {
+		return x.ReleasedHeight
+	}
+	return 0
+}
+
+func (x *HistoryState) GetErasedPosition() uint64 {
+	if x != nil {
+		return x.ErasedPosition
+	}
+	return 0
 }
 
 // HistoryGap names the blocks that an executor lacks before an installed snapshot.
@@ -577,6 +614,175 @@ func (x *LogRange) GetEnd() int64 {
 	return 0
 }
 
+// BaseOrigin describes the checkpoint that scheduled a base. No read of this state or a later one goes below the base.
+type BaseOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	TimestampNs   int64                  `protobuf:"varint,2,opt,name=timestamp_ns,json=timestampNs,proto3" json:"timestamp_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BaseOrigin) Reset() {
+	*x = BaseOrigin{}
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseOrigin) ProtoMessage() {}
+
+func (x *BaseOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseOrigin.ProtoReflect.Descriptor instead.
+func (*BaseOrigin) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BaseOrigin) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *BaseOrigin) GetTimestampNs() int64 {
+	if x != nil {
+		return x.TimestampNs
+	}
+	return 0
+}
+
+// VersionHorizon is the system record that says which positions can be read. It is equal on all shards of all members.
+type VersionHorizon struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent while every position can be read.
+	Earliest *HorizonPoint `protobuf:"bytes,1,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	// The later values of earliest, oldest first.
+	Candidates    []*HorizonPoint `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionHorizon) Reset() {
+	*x = VersionHorizon{}
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionHorizon) ProtoMessage() {}
+
+func (x *VersionHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionHorizon.ProtoReflect.Descriptor instead.
+func (*VersionHorizon) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *VersionHorizon) GetEarliest() *HorizonPoint {
+	if x != nil {
+		return x.Earliest
+	}
+	return nil
+}
+
+func (x *VersionHorizon) GetCandidates() []*HorizonPoint {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+// HorizonPoint is the end of a block, and the log time of its child.
+type HorizonPoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	LogTimeNs     int64                  `protobuf:"varint,3,opt,name=log_time_ns,json=logTimeNs,proto3" json:"log_time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HorizonPoint) Reset() {
+	*x = HorizonPoint{}
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HorizonPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HorizonPoint) ProtoMessage() {}
+
+func (x *HorizonPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HorizonPoint.ProtoReflect.Descriptor instead.
+func (*HorizonPoint) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HorizonPoint) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *HorizonPoint) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *HorizonPoint) GetLogTimeNs() int64 {
+	if x != nil {
+		return x.LogTimeNs
+	}
+	return 0
+}
+
 var File_cordon_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_snapshot_proto_rawDesc = "" +
@@ -587,7 +793,7 @@ const file_cordon_v1_snapshot_proto_rawDesc = "" +
 	"\tcertified\x18\x02 \x01(\v2\x13.cordon.v1.SnapshotR\tcertified\x12-\n" +
 	"\apending\x18\x03 \x01(\v2\x13.cordon.v1.SnapshotR\apending\x12 \n" +
 	"\fdue_log_cost\x18\x04 \x01(\x04R\n" +
-	"dueLogCost\"\xc1\x01\n" +
+	"dueLogCost\"\xec\x01\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
@@ -597,17 +803,21 @@ const file_cordon_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"chunk_cost\x18\x05 \x01(\x04R\tchunkCost\x12\x12\n" +
 	"\x04root\x18\x06 \x01(\fR\x04root\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x04R\x04cost\"\x90\x01\n" +
+	"\x04cost\x18\a \x01(\x04R\x04cost\x12)\n" +
+	"\x04base\x18\b \x01(\v2\x15.cordon.v1.BaseOriginR\x04base\"\x90\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x04R\x04cost\x12\x19\n" +
 	"\bnext_key\x18\x03 \x01(\fR\anextKey\x12#\n" +
 	"\rnext_position\x18\x04 \x01(\x04R\fnextPosition\x12\x17\n" +
-	"\alog_end\x18\x05 \x01(\x03R\x06logEnd\"k\n" +
+	"\alog_end\x18\x05 \x01(\x03R\x06logEnd\"\xda\x01\n" +
 	"\fHistoryState\x12'\n" +
 	"\x03gap\x18\x01 \x01(\v2\x15.cordon.v1.HistoryGapR\x03gap\x122\n" +
 	"\n" +
-	"log_ranges\x18\x02 \x03(\v2\x13.cordon.v1.LogRangeR\tlogRanges\"\xac\x02\n" +
+	"log_ranges\x18\x02 \x03(\v2\x13.cordon.v1.LogRangeR\tlogRanges\x12\x1b\n" +
+	"\tlog_start\x18\x03 \x01(\x03R\blogStart\x12'\n" +
+	"\x0freleased_height\x18\x04 \x01(\x04R\x0ereleasedHeight\x12'\n" +
+	"\x0ferased_position\x18\x05 \x01(\x04R\x0eerasedPosition\"\xac\x02\n" +
 	"\n" +
 	"HistoryGap\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.cordon.v1.SnapshotR\bsnapshot\x12\x1f\n" +
@@ -628,7 +838,20 @@ const file_cordon_v1_snapshot_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\"2\n" +
 	"\bLogRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03endB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x03end\x18\x02 \x01(\x03R\x03end\"K\n" +
+	"\n" +
+	"BaseOrigin\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
+	"\ftimestamp_ns\x18\x02 \x01(\x03R\vtimestampNs\"~\n" +
+	"\x0eVersionHorizon\x123\n" +
+	"\bearliest\x18\x01 \x01(\v2\x17.cordon.v1.HorizonPointR\bearliest\x127\n" +
+	"\n" +
+	"candidates\x18\x02 \x03(\v2\x17.cordon.v1.HorizonPointR\n" +
+	"candidates\"b\n" +
+	"\fHorizonPoint\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
+	"\vlog_time_ns\x18\x03 \x01(\x03R\tlogTimeNsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_snapshot_proto_rawDescOnce sync.Once
@@ -642,7 +865,7 @@ func file_cordon_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_snapshot_proto_rawDescData
 }
 
-var file_cordon_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cordon_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cordon_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotSchedule)(nil), // 0: cordon.v1.SnapshotSchedule
 	(*Snapshot)(nil),         // 1: cordon.v1.Snapshot
@@ -652,24 +875,30 @@ var file_cordon_v1_snapshot_proto_goTypes = []any{
 	(*BlockRange)(nil),       // 5: cordon.v1.BlockRange
 	(*ChainPoint)(nil),       // 6: cordon.v1.ChainPoint
 	(*LogRange)(nil),         // 7: cordon.v1.LogRange
+	(*BaseOrigin)(nil),       // 8: cordon.v1.BaseOrigin
+	(*VersionHorizon)(nil),   // 9: cordon.v1.VersionHorizon
+	(*HorizonPoint)(nil),     // 10: cordon.v1.HorizonPoint
 }
 var file_cordon_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: cordon.v1.SnapshotSchedule.certified:type_name -> cordon.v1.Snapshot
 	1,  // 1: cordon.v1.SnapshotSchedule.pending:type_name -> cordon.v1.Snapshot
-	4,  // 2: cordon.v1.HistoryState.gap:type_name -> cordon.v1.HistoryGap
-	7,  // 3: cordon.v1.HistoryState.log_ranges:type_name -> cordon.v1.LogRange
-	1,  // 4: cordon.v1.HistoryGap.snapshot:type_name -> cordon.v1.Snapshot
-	6,  // 5: cordon.v1.HistoryGap.base:type_name -> cordon.v1.ChainPoint
-	6,  // 6: cordon.v1.HistoryGap.last:type_name -> cordon.v1.ChainPoint
-	5,  // 7: cordon.v1.HistoryGap.missing_ranges:type_name -> cordon.v1.BlockRange
-	6,  // 8: cordon.v1.HistoryGap.snapshot_end:type_name -> cordon.v1.ChainPoint
-	6,  // 9: cordon.v1.BlockRange.base:type_name -> cordon.v1.ChainPoint
-	6,  // 10: cordon.v1.BlockRange.last:type_name -> cordon.v1.ChainPoint
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 2: cordon.v1.Snapshot.base:type_name -> cordon.v1.BaseOrigin
+	4,  // 3: cordon.v1.HistoryState.gap:type_name -> cordon.v1.HistoryGap
+	7,  // 4: cordon.v1.HistoryState.log_ranges:type_name -> cordon.v1.LogRange
+	1,  // 5: cordon.v1.HistoryGap.snapshot:type_name -> cordon.v1.Snapshot
+	6,  // 6: cordon.v1.HistoryGap.base:type_name -> cordon.v1.ChainPoint
+	6,  // 7: cordon.v1.HistoryGap.last:type_name -> cordon.v1.ChainPoint
+	5,  // 8: cordon.v1.HistoryGap.missing_ranges:type_name -> cordon.v1.BlockRange
+	6,  // 9: cordon.v1.HistoryGap.snapshot_end:type_name -> cordon.v1.ChainPoint
+	6,  // 10: cordon.v1.BlockRange.base:type_name -> cordon.v1.ChainPoint
+	6,  // 11: cordon.v1.BlockRange.last:type_name -> cordon.v1.ChainPoint
+	10, // 12: cordon.v1.VersionHorizon.earliest:type_name -> cordon.v1.HorizonPoint
+	10, // 13: cordon.v1.VersionHorizon.candidates:type_name -> cordon.v1.HorizonPoint
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_snapshot_proto_init() }
@@ -683,7 +912,7 @@ func file_cordon_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_snapshot_proto_rawDesc), len(file_cordon_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

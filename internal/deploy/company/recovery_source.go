@@ -97,6 +97,7 @@ func findExclusiveChange(approvals []*wire.ChangeApproval, change *ledger.Change
 	for index, approval := range approvals {
 		held, err := ledger.ParseChange(approval.GetChange())
 		if err == nil && held.Collection == change.Collection && held.KeyEpoch == change.KeyEpoch && held.AddedDependency == change.AddedDependency &&
+			held.GetVersionRetention().GetRevision() == change.GetVersionRetention().GetRevision() &&
 			(held.KeyEpoch != 0 || held.FormatVersion == change.FormatVersion && held.GetMembership().IsEqual(change.GetMembership())) {
 			return index, held
 		}

@@ -73,6 +73,8 @@ func describeChange(change *ledger.Change) string {
 	switch {
 	case change.GetMembership() != nil:
 		return "a change of membership"
+	case change.GetVersionRetention() != nil:
+		return fmt.Sprintf("retention revision %d", change.GetVersionRetention().Revision)
 	case change.KeyEpoch != 0:
 		return fmt.Sprintf("key epoch %d", change.KeyEpoch)
 	case change.IsFormatChange():

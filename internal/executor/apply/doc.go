@@ -12,6 +12,7 @@
 //	budget.go       shares the write and reply budgets among clients
 //	contracts.go    runs approvals and keeps their write markers
 //	step_debt.go    limits each client's steps over log time
+//	horizon.go      moves the earliest readable position
 //	revocations.go  refuses revoked clients, and stores revocations
 //
 // Invariants:

@@ -69,6 +69,7 @@ func (l Loader) loadUnexpiredRecord(name []byte, position, logSeconds uint64) (r
 func (r *Run) loadCurrentExpiring(key plan.Key) (*wire.Value, error) {
 	header, values := r.Block.Header, make([]*wire.Value, 1)
 	state := Snapshot{Position: header.FirstPosition - 1, Rules: header.GetRules(), logSeconds: header.GetLogSeconds()}
+	state.earliestPosition = r.GetEarliest().GetPosition()
 	err := r.loader.includeWrites(r).loadBatch([]plan.Key{key}, values, state)
 	return values[0], err
 }
@@ -96,7 +97,7 @@ func (l Loader) reloadExpiring(keys []plan.Key, values []*wire.Value, position u
 		values[index] = unwrittenValue
 		if err == nil && loadRecord.Position == position+1 {
 			loadedPosition, _ := binary.Uvarint(loadRecord.Data)
-			values[index], err = l.loadExpiringVersion(key.Name, loadedPosition)
+			values[index], err = l.loadExpiringVersion(key.Name, loadedPosition, position)
 		}
 		if err != nil {
 			return err
@@ -105,9 +106,9 @@ func (l Loader) reloadExpiring(keys []plan.Key, values []*wire.Value, position u
 	return nil
 }
 
-// loadExpiringVersion returns the version of an expiring record that was written at position.
-func (l Loader) loadExpiringVersion(name []byte, position uint64) (*wire.Value, error) {
-	indexed, err := l.Store.GetRecord(uint64(l.Collection), records.NamespaceExpiring, name, position)
+// loadExpiringVersion returns the version of an expiring record that was written at position, and was the newest at readPosition.
+func (l Loader) loadExpiringVersion(name []byte, position, readPosition uint64) (*wire.Value, error) {
+	indexed, err := l.Store.GetRecord(uint64(l.Collection), records.NamespaceExpiring, name, readPosition)
 	if err != nil || indexed.Position == position {
 		return &wire.Value{Exists: true, Data: indexed.Data, Position: position}, err
 	}
@@ -127,7 +128,7 @@ func (l Loader) loadExpiringVersion(name []byte, position uint64) (*wire.Value, 
 // loadWritesOfPosition returns the writes of the block with position, by a binary search of the stored block records.
 func (l Loader) loadWritesOfPosition(position uint64) ([]*wire.RecordWrite, error) {
 	// The height in a request is untrusted, so it does not bound the search.
-	low, high := uint64(1), uint64(math.MaxInt64)
+	low, high := max(l.Store.GetBase(uint64(l.Collection)).GetHeight(), 1), uint64(math.MaxInt64)
 	for low < high {
 		middle := high - (high-low)/2
 		header, found, err := l.loadHeader(middle)

@@ -42,6 +42,8 @@ type Snapshot struct {
 	logSeconds         uint64
 	unexpiredPositions map[string]uint64
 	isExecuted         bool
+	// earliestPosition is that of the horizon before the block.
+	earliestPosition uint64
 	// readBytes, if set, is increased by the size of each value that is read.
 	readBytes *int
 }
@@ -62,7 +64,11 @@ type Loader struct {
 // LoadEncodedValues returns the bytes that this shard sent to another for the cross section that starts
 // after state, and the size of all values that it read for them.
 func (l Loader) LoadEncodedValues(list plan.LoadList, isRequested []bool, state Snapshot) (_ []byte, readBytes int, _ error) {
-	state.isExecuted, state.readBytes = true, &readBytes
+	horizon, err := l.LoadHorizon(state.Position)
+	if err != nil {
+		return nil, 0, err
+	}
+	state.isExecuted, state.readBytes, state.earliestPosition = true, &readBytes, horizon.Earliest.GetPosition()
 	values, err := l.loadValues(list, state)
 	return encodeValues(values, func(index int) bool { return isRequested[index] }), readBytes, err
 }
@@ -191,6 +197,7 @@ func (l Loader) loadBatch(keys []plan.Key, values []*wire.Value, state Snapshot)
 			*state.readBytes += len(value.Data)
 		}
 	}
+	state.pruneExpiring(keys, values)
 	state.hideExpired(keys, values)
 	return nil
 }

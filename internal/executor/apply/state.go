@@ -51,8 +51,12 @@ type Run struct {
 	// Answers and Events are complete after the cross section, which only appends to Answers.
 	Answers []Answer
 	Events  []byte
+	// StartsHorizonStep is set after the cross section if this block may later be the first one that is retained.
+	StartsHorizonStep bool
 
 	state *State
+	// horizon is nil if the collection has never had a version retention.
+	horizon *wire.VersionHorizon
 	// loader reads the state after the parent block.
 	loader Loader
 	cross  sectionRun
@@ -121,7 +125,14 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 	if err := r.writeClientIndex(unstored); err != nil {
 		return nil, err
 	}
-	err := r.executeShardSection(parent)
+	var err error
+	if header.VersionRetention != nil {
+		if r.horizon, err = r.loader.LoadHorizon(parent.Position); err != nil {
+			return nil, err
+		}
+		parent.earliestPosition = r.GetEarliest().GetPosition()
+	}
+	err = r.executeShardSection(parent)
 	if err == nil {
 		err = r.loadCrossValues(parent)
 	}
@@ -204,6 +215,7 @@ func (r *Run) RunCrossSection(incoming [][]byte) error {
 	if key, data := r.changes.BuildSummary(header); key != nil {
 		r.addWrite(records.NamespaceSummary, key, header.GetLastPosition(), data)
 	}
+	r.advanceHorizon()
 	// A chain of loaders would retain every earlier run.
 	r.loader.unstored = nil
 	r.Events = r.changes.GetEvents()

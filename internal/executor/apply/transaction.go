@@ -20,6 +20,7 @@ func (r *Run) executeSection(s *sectionRun) error {
 			return err
 		}
 		if t.Opened.Submission.GetReplyingCluster() == r.state.cluster {
+			r.hidePrunedAnswer(&answer)
 			// Applying the budget now releases the results of calls, which alias no loaded value.
 			r.replyBudget.ChargeReply(&answer)
 			r.Answers = append(r.Answers, answer)

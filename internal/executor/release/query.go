@@ -73,15 +73,21 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 		} else {
 			source.Restarts = header.Restarts
 		}
+		if source.EarliestPosition, err = storage.loadEarliestPosition(source.Horizon); err != nil {
+			return err
+		}
 		source.ResolveStamp = (&stampResolver{builder: b, collection: storage.collection}).resolveStamp
 		if header.GetRules().HidesUnreadablePositions {
 			source.FilterVector = a.Transaction.Opened.NewVectorFilter(storage.collection).FilterVector
 		}
 		a.Result, err = budget.SelectBudget(request, reserve).Answer(request, source)
-		if errors.Is(err, apply.ErrOutsideScope) {
+		switch {
+		case errors.Is(err, apply.ErrOutsideScope):
 			// The verdict tells this from an invalid credential, which says nothing about the idempotency key.
 			a.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: wire.Reason_REASON_UNAUTHORIZED}
-		} else if err != nil {
+		case errors.Is(err, errOutcomePruned):
+			a.Result = query.BuildPrunedResult(source.EarliestPosition)
+		case err != nil:
 			return fmt.Errorf("query at position %d: %w", a.Position, err)
 		}
 	}
@@ -99,6 +105,16 @@ type queryStorage struct {
 	namespace records.Namespace
 	// blocks is nil until the first LoadChanges.
 	blocks *records.BlockReader
+	// horizon is set by loadEarliestPosition.
+	horizon *wire.VersionHorizon
+}
+
+var errOutcomePruned = errors.New("the outcome precedes the earliest position")
+
+// loadEarliestPosition uses the horizon as of position, so the result does not depend on how far a dependency has executed.
+func (s *queryStorage) loadEarliestPosition(position uint64) (_ uint64, err error) {
+	s.horizon, err = apply.Loader{Store: s.builder.Store, Collection: s.collection.ID}.LoadHorizon(position)
+	return s.horizon.GetEarliest().GetPosition(), err
 }
 
 func (s *queryStorage) iterateVersions(namespace records.Namespace, start, end []byte, read func(query.Iterator)) error {
@@ -158,6 +174,9 @@ func (s *queryStorage) LoadOutcome(idempotencyKey []byte, position uint64) ([]by
 	)
 	if outcome == nil {
 		return nil, err
+	}
+	if outcome.Position <= s.horizon.GetEarliest().GetPosition() {
+		return nil, errOutcomePruned
 	}
 	positions, err := s.builder.loadDependencyPositions(outcome.Position, s.header)
 	disclosed := &wire.Outcome{

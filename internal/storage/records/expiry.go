@@ -91,3 +91,21 @@ func (b *runBuilder) dropIfExpired(entry *kv.Entry) (isDropped bool) {
 	b.result.ExpiryHorizon = max(b.result.ExpiryHorizon, expirySeconds+1)
 	return true
 }
+
+// The lengths of keys in NamespaceExpiring by which PruneExpiring recognizes the records that may hold users' values.
+const (
+	OutcomeKeyBytes = 20
+	StagedKeyBytes  = 36
+)
+
+// PruneExpiring returns what a base keeps of an expiring record: an outcome without its result, and no staged values.
+// The result may alias data, and pruning it again does not change it.
+func PruneExpiring(key, data []byte) (pruned []byte, isKept bool) {
+	var outcome wire.Outcome
+	expirySeconds, encoded := CutExpiry(data)
+	if len(key) != OutcomeKeyBytes || outcome.UnmarshalVTUnsafe(encoded) != nil || outcome.IsFence || outcome.Result == nil && outcome.WrittenValues == nil {
+		return data, len(key) != StagedKeyBytes
+	}
+	outcome.Result, outcome.WrittenValues = nil, nil
+	return wire.AppendEncoded(AppendExpiry(nil, expirySeconds), &outcome), true
+}
