@@ -54,3 +54,7 @@ The cross-cluster p99 of about 520 ms at 40,000 tx/s is a regression too. It beg
 The likely cause is that the block budget took other tenants for an overload, and requested intervals of 500 ms. That is unconfirmed, because the
 traffic counters omitted all message types above 62, the budget's among them. They now count those. With about 20 active collections, lateness must now last
 300 ms instead of 100. That has not run there either.
+
+## The full topology, repeated
+
+**Question.** Which transactions make up the cross-cluster tail, and did the two changes above remove it and the collapse? Neither failure appears on one machine or on 66.
