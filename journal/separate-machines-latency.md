@@ -58,3 +58,19 @@ traffic counters omitted all message types above 62, the budget's among them. Th
 ## The full topology, repeated
 
 **Question.** Which transactions make up the cross-cluster tail, and did the two changes above remove it and the collapse? Neither failure appears on one machine or on 66.
+
+**Method.** As above, with 8bc0756, one run, and `--part-companies`. The ranges cover the seven generators. Every receipt was verified, and nothing was dropped, but
+**the history was not checked**. The steps above 40,000 tx/s did not run, so the collapse is still untested.
+
+| Offered tx/s | Local p50 / p99, ms | Cross-cluster | Longest commit gap |
+|---|---|---|---|
+| 10,000 | 51-73 / 105-152 | 57-72 / 112-136 | 214 |
+| 40,000 | 69-107 / 123-237 | 73-114 / 166-288 | 279 |
+| The same, a node of each tier killed in every cluster | 88-178 / 145-281 | 99-204 / 250-431 | 592 |
+| The same, while they return | 81-122 / 135-565 | 92-145 / 379-469 | 443 |
+
+The tail of 500 ms is gone. At 40,000 tx/s the median orderer delivered 400 blocks and made 2,970 socket writes a second, on 0.48 cores, and its kernel used as much again.
+Ordering took 36 ms at the median and 101 at the p99. A filter had a certified reply after 10 and 30 ms, but its deadline was 33 and 43. The returning executors started 644 state transfers.
+
+Two mistakes cost the rest of the trial. We set strict `rp_filter` on every interface, which a virtual network does not need, and it dropped all tunnelled packets for ten minutes.
+Then the second run's start time had passed when its command arrived, and we released the machines without reading that result or collecting the histories.
