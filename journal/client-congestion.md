@@ -61,9 +61,9 @@ time, 1,200 transactions took 6,003 copies and 2.44 s before, and take 1,337 and
 ## One byte window
 
 Only requests above 64 KiB counted against a byte window, the queue was strictly oldest first, and a missed deadline started an overload
-mode of one minute. Each of the three caused a bug: [small puts ended as unknown](bug-abandoned-uploads-stall-small-writes.md),
-[large reads held back a small put](bug-large-reads-time-out-small-requests.md), and
-[a short deadline was never sent](bug-one-timeout-blocks-large-transactions.md).
+mode of one minute. Each of the three caused a bug: [small puts ended as unknown](bugs/timer-guesses/abandoned-uploads-stall-small-writes.md),
+[large reads held back a small put](bugs/timer-guesses/large-reads-time-out-small-requests.md), and
+[a short deadline was never sent](bugs/timer-guesses/one-timeout-blocks-large-transactions.md).
 
 Every request now counts, with its reserved replies. Size classes share the queue by start-time fair queueing. There is no mode: a call
 is sent unless the bytes ahead of it would take 4 s, or half of its remaining time.

@@ -50,7 +50,7 @@ limit; the next 63 ms. None allocated more than 55 MB, garbage included. One opt
 the interpreter lets a tiny float be compared as an exact fraction, 104 ms per call until its charge was doubled.
 `FuzzContract` ran 2.6 million inputs and `FuzzCallsAndApprovals` 0.9 million, without a finding.
 Of four later one-minute runs of `FuzzContract`, one reported a failure as its time ended. It saved no input, and its
-message was not kept; the three after it, from the same corpus, passed. See [the probable cause](bug-timed-fuzz-run-fails.md).
+message was not kept; the three after it, from the same corpus, passed. See [the probable cause](bugs/library-assumptions/timed-fuzz-run-fails.md).
 
 ## Keys and upgrades
 

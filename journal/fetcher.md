@@ -5,8 +5,8 @@
 An orderer had eight mechanisms that fetched data: blocks, blocks "in turns", a proposal's batches, offered batches, committed private
 batches, a follower's further sources, anchors and history. Each sent a request for a whole message and guessed from its own timer whether
 the peer was slow or silent. A short timer requested again what was still in transit, and the copies filled the link. A long one helped a
-faulty peer. Nine journal entries, from [the first](bug-catch-up-refetches-same-blocks.md) to
-[the last](bug-several-collections-keep-member-behind.md), fixed one case each, and six expected failures remained.
+faulty peer. Nine journal entries, from [the first](bugs/timer-guesses/catch-up-refetches-same-blocks.md) to
+[the last](bugs/timer-guesses/several-collections-keep-member-behind.md), fixed one case each, and six expected failures remained.
 
 ## Decision
 

@@ -19,4 +19,4 @@ A transaction that writes none of the outcome's shards meets the SDK's fence ins
 
 **Review.** An independent model-written review found that a fence got the new reason too, which could end an applied transaction's retry as not sent. That is fixed.
 
-That review also found [a forged refusal](bug-forged-refusal.md) in every format.
+That review also found [a forged refusal](bugs/unverified-peer/forged-refusal.md) in every format.

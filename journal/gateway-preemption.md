@@ -34,7 +34,7 @@ Slots use the same mechanism, so each set of shards can have 64 while their tota
 | 200 feeds read a backlog at 32 KiB/s: longest delay of a live change in seconds, of 1 to 6 changes | 15.6, 26.5, 9.4 | 4.3, 8.1, 13.2 |
 | The same: median | 2.1, 26.5, 1.9 | 3.4, 6.0, 7.0 |
 
-**Wrong guess.** We expected preemption to end [the live feed's delay](bug-slow-readers-delay-live-feed.md). It does not, and no slow reader saw a disconnection in those runs.
+**Wrong guess.** We expected preemption to end [the live feed's delay](bugs/unbounded-work/slow-readers-delay-live-feed.md). It does not, and no slow reader saw a disconnection in those runs.
 With [the SDK's size classes](client-congestion.md) as well, three later runs had medians of 0.9, 0.8 and 0.5 s, and longest delays of 2.2, 3.6 and 0.9 s.
 Those did not alternate with a baseline.
 

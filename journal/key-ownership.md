@@ -2,7 +2,7 @@
 
 ## Problem
 
-A key that was reused for records on other shards [executed twice](bug-reused-key-executes-on-other-shard.md) if the two
+A key that was reused for records on other shards [executed twice](bugs/retry-identity/reused-key-executes-on-other-shard.md) if the two
 uses were concurrent, or if the first shard was silent. The SDK's search of all shards cost a round trip and a query for each
 shard, and still guaranteed nothing. Detection of every reuse, independence of shards and shard-local writes cannot all hold.
 Format 3 gives up the second, and only for keys that the caller chooses without a tag.
@@ -35,7 +35,7 @@ Among clients that follow the protocol, at most one transaction executes under a
   and ordered after the change states no claim, so it executes only if it checks the owner. Such a copy can still execute beside a
   concurrent use that executed under format 2; both then began under the rules that allow this.
 - **A false statement** in step 3 lets a client execute twice under its own name, which it could also do with two keys. The
-  result of a claim has no proof, and each refusal comes from the replying shard. That was wrongly taken to exclude [a forged refusal](bug-forged-refusal.md).
+  result of a claim has no proof, and each refusal comes from the replying shard. That was wrongly taken to exclude [a forged refusal](bugs/unverified-peer/forged-refusal.md).
 - **Replay of format 2.** A claim is a separate message, which is decoded only from bytes that are no valid transaction, and
   format 2 answers it with `malformed` as before. The statement is a prefix that format 2 skips as an unknown field.
 
@@ -45,7 +45,7 @@ These were compared by argument, except where a test is named.
 
 | Option | Why not |
 |---|---|
-| Make every write check the owner | [Tried earlier](bug-reordered-retry-applies-twice.md). Most writes become cross-shard, and a stopped shard stalls the executors of all others |
+| Make every write check the owner | [Tried earlier](bugs/retry-identity/reordered-retry-applies-twice.md). Most writes become cross-shard, and a stopped shard stalls the executors of all others |
 | Return the refused claim as the receipt, which saves two round trips of a refusal | A client that skips the claim would have proofs that one transaction both applied and was refused |
 | Fence the replying shard after a refused claim, as the search does | The holder may not have executed yet. Two concurrent uses on one shard would then both be refused. `TestRefusalOfReuseDoesNotStopTheKeysHolder` has that schedule |
 | Let a rejected call fence all shards without a claim | The first version did, and stopped the holder in the same way. Modelling refusals for the promise checker showed it |

@@ -29,5 +29,5 @@ without a documented secret.
 | Who else decrypts | Any g+1 release shares of that generation, and a directory from before the bundling. `saveIssuedKeys` therefore passes only whole keys of format 1 to this scheme, and no update secret |
 | The sender | Neither this scheme nor HPKE's base mode authenticates it, or binds a revision. An update is trusted as a whole. An issued key never replaces one that the executor holds |
 | Forward secrecy | None within a share generation, by design. `keys.md` said that a resharing generates the update key, which a survivor derives, and did not say what an old `config.json` yields. It now does |
-| The chain of update secrets | **One bug**, of availability: [a failed update hid the later keys](bug-failed-update-hides-issued-keys.md) |
+| The chain of update secrets | **One bug**, of availability: [a failed update hid the later keys](bugs/interrupted-commands/failed-update-hides-issued-keys.md) |
 | Tests | The scheme had no test of its own. It now has `TestOnlyItsShareDecryptsAnUnchangedCiphertext` and `TestShareCipherRefusesIdentityAndPointsOutsideG2` |

@@ -35,7 +35,7 @@ Two histories differ only in whether the sender's private collection has dispatc
 but what the sender passes on. The sender owns every node and key of it and approves its contracts alone, so it can produce in one history whatever it
 can in the other: at worst by running two copies of the collection, which also defeats a receipt or a proof of execution. A signature of its executors without
 a position would stop a rogue client of an honest company, but not the company. Only a record of each pack in a collection that all receivers share binds the sender, and that shows
-rivals its volume. [Other designs](bug-direct-calls-double-stock.md) failed likewise.
+rivals its volume. [Other designs](bugs/example-model/direct-calls-double-stock.md) failed likewise.
 
 ## What is fixed
 

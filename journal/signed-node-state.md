@@ -3,7 +3,7 @@
 **Problem.** The offline company directory knew what it had issued, and not what any node had applied. One update carried both the
 executors' shares of a rotated key and the orderers' approval of it. If an orderer applied its part and the executors' parts were lost, a log
 could switch to a key that nobody held. Escrow keys, a withdrawal command and four rules about `--from` files narrowed that, and
-[one case stayed open](bug-lost-orderer-blocks-key-withdrawal.md): with a lost orderer, nothing could tell whether a withdrawal was safe.
+[one case stayed open](bugs/retired-keys/lost-orderer-blocks-key-withdrawal.md): with a lost orderer, nothing could tell whether a withdrawal was safe.
 
 **Decision.** `node apply` writes a signed state, and `company confirm` stores it. A rotation takes two updates, and the approval is only
 in the second. An unconfirmed key is then in no log, and the next rotation drops it. An executor without an update key generates one and

@@ -68,5 +68,5 @@ each. Chunks are rebuilt from position 0 instead of stored, which would double t
 ## Open
 
 - One timed run of `FuzzKeyEncoding` failed without saving an input, and its message was not kept. Three timed runs and
-  3 million executions did not reproduce it. See [the later reproduction](bug-timed-fuzz-run-fails.md).
+  3 million executions did not reproduce it. See [the later reproduction](bugs/library-assumptions/timed-fuzz-run-fails.md).
 - Later changes to reads and compactions are in `executor-pipeline.md`.

@@ -240,9 +240,9 @@ rests on reading, except where it names a run.
 
 | Change | Verdict |
 |---|---|
-| The fault budget of an executor's old disk (c33661c) | Restored up to the promise, with [its fix](bug-known-j2-old-executor-disk-loses-state.md): the next disk may go once the whole tier is ready. The original form needed only that executor to be ready. A temporary build with it passed seeds 66,100,000 to 66,100,299, with 193 old executor disks. It is not kept, since `TestLastExecutorWithCheckpointIsNotReady` has a state in which it would allow a replacement that the manual forbids |
-| Old disks in the check for double votes | Restored with [its fix](bug-old-disk-votes-twice.md). The exemptions that remain, of the first two blocks and of a forgotten finalize vote, are known issues. The first covers every old disk, although only one from before the first vote needs it |
-| Restarting the forgers of acknowledgements (f47a3de) | The test had been right, and the first review was wrong. Restored with [its fix](bug-acknowledgement-too-high.md). The promise check still restarts its Byzantine nodes, so only `TestConsortiumToleratesEveryVariant` checks this on real processes |
+| The fault budget of an executor's old disk (c33661c) | Restored up to the promise, with [its fix](bugs/disk-damage/known-j2-old-executor-disk-loses-state.md): the next disk may go once the whole tier is ready. The original form needed only that executor to be ready. A temporary build with it passed seeds 66,100,000 to 66,100,299, with 193 old executor disks. It is not kept, since `TestLastExecutorWithCheckpointIsNotReady` has a state in which it would allow a replacement that the manual forbids |
+| Old disks in the check for double votes | Restored with [its fix](bugs/lost-votes/old-disk-votes-twice.md). The exemptions that remain, of the first two blocks and of a forgotten finalize vote, are known issues. The first covers every old disk, although only one from before the first vote needs it |
+| Restarting the forgers of acknowledgements (f47a3de) | The test had been right, and the first review was wrong. Restored with [its fix](bugs/unverified-peer/acknowledgement-too-high.md). The promise check still restarts its Byzantine nodes, so only `TestConsortiumToleratesEveryVariant` checks this on real processes |
 | Withdrawn height reports (b13da59) | Justified: an empty disk and a lying peer exceed g. Receipts and equal positions are required while the lie stands, and only readiness is excused |
 | The shorter promise check (37ec822) | No check changed, but feeds paused 8 times as long between connections. Restored for 4 or more cores. The default run and `-all-rounds` each passed once |
 | The memory bound (d34bc0e) | **Not restored, and the looser form fails too**; see below. Its allowance of 512 MiB was for Pebble's compactions of records, which no longer occur |
@@ -254,7 +254,7 @@ Two heap profiles attribute most of an executor's growth to the cache of 16,384 
 
 A fault-free run of 16 minutes followed. Orderers and filters passed, and the orderer's heap fell back to 23 MiB. **The executor failed again:**
 its live heap rose steadily to 75 MiB, by 6 MiB in the last 2 minutes. That run was not profiled. A smaller deployment under more load later
-[reached a plateau at 80 MiB](bug-memory-benchmark-fails.md).
+[reached a plateau at 80 MiB](bugs/unbounded-work/memory-benchmark-fails.md).
 
 ## Less strict than before
 
@@ -271,7 +271,7 @@ its live heap rose steadily to 75 MiB, by 6 MiB in the last 2 minutes. That run 
 | `TestExecutorCannotSkipUpdateWithKey` removes the issued keys | Skipping is now allowed when the next update carries the key. The same refusal is required when it does not |
 | The promise checker accepts `idempotency_key_reused` for an owner on another shard | The model required the bug. Another request must still own the key. It does not require the new refusal, which depends on that shard's answer; `TestSDK` does |
 | `TestCallHasOneFinalOutcomeAcrossUpgrades` | The call still never executes, and the final refusal is still required, of the unbound encoding |
-| `TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys` | Stricter for secrecy. It no longer requires that a lost first update's key survives, which is that fix's [recorded cost](bug-rotation-undone-by-two-directory-backups.md) |
+| `TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys` | Stricter for secrecy. It no longer requires that a lost first update's key survives, which is that fix's [recorded cost](bugs/retired-keys/rotation-undone-by-two-directory-backups.md) |
 | The two tests of seats with retired keys, and `TestCompanyApprovesOneKeyPerEpoch` | The setup bypasses a new mechanism to reach the same refusal |
 | `TestAcceptedCollectionKeepsQuorumUntilItStarts` | It checks the quorum itself instead of a precondition, in one more case |
 | `TestBrokenChainBecomesSalvage` | The test required the bug. The broken chain is still not installed, and every other block is compared |
@@ -306,11 +306,11 @@ reading, except where it names a run.
 
 | Change | Verdict |
 |---|---|
-| `TestHandoverWaitsForNoTimeout` timed only the handover (9e538c0) | It had been narrowed after a failure. Restored, with [a fix of the pacer](bug-shared-interval-overshoots.md) |
+| `TestHandoverWaitsForNoTimeout` timed only the handover (9e538c0) | It had been narrowed after a failure. Restored, with [a fix of the pacer](bugs/timer-guesses/shared-interval-overshoots.md) |
 | The uplink test lost its new case of 32 KiB (f606274) | That case failed because the bug remains for small puts, which is now a known issue with a test. The remaining cases passed if no put was sent, and now need a receipt |
 | `TestOrdererWithAnotherKeyDoesNotVote` allows a written record | Every start now writes one. The test now also checks the sent votes |
-| The simulator's readiness check exempts an unstarted collection | It follows a deliberate change of readiness, and still checks the heights of 2f+1 of the seat. It skips the check of the orderer's key there: readiness no longer guards against `TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting`. [Restored since](bug-replacement-ready-before-collection-starts.md) |
-| `BenchmarkMemory` fills the session cache first, and starts one interval later | The heap's ratio excludes the cache, and allows about the same growth. The resident ratios excluded only its live size, and so allowed more. [Both were corrected](bug-memory-benchmark-fails.md) |
+| The simulator's readiness check exempts an unstarted collection | It follows a deliberate change of readiness, and still checks the heights of 2f+1 of the seat. It skips the check of the orderer's key there: readiness no longer guards against `TestKnownBugTwoReplacementsAfterUpdateKeepCollectionFromStarting`. [Restored since](bugs/readiness/replacement-ready-before-collection-starts.md) |
+| `BenchmarkMemory` fills the session cache first, and starts one interval later | The heap's ratio excludes the cache, and allows about the same growth. The resident ratios excluded only its live size, and so allowed more. [Both were corrected](bugs/unbounded-work/memory-benchmark-fails.md) |
 | `TestKnownBugAcceptedCollectionCannotBeWithdrawn` was deleted | There is still no withdrawal. Its effects on readiness and on later agreements are fixed and tested |
 | The two expected failures of lost first updates were replaced | A routine update is still refused after the loss. The keys are no longer lost, but restoring them takes `--from`, and two further cases are known issues |
 | The expected failure of a mistyped key was replaced | The file is still written. The command reports an unknown outcome instead of success, which the new test requires |

@@ -150,7 +150,7 @@ had failed, but the sender was delaying the other processes directly. The benchm
 - **A refused read, fixed.** The SDK sent a transaction that read a non-dependency, for the executors to refuse. The
   other members' executors decrypted it first, so a supplier's mistake showed one maker the other's collection ID and
   keys. Nothing of it reached a disk in clear, so the marker test found it only once it decrypted with each node's keys.
-- **The pacer, [fixed](bug-pacer-shows-rivals-volume.md).** An orderer paced all its collections together, so one maker's orders
+- **The pacer, [fixed](bugs/leaks/pacer-shows-rivals-volume.md).** An orderer paced all its collections together, so one maker's orders
   changed the times of the supplier's batches to the other. The shared processors, disks and verification batches still show load.
 - Minimums name only dependencies, and a submission carries only a credential that covers its collection. The
   credential shows the client's name and key to every member.

@@ -64,7 +64,7 @@ In earlier formats, a transaction with a message key or a message query was malf
 ## The vaccine example
 
 Its shipments used a digest that any client could compute, a cancellation record, and a list of all receivers that each call had to read
-([why](bug-direct-calls-double-stock.md)). A transfer from the sender's private `inventory` replaces all three. Unpacking needs none, since the
+([why](bugs/example-model/direct-calls-double-stock.md)). A transfer from the sender's private `inventory` replaces all three. Unpacking needs none, since the
 receiver's private collection can read the shared one.
 
 ## Restores and closures

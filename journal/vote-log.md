@@ -1,7 +1,7 @@
 # One sync for a vote
 
 **Problem.** Every group commit of an orderer took two serial `fdatasync` calls: one of Pebble's write-ahead log, and one of
-`SYNCED-PREFIXES`, which [tells damage from a torn write](bug-damage-after-power-loss-undetected.md). A transaction waits for up to
+`SYNCED-PREFIXES`, which [tells damage from a torn write](bugs/disk-damage/damage-after-power-loss-undetected.md). A transaction waits for up to
 three group commits. Disk calls and Pebble's log writer were a sixth of an orderer's CPU time.
 
 ## Options

@@ -10,7 +10,7 @@ import (
 )
 
 // A third party reads a proof's request as operations, and cannot check how its client encoded them. A proof therefore shows
-// the request only if the client cannot have obtained the result through its encoding. See journal/bug-forged-refusal.md.
+// the request only if the client cannot have obtained the result through its encoding. See journal/bugs/unverified-peer/forged-refusal.md.
 
 // MayDependOnDeclaredKeys reports whether result refuses t before the contracts have confirmed the keys of all of its calls.
 // False keys can move t to a shard that does not know its outcome, and cause the refusal there.

@@ -35,7 +35,7 @@ func (r *releaseRelay) planDeparture() (*pendingRelease, deadline.Departure) {
 
 // findQueueingEnd returns when the filter accepted the first block that ends half a window after the one at height,
 // or the zero time. Queueing a release any longer would hold back the checkpoint that lets further blocks enter.
-// See journal/bug-virtual-queue-holds-window.md.
+// See journal/bugs/timer-guesses/virtual-queue-holds-window.md.
 func (r *releaseRelay) findQueueingEnd(height, logBytes uint64) time.Time {
 	offset := sort.Search(int(r.deliveredEnd-height), func(offset int) bool {
 		later, _ := r.findDeadline(height + uint64(offset))

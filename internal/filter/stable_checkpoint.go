@@ -11,7 +11,7 @@ import (
 
 // A checkpoint becomes stable through the fastest filter of each row, which may be faulty and have withheld the
 // bundles before it. A slower filter therefore still sends the releases that the checkpoint covers.
-// See journal/bug-checkpoint-overtakes-replies.md.
+// See journal/bugs/coupled-progress/checkpoint-overtakes-replies.md.
 
 // coveredReleaseTimeout is how long a filter waits for the next such release. Its inner neighbors may have dropped it.
 const coveredReleaseTimeout = time.Second

@@ -1,0 +1,181 @@
+# Journal
+
+Each entry records one design decision or bug: the problem, the options with their measurements, and the wrong guesses.
+An entry describes the program at the time of its writing. [The manual](../README.md#manual) describes today's.
+
+## Ordering
+
+- [Ordering digests](availability.md)
+- [Leader change](leader-change.md)
+- [Leaders and relays by measured speed](leader-speed.md)
+- [How a commit reaches the rest of a company](commit-attestations.md)
+- [Shortening the commit path](commit-path.md)
+- [One sync for a vote](vote-log.md)
+- [Block time after a clock error](block-time.md)
+- [Configuration changes and epochs](epochs.md)
+- [Voting again after the loss of a disk](orderer-rejoin.md)
+- [Recovery on real processes](recovery.md)
+- [One fetcher](fetcher.md)
+- [One catch-up rule](catch-up.md)
+- [Advance only the dependencies that are read](dependency-reads.md)
+- [Dependency vectors of a hub](long-vectors.md)
+- [Checkpoints of idle collections](idle-checkpoints.md)
+
+## Load
+
+- [Block pacing](pacing.md)
+- [One block budget per cluster](block-budget.md)
+- [Admission by the age of unanswered work](admission.md)
+- [Sharing a block's budgets among clients](fair-budgets.md). For contract steps in format 3, it is **superseded** by [Contract steps are declared](declared-steps.md).
+- [Contract steps are declared](declared-steps.md)
+- [Predicting the size of a result](result-reservations.md)
+- [Congestion control in the SDK](client-congestion.md)
+- [Congestion collapse with large values](large-value-overload.md)
+- [A node with a thousand collections](many-collections.md)
+- [Unusual shapes of load](width.md)
+
+## Firewall
+
+- [The filter: batching, faulty neighbors and bounds](firewall.md)
+- [Streaming batches through the firewall](firewall-streaming.md)
+- [Bounding a filter's memory](firewall-memory.md)
+- [A filter's memory with a thousand collections](filter-memory.md)
+- [A filter's heap under a data limit](filter-heap.md)
+- [The timing channel through the firewall](timing-channel.md)
+- [A budget for the release deadlines](release-budget.md)
+- [Checking and rehearsing the network separation](network-separation.md)
+
+## Keys
+
+- [Cryptography: libraries and unit costs](cryptography.md)
+- [Agreement instead of signature checks](agreement.md)
+- [Signing with a share](share-signing.md)
+- [Threshold decryption](threshold-decryption.md)
+- [Added dependencies and key rotation](key-rotation.md)
+- [Replacing an executor: resharing the threshold key](resharing.md). In format 3, it is **superseded** by [A new release key at each replacement of an executor](release-key-replacement.md).
+- [A new release key at each replacement of an executor](release-key-replacement.md)
+- [Where client signatures are verified](client-signatures.md)
+- [Revoking clients](revocation.md)
+
+## Execution
+
+- [Execution: budgets, exchange and recovery](execution.md)
+- [The executor as stages, and preparation before the commit](executor-stages.md)
+- [The executor's pipeline and compactions](executor-pipeline.md)
+- [An executor's serial path, its handoffs and its CPU time](executor-serial-path.md)
+- [Executor speed](executor-speed.md)
+- [Large values are staged on their shards](staged-values.md)
+- [Contracts](contracts.md)
+- [Approving a contract together with its records](reviewed-approvals.md)
+- [One shard owns each idempotency key](key-ownership.md)
+- [An idempotency key belongs to the client's name](named-outcomes.md)
+- [Outcomes that are compact and expire](outcome-expiry.md)
+- [An outcome of format 1 cannot prove that a transaction is another one](format1-outcome-mismatch.md)
+
+## Storage
+
+- [The executor's store: a value log, a hash index and sorted runs](record-store.md)
+- [Storage: one Pebble-backed store for orderers and executors](storage.md). For executors, it is **superseded** by [The executor's store: a value log, a hash index and sorted runs](record-store.md).
+- [Less CPU time and fewer waits in the record store](store-speed.md)
+- [Snapshots that are hashed but not written](snapshots.md)
+- [Disk space for repairs](repair-space.md)
+- [A returning executor copies block records](returning-executors.md)
+- [Deleting old blocks at the orderers](log-retention.md)
+- [Old disks and a member's false data: what can be fixed](old-disks-and-false-data.md)
+
+## Applications
+
+- [Receipts and the SDK](receipts.md)
+- [Reply nonces, reservations and decoding limits](submission-format.md)
+- [How the SDK chooses an orderer](client-orderer-choice.md)
+- [Queries and the change feed](queries.md)
+- [Feeds wait for notices](change-notices.md)
+- [The HTTP gateway](gateway.md)
+- [The gateway ends waits instead of keeping reserves](gateway-preemption.md)
+- [Many users, and prefixes that executors enforce](users-and-prefixes.md)
+- [Exactly-once transfer between collections](transfers.md)
+- [The SQL mirror](mirror.md)
+- [Reading users' files and uploads](user-input.md)
+- [Input is used exactly as given, or rejected](strict-input.md)
+- [The import decides by a row's shape](import-row-shape.md)
+- [The vaccine example on the ledger](vaccine-example.md)
+- [Reading EPCIS events and returning them intact](epcis.md)
+- [A recent view of the recalls](recall-freshness.md)
+
+## Operations
+
+- [Provisioning for distrustful companies and separate machines](provisioning.md)
+- [Updates, backups and monitoring](operations.md)
+- [Nodes report their state to the company directory](signed-node-state.md)
+- [Steps that the company directory refuses](step-order.md)
+- [Upgrading one node at a time](rolling-upgrade.md)
+- [One format change, as a key rotation](format-change.md). From format 2 on, it is **superseded** by [Upgrading one node at a time](rolling-upgrade.md).
+- [Backups that restore a cluster or a site](disaster-recovery.md)
+- [Closing a collection and removing a member](membership.md)
+- [Silent connections and unread logs](silent-connections-and-logs.md)
+
+## Speed
+
+- [What a block costs](block-cost.md)
+- [What a block costs a shard that it does not concern](empty-blocks.md)
+- [What an orderer costs per block and per transaction](orderer-cost.md)
+- [The SDK's latency and CPU time](client-cost.md)
+- [The waits on a transaction's path](waits.md)
+- [Transport and event loop](transport.md)
+- [Process tuning on separate machines](process-tuning.md)
+- [The critical path on separate machines](critical-path.md)
+- [The tail under slow, killed and returning nodes](fault-tail.md)
+- [What sets the latency on separate machines](separate-machines-latency.md)
+- [The cost of the load generator](load-generator.md)
+- [The second data path, timed against the first](interface-speed.md)
+
+## Measurements
+
+- [The first version](first-version.md)
+- [Every run of v0.1.0](v0.1.0-runs.md)
+- [v0.2.0 against v0.1.0](v0.2.0-runs.md)
+- [The second data path on separate machines](second-data-path.md)
+- [Runs on 352 machines](full-topology.md)
+- [352 nodes on one machine](one-machine.md)
+- [The coordinator-based and flattened protocols, measured](baselines.md)
+- [Prior work](prior-work.md)
+
+## Tests
+
+- [Deterministic simulation](simulation.md)
+- [Byzantine testing](byzantine-testing.md)
+- [The promise check](promise-check.md)
+- [Mutation tests and fuzzing](mutation-tests.md)
+- [The process tests on 2 cores](test-suite.md)
+- [Review of changed tests](test-changes.md)
+- [The executions that the second data path must survive](data-path-executions.md)
+- [Review of configuration changes](change-review.md)
+- [Review of the keys, the firewall and the SDK](key-review.md)
+- [Review of the changes to ordering](ordering-review.md)
+- [Review of the format-2 redesign](redesign-review.md)
+- [Review of snapshots, expiry, the read path and the executor's pipeline](store-review.md)
+- [Contradictions in the manual of v0.1.0](manual-contradictions.md)
+
+## Bugs, by cause
+
+The grouping is model-labelled. The [known issues](../README.md#known-issues) list the open bugs.
+
+| Directory | Cause |
+|---|---|
+| [retry-identity](bugs/retry-identity) | A retry was not recognized as the same transaction, across shards, profiles, versions or formats |
+| [unverified-peer](bugs/unverified-peer) | A node or client trusted, or spent unbounded resources on, a faulty party's message |
+| [leaks](bugs/leaks) | Data or metadata reached a party that may not see it |
+| [retired-keys](bugs/retired-keys) | A replaced key or certificate stayed valid, or its replacement left a gap |
+| [lost-votes](bugs/lost-votes) | An orderer with an empty or old disk could not tell what it had signed |
+| [timer-guesses](bugs/timer-guesses) | A timeout or retransmission guessed at a link's speed, and made congestion worse |
+| [unbounded-work](bugs/unbounded-work) | Work, memory or a message had no bound, or shared one with unrelated work |
+| [coupled-progress](bugs/coupled-progress) | One collection, shard or request waited for another that it did not need |
+| [disk-damage](bugs/disk-damage) | Damage went unnoticed, or its repair discarded intact data |
+| [disk-space](bugs/disk-space) | A repair or transfer misjudged the free space |
+| [interrupted-commands](bugs/interrupted-commands) | A killed or repeated command left a state that it could not resume |
+| [directory-state](bugs/directory-state) | The offline company directory guessed the state of its nodes or partners |
+| [readiness](bugs/readiness) | Readiness or status did not distinguish a node's own fault from a peer's |
+| [misread-input](bugs/misread-input) | A file, argument or position was guessed at, changed or ignored |
+| [contract-rules](bugs/contract-rules) | Approval, versions or the interpreter differed from what members had reviewed |
+| [library-assumptions](bugs/library-assumptions) | The code assumed something false about a library or the kernel |
+| [example-model](bugs/example-model) | The vaccine example's model of stock and events was incomplete |
