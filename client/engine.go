@@ -48,6 +48,7 @@ type engine struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	workers    *workerPool
+	pairings   pairingQueue
 	goroutines sync.WaitGroup
 	resolvers  resolverSet
 	closeOnce  sync.Once
@@ -110,6 +111,7 @@ func newEngine(profile *wire.ClientProfile, settings options) (*engine, error) {
 		collectionsByID: make(map[ledger.CollectionID]*collectionState),
 		workers:         newWorkerPool(),
 	}
+	e.pairings.workers = e.workers
 	if e.company == nil {
 		return nil, fmt.Errorf("company %d is not in the directory", profile.Company)
 	}
@@ -143,7 +145,7 @@ func (e *engine) newCluster(id ledger.ClusterID) (*cluster, error) {
 		return nil, err
 	}
 	c := &cluster{id: id, faultBound: e.directory.OrdererFaults}
-	c.verifier.Store(newBundleVerifier(key, e.workers))
+	c.verifier.Store(newBundleVerifier(key, &e.pairings))
 	for index := range e.directory.OrdererCount() {
 		c.links = append(c.links, &link{engine: e, cluster: c, index: index, bit: 1 << index})
 	}

@@ -32,6 +32,6 @@ func (c *cluster) selectVerifier(directory *ledger.Directory, certificate []byte
 		if err != nil {
 			return nil, err
 		}
-		c.verifier.CompareAndSwap(current, newBundleVerifier(key, current.workers))
+		c.verifier.CompareAndSwap(current, newBundleVerifier(key, current.pairings))
 	}
 }

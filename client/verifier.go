@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
@@ -25,8 +26,8 @@ type bundleCheck struct {
 // bundleVerifier verifies each threshold signature of one cluster once. The
 // signatures that arrive during a verification form the next batch.
 type bundleVerifier struct {
-	key     *ledger.ReleaseKey
-	workers *workerPool
+	key      *ledger.ReleaseKey
+	pairings *pairingQueue
 
 	mutex sync.Mutex
 	// verified and previouslyVerified hold the keys of valid signatures.
@@ -35,10 +36,12 @@ type bundleVerifier struct {
 	// queued holds the checks that are in no running batch.
 	queued    []*bundleCheck
 	isRunning bool
+	// forgedAt is when a batch last had an invalid signature.
+	forgedAt time.Time
 }
 
-func newBundleVerifier(key *ledger.ReleaseKey, workers *workerPool) *bundleVerifier {
-	return &bundleVerifier{key: key, workers: workers, verified: make(map[string]struct{}), checks: make(map[string]*bundleCheck)}
+func newBundleVerifier(key *ledger.ReleaseKey, pairings *pairingQueue) *bundleVerifier {
+	return &bundleVerifier{key: key, pairings: pairings, verified: make(map[string]struct{}), checks: make(map[string]*bundleCheck)}
 }
 
 // verifyBundle calls done, now or on a worker, with the verdict on signature. The
@@ -67,27 +70,45 @@ func (v *bundleVerifier) verifyBundle(statement, signature []byte, done func(isV
 	v.isRunning = true
 	v.mutex.Unlock()
 	if !wasRunning {
-		v.workers.post(v.verifyQueued)
+		v.pairings.addVerifier(v)
 	}
 }
 
-func (v *bundleVerifier) verifyQueued() {
+// bundleBatch holds checks that one verifier has taken from its queue.
+type bundleBatch struct {
+	crypto.ThresholdBatch
+	owner  *bundleVerifier
+	checks []*bundleCheck
+	// isSuspect is set if one of owner's recent signatures was invalid.
+	isSuspect bool
+}
+
+func (v *bundleVerifier) takeBatch() bundleBatch {
 	v.mutex.Lock()
-	batch := v.queued
+	batch := bundleBatch{owner: v, checks: v.queued, isSuspect: time.Since(v.forgedAt) < forgeryPenalty}
 	v.queued = nil
 	v.mutex.Unlock()
 
-	messages, signatures := make([][]byte, len(batch)), make([][]byte, len(batch))
-	for index, check := range batch {
-		messages[index], signatures[index] = check.message, check.signature
+	batch.Verifier = v.key.ThresholdVerifier
+	for _, check := range batch.checks {
+		batch.Messages, batch.Signatures = append(batch.Messages, check.message), append(batch.Signatures, check.signature)
 	}
-	verdicts := v.key.VerifyBatch(messages, signatures)
+	return batch
+}
 
+func (b bundleBatch) verifySeparately() []bool {
+	return b.Verifier.VerifyBatch(b.Messages, b.Signatures)
+}
+
+// finishBatch records the verdicts on batch, and runs its callbacks.
+func (v *bundleVerifier) finishBatch(batch []*bundleCheck, verdicts []bool) {
 	v.mutex.Lock()
 	for index, check := range batch {
 		delete(v.checks, check.key)
 		if verdicts[index] {
 			v.rememberValid(check.key)
+		} else {
+			v.forgedAt = time.Now()
 		}
 	}
 	hasMore := len(v.queued) > 0
@@ -95,7 +116,7 @@ func (v *bundleVerifier) verifyQueued() {
 	v.mutex.Unlock()
 
 	if hasMore {
-		v.workers.post(v.verifyQueued)
+		v.pairings.addVerifier(v)
 	}
 	var tasks []func()
 	for index, check := range batch {
@@ -108,7 +129,7 @@ func (v *bundleVerifier) verifyQueued() {
 		}
 	}
 	for _, task := range tasks[1:] {
-		v.workers.post(task)
+		v.pairings.workers.post(task)
 	}
 	tasks[0]()
 }

@@ -20,7 +20,7 @@ func TestCacheAcceptsOnlyWhatWasVerified(t *testing.T) {
 	workers := newWorkerPool()
 	workers.start(1)
 	defer workers.stop()
-	verifier, verdicts := newBundleVerifier(&ledger.ReleaseKey{ThresholdVerifier: key}, workers), make(chan bool, 1)
+	verifier, verdicts := newBundleVerifier(&ledger.ReleaseKey{ThresholdVerifier: key}, &pairingQueue{workers: workers}), make(chan bool, 1)
 	// The second round meets whatever the first one cached.
 	for range 2 {
 		for _, signed := range []string{"first", "second"} {

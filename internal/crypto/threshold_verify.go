@@ -24,7 +24,7 @@ var getNegatedGeneratorLines = sync.OnceValue(func() *pairingLines {
 })
 
 // lineBuffers holds working copies of lines: the library's Miller loop overwrites its argument.
-var lineBuffers = sync.Pool{New: func() any { return new([2]pairingLines) }}
+var lineBuffers = sync.Pool{New: func() any { return new([]pairingLines) }}
 
 type blsPublicKey struct {
 	lines pairingLines
@@ -81,19 +81,47 @@ func (v *thresholdVerifier) VerifyShare(message []byte, share Share) bool {
 	return v.shareKeys[share.Index].verifyBatch([][]byte{message}, [][]byte{share.Signature})[0]
 }
 
+// ThresholdBatch holds the arguments of one call of Verifier.VerifyBatch.
+type ThresholdBatch struct {
+	Verifier             ThresholdVerifier
+	Messages, Signatures [][]byte
+}
+
+// VerifyJointly reports whether one pairing product shows that every signature of batches is valid. A further key
+// costs about a third of a separate check. The result is false for a verifier of another Suite than NewSuite's.
+func VerifyJointly(batches []ThresholdBatch) bool {
+	decoded := make([]decodedBatch, 0, len(batches))
+	for _, batch := range batches {
+		verifier, isSupported := batch.Verifier.(*thresholdVerifier)
+		if !isSupported {
+			return false
+		}
+		entries := verifier.groupKey.decodeBatch(batch.Messages, batch.Signatures)
+		if len(entries.indexes) < len(batch.Messages) {
+			return false
+		}
+		if len(entries.indexes) > 0 {
+			decoded = append(decoded, entries)
+		}
+	}
+	return len(decoded) == 0 || checkBatchEquation(decoded...)
+}
+
 // decodedBatch holds the well-formed entries of a batch as parallel slices.
 type decodedBatch struct {
+	key                  *blsPublicKey
 	indexes              []int
 	messages, signatures []gnark.G1Affine
 }
 
 func (b decodedBatch) getRange(start, end int) decodedBatch {
-	return decodedBatch{b.indexes[start:end], b.messages[start:end], b.signatures[start:end]}
+	return decodedBatch{b.key, b.indexes[start:end], b.messages[start:end], b.signatures[start:end]}
 }
 
-func (k *blsPublicKey) verifyBatch(messages, signatures [][]byte) []bool {
+func (k *blsPublicKey) decodeBatch(messages, signatures [][]byte) decodedBatch {
 	entryCount := min(len(messages), len(signatures))
 	batch := decodedBatch{
+		key:        k,
 		indexes:    make([]int, 0, entryCount),
 		messages:   make([]gnark.G1Affine, 0, entryCount),
 		signatures: make([]gnark.G1Affine, 0, entryCount),
@@ -112,43 +140,56 @@ func (k *blsPublicKey) verifyBatch(messages, signatures [][]byte) []bool {
 		batch.messages = append(batch.messages, message)
 		batch.signatures = append(batch.signatures, signature)
 	}
-	verdicts := make([]bool, len(messages))
+	return batch
+}
+
+func (k *blsPublicKey) verifyBatch(messages, signatures [][]byte) []bool {
+	batch, verdicts := k.decodeBatch(messages, signatures), make([]bool, len(messages))
 	if len(batch.indexes) > 0 {
-		k.markValidEntries(batch, false, verdicts)
+		markValidEntries(batch, false, verdicts)
 	}
 	return verdicts
 }
 
 // markValidEntries sets the verdicts of batch's valid entries by bisection, and reports whether all are
 // valid. It makes one pairing check if they are, and fewer than two per entry in any case.
-func (k *blsPublicKey) markValidEntries(batch decodedBatch, hasInvalidEntry bool, verdicts []bool) bool {
-	if !hasInvalidEntry && k.checkBatchEquation(batch) {
+func markValidEntries(batch decodedBatch, hasInvalidEntry bool, verdicts []bool) bool {
+	if !hasInvalidEntry && checkBatchEquation(batch) {
 		for _, index := range batch.indexes {
 			verdicts[index] = true
 		}
 		return true
 	}
 	if entryCount := len(batch.indexes); entryCount > 1 {
-		isLeftValid := k.markValidEntries(batch.getRange(0, entryCount/2), false, verdicts)
-		k.markValidEntries(batch.getRange(entryCount/2, entryCount), isLeftValid, verdicts)
+		isLeftValid := markValidEntries(batch.getRange(0, entryCount/2), false, verdicts)
+		markValidEntries(batch.getRange(entryCount/2, entryCount), isLeftValid, verdicts)
 	}
 	return false
 }
 
-// checkBatchEquation checks e(sum r[i]*signature[i], -generator) * e(sum r[i]*H(message[i]), key) = 1.
-func (k *blsPublicKey) checkBatchEquation(batch decodedBatch) bool {
-	coefficients := drawBatchCoefficients(len(batch.indexes))
-	signatureSum := sumMultiples(batch.signatures, coefficients)
-	messageSum := sumMultiples(batch.messages, coefficients)
-	messageSum.ClearCofactor(&messageSum)
-	var points [2]gnark.G1Affine
-	points[0].FromJacobian(&signatureSum)
-	points[1].FromJacobian(&messageSum)
+// checkBatchEquation checks that e(sum r[i]*signature[i], -generator), times e(sum r[i]*H(message[i]), key) for each
+// of batches, is 1. No batch is empty.
+func checkBatchEquation(batches ...decodedBatch) bool {
+	var signatures []gnark.G1Affine
+	for _, batch := range batches {
+		signatures = append(signatures, batch.signatures...)
+	}
+	coefficients := drawBatchCoefficients(len(signatures))
+	sums := []gnark.G1Jac{sumMultiples(signatures, coefficients)}
 
-	lines := lineBuffers.Get().(*[2]pairingLines)
+	lines := lineBuffers.Get().(*[]pairingLines)
 	defer lineBuffers.Put(lines)
-	lines[0], lines[1] = *getNegatedGeneratorLines(), k.lines
-	isValid, err := gnark.PairingCheckFixedQ(points[:], lines[:])
+	*lines = append((*lines)[:0], *getNegatedGeneratorLines())
+	for _, batch := range batches {
+		messageSum := sumMultiples(batch.messages, coefficients[:len(batch.messages)])
+		coefficients = coefficients[len(batch.messages):]
+		sums, *lines = append(sums, *messageSum.ClearCofactor(&messageSum)), append(*lines, batch.key.lines)
+	}
+	points := make([]gnark.G1Affine, len(sums))
+	for index := range sums {
+		points[index].FromJacobian(&sums[index])
+	}
+	isValid, err := gnark.PairingCheckFixedQ(points, *lines)
 	return err == nil && isValid
 }
 
