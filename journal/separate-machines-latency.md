@@ -50,6 +50,10 @@ A saturated loop let the announcements expire, so more batches waited. v0.2.0 ha
 A recheck now pauses the next one in proportion to its size. With 1,000 waiting batches and 1,000 announcements a second, that allows at most 30,000 checks
 instead of a million (`TestAnnouncementsRecheckBacklogOfReadsAtBoundedRate`). **The fix has not run on the full topology.**
 
+Reading the other callers then showed the same product twice more. Each block of any dependency rechecked every deferred batch, and at an origin each
+announcement evaluated the read of every deferred submission. All three now use `timing.RecheckLimiter`. With 1,000 deferred submissions, 400 announcements
+caused 400,000 evaluations, and now at most 12,000 (`TestAnnouncementsRecheckDeferredSubmissionsAtBoundedRate`).
+
 The cross-cluster p99 of about 520 ms at 40,000 tx/s is a regression too. It began 5 s into the phase, with orderers at half a core.
 The likely cause is that the block budget took other tenants for an overload, and requested intervals of 500 ms. That is unconfirmed, because the
 traffic counters omitted all message types above 62, the budget's among them. They now count those. With about 20 active collections, lateness must now last

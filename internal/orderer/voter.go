@@ -211,7 +211,7 @@ func (v *voter) retryDeferredBlock() {
 
 // handleUsableBlock runs when a dependency has a new usable block.
 func (v *voter) handleUsableBlock() {
-	v.log.mempool.RetryDeferred()
+	v.log.mempool.RetryReads()
 	if v.changes.hasReadyChange() {
 		v.replica.Advance()
 	}

@@ -56,8 +56,18 @@ func (in *Intake) addOrDefer(deferred deferredSubmission) {
 	}
 }
 
-// RetryDeferred admits the submissions whose dependencies are ready, and rejects those that timed out.
+// RetryDeferred runs when a dependency advances, or a read that was not executable may have become so.
 func (in *Intake) RetryDeferred() {
+	if delay := in.rechecks.GetDelay(in.env.Now()); delay > 0 {
+		in.dependencyTimer.Reset(delay)
+	} else {
+		in.recheckDeferred()
+	}
+}
+
+// recheckDeferred admits the submissions whose dependencies are ready, and rejects those that timed out.
+func (in *Intake) recheckDeferred() {
+	in.rechecks.NoteRecheck(len(in.awaitingDependency)+len(in.unorderedReads), in.env.Now())
 	pending := in.awaitingDependency
 	in.awaitingDependency = nil
 	for _, deferred := range pending {

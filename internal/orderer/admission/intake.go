@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -63,6 +64,7 @@ type Intake struct {
 
 	awaitingDependency []deferredSubmission
 	dependencyTimer    node.Timer
+	rechecks           timing.RecheckLimiter
 	// unorderedReads holds the submitted batches with minimums, until they are delivered or rejected.
 	unorderedReads []*pendingBatch
 }
@@ -71,7 +73,7 @@ type Intake struct {
 func NewIntake(env node.Env, config Config, log Log, deliveredHeight uint64) *Intake {
 	in := &Intake{Config: config, env: env, log: log, waiters: newWaiters(env), deliveredHeight: deliveredHeight}
 	in.shardBatcher, in.crossBatcher = newBatcher(env, in.verifyBatch), newBatcher(env, in.verifyBatch)
-	in.dependencyTimer = env.NewTimer(in.RetryDeferred)
+	in.dependencyTimer = env.NewTimer(in.recheckDeferred)
 	return in
 }
 

@@ -216,13 +216,6 @@ func (m *Mempool) NoteDelivered(header *ledger.Header, batches []*ledger.Batch) 
 	m.outbox.noteDelivered(header, batches)
 }
 
-// RetryDeferred runs when a dependency advances.
-func (m *Mempool) RetryDeferred() {
-	if m.pool != nil && m.pool.promoteDeferred() {
-		m.pool.replica.Advance()
-	}
-}
-
 // HandleNewLeader offers the unordered batches to the current leader.
 func (m *Mempool) HandleNewLeader() {
 	if m.pool != nil {

@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -67,9 +68,7 @@ type pool struct {
 	distrustedAt   map[account]time.Time
 	watchTimer     node.Timer
 	readTimer      node.Timer
-	// The last recheck of reads started at recheckedAt, and covered recheckedCount entries.
-	recheckedAt    time.Time
-	recheckedCount int
+	rechecks       timing.RecheckLimiter
 	inlineLimit    inlineLimit
 }
 
@@ -288,17 +287,6 @@ func (p *pool) countOfferer(e *entry, offerer ledger.NodeID) {
 		e.hasHonestOfferer = true
 		p.updateState(e, p.getCommittedChain())
 	}
-}
-
-// promoteDeferred reports whether a deferred entry has become orderable.
-func (p *pool) promoteDeferred() (isAnyPromoted bool) {
-	for _, e := range p.queue {
-		if e.state == stateDeferred {
-			p.updateState(e, p.getCommittedChain())
-			isAnyPromoted = isAnyPromoted || e.state == stateOrderable
-		}
-	}
-	return isAnyPromoted
 }
 
 func (p *pool) removeIf(shouldRemove func(*entry) bool) {

@@ -16,13 +16,6 @@ import (
 // readCheckPeriod keeps announcements from expiring while a batch waits for the next block, however long the leader timeout is.
 const readCheckPeriod = 75 * time.Millisecond
 
-// After a recheck, the next one waits recheckPause for each entry beyond freeRecheckCount, up to readCheckPeriod.
-// Its cost would otherwise be the product of the backlog and the rate of announcements.
-const (
-	freeRecheckCount = 16
-	recheckPause     = 100 * time.Microsecond
-)
-
 // ReadGate knows the members' progress in the collection's dependencies.
 type ReadGate interface {
 	// NewRead returns the read of a dependency by a batch that arrives now.
@@ -115,31 +108,31 @@ func collectReadRanges(selected []*entry) (ranges ledger.ReadRanges) {
 // It also repeats lost requests.
 func (p *pool) recheckReads(includesExecutable bool) {
 	ancestors, isAnyUnblocked := p.getCommittedChain(), false
-	p.recheckedAt, p.recheckedCount = p.env.Now(), 0
+	checkedCount := 0
 	for _, e := range p.queue {
 		isBlocked := e.state == stateDeferred || !e.blockedSince.IsZero()
 		if len(e.Minimums) == 0 || e.state == stateVerifying || !isBlocked && !includesExecutable {
 			continue
 		}
-		p.recheckedCount++
+		checkedCount++
 		p.updateState(e, ancestors)
 		// An uncommitted block can have started format 3, in which case only a selection checks the reads.
 		isAnyUnblocked = isAnyUnblocked || isBlocked && e.state == stateOrderable && (e.blockedSince.IsZero() || !hasReads(e.BatchSummary, ancestors.tip))
 	}
+	p.rechecks.NoteRecheck(checkedCount, p.env.Now())
 	if isAnyUnblocked {
 		p.advance()
 	}
 }
 
-// RetryReads runs when a read that was not executable may have become so.
+// RetryReads runs when a dependency advances, or a read that was not executable may have become so.
 func (m *Mempool) RetryReads() {
 	p := m.pool
 	if p == nil {
 		return
 	}
-	pause := min(time.Duration(max(0, p.recheckedCount-freeRecheckCount))*recheckPause, readCheckPeriod)
-	if remaining := timing.GetRemaining(pause, p.recheckedAt, p.env.Now()); remaining > 0 {
-		p.readTimer.Reset(remaining)
+	if delay := p.rechecks.GetDelay(p.env.Now()); delay > 0 {
+		p.readTimer.Reset(delay)
 	} else {
 		p.recheckReads(false)
 	}

@@ -1,0 +1,49 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/fetch/fetchtest"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// stalledLog finds every dependency stalled.
+type stalledLog struct {
+	Log
+	stalledAt  time.Time
+	checkCount int
+}
+
+func (l *stalledLog) FindStall(ledger.CollectionID, int) (time.Time, bool) {
+	l.checkCount++
+	return l.stalledAt, true
+}
+
+func TestAnnouncementsRecheckDeferredSubmissionsAtBoundedRate(t *testing.T) {
+	const announcementCount, maxCheckCount = 400, 12_000
+	for submissionCount, minPassCount := range map[int]int{4: announcementCount, 1000: 5} {
+		parameters, self := ledger.Parameters{ShardCount: 1}, ledger.ClusterID{Company: 1}.Orderer(0)
+		network := simnet.New(1, parameters)
+		env := fetchtest.AddNode(network, parameters, self).Env
+		log := &stalledLog{stalledAt: env.Now()}
+		in := NewIntake(env, Config{Self: self, Collection: &ledger.Collection{}}, log, 0)
+		read := &ledger.Submission{Envelope: wire.Envelope{Minimums: []*wire.MinimumPosition{{Collection: 1}}}}
+		for range submissionCount {
+			in.addOrDefer(deferredSubmission{read, &waiter{isRemoved: true}, env.Now()})
+		}
+		log.checkCount = 0
+		for range announcementCount {
+			in.RetryDeferred()
+			network.RunFor(time.Millisecond)
+		}
+		if minCheckCount := minPassCount * submissionCount; log.checkCount < minCheckCount || log.checkCount > maxCheckCount {
+			t.Errorf("%d submissions had %d checks, expected %d to %d", submissionCount, log.checkCount, minCheckCount, maxCheckCount)
+		}
+		if network.RunFor(MinimumTimeout / 2); len(in.awaitingDependency) > 0 {
+			t.Errorf("%d of %d submissions have outlasted MinimumTimeout", len(in.awaitingDependency), submissionCount)
+		}
+	}
+}
