@@ -49,6 +49,8 @@ func (immediatePolicy) PlanDeparture(due deadline.Deadline, _ deadline.Departure
 	return deadline.Departure{Deadline: due, DueAt: due.AcceptedAt, SendAt: certifiedAt}
 }
 
+func (immediatePolicy) NoteTick(_, _ time.Time) {}
+
 func (immediatePolicy) NoteDeparture(*ledger.Statement, deadline.Departure) {}
 
 // nextTickPolicy sends a release at the first tick after its certification.
@@ -79,6 +81,7 @@ const (
 // sizeClassPolicy keeps one delay for each class of blocks. A miss adds delayStep to it, and each
 // missInterval takes delayStep off the classes in use. A late release leaves at the next tick.
 type sizeClassPolicy struct {
+	immediatePolicy
 	ticks       nextTickPolicy
 	lastBlockAt time.Time
 	// classes has the size classes of blocks without a cross section, and then of those with one.

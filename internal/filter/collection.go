@@ -27,6 +27,8 @@ func newCollection(f *Filter, descriptor *ledger.Collection) *collection {
 	c := &collection{filter: f, descriptor: descriptor, outbox: outbox}
 	c.deliveries = newDeliveryRelay(f, descriptor, outbox, func(height uint64) {
 		f.anomalies.expected.addMessage(0)
+		accepted, _ := c.deliveries.findDeadline(height)
+		f.periodicTicks.addDeadline(accepted)
 		c.releases.noteDeliveredBlock(height)
 	})
 	c.releases = newReleaseRelay(f, descriptor.ID, outbox, c.deliveries.findDeadline)

@@ -20,6 +20,6 @@
 //
 // A block passes through deliveries.go, with the help of sources.go and admission.go.
 // A release passes through pending.go,
-// verifier.go, certify.go, releases.go, departures.go, bodies.go and tick.go.
+// verifier.go, certify.go, releases.go, departures.go, bodies.go and tick.go. periodic_ticks.go detects stalls.
 // stable_checkpoint.go drops it, body_fetcher.go restores evicted bodies, and anomalies.go reports unusual neighbors.
 package filter

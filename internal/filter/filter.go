@@ -15,19 +15,20 @@ import (
 
 // Filter is the node.Machine of one filter.
 type Filter struct {
-	env          node.Env
-	config       *wire.NodeConfig
-	releaseKey   *ledger.ReleaseKey
-	directory    *ledger.Directory
-	id           ledger.NodeID
-	cluster      ledger.ClusterID
-	outer, inner []ledger.NodeID
-	ticker       *ticker
-	policy       deadline.Policy
-	anomalies    *anomalyDetector
-	verifier     *verifier
-	quotas       quotas
-	slots        *slotScheduler
+	env           node.Env
+	config        *wire.NodeConfig
+	releaseKey    *ledger.ReleaseKey
+	directory     *ledger.Directory
+	id            ledger.NodeID
+	cluster       ledger.ClusterID
+	outer, inner  []ledger.NodeID
+	ticker        *ticker
+	periodicTicks periodicTicks
+	policy        deadline.Policy
+	anomalies     *anomalyDetector
+	verifier      *verifier
+	quotas        quotas
+	slots         *slotScheduler
 	// collections is in the directory's order.
 	collections     []*collection
 	collectionsByID map[ledger.CollectionID]*collection
@@ -65,6 +66,7 @@ func NewWithPolicy(
 		}
 	}
 	f.ticker = &ticker{env: env, timer: env.NewPreciseTimer(f.handleTick), period: tickPeriod}
+	f.periodicTicks = periodicTicks{ticker: f.ticker, policy: policy}
 	f.verifier = newVerifier(env, certifier, f.inner)
 	f.policy, f.anomalies = policy, newAnomalyDetector(env, directory, f.inner)
 	f.quotas = newQuotas(directory.Parameters, len(f.outer), len(f.inner))

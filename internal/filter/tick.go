@@ -33,6 +33,10 @@ func (t *ticker) requestTickAt(collectionIndex int, earliest time.Time) {
 	if offset, isWaiting := slices.BinarySearch(t.waitingIndexes, collectionIndex); !isWaiting {
 		t.waitingIndexes = slices.Insert(t.waitingIndexes, offset, collectionIndex)
 	}
+	t.startTimer(earliest)
+}
+
+func (t *ticker) startTimer(earliest time.Time) {
 	now := t.getWallTime()
 	dueAt := deadline.RoundUp(now.Add(max(earliest.Sub(now), 0)), max(t.period/2, 1))
 	if !t.timer.IsRunning() || dueAt.Before(t.dueAt) {
@@ -97,6 +101,7 @@ func (o *outbox) flushMessages() {
 // directory's order, so that the order in which releases arrived does not show.
 func (f *Filter) handleTick() {
 	now := f.ticker.getWallTime()
+	f.periodicTicks.noteTick(now)
 	indexes := slices.Clone(f.ticker.waitingIndexes)
 	for _, index := range indexes {
 		c := f.collections[index]
@@ -106,6 +111,7 @@ func (f *Filter) handleTick() {
 	}
 	// The sends above requested a tick that may have nothing left to do.
 	f.ticker.timer.Stop()
+	f.periodicTicks.scheduleTick(now)
 	indexes, f.ticker.waitingIndexes = f.ticker.waitingIndexes, indexes[:0]
 	for _, index := range indexes {
 		f.collections[index].releases.requestTick()

@@ -6,6 +6,7 @@
 //	model.go      the delay of a block, as a function of its public sizes
 //	queue.go      the rate at which an overloaded cluster's releases leave
 //	grid.go       the times at which a release may leave
+//	pauses.go     the intervals that the grid omits after a stall of the filter
 //	meter.go      the information in missed deadlines
 //	budget.go     the rate at which that information is allowed
 //

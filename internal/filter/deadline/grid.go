@@ -29,14 +29,17 @@ func choosePeriod(limit time.Duration) time.Duration {
 }
 
 // grid holds the times at which one filter's releases may leave. All collections share them.
-type grid struct{ offset time.Duration }
+type grid struct {
+	offset time.Duration
+	pauses pauseList
+}
 
-func (g grid) roundUp(earliest time.Time, period time.Duration) time.Time {
-	return RoundUp(earliest.Add(-g.offset), period).Add(g.offset)
+func (g *grid) roundUp(earliest time.Time, period time.Duration) time.Time {
+	return g.pauses.skipPause(RoundUp(earliest.Add(-g.offset), period).Add(g.offset))
 }
 
 // findSendTime returns the first permitted time from dueAt that is not before certifiedAt, and how many precede it.
-func (g grid) findSendTime(acceptedAt, dueAt, certifiedAt time.Time) (sendAt time.Time, missCount int) {
+func (g *grid) findSendTime(acceptedAt, dueAt, certifiedAt time.Time) (sendAt time.Time, missCount int) {
 	for sendAt = dueAt; sendAt.Before(certifiedAt); missCount++ {
 		period := choosePeriod(min(sendAt.Sub(acceptedAt)/gridDivisor, maxGridPeriod))
 		sendAt = g.roundUp(sendAt.Add(period/2+1), period)

@@ -48,6 +48,8 @@ type Policy interface {
 	ScheduleBlock(block Block) Deadline
 	// PlanDeparture returns the departure of the release that follows previous in its collection. It changes no state.
 	PlanDeparture(deadline Deadline, previous Departure, certifiedAt time.Time) Departure
+	// NoteTick records a periodic tick, whose time dueAt no inner neighbor has chosen.
+	NoteTick(dueAt, firedAt time.Time)
 	// NoteDeparture records that a release goes outward.
 	NoteDeparture(statement *ledger.Statement, departure Departure)
 }

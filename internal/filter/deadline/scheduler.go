@@ -76,6 +76,9 @@ func (s *Scheduler) PlanDeparture(deadline Deadline, previous Departure, certifi
 	return departure
 }
 
+// NoteTick implements Policy.
+func (s *Scheduler) NoteTick(dueAt, firedAt time.Time) { s.grid.pauses.noteTick(dueAt, firedAt) }
+
 // NoteDeparture implements Policy.
 func (s *Scheduler) NoteDeparture(_ *ledger.Statement, departure Departure) {
 	// The model has little influence on a release that has queued for long, and learns little from it.
