@@ -376,7 +376,7 @@ func (c *checker) checkOwnWrites(calls []*call) {
 				bounds = append(bounds, c.observations.findPosition(observer{attempt.ClientIndex, o.From}, attempt.Start))
 			}
 			if bound := max(slices.Min(bounds), each.Request.Minimums[o.From]); each.Dependencies[o.From] < bound {
-				c.addViolation(promiseOwnWrites, "%s read %s after its client had seen position %d", each, o.From, bound)
+				c.addViolation(promiseOwnWrites, "%s read %s with a %s after its client had seen position %d", each, o.From, o.Kind, bound)
 			}
 		}
 	}

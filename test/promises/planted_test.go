@@ -114,3 +114,26 @@ func TestCheckerDetectsPlantedViolations(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckerExemptsOnlyUnexecutedCallsFromOwnWrites(t *testing.T) {
+	for _, c := range []struct {
+		kind        string
+		reason      client.Reason
+		isViolation bool
+	}{
+		{"call", client.ReasonIdempotencyKeyReused, false},
+		{"call", client.ReasonContractUpgraded, false},
+		{"call", client.ReasonConditionFailed, true},
+		{"get", client.ReasonIdempotencyKeyReused, true},
+		{"get", client.ReasonContractUpgraded, true},
+	} {
+		stale := buildExampleCalls()["stale"]
+		stale.Request.Operations[0].Kind, stale.Request.Minimums = c.kind, map[string]uint64{"all": 8}
+		stale.result = result{Status: client.StatusRefused, Reason: c.reason}
+		var check checker
+		check.checkOwnWrites([]*call{stale})
+		if isViolation := len(check.violations) > 0; isViolation != c.isViolation {
+			t.Errorf("a stale %s refused with %s: violation is %t, expected %t", c.kind, c.reason, isViolation, c.isViolation)
+		}
+	}
+}
