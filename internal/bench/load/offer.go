@@ -18,14 +18,15 @@ const (
 	// ratePerGoroutine is about a fifth of what one goroutine can offer. Each further
 	// goroutine costs wake-ups, and splits the arrivals that could share a write.
 	ratePerGoroutine = 20_000
-	// Drawing and submitting this many keys, or bytes of a value, takes about as long as a small arrival.
-	keysPerArrivalCost       = 8
-	valueBytesPerArrivalCost = 4 << 10
+	// Drawing and submitting this many keys, or bytes of values, takes about as long as a small arrival.
+	keysPerArrivalCost       = 4
+	valueBytesPerArrivalCost = 1 << 10
 )
 
 var errPhasesEnded = errors.New("the phases ended early")
 
-func (r *runner) offerPhases(ctx context.Context, schedules []*workload.Schedule) {
+// offerPhases returns every source of arrivals. That of an overloaded phase may have some left, for dropRemaining.
+func (r *runner) offerPhases(ctx context.Context, schedules []*workload.Schedule) (sources []*arrivalSource) {
 	r.startTime = time.Now()
 	phaseStartNs := cmp.Or(r.options.StartTime, r.startTime).UnixNano()
 	timer := time.NewTimer(0)
@@ -34,17 +35,19 @@ func (r *runner) offerPhases(ctx context.Context, schedules []*workload.Schedule
 	defer offerers.Wait()
 	for _, schedule := range schedules {
 		if r.sleepUntil(ctx, timer, phaseStartNs) != nil {
-			return
+			return sources
 		}
-		rate, startNs := schedule.ComputeRate(r.partition), phaseStartNs
+		rate := schedule.ComputeRate(r.partition)
 		streams := make([]*workload.Stream, streamCount)
 		for index := range streams {
 			streams[index] = schedule.NewStream(r.options.Part.Index*streamCount+index, streamCount, r.partition)
 		}
 		goroutineCount := min(max(int(math.Ceil(rate*estimateArrivalCost(schedule.Phase)/ratePerGoroutine)), 1), streamCount)
 		for group := range slices.Chunk(streams, streamCount/goroutineCount) {
+			source := &arrivalSource{phase: schedule.Phase, startNs: phaseStartNs, streams: group}
+			sources = append(sources, source)
 			offerers.Go(func() {
-				if err := r.offerStreams(ctx, group, schedule.Phase.Name, startNs); err != nil && !errors.Is(err, errPhasesEnded) {
+				if err := r.offerArrivals(ctx, source); err != nil && !errors.Is(err, errPhasesEnded) {
 					r.abort(err)
 				}
 			})
@@ -53,47 +56,58 @@ func (r *runner) offerPhases(ctx context.Context, schedules []*workload.Schedule
 		phaseStartNs += int64(schedule.Phase.GetDuration())
 	}
 	_ = r.sleepUntil(ctx, timer, phaseStartNs) // The offerers report the error.
+	return sources
 }
 
 // estimateArrivalCost returns the average time to offer an arrival of phase, as a multiple of that of a small one.
 func estimateArrivalCost(phase *workload.Phase) float64 {
 	var weightedCost, totalWeight float64
 	for _, entry := range phase.Mix {
-		weightedCost += entry.Weight * float64(1+entry.KeyCount/keysPerArrivalCost+entry.ValueBytes/valueBytesPerArrivalCost)
+		weightedCost += entry.Weight * float64(1+entry.KeyCount/keysPerArrivalCost+entry.KeyCount*entry.ValueBytes/valueBytesPerArrivalCost)
 		totalWeight += entry.Weight
 	}
 	return weightedCost / totalWeight
 }
 
-// offerStreams submits the arrivals of streams in the order of their times.
-func (r *runner) offerStreams(ctx context.Context, streams []*workload.Stream, phase string, phaseStartNs int64) (err error) {
+// offerArrivals submits each arrival of source at its time, or as soon as possible after it. A phase that has dropped
+// arrivals stops at its end, since a late generator would otherwise prolong the overload into the next phase.
+func (r *runner) offerArrivals(ctx context.Context, source *arrivalSource) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	// arrivals holds each stream's next arrival, or nil after its last.
-	arrivals := make([]*workload.Arrival, len(streams))
-	for index, stream := range streams {
-		if arrivals[index], err = stream.DrawArrival(); err != nil {
+	endNs, initialDroppedCount := source.startNs+int64(source.phase.GetDuration()), r.admission.droppedCount.Load()
+	for !source.isCutOff {
+		arrival, scheduledNs, err := source.takeArrival()
+		if arrival == nil {
 			return err
 		}
-	}
-	for err == nil {
-		firstIndex := 0
-		for index, arrival := range arrivals {
-			if arrival != nil && (arrivals[firstIndex] == nil || arrival.Offset < arrivals[firstIndex].Offset) {
-				firstIndex = index
-			}
-		}
-		if arrivals[firstIndex] == nil {
-			return nil
-		}
-		scheduledNs := phaseStartNs + int64(arrivals[firstIndex].Offset)
 		if err := r.sleepUntil(ctx, timer, scheduledNs); err != nil {
 			return err
 		}
-		r.submitArrival(ctx, phase, arrivals[firstIndex], scheduledNs, nil)
-		arrivals[firstIndex], err = streams[firstIndex].DrawArrival()
+		r.submitArrival(ctx, source.phase.Name, arrival, scheduledNs, nil)
+		source.isCutOff = r.admission.droppedCount.Load() > initialDroppedCount && r.getNowNs() > endNs
 	}
-	return err
+	return nil
+}
+
+// dropRemaining records the arrivals that offerArrivals left. It runs after the drain, where its CPU time delays no transaction.
+func (r *runner) dropRemaining(ctx context.Context, sources []*arrivalSource) {
+	var recorders sync.WaitGroup
+	defer recorders.Wait()
+	for _, source := range sources {
+		recorders.Go(func() {
+			for source.isCutOff && ctx.Err() == nil {
+				arrival, scheduledNs, err := source.takeArrival()
+				if err != nil {
+					r.abort(err)
+				}
+				if arrival == nil {
+					return
+				}
+				r.recorder.recordEntry(r.buildEntry(source.phase.Name, arrival, scheduledNs))
+				r.admission.droppedCount.Add(1)
+			}
+		})
+	}
 }
 
 func (r *runner) sleepUntil(ctx context.Context, timer *time.Timer, timeNs int64) error {

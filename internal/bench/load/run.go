@@ -93,12 +93,13 @@ func Run(ctx context.Context, w *workload.Workload, submitter Submitter, output 
 	r.admission = newAdmission(w, options)
 	r.monitor = startMonitor(r.admission, options.OnProgress)
 
+	var sources []*arrivalSource
 	r.runAndCancel(ctx, func(ctx context.Context) {
-		r.offerPhases(ctx, schedules)
+		sources = r.offerPhases(ctx, schedules)
 		r.monitor.startStage(DrainStage, int64(r.admission.getCounts().OpenCount))
 		r.waitUntilDrained(ctx, options.DrainTimeout)
 	})
-	if ctx.Err() == nil {
+	if r.dropRemaining(ctx, sources); ctx.Err() == nil {
 		r.runAndCancel(ctx, r.readBack)
 	}
 	r.monitor.stopReporting()
@@ -131,16 +132,22 @@ func (r *runner) convertToNs(instant time.Time) int64 {
 
 func (r *runner) getNowNs() int64 { return r.convertToNs(time.Now()) }
 
-// submitArrival records arrival once it ends, and then calls onDone, if any.
-//
-// The checker's real-time rules require that sent_ns precedes the SDK's choice of
-// minimum positions, and that completed_ns follows its update of them.
-func (r *runner) submitArrival(ctx context.Context, phase string, arrival *workload.Arrival, scheduledNs int64, onDone func()) {
+// buildEntry returns an entry with the status history.Dropped, and maps the client of arrival to one of this part.
+func (r *runner) buildEntry(phase string, arrival *workload.Arrival, scheduledNs int64) *history.Entry {
 	arrival.Client = r.partition.MapClient(arrival.Client)
 	entry := new(history.NewEntry(r.workload, phase, arrival, scheduledNs))
 	if r.options.Part.Count > 0 {
 		entry.Part = &r.options.Part
 	}
+	return entry
+}
+
+// submitArrival records arrival once it ends, and then calls onDone, if any.
+//
+// The checker's real-time rules require that sent_ns precedes the SDK's choice of
+// minimum positions, and that completed_ns follows its update of them.
+func (r *runner) submitArrival(ctx context.Context, phase string, arrival *workload.Arrival, scheduledNs int64, onDone func()) {
+	entry := r.buildEntry(phase, arrival, scheduledNs)
 	target, documentBytes := r.admission.findDestination(arrival), int64(len(arrival.Document))
 	// The entry closes after the recorder has it, so that a drained run has recorded everything.
 	finishEntry := func() {
