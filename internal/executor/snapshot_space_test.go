@@ -15,21 +15,27 @@ import (
 
 // checkSnapshotsFitFreeSpace returns an error if a recovery overfills the disk. Each of faultyPeers reports an empty store.
 // By the executor's estimate, the disk holds both histories, and not both snapshots beside them. The history before a
-// snapshot is withheld, so the free space falls only by a history that was fetched instead of a snapshot.
+// snapshot is withheld, so the free space falls only by the fetched records, and by the whole estimate of a complete history.
 func checkSnapshotsFitFreeSpace(t *testing.T, faultyPeers ...ledger.NodeID) error {
 	const bytesPerCost = 2
 	w, hasFetchedSnapshot := newRejoinWorld(t, 400), map[uint64]bool{}
 	var diskBytes uint64
+	updateFreeBytes := func() {
+		w.freeBytes = diskBytes
+		for _, log := range []*testLog{w.all, w.private} {
+			p := w.findPipeline(w.emptied, log)
+			usedBytes := p.worker.store.MeasureLogBytes(uint64(log.collection.ID))
+			if p.hasWholeHistory() {
+				usedBytes = max(usedBytes, bytesPerCost*p.progress.schedule.GetLogCost())
+			}
+			w.freeBytes -= min(w.freeBytes, usedBytes)
+		}
+	}
 	w.editMessage = func(from ledger.NodeID, message *wire.Message) bool {
 		if page := message.GetExecutor().GetRecordPage(); page != nil && slices.Contains(faultyPeers, from) {
 			page.StoreCost = 0
 		}
-		w.freeBytes = diskBytes
-		for _, log := range []*testLog{w.all, w.private} {
-			if p := w.findPipeline(w.emptied, log); p.hasWholeHistory() {
-				w.freeBytes -= min(w.freeBytes, bytesPerCost*p.progress.schedule.GetLogCost())
-			}
-		}
+		updateFreeBytes()
 		if message.GetExecutor().GetStatePart().GetHeight() > 0 {
 			hasFetchedSnapshot[message.Collection] = true
 		}
@@ -43,7 +49,9 @@ func checkSnapshotsFitFreeSpace(t *testing.T, faultyPeers ...ledger.NodeID) erro
 	}
 	diskBytes, w.freeBytes, w.isHistoryWithheld = requiredBytes, requiredBytes, true
 	w.emptyDisk()
-	w.network.RunFor(5 * time.Second)
+	for end := w.network.GetElapsed() + 5*time.Second; w.network.GetElapsed() < end; updateFreeBytes() {
+		w.network.RunFor(100 * time.Microsecond)
+	}
 	require.NoError(t, w.network.CheckFailures())
 	for collection := range hasFetchedSnapshot {
 		requiredBytes += snapshotBytes[collection]

@@ -15,6 +15,7 @@ import (
 	"pinegate.example/cordon/internal/bench/history"
 	"pinegate.example/cordon/internal/bench/report"
 	"pinegate.example/cordon/internal/bench/workload"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -185,5 +186,42 @@ func TestKeySampleIgnoresWriteFrequency(t *testing.T) {
 	}
 	if len(keys) != 1000 || frequentCount < 40 || frequentCount > 170 {
 		t.Errorf("%d keys, %d of them frequent; expected 1000 and about 100", len(keys), frequentCount)
+	}
+}
+
+// Each submission blocks its goroutine for 5 ms, so the generator can offer only a fifth of the peak's 1,000 arrivals per second.
+func TestLateGeneratorEndsOnlyOverloadedPhaseOnTime(t *testing.T) {
+	w := loadSmoke(t)
+	var scheduledDuration time.Duration
+	for _, phase := range w.Phases {
+		scheduledDuration += phase.GetDuration()
+	}
+	var arrivalCounts []int
+	for _, maxOpenCount := range []int{0, 24} {
+		var output bytes.Buffer
+		var startNs, lastSentNs int64
+		synctest.Test(t, func(t *testing.T) {
+			startNs = time.Now().UnixNano()
+			submit := func(_ context.Context, _ *workload.Arrival, onDone func(Outcome)) {
+				time.Sleep(5 * time.Millisecond)
+				outcome := Outcome{Status: history.Refused, SentAt: time.Now(), Position: 1}
+				time.AfterFunc(time.Second, func() { onDone(outcome) })
+			}
+			require.NoError(t, Run(t.Context(), w, submitterFunc(submit), &output, Options{MaxOpenCount: maxOpenCount}))
+		})
+		arrivalCount, hasDropped := 0, false
+		require.NoError(t, history.Read(t.Context(), &output, func(_ int, entry *history.Entry) error {
+			arrivalCount, lastSentNs = arrivalCount+1, max(lastSentNs, entry.SentNs)
+			hasDropped = hasDropped || entry.Status == history.Dropped
+			return nil
+		}))
+		arrivalCounts = append(arrivalCounts, arrivalCount)
+		lateness, isOverloaded := time.Duration(lastSentNs-startNs)-scheduledDuration, maxOpenCount > 0
+		if hasDropped != isOverloaded || (lateness < time.Second) != isOverloaded {
+			t.Errorf("with MaxOpenCount %d, hasDropped is %t and the last send is %s after the phases", maxOpenCount, hasDropped, lateness)
+		}
+	}
+	if arrivalCounts[0] != arrivalCounts[1] {
+		t.Errorf("the histories have %v arrivals, expected equal counts", arrivalCounts)
 	}
 }

@@ -173,7 +173,7 @@ func (m *Member) listKnownCollections(credentials []*wire.Credential) []*ledger.
 // buildUnscopedCredential returns the scope of collection with the dependencies in its descriptor, and the later ones that satisfy isReadable.
 func buildUnscopedCredential(collection *ledger.Collection, isReadable func(ledger.CollectionID) bool) *wire.Credential {
 	// Every submission has its credential, so that should be short. But format 1 ignores the flag.
-	usesFlag := collection.Format != ledger.Format1 && len(collection.Dependencies) > 1 || len(collection.Supersets) > maxFormat1ListedDependencies
+	usesFlag := collection.Format != ledger.Format1 || len(collection.Supersets) > maxFormat1ListedDependencies
 	credential := &wire.Credential{Collection: uint64(collection.ID), ReadsDescriptorDependencies: usesFlag}
 	for _, id := range collection.Supersets {
 		if _, isInDescriptor := collection.FindDependency(id); isInDescriptor && !credential.ReadsDescriptorDependencies || !isInDescriptor && isReadable(id) {

@@ -22,9 +22,9 @@ func TestClientWithoutScopeListsOnlyCurrentCollections(t *testing.T) {
 	for index, collection := range member.Directory.Collections {
 		var credential wire.Credential
 		require.NoError(t, credential.UnmarshalVT(profile.Credentials[index].Credential))
-		isSameID := func(a uint64, b ledger.CollectionID) bool { return a == uint64(b) }
-		if !isSameID(credential.Collection, collection.ID) || credential.ReadsAllDependencies ||
-			!slices.EqualFunc(credential.ReadableDependencies, collection.Supersets, isSameID) {
+		// The flag covers only the descriptor's dependencies, which are all current supersets.
+		if credential.Collection != uint64(collection.ID) || credential.ReadsAllDependencies || !credential.ReadsDescriptorDependencies ||
+			len(credential.ReadableDependencies) > 0 || !slices.Equal(collection.Dependencies, collection.Supersets) {
 			t.Fatalf("the credential for %q is %v", collection.Name, &credential)
 		}
 	}

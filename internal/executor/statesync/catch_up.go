@@ -62,8 +62,8 @@ func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 			return
 		}
 		r.scope.awaitMissingCost(func() {
-			logCost, snapshotCost := r.scope.measureMissingCost()
-			hasSpace := store.HasSpaceForSnapshot(certified, logCost+snapshotCost)
+			logCost, snapshotCost, writtenBytes := r.scope.measureMissingCost()
+			hasSpace := store.HasSpaceForSnapshot(certified, logCost+snapshotCost+records.ConvertBytesToCost(writtenBytes))
 			missingStoreCost := transfer.senderStoreCost - min(transfer.senderStoreCost, r.scope.measureStoreCost())
 			askedPeers = append(askedPeers, transfer.lastSender)
 			switch {

@@ -22,18 +22,20 @@ type transferCost struct {
 }
 
 // measureMissingCost returns the certified cost of what the running transfers and the history gaps of all collections still lack.
-func (s *Service) measureMissingCost() (logCost, snapshotCost uint64) {
+// writtenBytes is what the running transfers have added to the value logs. Their indexes may not be written or compacted yet.
+func (s *Service) measureMissingCost() (logCost, snapshotCost, writtenBytes uint64) {
 	for _, r := range s.replicas {
 		if cost := r.transferCost; cost != nil {
-			end := cost.initialLogBytes + cost.logCost
+			end, logBytes := cost.initialLogBytes+cost.logCost, s.store.MeasureLogBytes(r.scope.getID())
 			snapshotCost += cost.snapshotCost
-			logCost += end - min(end, s.store.MeasureLogBytes(r.scope.getID()))
+			logCost += end - min(end, logBytes)
+			writtenBytes += logBytes - min(logBytes, cost.initialLogBytes)
 		}
 		if r.history.transfer != nil {
 			logCost += r.snapshots.logCost - min(r.snapshots.logCost, s.store.MeasureLogBytes(r.scope.getID()))
 		}
 	}
-	return logCost, snapshotCost
+	return logCost, snapshotCost, writtenBytes
 }
 
 // isCostUnknown reports whether the collection may lack data that measureMissingCost does not count yet.
@@ -73,7 +75,7 @@ func (s *Service) startReservingSpace() {
 func (s *Service) updateReserve() {
 	var missingCost uint64
 	if slices.ContainsFunc(s.replicas, (*Replica).hasSnapshot) {
-		missingCost, _ = s.measureMissingCost()
+		missingCost, _, _ = s.measureMissingCost()
 	}
 	var err error
 	s.env.RunAsync(func() { err = s.store.ReserveHistorySpace(missingCost) }, func() {

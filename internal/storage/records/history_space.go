@@ -62,6 +62,9 @@ func (s *Store) ReserveHistorySpace(missingCost uint64) error {
 	return reserve.Resize(min(bytesPerCost*missingCost, maxBytes))
 }
 
+// ConvertBytesToCost returns the cost for which HasSpaceForSnapshot requires byteCount.
+func ConvertBytesToCost(byteCount uint64) uint64 { return byteCount / bytesPerCost }
+
 // MeasureLogBytes returns the size of an open collection's value log, without I/O.
 func (s *Store) MeasureLogBytes(collection uint64) uint64 {
 	start, end := s.findCollection(collection).log.getRange()
