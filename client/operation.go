@@ -13,6 +13,7 @@ const (
 	kindRequire
 	kindCopy
 	kindCall
+	kindPurge
 )
 
 // Operation is one step of a transaction. Keys and values may hold any bytes.
@@ -43,6 +44,10 @@ func Put(key string, value []byte) Operation { return Operation{kind: kindPut, k
 
 // Delete removes the record under key, if there is one.
 func Delete(key string) Operation { return Operation{kind: kindDelete, key: key} }
+
+// Purge is Delete that also erases every earlier version of key, even if a contract protects it. Queries stop returning
+// those at once, and the nodes delete them once the retention has passed. It needs the role purger and the members' approval.
+func Purge(key string) Operation { return Operation{kind: kindPurge, key: key} }
 
 // Add adds amount to the decimal 64-bit integer under key, which is zero if
 // absent, and returns one value: the sum. See WithMinimum and WithMaximum.

@@ -250,7 +250,7 @@ func (c *Client) startHistory(selection Query, key string) (*itemSource[Version]
 
 // convertRowValue copies the data, so that a retained value does not retain its page.
 func convertRowValue(row *query.Row) Value {
-	value := Value{Exists: row.Kind == query.RowRecord, Position: row.Position}
+	value := Value{Exists: row.Kind == query.RowRecord, Position: row.Position, IsPurged: row.IsPurged}
 	if len(row.Data) > 0 {
 		value.Data = bytes.Clone(row.Data)
 	}

@@ -48,6 +48,8 @@ const (
 	// ReasonHistoryPruned refuses a query before the collection's earliest position. For a retry, it means that
 	// the transaction has executed once, and that its receipt is no longer retained.
 	ReasonHistoryPruned Reason = "history_pruned"
+	// ReasonPurgeNotApproved refuses a Purge by a company that the members have not allowed to purge.
+	ReasonPurgeNotApproved Reason = "purge_not_approved"
 	// ReasonContractInvalid refuses an approval.
 	ReasonContractInvalid Reason = "contract_invalid"
 )
@@ -109,6 +111,8 @@ type Value struct {
 	Data   []byte
 	// Position is that of the last write in the record's collection; zero for the initial state.
 	Position uint64
+	// IsPurged is set by a query for a purge, and for each version before one. Exists is then false.
+	IsPurged bool
 }
 
 func convertValues(encoded []*wire.Value) []Value {

@@ -98,6 +98,8 @@ func (o *Operation) encode(source uint64) (*wire.Operation, error) {
 		encoded.Kind = &wire.Operation_Put{Put: &wire.Put{Key: key, Value: o.value}}
 	case kindDelete:
 		encoded.Kind = &wire.Operation_Delete{Delete: &wire.Delete{Key: key}}
+	case kindPurge:
+		encoded = contract.NewPurge(key)
 	case kindAdd:
 		encoded.Kind = &wire.Operation_Add{Add: &wire.Add{Key: key, Amount: o.amount, Minimum: o.minimum, Maximum: o.maximum}}
 	case kindTransfer:

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -73,6 +74,9 @@ func (r *queryRun) convertChange(rows []query.Row) (change Change) {
 			change.Writes = append(change.Writes, convertRowRecord(row))
 		}
 	}
-	change.Events = convertEvents(events)
+	// A shard without the purged key still returns the events.
+	if !slices.ContainsFunc(change.Writes, func(write Record) bool { return write.IsPurged }) {
+		change.Events = convertEvents(events)
+	}
 	return change
 }

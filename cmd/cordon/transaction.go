@@ -11,7 +11,7 @@ import (
 
 func newTransactionCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newPutCommand(), newGetCommand(), newDeleteCommand(), newAddCommand(), newTransferCommand(), newCopyCommand(), newTxCommand(),
+		newPutCommand(), newGetCommand(), newDeleteCommand(), newPurgeCommand(), newAddCommand(), newTransferCommand(), newCopyCommand(), newTxCommand(),
 	}
 }
 
@@ -86,6 +86,21 @@ func newDeleteCommand() *cobra.Command {
 	return command
 }
 
+func newPurgeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "purge COLLECTION KEY...",
+		Short: "Delete records and erase their history",
+		Long: "Delete records, also those of a contract, and hide all their versions at once. This cannot be undone.\n" +
+			"The nodes delete the bytes once the collection's retention has passed the printed position.\n" +
+			"The profile needs the role purger, and its company the members' approval from \"cordon collection retain\".",
+		Example: "  cordon purge hospital patient/17 --profile privacy-officer.json",
+	}
+	configureTransactionCommand(command, func(keys []string) ([]clientjson.Operation, error) {
+		return parseOperationPerKey(clientjson.Operation{Name: "purge"}, keys)
+	})
+	return command
+}
+
 func newAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "add COLLECTION KEY AMOUNT",
@@ -145,6 +160,7 @@ func newTxCommand() *cobra.Command {
   get KEY [from=COLLECTION]
   put KEY VALUE
   delete KEY
+  purge KEY
   add KEY AMOUNT [min=N] [max=N]
   transfer KEY AMOUNT TO...
   copy KEY TO... [from=COLLECTION]

@@ -75,6 +75,9 @@ func printValues(stdout io.Writer, values []client.Value) error {
 
 // formatValue returns one unambiguous line that holds no control character.
 func formatValue(value client.Value) string {
+	if value.IsPurged {
+		return purgedText
+	}
 	if !value.Exists {
 		return absentText
 	}

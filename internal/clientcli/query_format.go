@@ -31,9 +31,12 @@ func appendVersionText(line []byte, version client.Version) []byte {
 func appendChangeText(lines []byte, change client.Change) []byte {
 	lines = appendFields(lines, change.ID.String(), change.Time.Format(timeLayout), formatText(change.Author.Company), formatClient(change.Author))
 	for _, write := range change.Writes {
-		if write.Exists {
+		switch {
+		case write.Exists:
 			lines = appendFields(lines, "", "put", formatText(write.Key), formatValue(write.Value))
-		} else {
+		case write.IsPurged:
+			lines = appendFields(lines, "", "purge", formatText(write.Key))
+		default:
 			lines = appendFields(lines, "", "delete", formatText(write.Key))
 		}
 	}

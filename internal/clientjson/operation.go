@@ -38,6 +38,7 @@ var operationSyntaxes = map[string]operationSyntax{
 	"get":    {nil, []string{"from"}, func(o *Operation, _ []byte) client.Operation { return client.Get(o.Key) }},
 	"put":    {[]string{"value"}, nil, func(o *Operation, value []byte) client.Operation { return client.Put(o.Key, value) }},
 	"delete": {nil, nil, func(o *Operation, _ []byte) client.Operation { return client.Delete(o.Key) }},
+	"purge":  {nil, nil, func(o *Operation, _ []byte) client.Operation { return client.Purge(o.Key) }},
 	"add":    {[]string{"amount"}, []string{"min", "max"}, func(o *Operation, _ []byte) client.Operation { return client.Add(o.Key, *o.Amount) }},
 	"transfer": {[]string{"amount", "to"}, nil, func(o *Operation, _ []byte) client.Operation {
 		return client.Transfer(o.Key, *o.Amount, o.Destinations...)

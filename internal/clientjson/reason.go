@@ -7,6 +7,7 @@ import (
 var explanations = map[client.Reason]string{
 	client.ReasonConditionFailed:      "the condition does not hold",
 	client.ReasonPositionNotReached:   "the collection has not reached the condition's position; read the record again",
+	client.ReasonPurgeNotApproved:     "every member must first approve a retention of versions, and this company's purges, with cordon collection retain",
 	client.ReasonCollectionClosed:     "the collection is closed, and can only be read",
 	client.ReasonDependencyClosed:     "it reads a collection that is closed, or that a member of this one has left; read that collection directly",
 	client.ReasonHistoryPruned:        "the transaction has executed once, and its receipt is no longer retained; do not submit it under a new key",

@@ -14,6 +14,7 @@ type Value struct {
 	Text     *string `json:"value,omitempty"`
 	Binary   []byte  `json:"value_base64,omitempty"`
 	Position uint64  `json:"position"`
+	IsPurged bool    `json:"purged,omitempty"`
 }
 
 func convertValues(values []client.Value) []Value {
@@ -25,7 +26,7 @@ func convertValues(values []client.Value) []Value {
 }
 
 func convertValue(value client.Value) Value {
-	converted := Value{Exists: value.Exists, Position: value.Position}
+	converted := Value{Exists: value.Exists, Position: value.Position, IsPurged: value.IsPurged}
 	if !utf8.Valid(value.Data) {
 		converted.Binary = value.Data
 	} else if value.Exists {

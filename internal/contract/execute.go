@@ -172,7 +172,11 @@ func (e *execution) executeOperation(operation *wire.Operation) (returned []uint
 	case *wire.Operation_Put:
 		e.writeRecord(e.consumeKeys(1)[0], kind.Put.Value)
 	case *wire.Operation_Delete:
-		e.setRecord(e.consumeKeys(1)[0], &wire.Value{Position: e.Position})
+		if key := e.consumeKeys(1)[0]; e.keys[key].IsPurged {
+			e.records[key] = &wire.Value{Position: e.Position}
+		} else {
+			e.setRecord(key, &wire.Value{Position: e.Position})
+		}
 	case *wire.Operation_Add:
 		keys := e.consumeKeys(1)
 		minimum, maximum := getBounds(kind.Add)

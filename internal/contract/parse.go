@@ -160,7 +160,7 @@ func (t *Transaction) declareOperation(operation *wire.Operation) error {
 	case *wire.Operation_Put:
 		return errors.Join(checkValue(kind.Put.GetValue()), t.declareOverwrite(kind.Put.GetKey()))
 	case *wire.Operation_Delete:
-		return t.declareOverwrite(kind.Delete.GetKey())
+		return t.declareDeletion(kind.Delete)
 	case *wire.Operation_Add:
 		if minimum, maximum := getBounds(kind.Add); minimum > maximum {
 			return errors.New("minimum is greater than maximum")

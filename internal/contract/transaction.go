@@ -37,6 +37,8 @@ type Key struct {
 	NeedsData bool
 	// IsMessage is set for the system record of a message between collections.
 	IsMessage bool
+	// IsPurged is set if the transaction erases the record's earlier versions.
+	IsPurged bool
 }
 
 // Transaction is a well-formed transaction. Its byte slices alias Encoded.
@@ -52,6 +54,8 @@ type Transaction struct {
 	Keys []Key
 	// UsesMessages is set if one of Keys is a message record, or if Query reads those.
 	UsesMessages bool
+	// HasPurge is set if one of Keys is purged.
+	HasPurge bool
 	// At most one of these is set. The transaction then has no operations, and is not for Execute.
 	Approval     *wire.Approval
 	Inspection   *wire.Inspection

@@ -171,6 +171,21 @@ paths:
           x-stream-content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Version"}}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: purgeRecord
+      summary: Delete one record and erase all its versions
+      description: The gateway's profile needs the role purger. No user can purge.
+      parameters:
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/disclose"
+      responses:
+        "200": {$ref: "#/components/responses/Applied"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Unknown"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/NotSent"}
   /v1/collections/{collection}/changes:
     get:
       operationId: listChanges
@@ -349,7 +364,7 @@ components:
       additionalProperties: false
       required: [op, key]
       properties:
-        op: {type: string, enum: [get, put, delete, add, transfer, copy, call, require-exists, require-absent, require-equals, require-unchanged-since]}
+        op: {type: string, enum: [get, put, delete, purge, add, transfer, copy, call, require-exists, require-absent, require-equals, require-unchanged-since]}
         key: {type: string, description: "The record, the source of a transfer or a copy, or the contract of a call."}
         from: {type: string, description: "Optional for get, copy and the conditions: the dependency to read."}
         value: {type: string, description: put and require-equals need this or value_base64.}
@@ -409,6 +424,7 @@ components:
         value: {type: string, description: The value if it is UTF-8.}
         value_base64: {$ref: "#/components/schemas/Base64"}
         position: {$ref: "#/components/schemas/Position", description: That of the last write; 0 for the genesis.}
+        purged: {type: boolean, description: A query sets it for a purge and for each version before one.}
     OriginFields:
       description: The transaction and its author. A genesis record has none.
       type: object

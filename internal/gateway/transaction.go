@@ -50,6 +50,14 @@ func (e *exchange) deleteRecord() error {
 	return e.submitOperations(client.Delete(key))
 }
 
+func (e *exchange) purgeRecord() error {
+	key, err := e.requireParameter("key")
+	if err != nil {
+		return err
+	}
+	return e.submitOperations(client.Purge(key))
+}
+
 func (e *exchange) submitOperations(operations ...client.Operation) (err error) {
 	if e.idempotencyKey, err = parseIdempotencyKey(e.request.Header.Values("Idempotency-Key")); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -15,6 +16,9 @@ import (
 
 // timeLayout has a fixed length, so that SQLite's text sorts by time.
 const timeLayout = "2006-01-02T15:04:05.000000Z"
+
+// purgedVersions ends a subquery of the versions that rows of a collection, a key and a position purge.
+const purgedVersions = " FROM (VALUES %s) AS purged CROSS JOIN cordon_history WHERE collection = column1 AND key = column2 AND position <= CAST(column3 AS BIGINT))"
 
 var errProgressChanged = errors.New("another mirror is writing this collection to the database, or its row of cordon_progress was changed")
 
@@ -30,11 +34,13 @@ type batch struct {
 	collection                    string
 	records                       map[string]client.Value
 	history, transactions, events []any
-	byteCount                     int
+	// purges has the position through which each key is purged.
+	purges    map[string]uint64
+	byteCount int
 }
 
 func newBatch(collection string) *batch {
-	return &batch{collection: collection, records: map[string]client.Value{}}
+	return &batch{collection: collection, records: map[string]client.Value{}, purges: map[string]uint64{}}
 }
 
 func isText(data string) bool { return utf8.ValidString(data) && !strings.Contains(data, "\x00") }
@@ -62,6 +68,9 @@ func (b *batch) addRecord(record client.Record) {
 	key := encodeName(record.Key)
 	b.records[key], b.history = record.Value, b.appendVersion(b.history, key, record.Value)
 	b.byteCount += rowChargeBytes + len(key) + len(record.Data)
+	if record.IsPurged {
+		b.purges[key] = record.Position
+	}
 }
 
 func (b *batch) addChange(change client.Change) {
@@ -94,7 +103,11 @@ func (d *Database) commitBatch(ctx context.Context, b *batch, previous, next pro
 	if rowCount, err := result.RowsAffected(); rowCount != 1 {
 		return errors.Join(errProgressChanged, err)
 	}
-	var written, deleted []any
+	var written, deleted, purged []any
+	for key, position := range b.purges {
+		// PostgreSQL takes a parameter in VALUES for text.
+		purged = append(purged, b.collection, key, strconv.FormatUint(position, 10))
+	}
 	for _, key := range slices.Sorted(maps.Keys(b.records)) {
 		if value := b.records[key]; value.Exists {
 			written = b.appendVersion(written, key, value)
@@ -113,10 +126,18 @@ func (d *Database) commitBatch(ctx context.Context, b *batch, previous, next pro
 		{"INSERT INTO cordon_history VALUES %s", 5, b.history},
 		{"INSERT INTO cordon_transactions VALUES %s", 6, b.transactions},
 		{"INSERT INTO cordon_events VALUES %s", 6, b.events},
+		{"DELETE FROM cordon_events WHERE (collection, position) IN (SELECT collection, position" + purgedVersions, 3, purged},
+		{"UPDATE cordon_history SET value = NULL, binary_value = NULL WHERE (collection, key, position) IN (SELECT collection, key, position" + purgedVersions, 3, purged},
 	} {
 		if err := d.executeForRows(ctx, transaction, statement.template, statement.columnCount, statement.arguments); err != nil {
 			return err
 		}
 	}
-	return transaction.Commit()
+	if err := transaction.Commit(); err != nil {
+		return err
+	}
+	if len(purged) > 0 || !d.isLogClean {
+		return d.truncateLog(ctx)
+	}
+	return nil
 }

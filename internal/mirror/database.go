@@ -35,6 +35,8 @@ type Database struct {
 	connections  *sql.DB
 	isPostgreSQL bool
 	statements   map[statementKey]*sql.Stmt
+	// isLogClean is false while SQLite's files may hold a purged value, as they may after a kill.
+	isLogClean bool
 }
 
 type statementKey struct {
@@ -77,8 +79,19 @@ func openSQLite(path string) (*sql.DB, error) {
 		return nil, fmt.Errorf("open %s: %w", file.Name(), err)
 	}
 	// A power loss can then undo the last SQL transactions, with their progress.
-	const settings = "_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)&_pragma=synchronous(NORMAL)&_pragma=cache_size(-65536)&_txlock=immediate"
+	const settings = "_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)&_pragma=synchronous(NORMAL)&_pragma=cache_size(-65536)" +
+		"&_pragma=secure_delete(ON)&_txlock=immediate"
 	return sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: settings}).String())
+}
+
+// truncateLog removes purged values from SQLite's files. If a long read prevents that, the next batch tries again.
+func (d *Database) truncateLog(ctx context.Context) (err error) {
+	var isBusy bool
+	if !d.isPostgreSQL {
+		err = d.connections.QueryRowContext(ctx, "PRAGMA wal_checkpoint(TRUNCATE)").Scan(&isBusy, new(int), new(int))
+	}
+	d.isLogClean = err == nil && !isBusy
+	return err
 }
 
 // Close closes the connections.

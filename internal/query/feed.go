@@ -45,7 +45,7 @@ func (p *pageBuilder) readBlocks(summaries Iterator, prefix []byte, after uint64
 			// Otherwise a large block would be read again for each of its transactions.
 			p.allowance += p.work
 		}
-		if rows, err = selectChanges(rows[:0], changes, prefix, after, p.position); err != nil {
+		if rows, err = p.selectChanges(rows[:0], changes, prefix, after, p.position); err != nil {
 			return fmt.Errorf("%w: events of block %d", kv.ErrCorrupt, summary.height)
 		}
 		if err := p.addChanges(&summary, rows, len(prefix) > 0); err != nil || p.page.IsTruncated {
@@ -57,9 +57,10 @@ func (p *pageBuilder) readBlocks(summaries Iterator, prefix []byte, after uint64
 }
 
 // selectChanges returns the rows in (after, through], in the order of compareChanges.
-func selectChanges(rows []Row, changes BlockChanges, prefix []byte, after, through uint64) ([]Row, error) {
+func (p *pageBuilder) selectChanges(rows []Row, changes BlockChanges, prefix []byte, after, through uint64) ([]Row, error) {
 	rows, err := AppendRows(rows, &wire.QueryPage{Rows: changes.Events})
 	rows = slices.DeleteFunc(rows, func(row Row) bool { return row.Position <= after || row.Position > through })
+	rows = p.omitPurgedEvents(rows, changes.Writes)
 	eventCount := len(rows)
 	writes := slices.DeleteFunc(changes.Writes, func(write *wire.RecordWrite) bool {
 		return write.Position <= after || write.Position > through || !bytes.HasPrefix(write.Key, prefix)
@@ -115,6 +116,9 @@ func (p *pageBuilder) addChanges(summary *blockSummary, rows []Row, isWriteRequi
 			return err
 		}
 		for index := range transaction {
+			if row := &transaction[index]; row.Kind != RowEvent {
+				p.hidePurgedVersion(row.Key, row)
+			}
 			p.addRow(&transaction[index], source)
 			p.work += rowWork + len(transaction[index].Key)
 		}

@@ -82,6 +82,8 @@ type testLedger struct {
 	shards           []*testShard
 	log              []transaction
 	height, position uint64
+	// purges has the position of each key's last purge.
+	purges map[string]uint64
 }
 
 func newTestLedger(t require.T, shardCount int) *testLedger {
@@ -139,7 +141,11 @@ func (l *testLedger) storeBlock(shard int, header *ledger.Header, transactions [
 }
 
 func (l *testLedger) answerAt(budget *query.Budget, request *wire.Query, horizon uint64) *wire.Result {
-	result, err := budget.Answer(request, query.Source{Storage: l.shards[request.Shard], Horizon: horizon})
+	result, err := budget.Answer(request, query.Source{
+		Storage: l.shards[request.Shard], Horizon: horizon,
+		LastPurgePosition: slices.Max(slices.AppendSeq([]uint64{0}, maps.Values(l.purges))),
+		LoadPurgePosition: func(key []byte) (uint64, error) { return l.purges[string(key)], nil },
+	})
 	require.NoError(l.t, err)
 	return result
 }
@@ -169,6 +175,9 @@ func formatRows(rows []query.Row) (lines []string) {
 		case query.RowEvent:
 			line = fmt.Sprintf("%d event %s", row.Position, row.Event.Name)
 		case query.RowAbsent:
+			if row.IsPurged {
+				line += " purged"
+			}
 		}
 		if row.Block != nil {
 			line += fmt.Sprintf(" by %d/%s at %d %v", row.Author.Company, row.Author.ClientName, row.Block.TimestampNs, row.Block.DependencyPositions)

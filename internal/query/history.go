@@ -42,7 +42,7 @@ func (p *pageBuilder) readVersions(key []byte, versions, summaries Iterator) err
 			}
 		}
 		data, exists := versions.GetValue()
-		p.addRow(&Row{Kind: getRecordKind(exists), Position: position, Data: data}, source)
+		p.addRow(p.hidePurgedVersion(key, &Row{Kind: getRecordKind(exists), Position: position, Data: data}), source)
 		p.work += rowWork
 		p.itemCount++
 	}

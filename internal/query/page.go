@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -51,6 +52,9 @@ type Source struct {
 	Horizon uint64
 	// EarliestPosition is the lowest one at which records can be read. Only the changes after it are retained.
 	EarliestPosition uint64
+	// LastPurgePosition is that of the shard's last purge through the horizon, or zero. LoadPurgePosition returns that of a key.
+	LastPurgePosition uint64
+	LoadPurgePosition func(key []byte) (uint64, error)
 	// Restarts are those of the collection through the horizon.
 	Restarts ledger.Restarts
 	// TimestampNs and KeyOwnership are those of the query's own block.
@@ -72,6 +76,7 @@ type pageBuilder struct {
 	// itemCount counts the transactions of a feed, and otherwise rows.
 	itemCount, itemLimit int
 	authorNumbers        map[authorKey]uint64
+	purgeErr             error
 }
 
 // rowsPool holds buffers for the rows of a page, which its encoding copies.
@@ -105,8 +110,8 @@ func (b *Budget) Answer(query *wire.Query, source Source) (*wire.Result, error) 
 	defer rowsPool.Put(rows)
 	p.page.Rows = (*rows)[:0]
 	if p.position <= source.Horizon {
-		if err := p.answerQuery(query); err != nil {
-			return nil, err
+		if err := p.answerQuery(query); err != nil || p.purgeErr != nil {
+			return nil, cmp.Or(err, p.purgeErr)
 		}
 	}
 	*rows = p.page.Rows
@@ -183,7 +188,7 @@ func (p *pageBuilder) answerGet(keys [][]byte) error {
 		if err != nil {
 			return err
 		}
-		p.addRow(&row, origin{})
+		p.addRow(p.hidePurgedVersion(key, &row), origin{})
 		p.page.StableSince = max(p.page.StableSince, row.Position)
 		p.work += seekWork
 		p.itemCount++
@@ -229,7 +234,7 @@ func (p *pageBuilder) scanKey(iterator Iterator, key []byte, position uint64) (i
 		_, position = iterator.GetKey()
 	}
 	p.page.StableSince = max(p.page.StableSince, position)
-	if data, exists := iterator.GetValue(); exists {
+	if data, exists := iterator.GetValue(); exists && !p.isPurged(key, position, true) {
 		p.addRow(&Row{Kind: RowRecord, Position: position, Key: key, Data: data}, origin{})
 		p.itemCount++
 	}

@@ -28,7 +28,9 @@ const (
 //
 // followed by the key and the data. The numbers are 0, or 1 plus an index into the page's tables.
 type Row struct {
-	Kind      RowKind
+	Kind RowKind
+	// IsPurged marks a RowAbsent that is a purge, or a version before one. It adds purgedFlag to the encoded kind.
+	IsPurged  bool
 	Position  uint64
 	Key, Data []byte
 	// Block and Author are set in a history and in a feed, except for the genesis.
@@ -37,6 +39,8 @@ type Row struct {
 	// Event is the decoded data of a RowEvent.
 	Event *wire.Event
 }
+
+const purgedFlag = 8
 
 const maxRowHeaderBytes = 6 * binary.MaxVarintLen64
 
@@ -56,7 +60,11 @@ func getRecordKind(exists bool) RowKind {
 }
 
 func appendRow(buffer []byte, row *Row, source origin) []byte {
-	for _, field := range [...]uint64{uint64(row.Kind), row.Position, source.blockNumber, source.authorNumber, uint64(len(row.Key)), uint64(len(row.Data))} {
+	kind := uint64(row.Kind)
+	if row.IsPurged {
+		kind |= purgedFlag
+	}
+	for _, field := range [...]uint64{kind, row.Position, source.blockNumber, source.authorNumber, uint64(len(row.Key)), uint64(len(row.Data))} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	return append(append(buffer, row.Key...), row.Data...)
@@ -93,8 +101,8 @@ func AppendRows(rows []Row, page *wire.QueryPage) ([]Row, error) {
 	for d := (decoder{encoded: page.Rows}); len(d.encoded) > 0; {
 		kind, position, blockNumber, authorNumber := d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()
 		keyBytes, dataBytes := d.readInteger(), d.readInteger()
-		row := Row{Kind: RowKind(kind), Position: position, Key: d.readBytes(keyBytes), Data: d.readBytes(dataBytes)}
-		if d.hasFailed || kind > uint64(RowEvent) || blockNumber > uint64(len(page.Blocks)) || authorNumber > uint64(len(page.Authors)) {
+		row := Row{Kind: RowKind(kind &^ purgedFlag), IsPurged: kind&purgedFlag != 0, Position: position, Key: d.readBytes(keyBytes), Data: d.readBytes(dataBytes)}
+		if d.hasFailed || kind&^purgedFlag > uint64(RowEvent) || blockNumber > uint64(len(page.Blocks)) || authorNumber > uint64(len(page.Authors)) {
 			return nil, errInvalidPage
 		}
 		if blockNumber > 0 && authorNumber > 0 {

@@ -127,6 +127,9 @@ func (c *credential) permitsTransaction(dependencies, descriptorIDs []ledger.Col
 	if transaction.FenceShard != nil || transaction.Claim != nil || transaction.StagedValues != nil {
 		return !c.ReadOnly
 	}
+	if transaction.HasPurge && !c.canPurge() {
+		return false
+	}
 	for _, key := range transaction.Keys {
 		if key.IsWritten && c.ReadOnly {
 			return false

@@ -24,6 +24,8 @@ const (
 	userSeparator = ":"
 	// MaxUserNameBytes is the limit of an OpenID Connect subject.
 	MaxUserNameBytes = 255
+	// purgerRole lets an issued client purge, but none of its users.
+	purgerRole = "purger"
 )
 
 // Causes of a denial. None names a key, which can be confidential.
@@ -44,6 +46,8 @@ func framePermissions(encoded []byte) []byte {
 }
 
 func (c *credential) hasPermissions() bool { return len(c.signed.Signature) > crypto.SignatureSize }
+
+func (c *credential) canPurge() bool { return !c.isUser && slices.Contains(c.roles, purgerRole) }
 
 // parsePermissions sets the fields of c that its Permissions and its User determine.
 func (c *credential) parsePermissions() error {
@@ -206,6 +210,8 @@ func (i *Identity) ExplainDenial(collection *ledger.Collection, format ledger.Fo
 		return ""
 	case transaction.Approval != nil:
 		return fmt.Sprintf("client %q may not approve contracts", c.ClientName)
+	case transaction.HasPurge && !c.canPurge():
+		return fmt.Sprintf("client %q may not purge: that needs a profile with the role %s, and no user", c.ClientName, purgerRole)
 	case c.ReadOnly && !transaction.IsReadOnly():
 		return fmt.Sprintf("client %q is read-only", c.ClientName)
 	case c.checkPrefixes(transaction) != nil:

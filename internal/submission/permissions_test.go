@@ -71,3 +71,26 @@ func TestUserCannotExceedItsCredential(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnIssuedPurgerPurges(t *testing.T) {
+	f, purger := newFixture(t), &wire.Permissions{ServesUsers: true, FurtherRoles: []string{"purger"}}
+	encoded := wire.Encode(&wire.Transaction{IdempotencyKey: []byte("k"), Operations: []*wire.Operation{contract.NewPurge([]byte("patient"))}})
+	for name, test := range map[string]struct {
+		permissions *wire.Permissions
+		user        *wire.User
+		expected    wire.Reason
+	}{
+		"a purger":          {purger, &wire.User{}, admitted},
+		"a clerk":           {&wire.Permissions{ServesUsers: true}, &wire.User{}, unauthorized},
+		"a user":            {purger, &wire.User{Name: "ana", Roles: []string{"purger"}, Grants: []*wire.Grant{{AllowsWrites: true}}}, unauthorized},
+		"beyond the prefix": {&wire.Permissions{FurtherRoles: []string{"purger"}, HasPrefixLimit: true}, &wire.User{}, unauthorized},
+	} {
+		addUser := func(signature []byte) []byte { return wire.AppendEncoded(signature, test.user) }
+		if actual := f.admitWithPermissions(test.permissions, addUser, require.Value(contract.Parse(encoded)), ledger.Format3); actual != test.expected {
+			t.Errorf("%s: got %s, expected %s", name, actual, test.expected)
+		}
+	}
+	if _, err := contract.ParseFormat1(encoded); err == nil {
+		t.Error("format 1 accepts a purge")
+	}
+}

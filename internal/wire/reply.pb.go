@@ -130,6 +130,8 @@ const (
 	Reason_REASON_COLLECTION_CLOSED Reason = 55
 	// Since format 3: a query, or the receipt of a retry, needs a position that the retention has passed.
 	Reason_REASON_HISTORY_PRUNED Reason = 61
+	// Since format 3: the members have not approved purges by the client's company.
+	Reason_REASON_PURGE_NOT_APPROVED Reason = 62
 )
 
 // Enum value maps for Reason.
@@ -168,6 +170,7 @@ var (
 		40:  "REASON_KEY_NOT_CLAIMED",
 		55:  "REASON_COLLECTION_CLOSED",
 		61:  "REASON_HISTORY_PRUNED",
+		62:  "REASON_PURGE_NOT_APPROVED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":             0,
@@ -203,6 +206,7 @@ var (
 		"REASON_KEY_NOT_CLAIMED":         40,
 		"REASON_COLLECTION_CLOSED":       55,
 		"REASON_HISTORY_PRUNED":          61,
+		"REASON_PURGE_NOT_APPROVED":      62,
 	}
 )
 
@@ -1185,7 +1189,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x18\n" +
-	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xad\a\n" +
+	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xcc\a\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x18\n" +
@@ -1220,7 +1224,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x15REASON_CLIENT_TOO_OLD\x10\xaa\x03\x12\x1a\n" +
 	"\x16REASON_KEY_NOT_CLAIMED\x10(\x12\x1c\n" +
 	"\x18REASON_COLLECTION_CLOSED\x107\x12\x19\n" +
-	"\x15REASON_HISTORY_PRUNED\x10=B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x15REASON_HISTORY_PRUNED\x10=\x12\x1d\n" +
+	"\x19REASON_PURGE_NOT_APPROVED\x10>B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_reply_proto_rawDescOnce sync.Once

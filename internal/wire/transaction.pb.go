@@ -786,6 +786,52 @@ func (x *Delete) GetKey() []byte {
 	return nil
 }
 
+// Purge removes a record and erases its versions. It decodes from the same bytes as a Delete without a key,
+// which is malformed before format 3.
+type Purge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Purge) Reset() {
+	*x = Purge{}
+	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Purge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Purge) ProtoMessage() {}
+
+func (x *Purge) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Purge.ProtoReflect.Descriptor instead.
+func (*Purge) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Purge) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // Add changes a decimal integer, zero if absent, and returns the new value.
 type Add struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -799,7 +845,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +857,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +870,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Add) GetKey() []byte {
@@ -868,7 +914,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +926,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +939,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transfer) GetSource() []byte {
@@ -931,7 +977,7 @@ type Require struct {
 
 func (x *Require) Reset() {
 	*x = Require{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +989,7 @@ func (x *Require) String() string {
 func (*Require) ProtoMessage() {}
 
 func (x *Require) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1002,7 @@ func (x *Require) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Require.ProtoReflect.Descriptor instead.
 func (*Require) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Require) GetCollection() uint64 {
@@ -1006,7 +1052,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1064,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1077,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Copy) GetCollection() uint64 {
@@ -1070,7 +1116,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[13]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1128,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[13]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1141,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Value) GetExists() bool {
@@ -1188,9 +1234,11 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"-\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x1a\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\" \n" +
 	"\x06Delete\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"\x85\x01\n" +
+	"\x03key\x18\x01 \x01(\fR\x03keyJ\x04\b\x02\x10\x03\"\x19\n" +
+	"\x05Purge\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\x85\x01\n" +
 	"\x03Add\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12\x1d\n" +
@@ -1243,7 +1291,7 @@ func file_cordon_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cordon_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cordon_v1_transaction_proto_goTypes = []any{
 	(Condition)(0),           // 0: cordon.v1.Condition
 	(*CertifiedRequest)(nil), // 1: cordon.v1.CertifiedRequest
@@ -1255,31 +1303,32 @@ var file_cordon_v1_transaction_proto_goTypes = []any{
 	(*Get)(nil),              // 7: cordon.v1.Get
 	(*Put)(nil),              // 8: cordon.v1.Put
 	(*Delete)(nil),           // 9: cordon.v1.Delete
-	(*Add)(nil),              // 10: cordon.v1.Add
-	(*Transfer)(nil),         // 11: cordon.v1.Transfer
-	(*Require)(nil),          // 12: cordon.v1.Require
-	(*Copy)(nil),             // 13: cordon.v1.Copy
-	(*Value)(nil),            // 14: cordon.v1.Value
-	(*Approval)(nil),         // 15: cordon.v1.Approval
-	(*Inspection)(nil),       // 16: cordon.v1.Inspection
-	(*SignedRevocation)(nil), // 17: cordon.v1.SignedRevocation
-	(*Query)(nil),            // 18: cordon.v1.Query
-	(*Call)(nil),             // 19: cordon.v1.Call
+	(*Purge)(nil),            // 10: cordon.v1.Purge
+	(*Add)(nil),              // 11: cordon.v1.Add
+	(*Transfer)(nil),         // 12: cordon.v1.Transfer
+	(*Require)(nil),          // 13: cordon.v1.Require
+	(*Copy)(nil),             // 14: cordon.v1.Copy
+	(*Value)(nil),            // 15: cordon.v1.Value
+	(*Approval)(nil),         // 16: cordon.v1.Approval
+	(*Inspection)(nil),       // 17: cordon.v1.Inspection
+	(*SignedRevocation)(nil), // 18: cordon.v1.SignedRevocation
+	(*Query)(nil),            // 19: cordon.v1.Query
+	(*Call)(nil),             // 20: cordon.v1.Call
 }
 var file_cordon_v1_transaction_proto_depIdxs = []int32{
 	6,  // 0: cordon.v1.Transaction.operations:type_name -> cordon.v1.Operation
-	15, // 1: cordon.v1.Transaction.approval:type_name -> cordon.v1.Approval
-	16, // 2: cordon.v1.Transaction.inspection:type_name -> cordon.v1.Inspection
-	17, // 3: cordon.v1.Transaction.revocation:type_name -> cordon.v1.SignedRevocation
-	18, // 4: cordon.v1.Transaction.query:type_name -> cordon.v1.Query
+	16, // 1: cordon.v1.Transaction.approval:type_name -> cordon.v1.Approval
+	17, // 2: cordon.v1.Transaction.inspection:type_name -> cordon.v1.Inspection
+	18, // 3: cordon.v1.Transaction.revocation:type_name -> cordon.v1.SignedRevocation
+	19, // 4: cordon.v1.Transaction.query:type_name -> cordon.v1.Query
 	7,  // 5: cordon.v1.Operation.get:type_name -> cordon.v1.Get
 	8,  // 6: cordon.v1.Operation.put:type_name -> cordon.v1.Put
 	9,  // 7: cordon.v1.Operation.delete:type_name -> cordon.v1.Delete
-	10, // 8: cordon.v1.Operation.add:type_name -> cordon.v1.Add
-	11, // 9: cordon.v1.Operation.transfer:type_name -> cordon.v1.Transfer
-	12, // 10: cordon.v1.Operation.require:type_name -> cordon.v1.Require
-	13, // 11: cordon.v1.Operation.copy:type_name -> cordon.v1.Copy
-	19, // 12: cordon.v1.Operation.call:type_name -> cordon.v1.Call
+	11, // 8: cordon.v1.Operation.add:type_name -> cordon.v1.Add
+	12, // 9: cordon.v1.Operation.transfer:type_name -> cordon.v1.Transfer
+	13, // 10: cordon.v1.Operation.require:type_name -> cordon.v1.Require
+	14, // 11: cordon.v1.Operation.copy:type_name -> cordon.v1.Copy
+	20, // 12: cordon.v1.Operation.call:type_name -> cordon.v1.Call
 	0,  // 13: cordon.v1.Require.condition:type_name -> cordon.v1.Condition
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
@@ -1307,14 +1356,14 @@ func file_cordon_v1_transaction_proto_init() {
 		(*Operation_Copy)(nil),
 		(*Operation_Call)(nil),
 	}
-	file_cordon_v1_transaction_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cordon_v1_transaction_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_transaction_proto_rawDesc), len(file_cordon_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,6 +87,8 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
 	case r.Block.Header.IsClosed() && !t.Body.IsReadOnly():
 		effect.Result = buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED)
+	case t.Body.HasPurge && !r.canPurge(t):
+		effect.Result = buildRefusal(wire.Reason_REASON_PURGE_NOT_APPROVED)
 	case t.HasInvalidRead:
 		effect.Result = buildRefusal(wire.Reason_REASON_NOT_A_DEPENDENCY)
 	case loadedBytes > contract.MaxLoadedBytes && r.environment.Rules.LoadsFairly:
@@ -202,6 +204,9 @@ func (r *Run) applyWrites(s *sectionRun, t *plan.Transaction, effect *contract.E
 				r.updateMarkers(s, s.Keys[slot].Name, t.Position)
 			}
 		}
+	}
+	if hasOwnWrite && t.Body.HasPurge {
+		r.markPurgedKeys(s, t)
 	}
 	if effect.Registry != nil {
 		r.applyApproval(t, effect)

@@ -76,6 +76,13 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 		if source.EarliestPosition, err = storage.loadEarliestPosition(source.Horizon); err != nil {
 			return err
 		}
+		if header.GetRules().HasVersionRetention && storage.namespace == records.NamespaceUser {
+			loader := apply.Loader{Store: b.Store, Collection: storage.collection.ID}
+			source.LoadPurgePosition = func(key []byte) (uint64, error) { return loader.LoadPurge(key, source.Horizon) }
+			if source.LastPurgePosition, err = loader.LoadLastPurge(source.Horizon); err != nil {
+				return err
+			}
+		}
 		source.ResolveStamp = (&stampResolver{builder: b, collection: storage.collection}).resolveStamp
 		if header.GetRules().HidesUnreadablePositions {
 			source.FilterVector = a.Transaction.Opened.NewVectorFilter(storage.collection).FilterVector
