@@ -89,6 +89,8 @@ type Query struct {
 	PageTimeout time.Duration
 	// Start and End restrict a scan to the keys from Start and below End. Each may be empty.
 	Start, End string
+	// IsReversed makes a scan return the same records from the highest key down.
+	IsReversed bool
 	// ProgressInterval, if positive, makes Watch yield a Change without writes and events if it has read for
 	// that long and found none. Resuming after its ID.Position saves reading those blocks again.
 	ProgressInterval time.Duration
@@ -178,6 +180,10 @@ func (c *Client) startScan(selection Query, prefix string) (*itemSource[Record],
 	if selection.Start != "" || selection.End != "" {
 		kind = fmt.Sprintf("scan %q %q", selection.Start, selection.End)
 	}
+	start, end := []byte(selection.Start), []byte(selection.End)
+	if selection.IsReversed {
+		kind, start, end = kind+" reversed", end, start
+	}
 	run, err := c.startQuery(selection, kind, prefix)
 	if err == nil {
 		err = run.adoptCursorPosition()
@@ -185,18 +191,19 @@ func (c *Client) startScan(selection Query, prefix string) (*itemSource[Record],
 	if err != nil {
 		return nil, err
 	}
-	start := []byte(selection.Start)
 	if run.cursor != nil {
 		start = run.cursor.Key
 	}
 	reader := query.NewScanReader(run.scope, []byte(prefix), start)
-	reader.End = []byte(selection.End)
+	reader.End, reader.IsReversed = end, selection.IsReversed
 	return &itemSource[Record]{
 		queryRun: run, reader: reader,
 		convertItem: func(rows []query.Row) Record { return convertRowRecord(&rows[0]) },
 		buildCursor: func(last *query.Row) (query.Cursor, uint64) {
 			cursor := query.Cursor{Position: *reader.Position}
-			if cursor.Key, _ = reader.GetNextKey(); last != nil {
+			if cursor.Key, _ = reader.GetNextKey(); last != nil && selection.IsReversed {
+				cursor.Key = last.Key
+			} else if last != nil {
 				cursor.Key = append(bytes.Clone(last.Key), 0)
 			}
 			return cursor, cursor.Position

@@ -65,8 +65,8 @@ func (c *Client) startQuery(selection Query, kind, argument string) (*queryRun, 
 	if selection.Limit < 0 {
 		return nil, newInvalidQueryError(fmt.Errorf("limit %d is negative", selection.Limit))
 	}
-	if selection.Start+selection.End != "" && !strings.HasPrefix(kind, "scan") {
-		return nil, newInvalidQueryError(errors.New("only a scan has a start or an end"))
+	if (selection.Start != "" || selection.End != "" || selection.IsReversed) && !strings.HasPrefix(kind, "scan") {
+		return nil, newInvalidQueryError(errors.New("only a scan has a start, an end or a reverse order"))
 	}
 	if selection.Cursor != "" {
 		cursor, err := query.ParseCursor(run.subject, selection.Cursor)

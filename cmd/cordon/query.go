@@ -57,8 +57,9 @@ func newScanCommand() *cobra.Command {
 		Example: "  cordon scan maker-a stock/ --as maker-a\n  cordon scan all lot/ --via maker-a --json --as maker-a",
 	}
 	options := configureQueryCommand(command, 1, (*clientcli.QueryCommand).PrintScan)
-	command.Flags().StringVar(&options.Start, "start", "", "begin at this `key`")
-	command.Flags().StringVar(&options.End, "end", "", "stop before this `key`")
+	command.Flags().StringVar(&options.Start, "start", "", "list no key below this `key`")
+	command.Flags().StringVar(&options.End, "end", "", "list only the keys below this `key`")
+	command.Flags().BoolVar(&options.IsReversed, "reverse", false, "list from the highest key down")
 	addListingFlags(command, options)
 	addAtFlag(command, &options.At)
 	return command

@@ -31,8 +31,9 @@ type QueryOptions struct {
 	Options
 	Via   string
 	Limit int
-	// Start and End are those of a scan.
+	// Start, End and IsReversed are those of a scan.
 	Start, End string
+	IsReversed bool
 }
 
 // QueryCommand runs one query and prints its answer.
@@ -45,7 +46,8 @@ type QueryCommand struct {
 
 // RunQuery opens a client and calls run, usually a method of QueryCommand.
 func RunQuery(stdout, stderr io.Writer, options QueryOptions, collection string, run func(*QueryCommand) error) error {
-	query := client.Query{Collection: collection, Via: options.Via, Limit: options.Limit, PageTimeout: options.Timeout, Start: options.Start, End: options.End}
+	query := client.Query{Collection: collection, Via: options.Via, Limit: options.Limit, PageTimeout: options.Timeout}
+	query.Start, query.End, query.IsReversed = options.Start, options.End, options.IsReversed
 	if options.At != "" {
 		position, err := clientjson.ParsePosition(options.At, collection)
 		if err != nil {

@@ -140,6 +140,7 @@ paths:
         - $ref: "#/components/parameters/prefix"
         - {name: start, in: query, description: The lowest key to return., schema: {type: string}}
         - {name: end, in: query, description: Only lower keys are returned., schema: {type: string}}
+        - {name: reverse, in: query, description: Return the same records from the highest key down., schema: {type: boolean}}
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/via"
         - $ref: "#/components/parameters/limit"

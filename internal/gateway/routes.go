@@ -41,7 +41,7 @@ var routes = []route{
 	{http.MethodPut, collectionPath + "/record", []string{"key", "disclose"}, ledger.MaxValueBytes, (*exchange).putRecord},
 	{http.MethodDelete, collectionPath + "/record", []string{"key", "disclose"}, 0, (*exchange).deleteRecord},
 	{http.MethodGet, collectionPath + "/values", []string{"key...", "at", "via"}, 0, (*exchange).getValues},
-	{http.MethodGet, collectionPath + "/records", []string{"prefix", "start", "end", "at", "via", "limit", "cursor"}, 0, (*exchange).scanRecords},
+	{http.MethodGet, collectionPath + "/records", []string{"prefix", "start", "end", "reverse", "at", "via", "limit", "cursor"}, 0, (*exchange).scanRecords},
 	{http.MethodGet, collectionPath + "/history", []string{"key", "at", "via", "limit", "cursor"}, 0, (*exchange).getHistory},
 	{http.MethodDelete, collectionPath + "/history", []string{"key", "disclose"}, 0, (*exchange).purgeRecord},
 	{http.MethodGet, collectionPath + "/changes", []string{"prefix", "after", "until", "via", "limit", "cursor"}, 0, (*exchange).listChanges},

@@ -111,6 +111,8 @@ type Rules struct {
 	CountsContractsPerCompany bool
 	// HasMessages: contracts can send messages to other collections, and bundles attest them.
 	HasMessages bool
+	// HasReverseScans: a scan can ask for descending keys.
+	HasReverseScans bool
 	// ReportsLogTime: the result of an inspection includes the log time.
 	ReportsLogTime bool
 	// RefusesUnreachedPositions: a condition may not name a position after the state that its transaction reads.

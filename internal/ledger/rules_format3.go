@@ -36,6 +36,7 @@ func buildFormat3Rules() Rules {
 
 	// Contracts.
 	rules.HasMessages = true
+	rules.HasReverseScans = true
 	rules.RefusesUnreachedPositions = true
 
 	// Block records and replies.

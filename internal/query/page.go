@@ -17,6 +17,7 @@ type Iterator interface {
 	Seek(key []byte, position uint64) bool
 	Next() bool
 	SkipKey(maxCount int) (olderCount int, isValid bool)
+	FindPreviousKey(key []byte) []byte
 	GetKey() (key []byte, position uint64)
 	GetValue() (data []byte, exists bool)
 }
@@ -55,6 +56,8 @@ type Source struct {
 	// LastPurgePosition is that of the shard's last purge through the horizon, or zero. LoadPurgePosition returns that of a key.
 	LastPurgePosition uint64
 	LoadPurgePosition func(key []byte) (uint64, error)
+	// HasReverseScans is that of the rules of the query's block.
+	HasReverseScans bool
 	// Restarts are those of the collection through the horizon.
 	Restarts ledger.Restarts
 	// TimestampNs and KeyOwnership are those of the query's own block.
@@ -139,6 +142,9 @@ func (p *pageBuilder) answerQuery(query *wire.Query) (err error) {
 	case *wire.Query_Get:
 		err = p.answerGet(kind.Get.GetKeys())
 	case *wire.Query_Scan:
+		if p.HasReverseScans && isReversed(kind.Scan) {
+			return p.answerReverseScan(kind.Scan.GetPrefix(), kind.Scan.GetStart())
+		}
 		err = p.answerScan(kind.Scan.GetPrefix(), kind.Scan.GetStart())
 	case *wire.Query_History:
 		err = p.answerHistory(kind.History.GetKey())

@@ -55,6 +55,9 @@ func readRound(t *rapid.T, l *testLedger, reader query.Reader) []string {
 	}
 	rows, err := reader.AddAnswers(answers)
 	require.NoError(t, err)
+	if _, isScan := reader.(*query.ScanReader); isScan && len(rows) > 0 && rapid.Bool().Draw(t, "discardsRows") {
+		reader.DiscardRows()
+	}
 	return formatRows(rows)
 }
 

@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"pinegate.example/cordon/internal/wire"
 )
@@ -27,24 +28,26 @@ func (b *shardBuffer) addPage(page *wire.QueryPage) (err error) {
 	return err
 }
 
-// scanShard has every key below nextKey, or every key if isComplete.
+// scanShard has every key that precedes the bound nextKey, or every key if isComplete.
 type scanShard struct {
 	shardBuffer
 	nextKey    []byte
 	isComplete bool
 }
 
-// ScanReader reads the records with a prefix, in key order.
+// ScanReader reads the records with a prefix, in key order. A bound lies immediately below the key that names it.
 type ScanReader struct {
 	Scope
-	// End, unless it is empty, is the lowest key that the reader does not return.
+	// IsReversed makes the keys descend.
+	IsReversed bool
+	// End, unless it is empty, is the bound at which the reader stops.
 	End           []byte
 	prefix        []byte
 	shards, round []*scanShard
 	isStarted     bool
 }
 
-// NewScanReader returns the reader of the keys from start that have prefix.
+// NewScanReader returns the reader of the keys with prefix from the bound start, which may be empty.
 func NewScanReader(scope Scope, prefix, start []byte) *ScanReader {
 	r := &ScanReader{Scope: scope, prefix: prefix}
 	for _, shard := range listPrefixShards(prefix, scope.ShardCount) {
@@ -73,11 +76,28 @@ func (r *ScanReader) BuildQueries() (queries []*wire.Query) {
 func (r *ScanReader) buildQuery(shard int, start []byte) *wire.Query {
 	query := r.newQuery(shard)
 	query.Kind = &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: r.prefix, Start: start}}
+	if r.IsReversed {
+		query.GetScan().ProtoReflect().SetUnknown(encodedReverseOrder)
+	}
 	return query
 }
 
-func (r *ScanReader) isPastEnd(key []byte) bool {
-	return len(r.End) > 0 && bytes.Compare(key, r.End) >= 0
+// compareKeys compares two keys, or two bounds, in the order of the scan. An empty bound comes first.
+func (r *ScanReader) compareKeys(a, b []byte) int {
+	if r.IsReversed && len(a) > 0 && len(b) > 0 {
+		return bytes.Compare(b, a)
+	}
+	return bytes.Compare(a, b)
+}
+
+func (r *ScanReader) isPastEnd(bound []byte) bool {
+	return len(r.End) > 0 && r.compareKeys(bound, r.End) >= 0
+}
+
+func (r *ScanReader) countRowsBefore(rows []Row, bound []byte) int {
+	return sort.Search(len(rows), func(index int) bool {
+		return len(bound) == 0 || bytes.Compare(rows[index].Key, bound) < 0 == r.IsReversed
+	})
 }
 
 // PredictQuery implements Reader.
@@ -94,6 +114,9 @@ func (r *ScanReader) AddAnswers(answers []Answer) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(answers, func(answer Answer) bool { return answer.Page.IsReversed != r.IsReversed }) {
+		return nil, ErrReverseScanUnsupported
+	}
 	r.isStarted = true
 	for index, s := range r.round {
 		if page := answers[index].Page; isUsable[index] {
@@ -101,8 +124,8 @@ func (r *ScanReader) AddAnswers(answers []Answer) ([]Row, error) {
 				return nil, err
 			}
 			s.nextKey, s.isComplete = page.ResumeKey, !page.IsTruncated || r.isPastEnd(page.ResumeKey)
-			for len(s.rows) > 0 && r.isPastEnd(s.rows[len(s.rows)-1].Key) {
-				s.rows = s.rows[:len(s.rows)-1]
+			if len(r.End) > 0 {
+				s.rows = s.rows[:r.countRowsBefore(s.rows, r.End)]
 			}
 		}
 	}
@@ -114,16 +137,19 @@ func (r *ScanReader) DiscardRows() {
 	for _, s := range r.shards {
 		if len(s.rows) > 0 {
 			s.nextKey, s.isComplete = bytes.Clone(s.rows[0].Key), false
+			if r.IsReversed {
+				s.nextKey = append(s.nextKey, 0)
+			}
 		}
 		s.rows, s.memory = nil, nil
 	}
 }
 
-// GetNextKey returns a key that follows every returned row and no other, unless the scan is complete.
+// GetNextKey returns a bound that follows every returned row and no other, unless the scan is complete.
 func (r *ScanReader) GetNextKey() (key []byte, isComplete bool) {
 	isComplete = true
 	for _, s := range r.shards {
-		if !s.isComplete && (isComplete || bytes.Compare(s.nextKey, key) < 0) {
+		if !s.isComplete && (isComplete || r.compareKeys(s.nextKey, key) < 0) {
 			key, isComplete = s.nextKey, false
 		}
 	}
@@ -136,11 +162,11 @@ func (r *ScanReader) mergeRows() []Row {
 	for index, s := range r.shards {
 		count := len(s.rows)
 		if !isComplete {
-			count, _ = slices.BinarySearchFunc(s.rows, nextKey, func(row Row, key []byte) int { return bytes.Compare(row.Key, key) })
+			count = r.countRowsBefore(s.rows, nextKey)
 		}
 		runs[index], s.rows = s.rows[:count:count], s.rows[count:]
 	}
-	return mergeRuns(runs, func(a, b *Row) int { return bytes.Compare(a.Key, b.Key) })
+	return mergeRuns(runs, func(a, b *Row) int { return r.compareKeys(a.Key, b.Key) })
 }
 
 // mergeRuns copies sorted runs into one. Equal rows of one run keep their order.

@@ -290,7 +290,7 @@ func (x *GetQuery) GetKeys() [][]byte {
 type ScanQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// The lowest key to return.
+	// The lowest key to return. A reverse scan returns the keys below it, or all if it is empty.
 	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -340,6 +340,51 @@ func (x *ScanQuery) GetStart() []byte {
 	return nil
 }
 
+// ScanOrder decodes from the same bytes as a ScanQuery of format 3 or later. Earlier formats skip its field.
+type ScanOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsReversed    bool                   `protobuf:"varint,3,opt,name=is_reversed,json=isReversed,proto3" json:"is_reversed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanOrder) Reset() {
+	*x = ScanOrder{}
+	mi := &file_cordon_v1_query_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanOrder) ProtoMessage() {}
+
+func (x *ScanOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_query_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanOrder.ProtoReflect.Descriptor instead.
+func (*ScanOrder) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ScanOrder) GetIsReversed() bool {
+	if x != nil {
+		return x.IsReversed
+	}
+	return false
+}
+
 // HistoryQuery returns the versions of a key, newest first.
 type HistoryQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -350,7 +395,7 @@ type HistoryQuery struct {
 
 func (x *HistoryQuery) Reset() {
 	*x = HistoryQuery{}
-	mi := &file_cordon_v1_query_proto_msgTypes[3]
+	mi := &file_cordon_v1_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +407,7 @@ func (x *HistoryQuery) String() string {
 func (*HistoryQuery) ProtoMessage() {}
 
 func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[3]
+	mi := &file_cordon_v1_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +420,7 @@ func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryQuery.ProtoReflect.Descriptor instead.
 func (*HistoryQuery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HistoryQuery) GetKey() []byte {
@@ -398,7 +443,7 @@ type FeedQuery struct {
 
 func (x *FeedQuery) Reset() {
 	*x = FeedQuery{}
-	mi := &file_cordon_v1_query_proto_msgTypes[4]
+	mi := &file_cordon_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +455,7 @@ func (x *FeedQuery) String() string {
 func (*FeedQuery) ProtoMessage() {}
 
 func (x *FeedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[4]
+	mi := &file_cordon_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +468,7 @@ func (x *FeedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedQuery.ProtoReflect.Descriptor instead.
 func (*FeedQuery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedQuery) GetAfter() uint64 {
@@ -450,7 +495,7 @@ type OutcomeQuery struct {
 
 func (x *OutcomeQuery) Reset() {
 	*x = OutcomeQuery{}
-	mi := &file_cordon_v1_query_proto_msgTypes[5]
+	mi := &file_cordon_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +507,7 @@ func (x *OutcomeQuery) String() string {
 func (*OutcomeQuery) ProtoMessage() {}
 
 func (x *OutcomeQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[5]
+	mi := &file_cordon_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +520,7 @@ func (x *OutcomeQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeQuery.ProtoReflect.Descriptor instead.
 func (*OutcomeQuery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutcomeQuery) GetIdempotencyKey() []byte {
@@ -514,14 +559,16 @@ type QueryPage struct {
 	KeyOwnership KeyOwnership `protobuf:"varint,12,opt,name=key_ownership,json=keyOwnership,proto3,enum=cordon.v1.KeyOwnership" json:"key_ownership,omitempty"`
 	// For a get of message records: each row's path to Statement.message_root. It is empty if the
 	// row has nothing to attest, or if the block's tree is full.
-	MessagePaths  [][]byte `protobuf:"bytes,13,rep,name=message_paths,json=messagePaths,proto3" json:"message_paths,omitempty"`
+	MessagePaths [][]byte `protobuf:"bytes,13,rep,name=message_paths,json=messagePaths,proto3" json:"message_paths,omitempty"`
+	// For a scan: the keys descend.
+	IsReversed    bool `protobuf:"varint,24,opt,name=is_reversed,json=isReversed,proto3" json:"is_reversed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryPage) Reset() {
 	*x = QueryPage{}
-	mi := &file_cordon_v1_query_proto_msgTypes[6]
+	mi := &file_cordon_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +580,7 @@ func (x *QueryPage) String() string {
 func (*QueryPage) ProtoMessage() {}
 
 func (x *QueryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[6]
+	mi := &file_cordon_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +593,7 @@ func (x *QueryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryPage.ProtoReflect.Descriptor instead.
 func (*QueryPage) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QueryPage) GetHorizon() uint64 {
@@ -640,6 +687,13 @@ func (x *QueryPage) GetMessagePaths() [][]byte {
 	return nil
 }
 
+func (x *QueryPage) GetIsReversed() bool {
+	if x != nil {
+		return x.IsReversed
+	}
+	return false
+}
+
 // BlockStamp is what the transactions of a block share.
 type BlockStamp struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +709,7 @@ type BlockStamp struct {
 
 func (x *BlockStamp) Reset() {
 	*x = BlockStamp{}
-	mi := &file_cordon_v1_query_proto_msgTypes[7]
+	mi := &file_cordon_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +721,7 @@ func (x *BlockStamp) String() string {
 func (*BlockStamp) ProtoMessage() {}
 
 func (x *BlockStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[7]
+	mi := &file_cordon_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +734,7 @@ func (x *BlockStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockStamp.ProtoReflect.Descriptor instead.
 func (*BlockStamp) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BlockStamp) GetTimestampNs() int64 {
@@ -722,7 +776,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_cordon_v1_query_proto_msgTypes[8]
+	mi := &file_cordon_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +788,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[8]
+	mi := &file_cordon_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +801,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Author) GetCompany() uint32 {
@@ -780,7 +834,7 @@ type BlockSummary struct {
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_cordon_v1_query_proto_msgTypes[9]
+	mi := &file_cordon_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +846,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[9]
+	mi := &file_cordon_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +859,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -856,17 +910,20 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	"\x04kindB\v\n" +
 	"\t_position\"\x1e\n" +
 	"\bGetQuery\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"9\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"?\n" +
 	"\tScanQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\fR\x05start\" \n" +
+	"\x05start\x18\x02 \x01(\fR\x05startJ\x04\b\x03\x10\x04\",\n" +
+	"\tScanOrder\x12\x1f\n" +
+	"\vis_reversed\x18\x03 \x01(\bR\n" +
+	"isReversed\" \n" +
 	"\fHistoryQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"9\n" +
 	"\tFeedQuery\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"7\n" +
 	"\fOutcomeQuery\x12'\n" +
-	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\"\xe0\x03\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\"\x81\x04\n" +
 	"\tQueryPage\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12!\n" +
@@ -882,7 +939,9 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	" \x01(\x03R\vtimestampNs\x12\x1b\n" +
 	"\trow_count\x18\v \x01(\rR\browCount\x12<\n" +
 	"\rkey_ownership\x18\f \x01(\x0e2\x17.cordon.v1.KeyOwnershipR\fkeyOwnership\x12#\n" +
-	"\rmessage_paths\x18\r \x03(\fR\fmessagePaths\"\xcc\x01\n" +
+	"\rmessage_paths\x18\r \x03(\fR\fmessagePaths\x12\x1f\n" +
+	"\vis_reversed\x18\x18 \x01(\bR\n" +
+	"isReversed\"\xcc\x01\n" +
 	"\n" +
 	"BlockStamp\x12!\n" +
 	"\ftimestamp_ns\x18\x01 \x01(\x03R\vtimestampNs\x121\n" +
@@ -916,31 +975,32 @@ func file_cordon_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cordon_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cordon_v1_query_proto_goTypes = []any{
 	(KeyOwnership)(0),    // 0: cordon.v1.KeyOwnership
 	(*Query)(nil),        // 1: cordon.v1.Query
 	(*GetQuery)(nil),     // 2: cordon.v1.GetQuery
 	(*ScanQuery)(nil),    // 3: cordon.v1.ScanQuery
-	(*HistoryQuery)(nil), // 4: cordon.v1.HistoryQuery
-	(*FeedQuery)(nil),    // 5: cordon.v1.FeedQuery
-	(*OutcomeQuery)(nil), // 6: cordon.v1.OutcomeQuery
-	(*QueryPage)(nil),    // 7: cordon.v1.QueryPage
-	(*BlockStamp)(nil),   // 8: cordon.v1.BlockStamp
-	(*Author)(nil),       // 9: cordon.v1.Author
-	(*BlockSummary)(nil), // 10: cordon.v1.BlockSummary
-	(*VectorDelta)(nil),  // 11: cordon.v1.VectorDelta
+	(*ScanOrder)(nil),    // 4: cordon.v1.ScanOrder
+	(*HistoryQuery)(nil), // 5: cordon.v1.HistoryQuery
+	(*FeedQuery)(nil),    // 6: cordon.v1.FeedQuery
+	(*OutcomeQuery)(nil), // 7: cordon.v1.OutcomeQuery
+	(*QueryPage)(nil),    // 8: cordon.v1.QueryPage
+	(*BlockStamp)(nil),   // 9: cordon.v1.BlockStamp
+	(*Author)(nil),       // 10: cordon.v1.Author
+	(*BlockSummary)(nil), // 11: cordon.v1.BlockSummary
+	(*VectorDelta)(nil),  // 12: cordon.v1.VectorDelta
 }
 var file_cordon_v1_query_proto_depIdxs = []int32{
 	2,  // 0: cordon.v1.Query.get:type_name -> cordon.v1.GetQuery
 	3,  // 1: cordon.v1.Query.scan:type_name -> cordon.v1.ScanQuery
-	4,  // 2: cordon.v1.Query.history:type_name -> cordon.v1.HistoryQuery
-	5,  // 3: cordon.v1.Query.feed:type_name -> cordon.v1.FeedQuery
-	6,  // 4: cordon.v1.Query.outcome:type_name -> cordon.v1.OutcomeQuery
-	8,  // 5: cordon.v1.QueryPage.blocks:type_name -> cordon.v1.BlockStamp
-	9,  // 6: cordon.v1.QueryPage.authors:type_name -> cordon.v1.Author
+	5,  // 2: cordon.v1.Query.history:type_name -> cordon.v1.HistoryQuery
+	6,  // 3: cordon.v1.Query.feed:type_name -> cordon.v1.FeedQuery
+	7,  // 4: cordon.v1.Query.outcome:type_name -> cordon.v1.OutcomeQuery
+	9,  // 5: cordon.v1.QueryPage.blocks:type_name -> cordon.v1.BlockStamp
+	10, // 6: cordon.v1.QueryPage.authors:type_name -> cordon.v1.Author
 	0,  // 7: cordon.v1.QueryPage.key_ownership:type_name -> cordon.v1.KeyOwnership
-	11, // 8: cordon.v1.BlockStamp.vector_delta:type_name -> cordon.v1.VectorDelta
+	12, // 8: cordon.v1.BlockStamp.vector_delta:type_name -> cordon.v1.VectorDelta
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -967,7 +1027,7 @@ func file_cordon_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_query_proto_rawDesc), len(file_cordon_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,6 +52,7 @@ func TestRejectedRequestsSendNothing(t *testing.T) {
 		{put + "&disclose=dependency:maker", "secret", "", 400, "does not depend"},
 		{"PUT maker/record", "secret", "", 400, "key is missing"},
 		{"GET maker/records?prefx=a", "", "", 400, `unknown parameter \"prefx\"`},
+		{"GET maker/records?reverse=yes", "", "", 400, "neither true nor false"},
 		{"GET maker/records?limit=0", "", "", 400, "1 to 100000"},
 		{"GET maker/records?at=", "", "", 400, "at is empty"},
 		{"GET maker/records?cursor=c1", "", "", 400, "cursor is damaged"},

@@ -49,9 +49,10 @@ func (c *consortium) testCommands(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"get maker cli/a none --at " + firstID:              "one\n(absent)\n",
 		"get maker seed --from " + shared + " --at 0 --raw": "0",
-		"scan maker cli/":        `"cli/\xff\x1b"` + "\t" + `"\u009b2J\ttwo"` + "\n",
-		"scan maker cli/ --json": `{"key_base64":"Y2xpL/8b","exists":true,"value":"\u009b2J\ttwo","position":FIRST}` + "\n",
-		"scan maker cli/ --limit 1 --at " + fmt.Sprint(first): "cli/a\tone\n",
+		"scan maker cli/": `"cli/\xff\x1b"` + "\t" + `"\u009b2J\ttwo"` + "\n",
+		"scan maker --reverse --start cli/ --end cli0 --limit 1 --at " + fmt.Sprint(first): `"cli/\xff\x1b"` + "\t" + `"\u009b2J\ttwo"` + "\n",
+		"scan maker cli/ --json":                               `{"key_base64":"Y2xpL/8b","exists":true,"value":"\u009b2J\ttwo","position":FIRST}` + "\n",
+		"scan maker cli/ --limit 1 --at " + fmt.Sprint(first):  "cli/a\tone\n",
 		"history maker cli/a":                                  "maker:SECOND~\t~\tmaker\tmaker/0\t(absent)\nmaker:FIRST~\t~\tmaker\tmaker/0\tone\n",
 		"history " + shared + " seed --via maker --at 0":       "genesis\t-\t-\t-\t0\n",
 		"watch maker cli/a --after 0 --until " + firstID:       "maker:FIRST~\t~\tmaker\tmaker/0\n\tput\tcli/a\tone\n",

@@ -16,11 +16,14 @@ import (
 
 func (c *consortium) testRanges(t *testing.T) {
 	ctx := newContext(t)
-	for _, bounds := range [][2]string{{"lot/101", "lot/302"}, {"", "lot/003"}, {"lot/390", ""}, {"a", "z"}, {"m", ""}, {"lot/2", "lot/1"}} {
-		query := client.Query{Collection: shared, Start: bounds[0], End: bounds[1]}
+	for index, bounds := range slices.Repeat([][2]string{{}, {"lot/101", "lot/302"}, {"", "lot/003"}, {"lot/390", ""}, {"a", "z"}, {"m", ""}, {"lot/2", "lot/1"}}, 2) {
+		query := client.Query{Collection: shared, Start: bounds[0], End: bounds[1], IsReversed: index%2 == 1}
 		expected := slices.DeleteFunc(c.listRecords("lot/", math.MaxUint64), func(record client.Record) bool {
 			return record.Key < query.Start || query.End != "" && record.Key >= query.End
 		})
+		if query.IsReversed {
+			slices.Reverse(expected)
+		}
 		requireItems(t, fmt.Sprint("range ", bounds), require.Value(collectItems(c.maker.Scan(ctx, query, "lot/"))), expected)
 		query.Limit = 100
 		records, _, err := collectPages(query, func(query client.Query) (*client.Page[client.Record], error) {

@@ -65,6 +65,7 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 		}
 		source := query.Source{
 			Storage: storage, Horizon: header.FirstPosition - 1, TimestampNs: header.TimestampNs, KeyOwnership: header.GetKeyOwnership(),
+			HasReverseScans: header.GetRules().HasReverseScans,
 		}
 		if index, isDependency := header.FindDependency(ledger.CollectionID(request.Collection)); isDependency {
 			storage.collection, source.Horizon = b.Directory.FindCollection(

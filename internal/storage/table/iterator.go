@@ -18,6 +18,8 @@ type Iterator interface {
 	Next() *kv.Entry
 	// NextKey moves to the newest version of the next key. Its cost does not grow with the versions that it passes.
 	NextKey() *kv.Entry
+	// FindPreviousKey returns the highest key below key, or nil. The result stays valid. The iterator is then at no entry.
+	FindPreviousKey(key []byte) []byte
 	// GetError returns the first failure.
 	GetError() error
 }
@@ -57,17 +59,7 @@ func (i *RunIterator) GetError() error { return i.err }
 // Seek implements Iterator.
 func (i *RunIterator) Seek(key []byte, maxVersion uint64) *kv.Entry {
 	target := kv.Entry{Key: key, Version: maxVersion}
-	if i.tableIndex = i.run.findTable(&target); i.err != nil || i.tableIndex == len(i.run) {
-		return nil
-	}
-	t := i.run[i.tableIndex]
-	i.blockIndex = t.root.findNearestItem(key, maxVersion)
-	if i.index, i.err = t.loadIndexBlock(i.blockIndex); i.err != nil {
-		return nil
-	}
-	i.index.prefetchSlots()
-	i.itemIndex = i.index.findNearestItem(key, maxVersion)
-	if !i.loadDataBlock(0) {
+	if i.tableIndex = i.run.findTable(&target); !i.seekDataBlock(key, maxVersion) {
 		return nil
 	}
 	entry := i.Next()
@@ -75,6 +67,21 @@ func (i *RunIterator) Seek(key []byte, maxVersion uint64) *kv.Entry {
 		entry = i.Next()
 	}
 	return entry
+}
+
+// seekDataBlock moves before the data block of the current table that has the result of Seek.
+func (i *RunIterator) seekDataBlock(key []byte, maxVersion uint64) bool {
+	if i.err != nil || i.tableIndex == len(i.run) {
+		return false
+	}
+	t := i.run[i.tableIndex]
+	i.blockIndex = t.root.findNearestItem(key, maxVersion)
+	if i.index, i.err = t.loadIndexBlock(i.blockIndex); i.err != nil {
+		return false
+	}
+	i.index.prefetchSlots()
+	i.itemIndex = i.index.findNearestItem(key, maxVersion)
+	return i.loadDataBlock(0)
 }
 
 // Next implements Iterator.

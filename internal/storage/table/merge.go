@@ -16,6 +16,9 @@ type MergingIterator struct {
 	err   error
 	// passedKey is a buffer of NextKey.
 	passedKey []byte
+	// previousKeys holds each source's highest key below previousKeysBound.
+	previousKeys      [][]byte
+	previousKeysBound []byte
 }
 
 type mergeHead struct {

@@ -75,7 +75,7 @@ func checkMoves(t *testing.T, iterator Iterator, entries []kv.Entry, target kv.E
 	}
 }
 
-// checkNextKey passes every key of entries.
+// checkNextKey passes every key of entries, in both directions.
 func checkNextKey(t *testing.T, iterator Iterator, entries []kv.Entry) {
 	t.Helper()
 	actual := iterator.Seek(nil, kv.LatestVersion)
@@ -87,6 +87,18 @@ func checkNextKey(t *testing.T, iterator Iterator, entries []kv.Entry) {
 	}
 	if actual != nil {
 		t.Fatalf("key %q follows the last one", actual.Key)
+	}
+	key := bytes.Repeat([]byte{0xff}, 16)
+	for _, expected := range slices.Backward(entries) {
+		if !bytes.Equal(key, expected.Key) {
+			key = iterator.FindPreviousKey(key)
+		}
+		if !bytes.Equal(key, expected.Key) {
+			t.Fatalf("FindPreviousKey returned %q, expected %q; error %v", key, expected.Key, iterator.GetError())
+		}
+	}
+	if key = iterator.FindPreviousKey(key); len(key) > 0 {
+		t.Fatalf("key %q precedes the first one", key)
 	}
 }
 
