@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -22,7 +23,7 @@ func PrepareReplay(configPath string) error {
 		return errors.New("a filter has no store; it only has to stay stopped until every orderer and executor is prepared")
 	}
 	for _, collection := range c.directory.Collections {
-		if collection.LogRetention != nil {
+		if collection.LogRetention != nil || collection.FindApprovedRetention() != nil {
 			return fmt.Errorf("the log of collection %q has a retention, so it cannot be executed from its start; use \"cordon company restore\"", collection.Name)
 		}
 	}
@@ -51,6 +52,11 @@ func PrepareReplay(configPath string) error {
 func RewindStore(store kv.Store, role ledger.Role, directory *ledger.Directory) error {
 	if role == ledger.RoleOrderer {
 		return orderer.DiscardCheckpoints(store)
+	}
+	for _, collection := range directory.Collections {
+		if hasBase, err := records.NewStore(store).HasBase(uint64(collection.ID)); err != nil || hasBase {
+			return cmp.Or(err, fmt.Errorf("the retention of collection %q has deleted its genesis; use \"cordon company restore\"", collection.Name))
+		}
 	}
 	for _, collection := range directory.Collections {
 		if err := records.DiscardBlocks(store, uint64(collection.ID)); err != nil {

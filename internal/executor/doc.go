@@ -19,7 +19,7 @@
 //
 // transfer.go connects package statesync, which copies state from peers and decides when a
 // started executor is ready. snapshots.go holds back a block that needs a snapshot's root or missing
-// history. maintenance.go runs the merges of the store.
+// history. maintenance.go runs the merges of the store, and pruning.go installs a base.
 //
 // Invariants:
 //

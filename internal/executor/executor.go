@@ -60,7 +60,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 			p.advance()
 		}
 	})
-	e.maintainer = &maintainer{env: env, store: recordStore}
+	e.maintainer = &maintainer{env: env, store: recordStore, transfers: e.transfers}
 	shared := sharedServices{
 		sessions: e.sessions, transfers: e.transfers, maintainer: e.maintainer,
 		quotas: newFirewallQuotas(directory.Parameters), siblingThrottle: peers.NewThrottle(env),
@@ -101,6 +101,9 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		p.supersets = make(map[ledger.CollectionID]*pipeline)
 		for _, id := range p.worker.collection.Supersets {
 			p.supersets[id] = e.pipelinesByID[id]
+			if superset := p.supersets[id]; superset != nil && !p.worker.collection.IsAbandoned {
+				superset.pruner.readers = append(superset.pruner.readers, p)
+			}
 		}
 	}
 	return e, nil
@@ -156,12 +159,14 @@ func (e *Executor) GetStatus() node.Status {
 	for _, p := range e.pipelines {
 		status.Ready = status.Ready && p.isReady()
 		status.Collections = append(status.Collections, node.CollectionStatus{
-			Name:             p.worker.collection.Name,
-			Height:           p.progress.height,
-			Position:         p.progress.position,
-			CheckpointHeight: p.inbox.checkpoint.Height,
-			Format:           p.progress.format,
-			WaitingFor:       p.describeWait(),
+			Name:              p.worker.collection.Name,
+			Height:            p.progress.height,
+			Position:          p.progress.position,
+			CheckpointHeight:  p.inbox.checkpoint.Height,
+			Format:            p.progress.format,
+			ErasedPosition:    e.store.GetErasedPosition(uint64(p.worker.collection.ID)),
+			RetentionBlockers: p.listPruningBlockers(),
+			WaitingFor:        p.describeWait(),
 		})
 	}
 	return status

@@ -1,11 +1,14 @@
 package executor
 
 import (
+	"cmp"
 	"fmt"
 
+	"pinegate.example/cordon/internal/executor/statesync"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // computeStoreLimits sizes memtables by the checkpoint interval. A start then reads about as much of the
@@ -21,13 +24,19 @@ func computeStoreLimits(parameters ledger.Parameters, self ledger.NodeID, memory
 
 // maintainer runs the store's maintenance in short jobs, one at a time, so that blocks run between them.
 type maintainer struct {
-	env       node.Env
-	store     *records.Store
-	isRunning bool
+	env          node.Env
+	store        *records.Store
+	transfers    *statesync.Service
+	isRunning    bool
+	pruningCount uint64
 }
 
 // startIfNeeded must be called after writes to the store.
 func (m *maintainer) startIfNeeded() {
+	if count := m.store.CountPrunings(); count != m.pruningCount {
+		m.pruningCount = count
+		m.transfers.AdvanceRevision()
+	}
 	if m.isRunning || !m.store.NeedsMaintenance() {
 		return
 	}
@@ -56,9 +65,10 @@ func (p *pipeline) dropReleasedBundles() {
 	}
 	p.storedCheckpointHeight = height
 	p.readiness.GetHolders().AdvanceHeight(height)
-	if previousHeight > 0 {
+	p.notifyPruners()
+	if target := p.pruner.target; previousHeight > 0 {
 		// If that block is in a history gap, the next checkpoint does the work.
-		p.runRepeatableJob(func() error { return p.worker.dropStateBefore(previousHeight) }, func(uint64) {})
+		p.runRepeatableJob(func() error { return p.worker.dropStateBefore(previousHeight, target) }, func(uint64) {})
 	}
 }
 
@@ -82,16 +92,17 @@ func (p *pipeline) dropSalvage() {
 }
 
 // dropStateBefore deletes the bundles, snapshots and expired records that neither the checkpoint at height nor a later block needs.
-func (w *worker) dropStateBefore(height uint64) error {
+// It keeps uninstalledBase, which may be nil.
+func (w *worker) dropStateBefore(height uint64, uninstalledBase *wire.Snapshot) error {
 	record, err := w.loadRecordWithoutWrites(height)
 	if err != nil {
 		return err
 	}
 	id, certified := uint64(w.collection.ID), record.Snapshots.GetCertified()
-	if err := w.store.DropSnapshotsBefore(id, certified.GetHeight()); err != nil {
+	if err := w.store.DropSnapshotsBefore(id, min(certified.GetHeight(), cmp.Or(uninstalledBase, certified).GetHeight())); err != nil {
 		return err
 	}
-	if err := w.store.SetExpiryHorizon(id, record.ParsedHeader.GetLogSeconds(), certified, record.Snapshots.GetPending()); err != nil {
+	if err := w.store.SetExpiryHorizon(id, record.ParsedHeader.GetLogSeconds(), certified, record.Snapshots.GetPending(), uninstalledBase); err != nil {
 		return err
 	}
 	return w.store.DropBundlesBefore(id, height)

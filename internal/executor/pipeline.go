@@ -66,6 +66,7 @@ type pipeline struct {
 	exchange  *exchange.Exchange
 	replica   *statesync.Replica
 	readiness *statesync.Readiness
+	pruner    pruner
 	sharedServices
 
 	hasGenesis bool
@@ -130,6 +131,10 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 	}
 	p.outbox = release.NewOutbox(
 		env, w.releases, p.filters, p.progress.sequence, p.listStoredEnds, p.quotas.bodies, sessionSource{w, p.sessions}.resolveCommitted)
+	p.pruner = pruner{
+		readers: []*pipeline{p}, siblingCheckpoints: map[int]ledger.Checkpoint{},
+		pollTimer: env.NewTimer(p.advancePruning), pauseTimer: env.NewTimer(p.advancePruning),
+	}
 	p.stallTimer = env.NewTimer(func() {
 		p.isStalled = true
 		p.advance()
@@ -139,7 +144,7 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 
 func (p *pipeline) handleMessage(from ledger.NodeID, message *wire.Message) {
 	if body := message.GetExecutor(); body != nil {
-		if from.Role() == ledger.RoleExecutor && from.Cluster().Company == p.worker.cluster.Company {
+		if from.Role() == ledger.RoleExecutor && from.Cluster().Company == p.worker.cluster.Company && !p.handleSiblingHeights(from, body) {
 			p.handlePeerMessage(from, body)
 		}
 		return
@@ -212,6 +217,7 @@ func (p *pipeline) advance() {
 	if p.hasWholeHistory() {
 		p.readiness.Advance(p.progress.height)
 	}
+	p.advancePruning()
 	p.dropReleasedBundles()
 	p.dropSalvage()
 	p.maintainer.startIfNeeded()
@@ -228,7 +234,7 @@ func (p *pipeline) followCheckpoint() {
 	case checkpoint.Height == 0, !p.worker.keys.HasEpoch(checkpoint.KeyEpoch):
 	case checkpoint.Height <= p.progress.height:
 		p.verifyCheckpoint(checkpoint)
-	case checkpoint.Height <= p.executed.height:
+	case checkpoint.Height <= p.executed.height, p.pruner.hasJob:
 	case p.isStorageWaiting():
 		p.startRecordTransfer(checkpoint)
 	case !p.canExecute():
@@ -373,7 +379,7 @@ func (p *pipeline) publishProgress(reached progress) {
 
 func (p *pipeline) isReady() bool {
 	return p.hasWholeHistory() && !p.replica.IsFetching() && p.readiness.IsReady() && p.inbox.isCaughtUp(p.progress.height) &&
-		p.readiness.GetHolders().IsConfirmed() && p.progress.height >= p.worker.replayHeight
+		p.readiness.GetHolders().IsConfirmed() && p.progress.height >= p.worker.replayHeight && !p.lacksNeededHistory() && !p.precedesBase()
 }
 
 // describeWait returns CollectionStatus.WaitingFor.
@@ -410,6 +416,8 @@ func (p *pipeline) describeWait() string {
 		return "the heights of the cluster's other executors"
 	case !p.readiness.GetHolders().IsConfirmed():
 		return "the cluster's other executors to confirm that they hold its checkpoint"
+	case p.lacksNeededHistory(), p.precedesBase():
+		return "every shard and dependent to pass the earliest position; run \"cordon retention advance\""
 	}
 	return ""
 }

@@ -21,6 +21,7 @@ type progress struct {
 	digest     ledger.Hash
 	generation uint32
 	format     ledger.Format
+	isClosed   bool
 	logCost    uint64
 	// schedule is read-only. It is that of the record at scheduleHeight, or nil.
 	schedule       *wire.SnapshotSchedule
@@ -38,12 +39,13 @@ func (p progress) encode() []byte {
 func (w *worker) loadProgress(genesisRoot records.GenesisRoot) (progress, error) {
 	encoded, found, err := w.store.GetProgress(uint64(w.collection.ID))
 	genesis := ledger.NewGenesisHeader(w.collection)
-	if err != nil || !found {
-		return progress{logPoint: getLogPoint(genesis), digest: genesisRoot, generation: w.getGeneration(genesis), format: genesis.GetFormat()}, err
-	}
 	var stored wire.ExecutorProgress
-	if stored.UnmarshalVT(encoded) != nil || len(stored.Digest) != len(ledger.Hash{}) {
+	if found && (stored.UnmarshalVT(encoded) != nil || len(stored.Digest) != len(ledger.Hash{})) {
 		return progress{}, fmt.Errorf("%w: progress record", kv.ErrCorrupt)
+	}
+	// A base covers the progress after a crash in its state transfer.
+	if base := w.getBase(); err != nil || !found || base != nil && stored.Height <= base.Height {
+		return progress{logPoint: getLogPoint(genesis), digest: genesisRoot, generation: w.getGeneration(genesis), format: genesis.GetFormat()}, err
 	}
 	loaded := progress{
 		logPoint: logPoint{stored.Height, stored.Position, genesis.Hash}, sequence: stored.Sequence, digest: ledger.Hash(stored.Digest),
@@ -55,6 +57,7 @@ func (w *worker) loadProgress(genesisRoot records.GenesisRoot) (progress, error)
 			return progress{}, err
 		}
 		loaded.headerHash, loaded.format = record.ParsedHeader.Hash, record.ParsedHeader.GetFormat()
+		loaded.isClosed = record.ParsedHeader.IsClosed()
 	}
 	if stored.ScheduleHeight > 0 {
 		record, err := w.loadRecordWithoutWrites(stored.ScheduleHeight)
@@ -83,7 +86,7 @@ func (w *worker) getGeneration(header *ledger.Header) uint32 {
 func (w *worker) getProgress(r *release.Record) progress {
 	header := r.ParsedHeader
 	reached := progress{
-		logPoint: getLogPoint(header),
+		logPoint: getLogPoint(header), isClosed: header.IsClosed(),
 		sequence: r.Sequence, digest: r.Digest, generation: w.getGeneration(header), format: header.GetFormat(),
 	}
 	if r.Snapshots != nil {
@@ -138,6 +141,9 @@ func (r *blockRun) storeBlock(parent progress) error {
 		r.stored.logCost, r.stored.schedule, r.stored.scheduleHeight = logCost, parent.schedule, parent.scheduleHeight
 	}
 	err = w.store.Update(uint64(w.collection.ID), func(batch *records.Batch) {
+		if r.StartsHorizonStep {
+			batch.StartSegments()
+		}
 		w.addVersions(batch, header, writes)
 		w.addRecord(batch, record)
 		if record.Bundle != nil {

@@ -19,11 +19,15 @@ func ReadProgress(store *records.Store, collection ledger.CollectionID) (*wire.E
 
 // CheckRestorePlan returns an error unless the store of a stopped executor is what plan relies on.
 func CheckRestorePlan(backend kv.Store, plan *wire.CollectionPlan) error {
-	if plan.MinHeight == 0 {
-		return nil
-	}
 	store := records.NewStore(backend)
+	hasBase, err := store.HasBase(plan.Collection)
+	if err != nil || plan.MinHeight == 0 && !hasBase {
+		return err
+	}
 	stored, err := ReadProgress(store, ledger.CollectionID(plan.Collection))
+	if height := ledger.GetCheckpointHeight(plan.Checkpoint); err == nil && height < store.GetBase(plan.Collection).GetBase().GetHeight() {
+		err = fmt.Errorf("the retention has deleted versions that the blocks after %d may read; restore this executor from an earlier backup", height)
+	}
 	if err == nil && stored.Height < plan.MinHeight {
 		err = fmt.Errorf("the store ends at block %d, expected at least %d", stored.Height, plan.MinHeight)
 	}

@@ -27,6 +27,13 @@ func (r *blockRun) scheduleSnapshots(record *release.Record, parent progress) (l
 			return w.store.GetSnapshot(uint64(w.collection.ID), height)
 		}
 		record.Snapshots, err = snapshot.AdvanceSchedule(parameters, parent.schedule, header, logCost, loadComputed)
+		if err == nil && snapshot.NeedsBase(record.Snapshots, r.GetEarliest()) {
+			var genesisCost uint64
+			if record.Snapshots.Certified.GetBase() == nil {
+				genesisCost, err = w.store.EstimateGenesisCost(uint64(w.collection.ID))
+			}
+			snapshot.ScheduleBase(parameters, record.Snapshots, header, r.GetEarliest(), genesisCost)
+		}
 	}
 	return logCost, err
 }
@@ -59,11 +66,16 @@ func (p *pipeline) hasWholeHistory() bool { return p.hasGenesis && p.getHistoryG
 // awaitsHistory reports whether the next block cannot execute yet. It precedes the installed snapshot only
 // after a crash between the installation and the end of its transfer.
 func (p *pipeline) awaitsHistory() bool {
-	return p.executed.height < p.getHistoryGap().GetSnapshot().GetHeight() || p.transfers.AwaitRevisionAfter(p.failedRevision)
+	return p.executed.height < p.getHistoryGap().GetSnapshot().GetHeight() || p.precedesBase() || p.transfers.AwaitRevisionAfter(p.failedRevision)
 }
 
 // isStorageWaiting reports whether the first unstored block waits, and no job works on it or on a later one.
 func (p *pipeline) isStorageWaiting() bool {
 	return len(p.unstored) > 0 && p.unstored[0].queued.failedRevision != 0 && !p.isExecuting &&
 		!slices.ContainsFunc(p.unstored, func(run *blockRun) bool { return run.queued.hasJob })
+}
+
+// precedesBase reports whether the next block has an earlier horizon than the installed base, as after a repair.
+func (p *pipeline) precedesBase() bool {
+	return p.executed.height < p.worker.getBase().GetBase().GetHeight()
 }

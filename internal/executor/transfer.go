@@ -20,7 +20,15 @@ func (w *worker) isCheckpointDigest(checkpoint ledger.Checkpoint, digest ledger.
 }
 
 func (p *pipeline) startGenesisTransfer() {
-	p.replica.FetchGenesis(func(root records.GenesisRoot) {
+	canFetchBase := func() bool {
+		checkpoint := p.inbox.checkpoint
+		return checkpoint.Height > p.progress.height && p.worker.keys.HasEpoch(checkpoint.KeyEpoch)
+	}
+	p.replica.FetchGenesis(canFetchBase, func(root records.GenesisRoot, isComplete bool) {
+		if !isComplete {
+			p.startRecordTransfer(p.inbox.checkpoint)
+			return
+		}
 		// The blocks survive if only a part of the genesis was lost.
 		if p.hasGenesis = true; p.progress.height == 0 {
 			p.progress.digest = root
@@ -32,6 +40,7 @@ func (p *pipeline) startGenesisTransfer() {
 // startRecordTransfer replaces the execution of the blocks through checkpoint, also of those that wait to be stored.
 func (p *pipeline) startRecordTransfer(checkpoint ledger.Checkpoint) {
 	stored := p.progress
+	p.pruner.pruningRound = pruningRound{} // The transfer deletes the tables of an unfinished installation.
 	p.run, p.unstored, p.executed = nil, nil, executedPoint{stored.logPoint, stored.sequence}
 	p.dropBlocksThrough(checkpoint.Height)
 	p.env.Logger().Info("starting state transfer", "collection", p.worker.collection.Name,
@@ -40,12 +49,14 @@ func (p *pipeline) startRecordTransfer(checkpoint ledger.Checkpoint) {
 	p.replica.FetchState(statesync.CatchUp{
 		Stored:        &wire.ChainPoint{Height: stored.height, Position: stored.position, Digest: stored.digest[:]},
 		StoredLogCost: stored.logCost, CheckpointHeight: checkpoint.Height, Sink: sink,
+		LacksGenesis: !p.hasGenesis, IsOutdated: func() bool { return p.inbox.checkpoint.Height > checkpoint.Height },
 	}, func(isCommitted bool) {
 		if !isCommitted {
 			p.isStalled = true
 			p.advance()
 			return
 		}
+		p.hasGenesis = true
 		p.outbox.SkipTo(sink.target.sequence)
 		p.setProgress(sink.target)
 	})
@@ -76,7 +87,7 @@ func (s *recordSink) StoreRecord(encoded []byte, digest ledger.Hash) (parent *wi
 	parent = &wire.ChainPoint{Height: header.Height - 1, Position: header.GetParentPosition(), Digest: bytes.Clone(record.PreviousDigest)}
 	// An earlier transfer may have stored the record, and the value log would keep both copies.
 	_, isStored, err := w.store.GetBlockWithoutWrites(uint64(w.collection.ID), header.Height)
-	if !isStored && (err == nil || errors.Is(err, records.ErrHistoryMissing)) {
+	if !isStored && header.Height > w.getBase().GetHeight() && (err == nil || errors.Is(err, records.ErrHistoryMissing)) {
 		err = w.store.Update(uint64(w.collection.ID), func(batch *records.Batch) {
 			w.addVersions(batch, header, records.GetEncodedWrites(encoded))
 			w.addRecord(batch, record)

@@ -125,7 +125,7 @@ func setConfiguration(fields *wire.Header, parent *Header, change *Change) {
 	fields.AddedDependencies, fields.KeyEpoch, fields.SeatVersions = parent.AddedDependencies, parent.KeyEpoch, parent.SeatVersions
 	fields.FormatVersion = parent.FormatVersion
 	switch {
-	case change == nil:
+	case change == nil, change.retention != nil:
 	case change.IsFormatChange():
 		fields.FormatVersion = change.FormatVersion
 	case change.KeyEpoch != 0 || change.membership != nil:

@@ -12,10 +12,11 @@ import (
 // maxVersionRetentionBytes bounds what every later header repeats.
 const maxVersionRetentionBytes = 160
 
-// EncodeRetentionChange returns the change that sets the collection's version retention.
-func EncodeRetentionChange(collection CollectionID, retention *wire.VersionRetention) []byte {
+// NewRetentionChange returns the change that sets the collection's version retention.
+func NewRetentionChange(collection CollectionID, retention *wire.VersionRetention) *wire.Change {
 	change := &wire.Change{Collection: uint64(collection), FormatVersion: Format3.Encode()}
-	return wire.AppendEncoded(wire.Encode(change), &wire.ChangeExtension{VersionRetention: retention})
+	change.ProtoReflect().SetUnknown(wire.Encode(&wire.ChangeExtension{VersionRetention: retention}))
+	return change
 }
 
 // GetVersionRetention returns the read-only retention that c sets, or nil. c may be nil.

@@ -33,6 +33,11 @@ func (r Report) WriteText(output io.Writer) error {
 		}
 		text = fmt.Appendf(text, "%s\t%s\t%d\t%.0f\t%s\t%s\t%s\n", c.Company, c.describeName(), c.Position, c.Rate, leader, lag, c.describeFormat())
 	}
+	for _, c := range r.Collections {
+		if c.ErasedPosition > 0 {
+			text = fmt.Appendf(text, "%s has erased the history of %s through position %d at the nodes that answered\n", c.Company, c.describeName(), c.ErasedPosition)
+		}
+	}
 	if len(r.Problems) > 0 {
 		text = append(text, '\n')
 	}

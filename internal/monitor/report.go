@@ -42,6 +42,8 @@ type Collection struct {
 	// Format is zero if no node reports one. MissingFormatApprovals names the members that have not approved the newest.
 	Format                 ledger.Format `json:"format,omitempty"`
 	MissingFormatApprovals []string      `json:"missing_format_approvals,omitempty"`
+	// ErasedPosition is the lowest one among the orderers and executors that answered.
+	ErasedPosition uint64 `json:"erased_position,omitempty"`
 	// Only orderers report IsClosed and RemovedMembers.
 	IsClosed       bool     `json:"closed,omitempty"`
 	RemovedMembers []string `json:"removed_members,omitempty"`
@@ -170,7 +172,11 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 			b.addProblem(KindPendingChange, last.Name, "it waits for updated orderers, of this company or of another approver", name)
 		}
 		for _, blocker := range last.RetentionBlockers {
-			b.addProblem(KindRetention, last.Name, "old blocks are kept for "+blocker+", which is behind, unreachable or has a longer retention", name)
+			detail := "old blocks are kept for " + blocker + ", which is behind, unreachable or has a longer retention"
+			if o.Node.Role() == ledger.RoleExecutor {
+				detail = "old versions are kept for " + blocker + `; run "cordon retention advance" while every shard is up`
+			}
+			b.addProblem(KindRetention, last.Name, detail, name)
 		}
 		if wait := last.DescribeStall(first); wait != "" {
 			b.addProblem(KindStalled, last.Name, fmt.Sprintf("at block %d, waiting for %s", last.Height, wait), name)
@@ -197,6 +203,9 @@ func summarizeCollection(key collectionKey, list []progress) Collection {
 	if voters := slices.DeleteFunc(outermost, func(p progress) bool { return p.Leader == "" }); len(voters) > 0 {
 		voter := findMedian(voters, func(p progress) uint64 { return p.Term })
 		summary.Leader, summary.Term = voter.Leader, voter.Term
+	}
+	if stores := slices.DeleteFunc(slices.Clone(list), func(p progress) bool { return p.role == ledger.RoleFilter }); len(stores) > 0 {
+		summary.ErasedPosition = slices.MinFunc(stores, func(a, b progress) int { return cmp.Compare(a.ErasedPosition, b.ErasedPosition) }).ErasedPosition
 	}
 	summary.Format, summary.MissingFormatApprovals = summarizeFormat(list)
 	slowest := slices.MinFunc(list, func(a, b progress) int { return cmp.Compare(a.Height, b.Height) })

@@ -28,6 +28,7 @@ type collectionLog struct {
 	// committee is that of the epoch after the committed block.
 	committee  *consensus.Committee
 	pastEpochs []pastEpoch
+	erasure    erasureProgress
 	// membershipChanges are those that this company has approved.
 	membershipChanges []*ledger.MembershipChange
 	// dependents are the logs that have this one as a dependency, or can add it.

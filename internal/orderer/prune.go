@@ -60,8 +60,11 @@ func (l *collectionLog) pruneBlocks() {
 			}
 		}
 	}
+	position := l.findPositionBefore(end)
 	s.Sync(func() {
 		l.isPruning = false
+		l.erasure.prunedPosition = max(l.erasure.prunedPosition, position)
+		l.erasure.unsweptCount += end - start
 		l.unsweptBlockCount += end - start
 		l.pruneBlocks()
 	})

@@ -52,6 +52,7 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		IsClosed:           l.history.delivered.IsClosed(),
 		IsClosing:          l.isClosing(),
 		RemovedMembers:     l.listRemovedMembers(),
+		ErasedPosition:     l.erasure.erasedPosition,
 		FirstHeight:        l.store.firstHeight,
 		RetentionBlockers:  l.horizon.listBlockers(),
 	}

@@ -17,7 +17,7 @@ import (
 const (
 	// A sweep starts once the pruned blocks are 1/sweepRatio of the kept ones, so each record is read that many times.
 	sweepRatio = 8
-	// A segment is sparse if less than 1/sparseRatio of it is in use.
+	// A segment is sparse if less than 1/sparseRatio of it is in use. Any unused byte suffices if a collection allows purges.
 	sparseRatio = 2
 	// A step ends at either limit.
 	maxSweptRecords = 1024
@@ -43,10 +43,18 @@ func (o *Orderer) startSweepIfDue() {
 	for _, log := range o.logs {
 		keptCount += log.history.delivered.Height + 1 - log.store.firstHeight
 	}
-	if o.isSweeping || o.unsweptBlockCount == 0 || o.unsweptBlockCount*sweepRatio < keptCount || o.disk.HasAdoptedBodies() {
+	isDue := o.unsweptBlockCount*sweepRatio >= keptCount || slices.ContainsFunc(o.logs, (*collectionLog).needsErasure)
+	if o.isSweeping || o.unsweptBlockCount == 0 || !isDue || o.disk.HasAdoptedBodies() {
 		return
 	}
 	o.isSweeping, o.unsweptBlockCount = true, 0
+	for _, log := range o.logs {
+		if log.allowsPurges() {
+			log.erasure.startSweep()
+		} else {
+			log.erasure.sweptPosition, log.erasure.previousSweptPosition = 0, 0
+		}
+	}
 	o.disk.CloseSegment(func(lengths []uint32) {
 		sweep := &segmentSweep{Orderer: o, lengths: lengths, usedBytes: make([]uint32, len(lengths))}
 		sweep.runStep([]byte{keyUnordered})
@@ -174,15 +182,24 @@ func (s *segmentSweep) rewriteBlock(block movedBlock, bodies map[*wire.BatchLoca
 // removeSegments leaves an emptied sparse segment to the next sweep while a read may have the old location of a body.
 func (s *segmentSweep) removeSegments() {
 	isBeingRead := slices.ContainsFunc(s.logs, func(log *collectionLog) bool { return log.store.getProtectedHeight() <= log.store.movedHeight })
+	allowsPurges, isErased := slices.ContainsFunc(s.logs, (*collectionLog).allowsPurges), true
 	isSparse, unused := map[uint32]bool{}, []uint32(nil)
 	for index, length := range s.lengths {
 		switch segment := uint32(index + 1); {
 		case length == 0:
 		case s.usedBytes[index] == 0 && (!isBeingRead || !s.isSegmentSparse[segment]):
 			unused = append(unused, segment)
-		case s.usedBytes[index] < length/sparseRatio:
-			isSparse[segment] = true
+		case s.usedBytes[index] < length/sparseRatio, allowsPurges && s.usedBytes[index] < length:
+			isSparse[segment], isErased = true, isErased && !s.isSegmentSparse[segment]
 		}
 	}
-	s.disk.RemoveSegments(unused, func() { s.isSweeping, s.isSegmentSparse = false, isSparse })
+	s.disk.RemoveSegments(unused, func() {
+		s.isSweeping, s.isSegmentSparse = false, isSparse
+		// Every segment in which the previous sweep found an unused byte is gone.
+		for _, log := range s.logs {
+			if isErased {
+				log.erasure.erasedPosition = max(log.erasure.erasedPosition, log.erasure.previousSweptPosition)
+			}
+		}
+	})
 }

@@ -35,9 +35,12 @@ type queryLoad struct {
 func (c *Client) submitBody(collection *ledger.Collection, body *wire.Transaction, onReceipt func(*submission.Receipt)) *Transaction {
 	body.IdempotencyKey = fmt.Appendf(nil, "query load %d", c.world.queries.sentCount)
 	return c.submitKeyedBody(collection, body, func(receipt *submission.Receipt) {
-		if receipt.Result.Verdict != wire.Verdict_VERDICT_APPLIED {
+		switch {
+		case receipt.Result.Reason == wire.Reason_REASON_HISTORY_PRUNED:
+			c.world.checkPrunedQuery(collection, body.Query, receipt)
+		case receipt.Result.Verdict != wire.Verdict_VERDICT_APPLIED:
 			c.world.ReportViolation("%s:%d of the query load was refused: %s", collection.Name, receipt.Position, receipt.Result.Reason)
-		} else {
+		default:
 			onReceipt(receipt)
 		}
 	})

@@ -1264,7 +1264,9 @@ type RecordPage struct {
 	// The last fragment does not end its record.
 	Truncated bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// The sum, over the sender's collections, of the log's cost or the files' size, whichever is larger. It is unverified.
-	StoreCost     uint64 `protobuf:"varint,4,opt,name=store_cost,json=storeCost,proto3" json:"store_cost,omitempty"`
+	StoreCost uint64 `protobuf:"varint,4,opt,name=store_cost,json=storeCost,proto3" json:"store_cost,omitempty"`
+	// The page is empty, because a base has replaced the requested record.
+	Pruned        bool `protobuf:"varint,10,opt,name=pruned,proto3" json:"pruned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,6 +1327,13 @@ func (x *RecordPage) GetStoreCost() uint64 {
 		return x.StoreCost
 	}
 	return 0
+}
+
+func (x *RecordPage) GetPruned() bool {
+	if x != nil {
+		return x.Pruned
+	}
+	return false
 }
 
 // PartRequest asks for part 0 of a genesis or a snapshot, its chunk list, or part 1+i, chunk i.
@@ -1572,14 +1581,16 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\rRecordRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12#\n" +
-	"\rlowest_height\x18\x03 \x01(\x04R\flowestHeight\"\x9b\x01\n" +
+	"\rlowest_height\x18\x03 \x01(\x04R\flowestHeight\"\xb3\x01\n" +
 	"\n" +
 	"RecordPage\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.cordon.v1.RecordRequestR\arequest\x12\x1c\n" +
 	"\tfragments\x18\x02 \x03(\fR\tfragments\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12\x1d\n" +
 	"\n" +
-	"store_cost\x18\x04 \x01(\x04R\tstoreCost\"X\n" +
+	"store_cost\x18\x04 \x01(\x04R\tstoreCost\x12\x16\n" +
+	"\x06pruned\x18\n" +
+	" \x01(\bR\x06pruned\"X\n" +
 	"\vPartRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1d\n" +

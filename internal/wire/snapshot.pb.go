@@ -619,6 +619,7 @@ type BaseOrigin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	TimestampNs   int64                  `protobuf:"varint,2,opt,name=timestamp_ns,json=timestampNs,proto3" json:"timestamp_ns,omitempty"`
+	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +664,13 @@ func (x *BaseOrigin) GetPosition() uint64 {
 func (x *BaseOrigin) GetTimestampNs() int64 {
 	if x != nil {
 		return x.TimestampNs
+	}
+	return 0
+}
+
+func (x *BaseOrigin) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
 	}
 	return 0
 }
@@ -838,11 +846,12 @@ const file_cordon_v1_snapshot_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\"2\n" +
 	"\bLogRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"K\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"c\n" +
 	"\n" +
 	"BaseOrigin\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
-	"\ftimestamp_ns\x18\x02 \x01(\x03R\vtimestampNs\"~\n" +
+	"\ftimestamp_ns\x18\x02 \x01(\x03R\vtimestampNs\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"~\n" +
 	"\x0eVersionHorizon\x123\n" +
 	"\bearliest\x18\x01 \x01(\v2\x17.cordon.v1.HorizonPointR\bearliest\x127\n" +
 	"\n" +

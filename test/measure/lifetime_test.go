@@ -2,8 +2,10 @@ package measure
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,13 +41,14 @@ func BenchmarkBackup(b *testing.B) {
 	e.finishHistory()
 }
 
-// BenchmarkRetention prints an orderer's disk use and memory after each window of -history, with a retention of one window. It then empties that orderer.
+// BenchmarkRetention prints the disk use and memory of an orderer and an executor after each window of -history,
+// with a retention of one window. It then empties both.
 func BenchmarkRetention(b *testing.B) {
 	e := startExperiment(b)
 	for _, collection := range e.Workload.Collections {
 		for _, member := range collection.Members {
 			harness.RunCommand(b, "collection", "retain", "--dir", e.GetCompanyDirectory(member), "--collection", collection.Name,
-				"--log", fmt.Sprintf("%.0fs", windowDuration.Seconds()))
+				"--versions", fmt.Sprintf("%.0fs", windowDuration.Seconds()), "--log", fmt.Sprintf("%.0fs", windowDuration.Seconds()))
 		}
 	}
 	for _, company := range e.Workload.Companies {
@@ -53,20 +56,33 @@ func BenchmarkRetention(b *testing.B) {
 		harness.RunCommand(b, "company", "update", "--dir", e.GetCompanyDirectory(company), "--output", path)
 		harness.RunCommand(b, "dev", "apply", "--dir", e.Directory, path)
 	}
-	orderer := e.GetNode(e.ListClusters()[0].Orderer(0))
-	var segmentMiB, tableMiB, residentMiB []int64
+	cluster := e.ListClusters()[0]
+	nodes := []local.Node{e.GetNode(cluster.Orderer(0)), e.GetNode(cluster.Executor(0))}
+	patterns := [][]string{{"batches-*", "*.sst"}, {"values-*", "index-*", "snapshot-*"}}
+	samples := map[string][]int64{}
+	addSample := func(node local.Node, name string, byteCount int64) {
+		key := fmt.Sprint(node.ID.Role(), " ", name)
+		samples[key] = append(samples[key], byteCount>>20)
+	}
 	for range *historyDuration / *windowDuration {
 		time.Sleep(*windowDuration)
-		segmentMiB = append(segmentMiB, measureFiles(orderer, "batches-*")>>20)
-		tableMiB = append(tableMiB, (measureFiles(orderer, "*.sst")+measureFiles(orderer, "*.blob"))>>20)
-		residentMiB = append(residentMiB, int64(e.readResidentBytes(orderer))>>20)
+		for index, node := range nodes {
+			addSample(node, "resident", int64(e.readResidentBytes(node)))
+			for _, pattern := range patterns[index] {
+				addSample(node, pattern, measureFiles(node, pattern))
+			}
+		}
 	}
-	e.KillNodes(orderer)
-	harness.EraseDisk(b, orderer.GetDataDirectory())
-	startTime := time.Now()
-	e.StartNodes(orderer)
-	b.Logf("MiB of segments %v, of tables %v and resident %v; emptied, it is ready after %.1f s with %d MiB of segments",
-		segmentMiB, tableMiB, residentMiB, time.Since(startTime).Seconds(), measureFiles(orderer, "batches-*")>>20)
+	for _, key := range slices.Sorted(maps.Keys(samples)) {
+		b.Logf("%s, MiB: %v", key, samples[key])
+	}
+	for _, node := range nodes {
+		e.KillNodes(node)
+		harness.EraseDisk(b, node.GetDataDirectory())
+		startTime := time.Now()
+		e.StartNodes(node)
+		b.Logf("the emptied %s is ready after %.1f s with %d MiB", node.ID.Role(), time.Since(startTime).Seconds(), measureFiles(node, "*.cordon")>>20)
+	}
 	e.finishHistory()
 }
 

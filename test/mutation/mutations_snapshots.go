@@ -24,7 +24,7 @@ func listSnapshotMutations() []mutation {
 		{"Snapshot: a repair undoes its installation", store + "repair.go", "uint64(written.End) <= logEnd", "written.End >= 0"},
 		{"Snapshot: an interrupted repair", store + "collection.go", "c.view.Load().getHistoryLogEnd()", "0"},
 		{"Snapshot: not ready without the history", executor + "snapshots.go", " && p.getHistoryGap() == nil", ""},
-		{"Snapshot: kept until the next is stable", executor + "maintenance.go", "id, certified.GetHeight())", "id, height)"},
+		{"Snapshot: kept until the next is stable", executor + "maintenance.go", "min(certified.GetHeight(), cmp.Or(uninstalledBase, certified).GetHeight())", "cmp.Or(height)"},
 		{"Snapshot: the history starts at its block", executor + "statesync/history.go", "s.missing.Last.Digest", "digest[:]"},
 		disable("Snapshot: a late root equals the certified one", executor+"statesync/snapshots.go", "!bytes.Equal(computed.Root, target.Root)"),
 	}

@@ -1,30 +1,84 @@
 package company
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
 )
 
-// RetainLog sets how long the company's orderers keep the named collection's blocks. Zero means for ever.
+// Retention is what a company approves for one collection. A duration of zero means for ever, and nil leaves it unchanged.
+type Retention struct {
+	// Log is how long the company's orderers keep a block, and Versions how long a past position stays readable.
+	Log, Versions *time.Duration
+	// Purgers names the members that may purge. It and Revision belong to Versions.
+	Purgers []string
+	// Revision must be equal at all members. Zero means the one after the company's last.
+	Revision uint32
+}
+
+// Retain approves retention for the named collection, and returns the company's last revision of the version retention.
 // The next update carries that to the nodes.
-func (d *Directory) RetainLog(name string, retention time.Duration) error {
+func (d *Directory) Retain(name string, retention Retention) (revision uint32, _ error) {
 	member, err := d.join()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	collection := member.Directory.FindCollection(member.Parameters.ComputeCollectionID(name))
-	switch {
-	case collection == nil:
-		return fmt.Errorf("the company has no collection %q", name)
-	case retention < 0 || retention > ledger.MaxLogRetention || retention%time.Second != 0:
-		return fmt.Errorf("the retention %v is not a whole number of seconds up to 100 years", retention)
-	case !collection.GetApprovedFormat().GetRules().HasLogRetention:
-		return fmt.Errorf("a retention needs the company's approval of format 3 in %q; see docs/upgrade.md", name)
-	case retention == 0 && collection.LogRetention == nil:
-		return nil
+	if collection == nil {
+		return 0, fmt.Errorf("the company has no collection %q", name)
 	}
-	d.state.Collections[name].Agreement.LogRetention = collection.BuildLogRetention(retention)
-	return d.saveState()
+	if !collection.GetApprovedFormat().GetRules().HasLogRetention {
+		return 0, fmt.Errorf("a retention needs the company's approval of format 3 in %q; see docs/upgrade.md", name)
+	}
+	for _, duration := range []*time.Duration{retention.Log, retention.Versions} {
+		if duration != nil && (*duration < 0 || *duration > ledger.MaxLogRetention || *duration%time.Second != 0) {
+			return 0, fmt.Errorf("the retention %v is not a whole number of seconds up to 100 years", *duration)
+		}
+	}
+	log, versions := collection.LogRetention, collection.FindApprovedRetention()
+	if retention.Log != nil && (*retention.Log > 0 || log != nil) {
+		log = collection.BuildLogRetention(*retention.Log)
+	}
+	if retention.Versions != nil {
+		if versions, err = retention.buildVersionRetention(member.Directory, collection); err != nil {
+			return 0, err
+		}
+	}
+	if len(versions.GetPurgingCompanies()) > 0 && log.GetSeconds() == 0 {
+		return 0, errors.New("purging needs a finite retention of the log, which holds every value's ciphertext")
+	}
+	if versions != nil {
+		if err := d.ApproveChanges(ledger.NewRetentionChange(collection.ID, versions)); err != nil {
+			return 0, err
+		}
+	}
+	d.state.Collections[name].Agreement.LogRetention = log
+	return versions.GetRevision(), d.saveState()
+}
+
+// buildVersionRetention returns the last approved retention, which may be nil, if r repeats it.
+func (r Retention) buildVersionRetention(directory *ledger.Directory, collection *ledger.Collection) (*wire.VersionRetention, error) {
+	last := collection.FindApprovedRetention()
+	next := &wire.VersionRetention{Revision: cmp.Or(r.Revision, last.GetRevision()+1), Seconds: uint64(*r.Versions / time.Second)}
+	for _, name := range r.Purgers {
+		index := slices.IndexFunc(directory.Companies, func(company *ledger.Company) bool { return company.Name == name && collection.HasMember(company.ID) })
+		if index < 0 {
+			return nil, fmt.Errorf("%.80q is not a member of %q", name, collection.Name)
+		}
+		next.PurgingCompanies = append(next.PurgingCompanies, uint32(directory.Companies[index].ID))
+	}
+	next.PurgingCompanies = slices.Compact(slices.Sorted(slices.Values(next.PurgingCompanies)))
+	isUnchanged := next.Seconds == last.GetSeconds() && slices.Equal(next.PurgingCompanies, last.GetPurgingCompanies())
+	if isUnchanged && (r.Revision == 0 || r.Revision == last.GetRevision()) {
+		return last, nil
+	}
+	if next.Revision <= last.GetRevision() {
+		return nil, fmt.Errorf("revision %d does not exceed the company's last one, %d", next.Revision, last.GetRevision())
+	}
+	return next, nil
 }

@@ -43,7 +43,8 @@ func (r *Run) advanceHorizon() {
 	count := len(horizon.Candidates)
 	isDue := count == 0 || nowNs-horizon.Candidates[count-1].LogTimeNs >= retentionNs/horizonStepsPerRetention
 	// The first retained header must be self-contained, since later vectors refer to it.
-	if isDue && header.VectorDelta == nil && header.GetParentPosition() > 0 {
+	// Its parent must have the retention too, so that a base is higher than every other snapshot.
+	if isDue && header.VectorDelta == nil && header.Change == nil && header.GetParentPosition() > 0 {
 		candidate := &wire.HorizonPoint{Height: header.Height - 1, Position: header.GetParentPosition(), LogTimeNs: nowNs}
 		horizon.Candidates, r.StartsHorizonStep = append(horizon.Candidates, candidate), true
 	}

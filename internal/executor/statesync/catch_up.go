@@ -29,13 +29,17 @@ type CatchUp struct {
 	// CheckpointHeight is the height whose digest Sink certifies.
 	CheckpointHeight uint64
 	Sink             RecordSink
+	// LacksGenesis limits the transfer to a checkpoint with a base.
+	LacksGenesis bool
+	// IsOutdated reports whether a later checkpoint is stable by now.
+	IsOutdated func() bool
 }
 
 // FetchState copies the checkpoint's record, then the snapshot that it certifies if that saves work and fits, and then the
 // records after the snapshot or after the progress. If no peer supplies the snapshot, it calls done without a
 // commit, and the caller must start again with its latest checkpoint.
 func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
-	r.isFetching = true
+	r.isFetching, r.isOutdated = true, c.IsOutdated
 	r.finishCatchUp = func(isCommitted bool) {
 		r.isFetching, r.transferCost = false, nil
 		done(isCommitted)
@@ -53,9 +57,13 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 	probe, store := &scheduleSink{RecordSink: c.Sink}, r.scope.store
 	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, askedPeers, func(transfer *recordTransfer) {
+		if certified := probe.schedule.GetCertified(); certified.GetBase() != nil || c.LacksGenesis || r.scope.getBase() != nil {
+			r.continueFromBase(c, certified)
+			return
+		}
 		r.transferCost = &transferCost{logCost: r.estimateMissingCost(c, probe), initialLogBytes: store.MeasureLogBytes(r.scope.getID())}
 		certified := probe.schedule.GetCertified()
-		installedHeight := r.scope.getHistoryGap().GetSnapshot().GetHeight()
+		installedHeight := r.scope.getInstalledHeight()
 		isSmaller := c.Stored.Height == 0 || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
 		if certified.GetHeight() <= max(c.Stored.Height, installedHeight) || !isSmaller || r.abandonedCount >= maxSnapshotAttempts {
 			r.skipSnapshot(c)
@@ -78,10 +86,25 @@ func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 	})
 }
 
+// continueFromBase fetches the certified base unless the stored blocks reach it. The peers may have nothing older.
+// It reserves no space, since the cost of the log includes the deleted blocks.
+func (r *Replica) continueFromBase(c CatchUp, certified *wire.Snapshot) {
+	r.transferCost = &transferCost{}
+	installedHeight := r.scope.getBase().GetHeight()
+	switch {
+	case certified.GetBase() == nil || certified.Height < installedHeight:
+		r.retryTimer.Reset(snapshotRetryDelay)
+	case certified.Height > installedHeight && (c.LacksGenesis || c.Stored.Height < certified.Height || r.scope.getHistoryGap() != nil):
+		r.fetchSnapshot(c, certified)
+	default:
+		r.skipSnapshot(c)
+	}
+}
+
 // skipSnapshot fetches every missing record, after it has freed the space of any snapshot that was never installed.
 func (r *Replica) skipSnapshot(c CatchUp) {
 	span := recordSpan{c.Stored.Height, c.CheckpointHeight, c.Stored.Digest}
-	if installedHeight := r.scope.getHistoryGap().GetSnapshot().GetHeight(); c.Stored.Height < installedHeight && installedHeight < c.CheckpointHeight {
+	if installedHeight := r.scope.getInstalledHeight(); c.Stored.Height < installedHeight && installedHeight < c.CheckpointHeight {
 		// A crash came between the installation and the commit.
 		span = recordSpan{baseHeight: installedHeight, lastHeight: c.CheckpointHeight}
 	}
@@ -132,6 +155,8 @@ func (r *Replica) fetchLastRecords(span recordSpan, sink RecordSink) {
 func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, avoidedPeers []ledger.NodeID, done func(finished *recordTransfer)) {
 	t := &recordTransfer{scope: r.scope, priority: fetch.PriorityCatchUp, span: span, sink: sink, runPageJob: r.scope.runJob, avoidedPeers: avoidedPeers}
 	t.done = func() { done(t) }
+	t.isObsolete = func() bool { return t.isPrunedAtPeer && r.isOutdated() }
+	t.abandon = func() { r.retryTimer.Reset(snapshotRetryDelay) }
 	t.startFetching()
 }
 

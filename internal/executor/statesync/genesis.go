@@ -9,9 +9,12 @@ import (
 )
 
 // LoadGenesisRoot returns the root of the stored genesis. An empty genesis needs
-// no peer, so it is installed here.
+// no peer, so it is installed here. A base counts as complete, and has no such root.
 func (r *Replica) LoadGenesisRoot() (root records.GenesisRoot, isComplete bool, err error) {
 	store, id := r.scope.store, r.scope.getID()
+	if r.scope.getBase() != nil {
+		return root, true, nil
+	}
 	if root, isComplete, err = store.GetGenesisRoot(id); err != nil {
 		return root, false, err
 	}
@@ -28,8 +31,9 @@ func (r *Replica) LoadGenesisRoot() (root records.GenesisRoot, isComplete bool, 
 	return root, err == nil, err
 }
 
-// FetchGenesis copies the genesis, and passes its root to done once it is durable.
-func (r *Replica) FetchGenesis(done func(records.GenesisRoot)) {
+// FetchGenesis copies the genesis, and passes its root to done once it is durable. If a base has
+// replaced it at the peers, the transfer ends incomplete as soon as canFetchBase returns true.
+func (r *Replica) FetchGenesis(canFetchBase func() bool, done func(root records.GenesisRoot, isComplete bool)) {
 	var root records.GenesisRoot
 	var receiver *records.GenesisReceiver
 	r.isFetching = true
@@ -40,12 +44,16 @@ func (r *Replica) FetchGenesis(done func(records.GenesisRoot)) {
 		}
 		receiver, err = r.scope.store.NewGenesisReceiver(r.scope.getID(), root, list)
 		return receiver, err
-	}, func(bool) {
-		recovery.stopRecovery()
+	}, func(isComplete bool) {
+		if recovery.stopRecovery(); !isComplete {
+			r.isFetching = false
+			done(root, false)
+			return
+		}
 		r.scope.runJob(receiver.Finish, func() {
 			r.isFetching = false
-			done(root)
+			done(root, true)
 		})
 	})
-	recovery = startTableRecovery(transfer)
+	transfer.canSkip, recovery = canFetchBase, startTableRecovery(transfer)
 }

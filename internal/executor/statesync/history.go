@@ -33,7 +33,7 @@ func (h *historyFetcher) advance() {
 		h.pacer.runJob(work, func() (pauseFactor int) {
 			isAwaited := h.isAwaited
 			if h.getHistoryGap() != earlier {
-				h.advanceRevision()
+				h.AdvanceRevision()
 			}
 			if isAwaited {
 				return 0
@@ -46,6 +46,8 @@ func (h *historyFetcher) advance() {
 		h.transfer = nil
 		h.advance()
 	}}
+	// A base may replace the gap meanwhile.
+	h.transfer.isObsolete, h.transfer.abandon = func() bool { return h.getHistoryGap() == nil }, h.transfer.done
 	h.transfer.startFetching()
 	h.startReservingSpace()
 }

@@ -43,6 +43,9 @@ type partTransfer struct {
 	failureCounts   map[uint32]int
 	maxFailureCount int
 	isAbandoned     bool
+	// canSkip, unless nil, reports whether to give up on a part that a peer has deleted and that no other supplies.
+	canSkip         func() bool
+	isDeletedAtPeer bool
 }
 
 type partRequest struct {
@@ -99,6 +102,11 @@ func (t *partTransfer) requestPart(part uint32) {
 	request := t.buildPartRequest(&wire.PartRequest{Part: part, Height: t.height}, t.peers, func(source ledger.NodeID, data []byte) {
 		t.storePart(part, data, func(cause error) { t.fetcher.RejectPeer(source, cause) })
 	})
+	handleResponse := request.HandleResponse
+	request.HandleResponse = func(source ledger.NodeID, response *wire.Message) error {
+		t.isDeletedAtPeer = t.isDeletedAtPeer || response.GetExecutor().GetStatePart().GetUnavailable()
+		return handleResponse(source, response)
+	}
 	if request.HandleFailure = func() { t.noteFailure(part) }; part != chunkListPart {
 		request.ExpectedBytes = expectedChunkBytes
 	}
@@ -106,7 +114,7 @@ func (t *partTransfer) requestPart(part uint32) {
 }
 
 func (t *partTransfer) noteFailure(part uint32) {
-	if t.failureCounts[part]++; t.failureCounts[part] >= t.maxFailureCount {
+	if t.failureCounts[part]++; t.failureCounts[part] >= t.maxFailureCount || t.isDeletedAtPeer && t.canSkip != nil && t.canSkip() {
 		for _, request := range t.requested {
 			request.transfer.Cancel()
 		}

@@ -56,7 +56,7 @@ func (s *Service) NewReadiness(collection *ledger.Collection, handleTimeout func
 		handleTimeout()
 	})
 	_, hasGenesis, err := s.store.GetGenesisRoot(id)
-	if err == nil && !hasGenesis {
+	if err == nil && !hasGenesis && r.scope.getBase() == nil {
 		err = s.store.SetRecovering(id, true)
 	}
 	if err == nil {

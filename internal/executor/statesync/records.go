@@ -66,6 +66,10 @@ type recordTransfer struct {
 	done         func()
 	verified     chainCursor
 
+	// If no peer supplies a page and isObsolete returns true, the transfer calls abandon in place of done.
+	isObsolete     func() bool
+	abandon        func()
+	isPrunedAtPeer bool
 	// requestHeight is the first record that is not completely received.
 	requestHeight uint64
 	request       *fetch.Transfer
@@ -100,7 +104,7 @@ func (t *recordTransfer) requestPage() {
 		BuildQuery: func(peer ledger.NodeID) *wire.Message {
 			return wrapMessage(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: t.buildRequest(peer)}})
 		},
-		HandleResponse: t.handlePage, HandleFailure: t.stopAvoidingPeers,
+		HandleResponse: t.handlePage, HandleFailure: t.handleFailure,
 		IsPreviousResponse: func(message *wire.Message) bool {
 			request := message.GetExecutor().GetRecordPage().GetRequest()
 			return request.GetHeight() == t.requestHeight && request.LowestHeight == t.span.baseHeight+1
@@ -109,9 +113,20 @@ func (t *recordTransfer) requestPage() {
 	t.balanceWaits()
 }
 
+func (t *recordTransfer) handleFailure() {
+	if t.stopAvoidingPeers(); len(t.pages) == 0 && t.isObsolete() {
+		t.request.Cancel()
+		t.abandon()
+	}
+}
+
 func (t *recordTransfer) handlePage(from ledger.NodeID, response *wire.Message) error {
 	page, expected := response.GetExecutor().GetRecordPage(), t.buildRequest(from)
 	if actual := page.GetRequest(); actual.GetHeight() != expected.Height || actual.Offset != expected.Offset || actual.LowestHeight != expected.LowestHeight {
+		return fetch.ErrUnavailable
+	}
+	if page.Pruned {
+		t.isPrunedAtPeer = true
 		return fetch.ErrUnavailable
 	}
 	partial := t.getPartial(from)

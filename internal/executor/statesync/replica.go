@@ -27,6 +27,13 @@ func wrapMessage(body *wire.ExecutorMessage) *wire.Message {
 
 func (s scope) getHistoryGap() *wire.HistoryGap { return s.store.GetHistoryGap(s.getID()) }
 
+func (s scope) getBase() *wire.Snapshot { return s.store.GetBase(s.getID()) }
+
+// getInstalledHeight returns the height of the installed snapshot or base, or zero.
+func (s scope) getInstalledHeight() uint64 {
+	return max(s.getHistoryGap().GetSnapshot().GetHeight(), s.getBase().GetHeight())
+}
+
 // jobRunner is the type of runJob.
 type jobRunner func(work func() error, done func())
 
@@ -57,6 +64,7 @@ type Replica struct {
 	transferCost *transferCost
 	// finishCatchUp ends the current FetchState. retryTimer calls it after an abandoned snapshot.
 	finishCatchUp  func(isCommitted bool)
+	isOutdated     func() bool
 	retryTimer     node.Timer
 	abandonedCount int
 }

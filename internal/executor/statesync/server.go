@@ -137,9 +137,9 @@ func computePause(costBytes int, elapsed time.Duration) time.Duration {
 }
 
 func (p *peerReader) loadRecordPage(request *wire.RecordRequest, storeCost uint64) (_ *wire.ExecutorMessage, costBytes int, _ error) {
-	page := &wire.RecordPage{Request: request, StoreCost: storeCost}
+	page := &wire.RecordPage{Request: request, StoreCost: storeCost, Pruned: p.getBase() != nil && request.Height <= p.getBase().Height}
 	offset, remainingBytes := request.Offset, uint64(pageBytes)
-	for height := request.Height; height >= max(request.LowestHeight, 1) && remainingBytes > 0; height-- {
+	for height := request.Height; height >= max(request.LowestHeight, 1) && remainingBytes > 0 && !page.Pruned; height-- {
 		record, readBytes, err := p.loadRecord(height)
 		costBytes += recordCostBytes + readBytes
 		isMissing := offset >= uint64(len(record))

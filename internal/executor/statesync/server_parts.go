@@ -26,6 +26,8 @@ type slowChunk struct {
 func (p *peerReader) loadStatePart(height uint64, part uint32) (_ *wire.ExecutorMessage, costBytes int, err error) {
 	answer, keyCount := &wire.StatePart{Part: part, Height: height}, 0
 	switch {
+	case height == genesisHeight && p.getBase() != nil:
+		err = records.ErrNoSnapshot
 	case height == genesisHeight && part == chunkListPart:
 		answer.Data, err = p.store.GetIncompleteChunkList(p.getID())
 	case height == genesisHeight:

@@ -83,7 +83,7 @@ func (s *Service) AwaitRevisionAfter(revision uint64) (mustWait bool) {
 func (s *Service) measureStoreCost() (totalCost uint64) {
 	for _, r := range s.replicas {
 		cost := s.store.MeasurePermanentBytes(r.scope.getID())
-		if r.scope.getHistoryGap() == nil {
+		if r.scope.getInstalledHeight() == 0 {
 			cost = max(cost, r.snapshots.logCost)
 		}
 		totalCost += cost
@@ -91,7 +91,8 @@ func (s *Service) measureStoreCost() (totalCost uint64) {
 	return totalCost
 }
 
-func (s *Service) advanceRevision() {
+// AdvanceRevision repeats the jobs that wait for a snapshot or for history.
+func (s *Service) AdvanceRevision() {
 	s.revision++
 	s.isAwaited = false
 	s.handleRevision()

@@ -39,9 +39,9 @@ type snapshotRunner struct {
 func (r *snapshotRunner) selectSnapshot() *wire.Snapshot {
 	pending, certified, gap := r.schedule.GetPending(), r.schedule.GetCertified(), r.getHistoryGap()
 	switch {
-	case pending.GetHeight() > r.computedHeight && pending.Height >= gap.GetSnapshot().GetHeight():
+	case pending.GetHeight() > r.computedHeight && pending.Height >= r.getInstalledHeight():
 		return pending
-	case certified.GetHeight() > r.checkedHeight && gap == nil:
+	case certified.GetHeight() > r.checkedHeight && gap == nil && certified.Height >= r.getInstalledHeight():
 		return certified
 	}
 	return nil
@@ -81,7 +81,7 @@ func (r *snapshotRunner) advance() {
 			r.computedHeight = target.Height
 			r.env.Logger().Info("computed a snapshot", "collection", r.collection.Name,
 				"height", target.Height, "cost", computed.Cost, "was_awaited", r.isAwaited)
-			r.advanceRevision()
+			r.AdvanceRevision()
 		case !r.isBehind(target):
 			return snapshotPauseFactor
 		}
@@ -102,7 +102,9 @@ func (r *snapshotRunner) runStep(target *wire.Snapshot) (computed *wire.Snapshot
 	}
 	computed, err = r.builder.RunStep()
 	if errors.Is(err, records.ErrHistoryMissing) {
-		return nil, nil // selectSnapshot will see the gap too.
+		// Either selectSnapshot will see the gap too, or a base has replaced what this step was reading.
+		r.builder, r.builderHeight = nil, 0
+		return nil, nil
 	}
 	if err != nil || computed == nil {
 		return nil, err

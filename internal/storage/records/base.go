@@ -1,6 +1,13 @@
 package records
 
-import "pinegate.example/cordon/internal/wire"
+import (
+	"google.golang.org/protobuf/proto"
+
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A base is an installed snapshot that includes the genesis, and whose history gap is permanent.
+// This file installs one that the store has computed itself. prune.go then deletes what it replaces.
 
 // getBase returns the installed base, or nil.
 func (v *view) getBase() *wire.Snapshot { return findBase(v.history) }
@@ -14,5 +21,85 @@ func findBase(history *wire.HistoryState) *wire.Snapshot {
 
 // GetBase returns the read-only description of an open collection's installed base, or nil. It does not block.
 func (s *Store) GetBase(collection uint64) *wire.Snapshot {
-	return s.findCollection(collection).view.Load().getBase()
+	if c := s.findCollection(collection); c != nil {
+		return c.view.Load().getBase()
+	}
+	return nil
+}
+
+// HasBase is GetBase for a collection that need not be open.
+func (s *Store) HasBase(collection uint64) (bool, error) {
+	history, err := s.loadHistoryState(collection)
+	return findBase(history) != nil, err
+}
+
+// GetReleasedHeight returns the last height that an open collection's ReleaseBase has stored. It does not block.
+func (s *Store) GetReleasedHeight(collection uint64) uint64 {
+	return s.findCollection(collection).view.Load().history.GetReleasedHeight()
+}
+
+// ReleaseBase records that no reader needs what precedes the base at height, and deletes those blocks' bundles.
+func (s *Store) ReleaseBase(collection, height uint64) error {
+	if err := s.DropBundlesBefore(collection, height+1); err != nil {
+		return err
+	}
+	return s.findCollection(collection).updateHistory(func(history *wire.HistoryState) { history.ReleasedHeight = height })
+}
+
+// updateHistory durably applies change, which must keep the gap, to a copy of the history state.
+func (c *collection) updateHistory(change func(*wire.HistoryState)) error {
+	c.historyMutex.Lock()
+	defer c.historyMutex.Unlock()
+	current := c.view.Load()
+	history := proto.CloneOf(current.history)
+	change(history)
+	return c.storeHistory(history, current.snapshotTables)
+}
+
+// BaseInstaller writes a computed base to tables, as if it came from a peer. It counts as the collection's SnapshotReceiver.
+type BaseInstaller struct {
+	receiver      *SnapshotReceiver
+	missingChunks []int
+	reader        *SnapshotChunkReader
+}
+
+// NewBaseInstaller starts or resumes the installation of certified. The error is ErrNoSnapshot until that is computed.
+func (s *Store) NewBaseInstaller(collection uint64, certified *wire.Snapshot) (*BaseInstaller, error) {
+	list, err := s.GetSnapshotChunkList(collection, certified.Height)
+	if err != nil {
+		return nil, err
+	}
+	receiver, err := s.NewSnapshotReceiver(collection, certified, list)
+	if err != nil {
+		return nil, err
+	}
+	return &BaseInstaller{receiver: receiver, missingChunks: receiver.ListMissingChunks()}, nil
+}
+
+// RunStep does a few milliseconds of work. The installer must not be used after an error.
+func (i *BaseInstaller) RunStep() (isInstalled bool, err error) {
+	c := i.receiver.collection
+	if len(i.missingChunks) == 0 {
+		if err := c.store.ReleaseBase(c.id, i.receiver.snapshot.Height); err != nil {
+			return false, err
+		}
+		return true, i.receiver.Install(nil, nil)
+	}
+	if i.reader == nil {
+		if i.reader, err = c.store.NewSnapshotChunkReader(c.id, i.receiver.snapshot.Height, i.missingChunks[0]); err != nil {
+			return false, err
+		}
+	}
+	chunk, _, err := i.reader.RunStep()
+	if err == nil && chunk != nil {
+		err = i.receiver.AddChunk(i.missingChunks[0], chunk)
+		i.missingChunks, i.reader = i.missingChunks[1:], nil
+	}
+	return false, err
+}
+
+// EstimateGenesisCost returns about what the complete genesis adds to a base. The executors of a cluster agree on it.
+func (s *Store) EstimateGenesisCost(collection uint64) (uint64, error) {
+	list, err := s.GetChunkList(collection)
+	return 2 * targetChunkBytes * uint64(max(list.GetChunkCount()-1, 0)), err
 }

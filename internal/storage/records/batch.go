@@ -25,14 +25,15 @@ const (
 type Batch struct {
 	frame []byte
 	// bundleFrame is empty unless PutBundle was called, for the block at bundleHeight.
-	bundleFrame   []byte
-	bundleHeight  uint64
-	writesGenesis bool // whether a record version is at position 0
+	bundleFrame    []byte
+	bundleHeight   uint64
+	writesGenesis  bool // whether a record version is at position 0
+	startsSegments bool
 }
 
 func (b *Batch) reset() {
 	b.frame = append(b.frame[:0], make([]byte, files.FrameHeaderBytes)...)
-	b.bundleFrame, b.writesGenesis = b.bundleFrame[:0], false
+	b.bundleFrame, b.writesGenesis, b.startsSegments = b.bundleFrame[:0], false, false
 }
 
 // AppendWrite appends write to buffer, as a block record encodes it.

@@ -35,7 +35,7 @@ type view struct {
 // getIndexedEnd returns the length of the value log that the runs index.
 func (v *view) getIndexedEnd() int64 {
 	if len(v.runs) == 0 {
-		return 0
+		return v.history.GetLogStart()
 	}
 	return v.runs[0].LogEnd
 }
@@ -73,6 +73,7 @@ type collection struct {
 	// The following belong to the maintenance. indexedProgress is the last progress record that the runs cover.
 	indexedProgress []byte
 	nextTableNumber uint64
+	pruning         pruningProgress
 }
 
 func openCollection(s *Store, id uint64, directory files.Directory) (c *collection, err error) {
@@ -90,13 +91,15 @@ func openCollection(s *Store, id uint64, directory files.Directory) (c *collecti
 	}
 	c.salvage.existed = len(c.salvage.names) > 0
 	var v view
-	if v.genesis, v.hasGenesis, err = s.openCompleteGenesis(id); err != nil {
+	if v.history, err = s.loadHistoryState(id); err != nil {
 		return nil, err
+	}
+	if v.getBase() == nil {
+		if v.genesis, v.hasGenesis, err = s.openCompleteGenesis(id); err != nil {
+			return nil, err
+		}
 	}
 	if v.runs, err = c.loadManifest(); err != nil {
-		return nil, err
-	}
-	if v.history, err = s.loadHistoryState(id); err != nil {
 		return nil, err
 	}
 	if v.snapshotTables, err = c.openSnapshotTables(v.history.Gap); err != nil {
@@ -108,6 +111,9 @@ func openCollection(s *Store, id uint64, directory files.Directory) (c *collecti
 }
 
 func (c *collection) publishView(v view) {
+	if v.getBase() != nil {
+		v.genesis, v.hasGenesis = nil, true
+	}
 	v.runsAndGenesis = append(slices.Clip(v.runs), &run{&wire.IndexRun{}, v.genesis})
 	for _, run := range v.runs {
 		v.maxRunPosition = max(v.maxRunPosition, run.MaxPosition)
@@ -137,9 +143,9 @@ func (c *collection) replayLog() (err error) {
 	}
 	// The second length is the greater one only after an interrupted repair.
 	c.recordedEnd = max(c.recordedEnd, c.view.Load().getHistoryLogEnd())
-	indexedEnd := c.view.Load().getIndexedEnd()
-	if start, end := c.log.getRange(); start > 0 || end < indexedEnd {
-		return fmt.Errorf("%w: %s* hold the offsets %d to %d, expected 0 to at least %d", kv.ErrCorrupt, c.log.series, start, end, indexedEnd)
+	indexedEnd, requiredStart := c.view.Load().getIndexedEnd(), c.view.Load().history.LogStart
+	if start, end := c.log.getRange(); start > requiredStart || end < indexedEnd {
+		return fmt.Errorf("%w: %s* hold the offsets %d to %d, expected %d to at least %d", kv.ErrCorrupt, c.log.series, start, end, requiredStart, indexedEnd)
 	}
 	c.log.setSyncedEnd(max(c.recordedEnd, indexedEnd))
 	var frameError error
@@ -184,6 +190,11 @@ func (c *collection) appendBatch(batch *Batch) error {
 	}
 	if c.writeError = c.startSegmentAfterSnapshot(); c.writeError != nil {
 		return c.writeError
+	}
+	if batch.startsSegments {
+		if c.writeError = errors.Join(c.bundles.startSegment(), c.log.startSegment()); c.writeError != nil {
+			return c.writeError
+		}
 	}
 	if c.writeError = c.appendBundle(batch); c.writeError != nil || len(batch.frame) == files.FrameHeaderBytes {
 		return c.writeError

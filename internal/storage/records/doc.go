@@ -9,6 +9,7 @@
 //	genesis_*.go  sorted tables of the records at position 0
 //	bundles.go    a second log, whose old segments are deleted
 //	history_*.go  a snapshot from the peers, which stands in for the blocks before it until they are fetched
+//	base.go       a snapshot that replaces the genesis and the blocks before it for good; prune.go deletes those
 //	salvage.go    the segments that repair.go has discarded, until the peers have supplied their blocks again
 //
 // read.go and iterator.go combine these parts, and snapshot_*.go compute, serve and receive snapshots.

@@ -70,7 +70,11 @@ func (s *Store) ReadChunk(collection uint64, index int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.readChunkFrom(c.view.Load().genesis, buildChunkBoundsKey(collection, index), list, index)
+	current := c.view.Load()
+	if current.getBase() != nil {
+		return nil, ErrNoSnapshot
+	}
+	return s.readChunkFrom(current.genesis, buildChunkBoundsKey(collection, index), list, index)
 }
 
 func (s *Store) readChunkFrom(tables table.Run, boundsKey []byte, list ChunkList, index int) ([]byte, error) {

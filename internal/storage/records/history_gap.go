@@ -3,6 +3,8 @@ package records
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/storage/table"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -36,9 +38,12 @@ func (v *view) getHistoryLogEnd() int64 {
 }
 
 // GetHistoryGap returns the read-only description of the blocks that an open collection lacks before its installed
-// snapshot, or nil if there are none. It does not block.
+// snapshot, or nil if there are none or if it is a base. It does not block.
 func (s *Store) GetHistoryGap(collection uint64) *wire.HistoryGap {
-	return s.findCollection(collection).view.Load().history.GetGap()
+	if v := s.findCollection(collection).view.Load(); v.getBase() == nil {
+		return v.history.GetGap()
+	}
+	return nil
 }
 
 // ShrinkHistoryGap durably replaces the missing range that has the base of remaining, whose later blocks are now stored.
@@ -49,6 +54,9 @@ func (s *Store) ShrinkHistoryGap(collection uint64, remaining *wire.BlockRange) 
 		return err
 	}
 	return c.updateGap(func(gap *wire.HistoryGap) *wire.HistoryGap {
+		if gap.GetSnapshot().GetBase() != nil {
+			return gap
+		}
 		var ranges []*wire.BlockRange
 		for _, missing := range gap.GetMissingRanges() {
 			if missing.Base.GetHeight() == remaining.Base.GetHeight() {
@@ -103,11 +111,21 @@ func (c *collection) storeGap(gap *wire.HistoryGap) (err error) {
 	if err := c.syncAndRecordEnd(); err != nil {
 		return err
 	}
+	if gap.GetSnapshot().GetBase() != nil {
+		history := proto.CloneOf(current.history)
+		history.Gap, history.LogRanges = gap, nil
+		defer c.store.maintenance.isDue.Store(true)
+		return c.storeHistory(history, tables)
+	}
 	ranges, written := current.history.GetLogRanges(), &wire.LogRange{Start: logEnd, End: logEnd}
 	if earlier != nil {
 		written.Start, ranges = ranges[len(ranges)-1].Start, ranges[:len(ranges)-1]
 	}
-	history := &wire.HistoryState{Gap: gap, LogRanges: append(slices.Clip(ranges), written)}
+	return c.storeHistory(&wire.HistoryState{Gap: gap, LogRanges: append(slices.Clip(ranges), written)}, tables)
+}
+
+// storeHistory stores history, and then shows it to readers with its snapshot's tables. The caller holds historyMutex.
+func (c *collection) storeHistory(history *wire.HistoryState, tables table.Run) error {
 	if err := c.store.setMetadata(buildMetadataKey(metadataHistory, c.id), wire.Encode(history)); err != nil {
 		return err
 	}
@@ -122,8 +140,9 @@ func (c *collection) storeGap(gap *wire.HistoryGap) (err error) {
 // startSegmentAfterSnapshot keeps a progress record that relies on the installed snapshot out of the older segments.
 // A running backup may have links to those, and a copy of the kv.Store without the gap. The caller holds writeMutex.
 func (c *collection) startSegmentAfterSnapshot() error {
-	installedHeight := c.view.Load().history.GetGap().GetSnapshot().GetHeight()
-	if installedHeight <= c.segmentSnapshotHeight {
+	history := c.view.Load().history
+	installedHeight := history.GetGap().GetSnapshot().GetHeight()
+	if installedHeight <= max(c.segmentSnapshotHeight, history.ReleasedHeight) {
 		return nil
 	}
 	c.segmentSnapshotHeight = installedHeight

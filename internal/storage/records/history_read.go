@@ -56,7 +56,7 @@ func (i *snapshotIterator) seekKey(key []byte, maxVersion uint64) (*kv.Entry, er
 func (v *view) completeRead(i *snapshotIterator, key []byte, maxPosition, foundPosition uint64) (*kv.Entry, error) {
 	gap, namespace := v.history.Gap, Namespace(key[0])
 	switch {
-	case foundPosition > gap.Last.GetPosition() || maxPosition <= gap.Base.GetPosition():
+	case foundPosition > gap.Last.GetPosition() || maxPosition <= gap.Base.GetPosition() && gap.Snapshot.GetBase() == nil:
 		return nil, nil
 	case (namespace == namespaceDependencies || namespace == NamespaceExchange) && maxPosition <= gap.Last.GetPosition():
 		// The readers of these need only a version that the block with maxPosition wrote.

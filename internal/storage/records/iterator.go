@@ -124,6 +124,9 @@ func (v *VersionIterator) Next() bool {
 // SkipKey is NextKey in NamespaceUser that also counts the older versions that it passes, up to maxCount. With a
 // maxCount of at most snapshot.MaxOmittedCount, it needs no history before an installed snapshot's version.
 func (v *VersionIterator) SkipKey(maxCount int) (olderCount int, isValid bool) {
+	if Namespace(v.entry.Key[0]) != NamespaceUser {
+		return 0, v.NextKey() // A snapshot has no count for other records.
+	}
 	v.seekKey = append(v.seekKey[:0], v.entry.Key...)
 	for ; olderCount < maxCount; olderCount++ {
 		if omittedCount, found := v.getOmittedCount(); found {

@@ -28,6 +28,8 @@ type segmentedLog struct {
 	minSegmentBytes, maxSegmentBytes int64
 	// segments points to an immutable list.
 	segments atomic.Pointer[[]segment]
+	// prunedEnd is the offset before which this process has deleted the segments that a base replaces.
+	prunedEnd atomic.Int64
 
 	// tailMutex keeps a truncation from overlapping the rewrite of inheritedTail.
 	tailMutex sync.Mutex

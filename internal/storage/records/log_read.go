@@ -14,6 +14,9 @@ import (
 func (l *segmentedLog) findSegment(pointer logPointer) (segment, error) {
 	segments := l.listSegments()
 	index := sort.Search(len(segments), func(index int) bool { return segments[index].start > pointer.offset }) - 1
+	if index < 0 && pointer.offset < l.prunedEnd.Load() {
+		return segment{}, ErrHistoryMissing // The reader's view precedes the base.
+	}
 	if index < 0 || pointer.getEnd() > segments[index].getEnd() {
 		return segment{}, fmt.Errorf("%w: %s* lack %d bytes at offset %d", kv.ErrCorrupt, l.series, pointer.length, pointer.offset)
 	}

@@ -22,9 +22,10 @@ type maintenance struct {
 	isDue atomic.Bool
 	// activeCharge is the total charge of the memtables that get writes.
 	activeCharge atomic.Int64
+	pruningCount atomic.Uint64
 
 	mutex sync.Mutex
-	// builders are unfinished. A collection has at most one for each level.
+	// builders are unfinished. No two have the same input.
 	builders []*runBuilder
 	// err is permanent, since a builder cannot repeat a step.
 	err error
@@ -92,10 +93,15 @@ func (s *Store) selectStep() func() error {
 			selected, selectedLevel = c, level
 		}
 	}
-	if selected == nil {
-		return nil
+	if selected != nil {
+		return func() error { return s.continueRun(selected, selectedLevel) }
 	}
-	return func() error { return s.continueRun(selected, selectedLevel) }
+	for _, c := range s.listCollections() {
+		if step := c.selectPruningStep(); step != nil {
+			return step
+		}
+	}
+	return nil
 }
 
 // listLevel returns the runs of one level, newest first.
@@ -137,20 +143,45 @@ func (v *view) isOverdue() bool {
 
 // continueRun does one step toward the collection's next run of level.
 func (s *Store) continueRun(c *collection, level uint32) error {
-	m := &s.maintenance
-	index := slices.IndexFunc(m.builders, func(b *runBuilder) bool { return b.collection == c && b.result.Level == level })
-	if index < 0 {
-		c.writeMutex.Lock()
-		err := c.prepareWrites()
-		c.writeMutex.Unlock()
-		m.builders = append(m.builders, c.newBuilderOfLevel(level))
-		return err
+	var builder *runBuilder
+	if level > 0 {
+		// This may find the rewrite of an input, which must finish first.
+		runs := c.view.Load().listLevel(level - 1)
+		builder = s.findBuilderOf(runs[len(runs)-mergeWidth:]...)
+	} else {
+		builder = s.findBuilder(func(b *runBuilder) bool { return b.collection == c && b.memtable != nil })
 	}
-	builder := m.builders[index]
+	if builder != nil {
+		return s.runBuilderStep(builder)
+	}
+	return s.addBuilder(c, func() *runBuilder { return c.newBuilderOfLevel(level) })
+}
+
+func (s *Store) findBuilder(isSelected func(*runBuilder) bool) *runBuilder {
+	if index := slices.IndexFunc(s.maintenance.builders, isSelected); index >= 0 {
+		return s.maintenance.builders[index]
+	}
+	return nil
+}
+
+// findBuilderOf returns the unfinished builder that reads one of runs, or nil.
+func (s *Store) findBuilderOf(runs ...*run) *runBuilder {
+	return s.findBuilder(func(b *runBuilder) bool { return b.memtable == nil && slices.Contains(runs, b.mergedRuns[0]) })
+}
+
+func (s *Store) addBuilder(c *collection, newBuilder func() *runBuilder) error {
+	c.writeMutex.Lock()
+	err := c.prepareWrites()
+	c.writeMutex.Unlock()
+	s.maintenance.builders = append(s.maintenance.builders, newBuilder())
+	return err
+}
+
+func (s *Store) runBuilderStep(builder *runBuilder) error {
 	if isFinished, err := builder.writeEntries(); err != nil || !isFinished {
 		return err
 	}
-	m.builders = slices.Delete(m.builders, index, index+1)
+	s.maintenance.builders = slices.DeleteFunc(s.maintenance.builders, func(b *runBuilder) bool { return b == builder })
 	return builder.installRun()
 }
 

@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"pinegate.example/cordon/internal/storage/kv"
@@ -96,7 +97,9 @@ func (s *Store) PrefetchRecords(collection uint64, namespace Namespace, keys [][
 	defer r.release()
 	for batch := range slices.Chunk(keys, prefetchCount) {
 		lookups, err := r.findVersions(namespace, batch, kv.LatestVersion)
-		if err != nil {
+		if errors.Is(err, ErrHistoryMissing) {
+			break
+		} else if err != nil {
 			return 0, err
 		}
 		for _, l := range lookups {

@@ -83,7 +83,7 @@ func (f DamagedFile) discardLogEnd(store *Store, batch *kv.Batch) error {
 		prefix := buildMetadataKey(kind, f.collection)
 		batch.DeleteRange(prefix, kv.GetPrefixEnd(prefix))
 	}
-	if f.kind == kindSnapshot && history.Gap == nil {
+	if base := findBase(history); f.kind == kindSnapshot && (history.Gap == nil || base != nil && base.Height != f.number>>snapshotTableBits) {
 		return store.commitMetadata(batch)
 	}
 	directory, series := store.backend.GetFiles(), newFileSeries(kindValues, f.collection)
@@ -103,6 +103,9 @@ func (f DamagedFile) discardLogEnd(store *Store, batch *kv.Batch) error {
 	for index := len(names) - 1; err == nil && index >= 0; index-- {
 		err = directory.Remove(names[index])
 	}
+	if err == nil && logEnd > 0 && logEnd == uint64(history.LogStart) {
+		err = createEmptySegment(directory, series.formatName(logEnd))
+	}
 	if err != nil {
 		return err
 	}
@@ -110,9 +113,21 @@ func (f DamagedFile) discardLogEnd(store *Store, batch *kv.Batch) error {
 	return store.setMetadata(buildMetadataKey(metadataHistory, f.collection), wire.Encode(history))
 }
 
+func createEmptySegment(directory files.Directory, name string) error {
+	file, err := directory.Create(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
 // selectLogEnd returns the start of the first segment to remove, and takes the undone installations out of history.
 func (f DamagedFile) selectLogEnd(history *wire.HistoryState, segmentNames []string) uint64 {
-	logEnd := f.number
+	if findBase(history) != nil && f.kind == kindSnapshot {
+		history.Reset() // No block is of any use without the base.
+		return 0
+	}
+	logEnd := max(f.number, uint64(history.LogStart))
 	for _, written := range slices.Backward(history.LogRanges) {
 		if isDamaged := f.kind == kindSnapshot && history.Gap != nil; !isDamaged && uint64(written.End) <= logEnd {
 			break

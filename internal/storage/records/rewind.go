@@ -12,7 +12,7 @@ import (
 func (s *Store) CheckComplete(collection uint64) error {
 	_, hasGenesis, genesisErr := s.getMetadata(buildMetadataKey(metadataGenesisRoot, collection))
 	history, historyErr := s.loadHistoryState(collection)
-	if err := errors.Join(genesisErr, historyErr); err != nil || hasGenesis && history.Gap == nil {
+	if err := errors.Join(genesisErr, historyErr); err != nil || hasGenesis && history.Gap == nil || findBase(history) != nil {
 		return err
 	}
 	return errors.New("the executor lacks records that it has yet to fetch from its cluster")
@@ -27,7 +27,8 @@ func DiscardBlocksAfter(backend kv.Store, collection, height uint64) error {
 	}
 	var frameError error
 	lastKey := encodeNumber(height)
-	keptEnd, err := log.scanFrames(0, func(_ int64, payload []byte) (isKept bool) {
+	start, _ := log.getRange()
+	keptEnd, err := log.scanFrames(start, func(_ int64, payload []byte) (isKept bool) {
 		isKept = true
 		frameError = visitLogEntries(payload, func(entry *logEntry) error {
 			isKept = isKept && (Namespace(entry.Namespace) != namespaceBlock || bytes.Compare(entry.Key, lastKey) <= 0)

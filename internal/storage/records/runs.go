@@ -73,6 +73,8 @@ type runBuilder struct {
 	mergedRuns []*run
 	// expiryRule is nil if the builder drops no entry.
 	expiryRule *expiryRule
+	// base is the one that was installed when the builder started, or nil.
+	base *wire.Snapshot
 	// refreshedKey is the last key of the memtable that refreshCache has seen.
 	refreshedKey []byte
 
@@ -107,9 +109,10 @@ func (c *collection) newMerge(runs []*run) *runBuilder {
 }
 
 func (c *collection) newRunBuilder(source table.Iterator) *runBuilder {
+	base := c.view.Load().getBase()
 	return &runBuilder{
-		collection: c, expiryRule: c.expiryRule.Load(),
-		source: source, next: source.Seek(nil, kv.LatestVersion), result: &run{IndexRun: &wire.IndexRun{}},
+		collection: c, base: base, expiryRule: c.expiryRule.Load(),
+		source: source, next: source.Seek(nil, kv.LatestVersion), result: &run{IndexRun: &wire.IndexRun{BaseHeight: base.GetHeight()}},
 	}
 }
 
@@ -117,7 +120,7 @@ func (c *collection) newRunBuilder(source table.Iterator) *runBuilder {
 func (b *runBuilder) writeEntries() (isFinished bool, err error) {
 	limits := b.collection.store.limits
 	for count := limits.getStepEntryCount(); count > 0 && b.next != nil; count-- {
-		if !b.dropIfExpired(b.next) {
+		if !b.dropIfReplaced(b.next) && !b.dropIfExpired(b.next) {
 			if err := b.writeEntry(b.next); err != nil {
 				return false, err
 			}

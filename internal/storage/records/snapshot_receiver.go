@@ -119,7 +119,7 @@ func addSnapshotEntries(writer *table.Writer, chunks [][]byte) (err error) {
 
 // Install durably makes the snapshot readable, once every chunk's AddChunk has returned. stored is the
 // collection's progress, which precedes the snapshot, and digest is the state digest of the snapshot's block.
-// The blocks between them are added to the collection's history gap.
+// The blocks between them are added to the collection's history gap. A base needs neither argument, and replaces that gap.
 func (r *SnapshotReceiver) Install(stored *wire.ChainPoint, digest []byte) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -127,11 +127,14 @@ func (r *SnapshotReceiver) Install(stored *wire.ChainPoint, digest []byte) error
 		return fmt.Errorf("%w: chunks of block %d are missing", ErrNoSnapshot, r.snapshot.Height)
 	}
 	return r.collection.updateGap(func(earlier *wire.HistoryGap) *wire.HistoryGap {
-		if earlier.GetSnapshot().GetHeight() >= r.snapshot.Height {
+		isBase := r.snapshot.Base != nil
+		if installed := earlier.GetSnapshot(); installed.GetHeight() >= r.snapshot.Height && (!isBase || installed.Base != nil) {
 			return earlier
 		}
 		end := &wire.ChainPoint{Height: r.snapshot.Height, Position: r.snapshot.Position, Digest: bytes.Clone(digest)}
-		if stored.Height < earlier.GetSnapshot().GetHeight() {
+		if isBase {
+			earlier, stored = nil, &wire.ChainPoint{}
+		} else if stored.Height < earlier.GetSnapshot().GetHeight() {
 			stored = earlier.SnapshotEnd
 		}
 		installed := &wire.HistoryGap{Snapshot: r.snapshot, TableCount: uint32(len(r.isWritten)), SnapshotEnd: end}

@@ -66,7 +66,11 @@ func (s *chunkScanner) scanKeys(maxKeyCount int) (remainingKeyCount int, err err
 		return 0, ErrHistoryMissing
 	}
 	v := &VersionIterator{end: []byte{byte(NamespaceExpiring) + 1}}
-	v.mergeSources(current, current.listSourcesBefore(max(s.logEnd, current.getHistoryLogEnd())))
+	sources := current.listSourcesBefore(max(s.logEnd, current.getHistoryLogEnd()))
+	if v.log.collection = s.collection; s.snapshot.Base != nil {
+		sources = append(sources, current.genesis.NewIterator())
+	}
+	v.mergeSources(current, sources)
 	isValid := v.finishMove(v.source.Seek(s.nextKey, s.nextPosition))
 	var entry snapshot.Entry
 	for ; isValid && maxKeyCount > 0 && !s.isChunkComplete(); maxKeyCount-- {
@@ -93,9 +97,17 @@ func (s *chunkScanner) addVersion(v *VersionIterator, entry *snapshot.Entry) (is
 	}
 	entry.Key, entry.Position = append(entry.Key[:0], v.entry.Key...), v.entry.Version
 	pointer, isPointer := findPointer(v.entry.Value)
-	if isPointer {
+	switch {
+	case s.snapshot.Base != nil && Namespace(entry.Key[0]) == NamespaceExpiring:
+		data, _ := v.GetValue()
+		data, isKept := PruneExpiring(entry.Key[1:], data)
+		if !isKept {
+			return v.NextKey()
+		}
+		entry.Data, entry.IsDeleted, isPointer = append(entry.Data[:0], data...), false, false
+	case isPointer:
 		entry.Data, entry.IsDeleted = slices.Grow(entry.Data[:0], int(pointer.length))[:pointer.length], false
-	} else {
+	default:
 		data, exists, err := decodeInlineReference(v.entry.Value)
 		entry.Data, entry.IsDeleted, v.err = append(entry.Data[:0], data...), !exists, err
 	}

@@ -49,7 +49,7 @@ func AdvanceSchedule(
 ) (*wire.SnapshotSchedule, error) {
 	next := &wire.SnapshotSchedule{LogCost: logCost, Certified: previous.GetCertified()}
 	if pending := previous.GetPending(); pending != nil {
-		if logCost < previous.DueLogCost {
+		if logCost < previous.DueLogCost && !isBaseOverdue(previous, header) {
 			next.Pending, next.DueLogCost = pending, previous.DueLogCost
 			return next, nil
 		}
@@ -60,7 +60,8 @@ func AdvanceSchedule(
 		next.Certified = computed
 	}
 	lastCost, addedCost := next.Certified.GetCost(), logCost-next.Certified.GetLogCost()
-	if addedCost >= max(intervalFactor*lastCost, minIntervalCheckpoints*parameters.CheckpointBytes) {
+	// With a retention, every later snapshot is a base.
+	if header.VersionRetention == nil && addedCost >= max(intervalFactor*lastCost, minIntervalCheckpoints*parameters.CheckpointBytes) {
 		next.Pending = &wire.Snapshot{
 			Height: header.Height, Position: header.GetLastPosition(), LogSeconds: header.GetLogSeconds(),
 			LogCost: logCost, ChunkCost: parameters.CheckpointBytes / chunksPerCheckpoint,
@@ -68,4 +69,31 @@ func AdvanceSchedule(
 		next.DueLogCost = logCost + (lastCost+addedCost)/ScanFactor
 	}
 	return next, nil
+}
+
+// minBaseCostPerSecond is the rate at which an executor must compute a base, even if the log hardly grows.
+const minBaseCostPerSecond = 2 << 20
+
+// isBaseOverdue reports whether the pending snapshot of schedule is a base that has had its time by header.
+func isBaseOverdue(schedule *wire.SnapshotSchedule, header *ledger.Header) bool {
+	pending := schedule.Pending
+	estimatedCost := ScanFactor * (schedule.DueLogCost - pending.LogCost)
+	return pending.Base != nil && header.GetLogSeconds() > pending.LogSeconds+estimatedCost/minBaseCostPerSecond
+}
+
+// NeedsBase reports whether a checkpoint with schedule must start a base at earliest, which may be nil.
+func NeedsBase(schedule *wire.SnapshotSchedule, earliest *wire.HorizonPoint) bool {
+	return earliest.GetHeight() > schedule.Certified.GetHeight() && schedule.Pending.GetBase() == nil
+}
+
+// ScheduleBase makes the base at earliest the pending snapshot of the checkpoint with header. genesisCost
+// estimates the genesis, and is zero once a base includes that.
+func ScheduleBase(parameters ledger.Parameters, schedule *wire.SnapshotSchedule, header *ledger.Header, earliest *wire.HorizonPoint, genesisCost uint64) {
+	schedule.Pending = &wire.Snapshot{
+		Height: earliest.Height, Position: earliest.Position, LogSeconds: header.GetLogSeconds(),
+		LogCost: schedule.LogCost, ChunkCost: parameters.CheckpointBytes / chunksPerCheckpoint,
+		Base: &wire.BaseOrigin{Height: header.Height, Position: header.GetLastPosition(), TimestampNs: header.TimestampNs},
+	}
+	addedCost := schedule.LogCost - schedule.Certified.GetLogCost()
+	schedule.DueLogCost = schedule.LogCost + (genesisCost+schedule.Certified.GetCost()+addedCost)/ScanFactor
 }

@@ -1,0 +1,249 @@
+package executor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A certified base replaces the blocks before it only once nothing in the company can read them again. The readers are the
+// collection itself and its dependents, on every shard. Each needs a stable checkpoint after which it cannot read below the base.
+// See journal/version-retention.md.
+
+const (
+	siblingPollPeriod = 500 * time.Millisecond
+	// An installation waits for the retention divided by installDelayDivisor, so that a restore can still go back that far.
+	installDelayDivisor = 8
+)
+
+// pruner is a pipeline's progress toward installing one base.
+type pruner struct {
+	// readers holds the pipeline itself and its dependents. waiters are the pipelines that wait for this one as a reader.
+	readers, waiters []*pipeline
+	// siblingCheckpoints holds, by shard, the stable checkpoints that the company's other clusters have proved.
+	siblingCheckpoints map[int]ledger.Checkpoint
+	// pollTimer runs after a request to the siblings, and pauseTimer between two steps of the installer.
+	pollTimer, pauseTimer node.Timer
+	hasJob                bool
+	pruningRound
+}
+
+type pruningRound struct {
+	// target is nil if there is no base to install. The checkpoint at certifiedHeight has its root.
+	target          *wire.Snapshot
+	certifiedHeight uint64
+	// The readers before readerIndex have passed the target. The next one's stable checkpoint at checkedHeight has if hasPassed is set.
+	readerIndex   int
+	checkedHeight uint64
+	hasPassed     bool
+
+	installer      *records.BaseInstaller
+	failedRevision uint64
+}
+
+// advancePruning starts the next step toward the installation of the last certified base.
+func (p *pipeline) advancePruning() {
+	s, certified := &p.pruner, p.progress.schedule.GetCertified()
+	if certified.GetBase() == nil || s.hasJob || s.pauseTimer.IsRunning() || p.replica.IsFetching() || !p.hasGenesis {
+		return
+	}
+	if s.target == nil {
+		if height := p.worker.getBase().GetHeight(); certified.Height < height || certified.Height == height && !p.lacksNeededHistory() {
+			return
+		}
+		s.pruningRound = pruningRound{target: certified, certifiedHeight: p.progress.scheduleHeight}
+	}
+	for s.readerIndex < len(s.readers) {
+		reader := s.readers[s.readerIndex]
+		if !p.checkReader(reader) {
+			if !slices.Contains(reader.pruner.waiters, p) {
+				reader.pruner.waiters = append(reader.pruner.waiters, p)
+			}
+			return
+		}
+		s.readerIndex, s.checkedHeight, s.hasPassed = s.readerIndex+1, 0, false
+		s.pollTimer.Stop()
+	}
+	if !p.transfers.AwaitRevisionAfter(s.failedRevision) {
+		p.startInstallationStep()
+	}
+}
+
+// checkReader reports whether reader has passed the target on every shard, and otherwise starts to find out.
+func (p *pipeline) checkReader(reader *pipeline) bool {
+	s := &p.pruner
+	if s.hasPassed {
+		shards := reader.listShardsBefore(s.checkedHeight)
+		if len(shards) > 0 && !s.pollTimer.IsRunning() {
+			s.pollTimer.Reset(siblingPollPeriod)
+			reader.requestCheckpoints(shards)
+		}
+		return len(shards) == 0
+	}
+	if height := reader.storedCheckpointHeight; height > s.checkedHeight && (reader != p || height >= s.certifiedHeight) {
+		target, isClosed, hasPassed := s.target, p.progress.isClosed, false
+		s.hasJob, s.checkedHeight = true, height
+		p.runRepeatableJob(func() error {
+			header, err := reader.worker.loadHeaderWithVector(height)
+			hasPassed = err == nil && p.worker.hasPassedBase(header, target, isClosed)
+			return err
+		}, func(uint64) {
+			s.hasJob, s.hasPassed = false, hasPassed
+			p.advance()
+		})
+	}
+	return false
+}
+
+// hasPassedBase reports whether no descendant of a reader's header reads this collection below base.
+func (w *worker) hasPassedBase(header *ledger.Header, base *wire.Snapshot, isClosed bool) bool {
+	if ledger.CollectionID(header.Collection) == w.collection.ID {
+		return w.getBase().GetHeight() == base.Height || header.GetLogSeconds() >= base.LogSeconds+header.VersionRetention.GetSeconds()/installDelayDivisor
+	}
+	// Vectors never decrease. A dependent that cannot read the collection only has to be at a later time.
+	position, isDependency := header.GetVector().FindPosition(w.collection.ID)
+	return position >= base.Base.Position || (!isDependency || isClosed) && header.TimestampNs > base.Base.TimestampNs+2*int64(ledger.MaxClockError)
+}
+
+func (w *worker) getBase() *wire.Snapshot { return w.store.GetBase(uint64(w.collection.ID)) }
+
+func (w *worker) loadHeaderWithVector(height uint64) (*ledger.Header, error) {
+	record, err := w.loadRecordWithoutWrites(height)
+	if err != nil {
+		return nil, err
+	}
+	header := record.ParsedHeader
+	if header.HasVector() {
+		return header, nil
+	}
+	baseHeight, _ := header.GetVectorBase()
+	if record, err = w.loadRecordWithoutWrites(baseHeight); err != nil {
+		return nil, err
+	}
+	return header, header.ResolveVector(record.ParsedHeader)
+}
+
+// listShardsBefore returns the other shards that have not proved a stable checkpoint at height or later.
+func (p *pipeline) listShardsBefore(height uint64) (shards []int) {
+	for shard := range p.worker.directory.ShardCount {
+		if shard != p.worker.cluster.Shard && p.pruner.siblingCheckpoints[shard].Height < height {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func (p *pipeline) sendToExecutors(body *wire.ExecutorMessage, executors ...ledger.NodeID) {
+	p.env.Send(&wire.Message{Collection: uint64(p.worker.collection.ID), Body: &wire.Message_Executor{Executor: body}}, executors...)
+}
+
+func (p *pipeline) requestCheckpoints(shards []int) {
+	for _, shard := range shards {
+		executors := p.worker.directory.ListExecutors(ledger.ClusterID{Company: p.worker.cluster.Company, Shard: shard})
+		p.sendToExecutors(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_HeightRequest{HeightRequest: &wire.HeightRequest{}}}, executors...)
+	}
+}
+
+// handleSiblingHeights reports whether message is another shard's request for the stable checkpoint or an answer, and then processes it.
+func (p *pipeline) handleSiblingHeights(from ledger.NodeID, message *wire.ExecutorMessage) (isHandled bool) {
+	w, cluster := p.worker, from.Cluster()
+	switch {
+	case cluster == w.cluster:
+		return false
+	case message.GetHeightRequest() != nil:
+		report := &wire.HeightReport{Checkpoint: p.inbox.checkpoint.Proof}
+		p.sendToExecutors(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_HeightReport{HeightReport: report}}, from)
+	case message.GetHeightReport() == nil:
+		return false
+	case len(p.pruner.waiters) > 0:
+		known := p.pruner.siblingCheckpoints[cluster.Shard]
+		checkpoint, err := w.directory.AdvanceCheckpoint(w.collection.ID, cluster, known, message.GetHeightReport().Checkpoint)
+		if err != nil {
+			// The other cluster may have new keys before this node has its update.
+			p.env.Logger().Debug("ignored another shard's checkpoint", "peer", from, "cause", err)
+		} else if checkpoint.Height > known.Height {
+			p.pruner.siblingCheckpoints[cluster.Shard] = checkpoint
+			p.notifyPruners()
+		}
+	}
+	return true
+}
+
+// notifyPruners runs after a stable checkpoint of this collection on any shard.
+func (p *pipeline) notifyPruners() {
+	waiters := p.pruner.waiters
+	p.pruner.waiters = nil
+	for _, waiter := range waiters {
+		waiter.advancePruning()
+	}
+}
+
+func (p *pipeline) startInstallationStep() {
+	s, start := &p.pruner, p.env.Now()
+	round, isComplete := s.pruningRound, false
+	s.hasJob = true
+	p.runRepeatableJob(func() (err error) {
+		isComplete, err = p.worker.runInstallationStep(&round)
+		return err
+	}, func(failedRevision uint64) {
+		s.hasJob, s.failedRevision, s.installer = false, failedRevision, nil
+		switch {
+		case failedRevision != 0:
+			// The target is not computed yet, or a later one has replaced it.
+			if p.progress.schedule.Certified.Height > s.target.Height {
+				s.pruningRound = pruningRound{}
+			}
+		case isComplete:
+			p.env.Logger().Info("installed a base", "collection", p.worker.collection.Name, "position", s.target.Position, "cost", s.target.Cost)
+			s.pruningRound = pruningRound{}
+		default:
+			// The installation takes at most half of a core.
+			s.installer = round.installer
+			s.pauseTimer.Reset(min(max(p.env.Now().Sub(start), 0), siblingPollPeriod))
+		}
+		p.advance()
+	})
+}
+
+// runInstallationStep only releases a base that a state transfer has installed.
+func (w *worker) runInstallationStep(round *pruningRound) (isComplete bool, err error) {
+	id := uint64(w.collection.ID)
+	switch {
+	case w.getBase().GetHeight() == round.target.Height:
+		return true, w.store.ReleaseBase(id, round.target.Height)
+	case round.installer == nil:
+		round.installer, err = w.store.NewBaseInstaller(id, round.target)
+		return false, err
+	default:
+		return round.installer.RunStep()
+	}
+}
+
+// lacksNeededHistory reports whether a state transfer has installed a base that a reader may not have passed yet.
+// The executor is then not ready, so that the operator keeps the disks of the peers that still have that history.
+func (p *pipeline) lacksNeededHistory() bool {
+	return p.worker.getBase().GetHeight() > p.worker.store.GetReleasedHeight(uint64(p.worker.collection.ID))
+}
+
+// listPruningBlockers returns CollectionStatus.RetentionBlockers.
+func (p *pipeline) listPruningBlockers() (names []string) {
+	s := &p.pruner
+	// Each base waits for a while. That is a problem once the next one is certified.
+	isOverdue := p.progress.schedule.GetCertified().GetHeight() > s.target.GetHeight() || p.lacksNeededHistory()
+	if s.target == nil || s.readerIndex == len(s.readers) || !isOverdue {
+		return nil
+	}
+	reader := s.readers[s.readerIndex]
+	if !s.hasPassed {
+		return []string{"a checkpoint of " + reader.worker.collection.Name}
+	}
+	for _, shard := range reader.listShardsBefore(s.checkedHeight) {
+		names = append(names, fmt.Sprintf("%s on shard %d", reader.worker.collection.Name, shard))
+	}
+	return names
+}

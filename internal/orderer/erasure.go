@@ -1,0 +1,36 @@
+package orderer
+
+import "pinegate.example/cordon/internal/wire"
+
+// erasureProgress tells through which position an orderer's segments hold no body of a log. It starts at zero with each process.
+type erasureProgress struct {
+	// The records of the blocks through prunedPosition are durably deleted. unsweptCount of them were after the last sweep began.
+	prunedPosition, unsweptCount uint64
+	// The values of prunedPosition when the last sweep and the one before it began.
+	sweptPosition, previousSweptPosition uint64
+	erasedPosition                       uint64
+}
+
+// allowsPurges reports whether every pruned body of the log must leave the disk, however full its segment is.
+func (l *collectionLog) allowsPurges() bool {
+	return len(l.history.delivered.VersionRetention.GetPurgingCompanies()) > 0
+}
+
+// needsErasure keeps the blocks of other collections from delaying a sweep.
+func (l *collectionLog) needsErasure() bool {
+	return l.allowsPurges() && l.erasure.unsweptCount*sweepRatio > l.history.delivered.Height-l.store.firstHeight
+}
+
+// findPositionBefore returns the last position before a stored block, or zero if its header cannot be read.
+func (l *collectionLog) findPositionBefore(height uint64) uint64 {
+	var header wire.Header
+	encoded, found, err := l.disk.GetRecord(l.store.buildKey(keyCommit), height)
+	if err != nil || !found || header.UnmarshalVT(encoded) != nil {
+		return 0
+	}
+	return header.FirstPosition - 1
+}
+
+func (e *erasureProgress) startSweep() {
+	e.previousSweptPosition, e.sweptPosition, e.unsweptCount = e.sweptPosition, e.prunedPosition, 0
+}

@@ -1,0 +1,41 @@
+# Deleting old versions at the executors, and erasure
+
+## Problem
+
+An executor kept every version and the genesis. Its disk and its rebuild time grew without a bound, and a deleted value stayed on disk.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Erasure | Rewrite segments, and keep each erased value's salted commitment | Not built. Copies are also in other transactions' outcomes and events, in staged values, and in unsalted genesis chunks and records of format 1. Each needs its own tracking and a new certified form |
+| | **Hide the value at once, and let the horizon delete it** (chosen) | One mechanism, and no copy to find. Erasure takes as long as the retention, so a collection cannot have both ten years of history and erasure within a month |
+| The base | Keep an ordinary snapshot until it is old enough | The index would keep each one's outcomes for the whole retention, and it lacks the genesis |
+| | **Compute a snapshot of the old position now** (chosen) | It reuses the schedule, the chunks, the transfer and the reads across a history gap. It omits what has expired by now |
+| Other snapshots | Keep them beside the base | Their content would depend on whether an executor has installed the base |
+| | **None** (chosen) | An emptied executor signs only once it has all retained blocks |
+| Dependents | Delete after a delay | An executor cannot tell an idle dependent from one whose blocks have not arrived. A late read would stop that collection for good |
+| | Leaders advance idle dependents' vectors | A block that reads nothing would wait for another collection again |
+| | **Wait for evidence in each dependent's log** (chosen) | It needs `cordon retention advance` where a dependent does not read by itself |
+
+## Safety
+
+1. The retention is in every header. The earliest position is a function of the headers, stored as a versioned system record, so all shards of all members agree on it.
+   A query through a dependent uses that record as of the vector's position.
+2. No result depends on whether the base is installed. Queries below the earliest position are refused before they read. A base keeps each key's position, its tombstone and the count
+   of older versions for which a scan is charged. Execution reduces an outcome at or below that position to the form that a base holds, before any budget counts it.
+3. A stable checkpoint certifies the base's root. An executor checks its own tables against that root like a peer's, before it deletes anything.
+4. An executor installs a base only when the collection and every dependent have a stable checkpoint, on every shard, after which they cannot read below it.
+   Vectors never decrease, and no executor executes a block before a stable checkpoint. No state crosses companies, so a partner holds nothing back.
+5. An executor that fetched a base is not ready until rule 4 holds. Replacing one disk at a time therefore loses nothing that a reader needs.
+6. The new start of the value log is durable before a segment is deleted, and no run points below it.
+
+Rule 4 uses timestamps for a dependent that cannot read the collection yet, or any more. It does not cover a new dependent that an executor's configuration still lacks.
+
+## What went wrong
+
+- The first change of a retention also added dependency 0, because that was the default branch for a change. The simulator found it in its first block.
+- With a retention of 4 s and outages of 15 s, retries came after the earliest position and never got a receipt. A base has no dependency vectors. Such a retry does not
+  execute again, but a retention below 25 hours shortens the time in which it gets its receipt. `cordon collection retain` says so.
+- A scan of message records was charged for older versions, which no snapshot counts for system records. A recovering executor could therefore sign another page. Such scans now count none.
+- An orderer kept a segment that was at least half in use, and with it a purged value's ciphertext. If a collection allows purges, one unused byte now suffices to copy the rest out.
