@@ -11,6 +11,8 @@ import (
 
 const (
 	gossipPeriod = 250 * time.Millisecond
+	// A round of gossip has more messages than the votes for a block, so its period is at least blocksPerGossip block intervals.
+	blocksPerGossip = 6
 	// maxGossipBackoff is the most periods between requests to a silent neighbor.
 	maxGossipBackoff = 8
 )
@@ -71,7 +73,13 @@ func (r *Replica) findNeighbor(id ledger.NodeID) *neighbor {
 	return nil
 }
 
-func (r *Replica) scheduleGossip() { node.StartAlignedTimer(r.env, r.gossip.timer, gossipPeriod) }
+func (r *Replica) scheduleGossip() {
+	period := gossipPeriod
+	if r.IsVoting() && r.GetBlockInterval != nil {
+		period *= min(max(blocksPerGossip*r.GetBlockInterval()/gossipPeriod, 1), maxGossipBackoff)
+	}
+	node.StartAlignedTimer(r.env, r.gossip.timer, period)
+}
 
 func (r *Replica) resumeGossip(peer ledger.NodeID) {
 	if n := r.findNeighbor(peer); n != nil {

@@ -110,10 +110,6 @@ func (a logAdapter) DemandNextBlock() { a.log.deliverer.DemandNextBlock() }
 
 func (a logAdapter) GetBlockInterval() time.Duration { return a.log.schedule.GetInterval() }
 
-func (a logAdapter) GetToleratedInterval() time.Duration {
-	return a.log.schedule.GetToleratedInterval()
-}
-
 func (a logAdapter) GetBudgetInterval() time.Duration {
 	return a.log.budgetShare.GetToleratedInterval()
 }

@@ -10,18 +10,23 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// hasBlockBudget is false for a private collection, whose pacer already counts the work of all collections.
-func (l *collectionLog) hasBlockBudget() bool {
-	return len(l.collection.Committee) > 1 && l.history.delivered.GetRules().HasBlockBudget
+// updateBudgetMembers omits a private collection, whose pacer already counts the work of all collections.
+func (l *collectionLog) updateBudgetMembers() {
+	if len(l.collection.Committee) > 1 && l.history.committed.GetRules().HasBlockBudget {
+		l.budgetShare.SetMembers(l.committee.Members)
+	}
+}
+
+// noteBlockActivity runs for each proposal and delivery.
+func (l *collectionLog) noteBlockActivity() {
+	l.blockBudget.StartSample()
+	l.budgetShare.NoteActivity()
 }
 
 // chargeBudgets takes each delivered block, with the batches that this orderer holds of it.
 func (l *collectionLog) chargeBudgets(header *ledger.Header, batches []*ledger.Batch) {
-	l.latenessProbe.StartSample()
-	if l.hasBlockBudget() {
-		l.budgetShare.CountBlock(int(header.CountTransactions()))
-		l.budgetShare.UpdateRequests(l.committee.Voters)
-	}
+	l.noteBlockActivity()
+	l.budgetShare.NoteDelivery()
 	if header.GetRules().ChargesWork {
 		hasRelease := l.directory.IsCheckpoint(header) || admission.HasRepliesFrom(l.self.Cluster(), batches)
 		l.budgetShare.Work.AddBlock(header.Height, header.ComputeShardWork(l.self.Cluster().Shard), hasRelease, l.committee.Voters)
@@ -36,9 +41,9 @@ func (l *collectionLog) noteAnswered(height uint64) {
 }
 
 func (l *collectionLog) handleBudgetRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
-	err := l.budgetShare.HandleRequest(from, request)
+	err := l.budgetShare.Work.HandleRequest(from, request)
 	if l.voter != nil {
-		l.voter.replica.Advance() // The delay of a proposal or a vote may have become shorter.
+		l.voter.replica.Advance() // The delay of a vote may have become shorter.
 	}
 	return err
 }
@@ -52,15 +57,6 @@ type releaseObserver struct {
 func (o releaseObserver) NoteBundle(height uint64, byteCount int, receivedAt time.Time) {
 	o.Intake.NoteBundle(height, byteCount, receivedAt)
 	o.log.noteAnswered(height)
-}
-
-// reportOverload runs for each proposal, and for each batch of a shared collection.
-// The other voters must learn of an overload before it makes them time out.
-func (v *voter) reportOverload() {
-	v.log.latenessProbe.StartSample()
-	if v.log.hasBlockBudget() && !v.log.budgetShare.HasRequest() {
-		v.log.budgetShare.UpdateRequests(v.log.committee.Voters)
-	}
 }
 
 // checkWork returns consensus.ErrDeferred while a backlogged cluster needs this voter to delay its vote.

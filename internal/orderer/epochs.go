@@ -22,9 +22,9 @@ type pastEpoch struct {
 func (l *collectionLog) buildConsensusConfig() consensus.Config {
 	config := consensus.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
-		GetTimeoutExtension: func() time.Duration { return l.budgetShare.GetTimeoutExtension(l.collection) }, IsFormerMember: l.isFormerMember,
+		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension, IsFormerMember: l.isFormerMember,
 		GetBlockInterval: func() time.Duration {
-			return max(l.schedule.GetToleratedInterval(), l.budgetShare.GetToleratedInterval())
+			return max(l.schedule.GetInterval(), l.budgetShare.GetToleratedInterval())
 		},
 		Speeds: l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies,
 	}

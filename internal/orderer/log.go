@@ -127,6 +127,7 @@ func (l *collectionLog) connectParts() error {
 	l.intake = admission.NewIntake(l.env, admissionConfig, adapter, l.history.delivered.Height)
 	l.schedule = admission.NewSchedule(l.env, admissionConfig)
 	l.budgetShare = l.blockBudget.NewShare(l.collection.ID)
+	l.updateBudgetMembers()
 	l.releases = receipts.NewReceiver(l.env, l.collection.ID, l.releaseVerifier, releaseObserver{l.intake, l}, l.checkpoints)
 	deliveryConfig := delivery.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Signer: l.signer,
@@ -186,8 +187,10 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 	case *wire.Message_RetentionStatus:
 		l.horizon.handleStatus(from, body.RetentionStatus)
 		return nil
-	case *wire.Message_BlockRateLimit:
-		return l.blockBudget.HandleLimit(from, body.BlockRateLimit)
+	case *wire.Message_IntervalRequest:
+		return nil // A peer of version 0.2.0 sends it.
+	case *wire.Message_BlockInterval:
+		return l.blockBudget.HandleInterval(from, body.BlockInterval)
 	case *wire.Message_BudgetRequest:
 		return l.handleBudgetRequest(from, body.BudgetRequest)
 	case *wire.Message_SlowOrderers:
@@ -209,14 +212,12 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 	case *wire.Message_Attestations, *wire.Message_Ack, *wire.Message_Probe, *wire.Message_Delivery, *wire.Message_DeliveryRequest:
 		return l.deliverer.HandleMessage(from, message)
 	case *wire.Message_Batches, *wire.Message_BatchFetch, *wire.Message_Availability:
-		if l.voter != nil && l.hasBlockBudget() {
-			l.voter.reportOverload()
-		}
+		l.budgetShare.NoteActivity()
 		return l.mempool.HandleMessage(from, message)
 	case *wire.Message_BatchRequest:
 		l.mempool.NoteBatchRequest(from, body.BatchRequest.GetBatchDigests())
 		return l.handleConsensusMessage(from, message)
-	case *wire.Message_IntervalRequest, *wire.Message_Approvals, *wire.Message_ClockCheck:
+	case *wire.Message_Approvals, *wire.Message_ClockCheck:
 		if l.voter == nil {
 			return nil // The sender may be in another epoch.
 		}
@@ -245,7 +246,7 @@ func (l *collectionLog) handleLinkUp(peer ledger.NodeID) {
 	l.checkpoints.HandleLinkUp(peer)
 	l.offer.handleLinkUp(peer)
 	l.horizon.handleLinkUp(peer)
-	l.budgetShare.HandleLinkUp(peer)
+	l.budgetShare.Work.HandleLinkUp(peer)
 	l.catchUp.handleLinkUp(peer)
 	l.catchUp.holders.HandleLinkEvent(peer)
 	l.deliverer.HandleLinkUp(peer)
@@ -287,6 +288,9 @@ func (l *collectionLog) noteCommitted(block *consensus.Block) {
 	if block.Header.EndsEpoch() {
 		l.enterNextEpoch()
 	}
+	if block.Header.Change != nil || block.Header.EndsEpoch() {
+		l.updateBudgetMembers()
+	}
 }
 
 // commitFollowedBlock commits the next block of an epoch that another cluster orders.
@@ -314,7 +318,6 @@ func (l *collectionLog) deliver(header *ledger.Header, attestations []*wire.Sign
 	if l.voter == nil && l.getLeader() != leader {
 		l.mempool.HandleNewLeader()
 	}
-	l.schedule.RequestInterval(l.getLeader(), l.committee.Voters)
 	l.announcer.NoteDelivered(header)
 	l.chargeBudgets(header, batches)
 	l.noteChanges(header, batches)

@@ -43,7 +43,6 @@ type Orderer struct {
 	catchUpThrottle    *peers.Throttle
 	submissionVerifier *ledger.SubmissionVerifier
 	pacer              admission.Pacer
-	latenessProbe      *budget.Probe
 	blockBudget        *budget.Budget
 	uplinks            mempool.Uplinks
 	prober             *speed.Prober
@@ -75,8 +74,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		logByID:            map[ledger.CollectionID]*collectionLog{}, frontiers: vector.Frontiers{},
 	}
 	o.announcer = vector.NewAnnouncer(env, o.self, directory, o.frontiers)
-	o.latenessProbe = budget.NewProbe(env, o.pacer.AddLateness)
-	o.blockBudget = budget.New(env, directory.Parameters, o.self, o.latenessProbe)
+	o.blockBudget = budget.New(env, directory.Parameters, o.self, o.pacer.AddLateness)
 	o.pacer.HandleFirewallLatency = o.blockBudget.AddFirewallLatency
 	o.streamQuotas = stream.NewSentBatchQuotas(directory.Parameters, directory.RowCount())
 	var err error
@@ -229,6 +227,7 @@ func (o *Orderer) handleClientMessage(client ledger.NodeID, log *collectionLog, 
 func (o *Orderer) HandleLinkUp(peer ledger.NodeID) {
 	if peer.Role() == ledger.RoleOrderer {
 		o.fetcher.HandleLinkChange(peer)
+		o.blockBudget.HandleLinkUp(peer)
 	}
 	o.announcer.HandleLinkUp(peer)
 	if peer.Role() != ledger.RoleClient {

@@ -91,8 +91,6 @@ func (v *voter) stop() {
 
 func (v *voter) handleMessage(from ledger.NodeID, message *wire.Message) error {
 	switch body := message.Body.(type) {
-	case *wire.Message_IntervalRequest:
-		return v.log.schedule.HandleRequest(from, body.IntervalRequest, v.log.getLeader())
 	case *wire.Message_ClockCheck:
 		v.handleClockCheck(from, body.ClockCheck)
 		return nil
@@ -126,7 +124,7 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 		}
 		// A delay cannot add to a full block, so it would only limit the throughput. See journal/large-value-overload.md.
 		transactionCount, isBlockFull := v.log.mempool.CountUnproposed(uncommitted)
-		remaining := v.log.schedule.GetProposalDelay(transactionCount, v.log.budgetShare.GetObeyedInterval(transactionCount))
+		remaining := v.log.schedule.GetProposalDelay(transactionCount, v.log.budgetShare.GetObeyedInterval())
 		if remaining > 0 && !isBlockFull {
 			v.pacingTimer.Reset(remaining)
 			return nil
@@ -158,7 +156,7 @@ func (v *voter) selectContent(parent *ledger.Header, uncommitted []*consensus.Bl
 func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempool.Content, change *ledger.Change) *consensus.Block {
 	now := v.log.env.Now()
 	v.setClockOffset(0)
-	v.reportOverload()
+	v.log.noteBlockActivity()
 	fields := &wire.Header{Term: term, TimestampNs: ledger.ChooseTimestampNs(parent, now), Sections: content.Sections}
 	if fields.Sections == nil {
 		fields.Sections, _ = v.log.directory.SummarizeSections(nil, parent.GetRules())
@@ -177,7 +175,7 @@ func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempoo
 func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receivedAt time.Time) error {
 	header := block.Header
 	v.observeProposalTime(header, receivedAt)
-	v.reportOverload()
+	v.log.noteBlockActivity()
 	if err := ledger.CheckTimestamp(header, parent, receivedAt); err != nil {
 		return err
 	}

@@ -21,55 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// BudgetKind is what a BudgetRequest limits.
-type BudgetKind int32
-
-const (
-	// The block interval of a shared collection is 250 ms times 2^step.
-	BudgetKind_BUDGET_KIND_UNSPECIFIED BudgetKind = 0
-	// A vote for a block waits for 2 times 2^step times the block's work.
-	BudgetKind_BUDGET_KIND_WORK BudgetKind = 1
-)
-
-// Enum value maps for BudgetKind.
-var (
-	BudgetKind_name = map[int32]string{
-		0: "BUDGET_KIND_UNSPECIFIED",
-		1: "BUDGET_KIND_WORK",
-	}
-	BudgetKind_value = map[string]int32{
-		"BUDGET_KIND_UNSPECIFIED": 0,
-		"BUDGET_KIND_WORK":        1,
-	}
-)
-
-func (x BudgetKind) Enum() *BudgetKind {
-	p := new(BudgetKind)
-	*p = x
-	return p
-}
-
-func (x BudgetKind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (BudgetKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_cordon_v1_message_proto_enumTypes[0].Descriptor()
-}
-
-func (BudgetKind) Type() protoreflect.EnumType {
-	return &file_cordon_v1_message_proto_enumTypes[0]
-}
-
-func (x BudgetKind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use BudgetKind.Descriptor instead.
-func (BudgetKind) EnumDescriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{0}
-}
-
 // RejectionReason is an orderer's unverifiable claim about a submission.
 type RejectionReason int32
 
@@ -126,11 +77,11 @@ func (x RejectionReason) String() string {
 }
 
 func (RejectionReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_cordon_v1_message_proto_enumTypes[1].Descriptor()
+	return file_cordon_v1_message_proto_enumTypes[0].Descriptor()
 }
 
 func (RejectionReason) Type() protoreflect.EnumType {
-	return &file_cordon_v1_message_proto_enumTypes[1]
+	return &file_cordon_v1_message_proto_enumTypes[0]
 }
 
 func (x RejectionReason) Number() protoreflect.EnumNumber {
@@ -139,7 +90,7 @@ func (x RejectionReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RejectionReason.Descriptor instead.
 func (RejectionReason) EnumDescriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{1}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{0}
 }
 
 // Message is one frame on a link. Every message belongs to one collection.
@@ -181,7 +132,7 @@ type Message struct {
 	//	*Message_BatchFetch
 	//	*Message_Availability
 	//	*Message_Ping
-	//	*Message_BlockRateLimit
+	//	*Message_BlockInterval
 	//	*Message_RetentionStatus
 	//	*Message_Attestations
 	//	*Message_Checkpoint
@@ -521,10 +472,10 @@ func (x *Message) GetPing() *Ping {
 	return nil
 }
 
-func (x *Message) GetBlockRateLimit() *BlockRateLimit {
+func (x *Message) GetBlockInterval() *BlockInterval {
 	if x != nil {
-		if x, ok := x.Body.(*Message_BlockRateLimit); ok {
-			return x.BlockRateLimit
+		if x, ok := x.Body.(*Message_BlockInterval); ok {
+			return x.BlockInterval
 		}
 	}
 	return nil
@@ -800,9 +751,9 @@ type Message_Ping struct {
 	Ping *Ping `protobuf:"bytes,42,opt,name=ping,proto3,oneof"`
 }
 
-type Message_BlockRateLimit struct {
+type Message_BlockInterval struct {
 	// Since format 3.
-	BlockRateLimit *BlockRateLimit `protobuf:"bytes,111,opt,name=block_rate_limit,json=blockRateLimit,proto3,oneof"`
+	BlockInterval *BlockInterval `protobuf:"bytes,111,opt,name=block_interval,json=blockInterval,proto3,oneof"`
 }
 
 type Message_RetentionStatus struct {
@@ -926,7 +877,7 @@ func (*Message_Availability) isMessage_Body() {}
 
 func (*Message_Ping) isMessage_Body() {}
 
-func (*Message_BlockRateLimit) isMessage_Body() {}
+func (*Message_BlockInterval) isMessage_Body() {}
 
 func (*Message_RetentionStatus) isMessage_Body() {}
 
@@ -1786,7 +1737,7 @@ func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
 	return nil
 }
 
-// IntervalRequest asks the leader of a shared collection for fewer blocks.
+// IntervalRequest asks the leader of a shared collection for fewer blocks. Only v0.2.0 sends or obeys it.
 type IntervalRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The minimum time between blocks, in steps of 16 ms; at most 15.
@@ -1832,12 +1783,11 @@ func (x *IntervalRequest) GetStepCount() uint32 {
 	return 0
 }
 
-// BudgetRequest asks a committee to order less, because the sender's cluster is overloaded.
+// BudgetRequest asks a committee to delay each vote by 2 times 2^step times the block's work, because the sender's executors lag.
 type BudgetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From 1 to 4. Zero withdraws the request of this kind.
-	Step          uint32     `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
-	Kind          BudgetKind `protobuf:"varint,2,opt,name=kind,proto3,enum=cordon.v1.BudgetKind" json:"kind,omitempty"`
+	// From 1 to 4. Zero withdraws the request.
+	Step          uint32 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1877,13 +1827,6 @@ func (x *BudgetRequest) GetStep() uint32 {
 		return x.Step
 	}
 	return 0
-}
-
-func (x *BudgetRequest) GetKind() BudgetKind {
-	if x != nil {
-		return x.Kind
-	}
-	return BudgetKind_BUDGET_KIND_UNSPECIFIED
 }
 
 // RetentionStatus says which blocks an orderer no longer needs. Other members get only company_height. Since wire version 3.
@@ -1950,29 +1893,31 @@ func (x *RetentionStatus) GetHorizon() uint64 {
 	return 0
 }
 
-// BlockRateLimit is the sender's limit on the blocks of all shared collections of its cluster.
-type BlockRateLimit struct {
+// BlockInterval asks for fewer blocks in all shared collections of the sender's company, because its cluster is overloaded.
+type BlockInterval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero means no limit.
-	BlocksPerSecond uint32 `protobuf:"varint,1,opt,name=blocks_per_second,json=blocksPerSecond,proto3" json:"blocks_per_second,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From 1 for 31.25 ms to 15 for 4 s. Zero withdraws the request.
+	Step uint32 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	// Within a cluster: step is the sender's own measurement, and no request.
+	IsMeasurement bool `protobuf:"varint,2,opt,name=is_measurement,json=isMeasurement,proto3" json:"is_measurement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BlockRateLimit) Reset() {
-	*x = BlockRateLimit{}
+func (x *BlockInterval) Reset() {
+	*x = BlockInterval{}
 	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BlockRateLimit) String() string {
+func (x *BlockInterval) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BlockRateLimit) ProtoMessage() {}
+func (*BlockInterval) ProtoMessage() {}
 
-func (x *BlockRateLimit) ProtoReflect() protoreflect.Message {
+func (x *BlockInterval) ProtoReflect() protoreflect.Message {
 	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1984,16 +1929,23 @@ func (x *BlockRateLimit) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BlockRateLimit.ProtoReflect.Descriptor instead.
-func (*BlockRateLimit) Descriptor() ([]byte, []int) {
+// Deprecated: Use BlockInterval.ProtoReflect.Descriptor instead.
+func (*BlockInterval) Descriptor() ([]byte, []int) {
 	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *BlockRateLimit) GetBlocksPerSecond() uint32 {
+func (x *BlockInterval) GetStep() uint32 {
 	if x != nil {
-		return x.BlocksPerSecond
+		return x.Step
 	}
 	return 0
+}
+
+func (x *BlockInterval) GetIsMeasurement() bool {
+	if x != nil {
+		return x.IsMeasurement
+	}
+	return false
 }
 
 // Probe asks the receiver of a stream for an Ack with rewind set.
@@ -2445,7 +2397,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xda\x15\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xd6\x15\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2487,8 +2439,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\vbatch_fetch\x184 \x01(\v2\x15.cordon.v1.BatchFetchH\x00R\n" +
 	"batchFetch\x12=\n" +
 	"\favailability\x185 \x01(\v2\x17.cordon.v1.AvailabilityH\x00R\favailability\x12%\n" +
-	"\x04ping\x18* \x01(\v2\x0f.cordon.v1.PingH\x00R\x04ping\x12E\n" +
-	"\x10block_rate_limit\x18o \x01(\v2\x19.cordon.v1.BlockRateLimitH\x00R\x0eblockRateLimit\x12H\n" +
+	"\x04ping\x18* \x01(\v2\x0f.cordon.v1.PingH\x00R\x04ping\x12A\n" +
+	"\x0eblock_interval\x18o \x01(\v2\x18.cordon.v1.BlockIntervalH\x00R\rblockInterval\x12H\n" +
 	"\x10retention_status\x18\x8c\x01 \x01(\v2\x1a.cordon.v1.RetentionStatusH\x00R\x0fretentionStatus\x12=\n" +
 	"\fattestations\x18\t \x01(\v2\x17.cordon.v1.AttestationsH\x00R\fattestations\x12=\n" +
 	"\n" +
@@ -2575,16 +2527,16 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"0\n" +
 	"\x0fIntervalRequest\x12\x1d\n" +
 	"\n" +
-	"step_count\x18\x01 \x01(\rR\tstepCount\"N\n" +
+	"step_count\x18\x01 \x01(\rR\tstepCount\"#\n" +
 	"\rBudgetRequest\x12\x12\n" +
-	"\x04step\x18\x01 \x01(\rR\x04step\x12)\n" +
-	"\x04kind\x18\x02 \x01(\x0e2\x15.cordon.v1.BudgetKindR\x04kind\"{\n" +
+	"\x04step\x18\x01 \x01(\rR\x04step\"{\n" +
 	"\x0fRetentionStatus\x12'\n" +
 	"\x0freleased_height\x18\x01 \x01(\x04R\x0ereleasedHeight\x12%\n" +
 	"\x0ecompany_height\x18\x02 \x01(\x04R\rcompanyHeight\x12\x18\n" +
-	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"<\n" +
-	"\x0eBlockRateLimit\x12*\n" +
-	"\x11blocks_per_second\x18\x01 \x01(\rR\x0fblocksPerSecond\"\xb0\x01\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"J\n" +
+	"\rBlockInterval\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\rR\x04step\x12%\n" +
+	"\x0eis_measurement\x18\x02 \x01(\bR\risMeasurement\"\xb0\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12;\n" +
@@ -2629,11 +2581,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\ris_unverified\x18\x06 \x01(\bR\fisUnverified\"d\n" +
 	"\tRejection\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\fR\fsubmissionId\x122\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x1a.cordon.v1.RejectionReasonR\x06reason*?\n" +
-	"\n" +
-	"BudgetKind\x12\x1b\n" +
-	"\x17BUDGET_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
-	"\x10BUDGET_KIND_WORK\x10\x01*\xfb\x02\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x1a.cordon.v1.RejectionReasonR\x06reason*\xfb\x02\n" +
 	"\x0fRejectionReason\x12 \n" +
 	"\x1cREJECTION_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aREJECTION_REASON_MALFORMED\x10\x01\x12\"\n" +
@@ -2658,127 +2606,125 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_message_proto_rawDescData
 }
 
-var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_cordon_v1_message_proto_goTypes = []any{
-	(BudgetKind)(0),                // 0: cordon.v1.BudgetKind
-	(RejectionReason)(0),           // 1: cordon.v1.RejectionReason
-	(*Message)(nil),                // 2: cordon.v1.Message
-	(*KeyCheck)(nil),               // 3: cordon.v1.KeyCheck
-	(*ChangeNotice)(nil),           // 4: cordon.v1.ChangeNotice
-	(*ClockCheck)(nil),             // 5: cordon.v1.ClockCheck
-	(*Ping)(nil),                   // 6: cordon.v1.Ping
-	(*SlowOrderers)(nil),           // 7: cordon.v1.SlowOrderers
-	(*AnnouncementRequest)(nil),    // 8: cordon.v1.AnnouncementRequest
-	(*Announcements)(nil),          // 9: cordon.v1.Announcements
-	(*Announcement)(nil),           // 10: cordon.v1.Announcement
-	(*CatchUpRequest)(nil),         // 11: cordon.v1.CatchUpRequest
-	(*CatchUpAnswer)(nil),          // 12: cordon.v1.CatchUpAnswer
-	(*DeliveryRequest)(nil),        // 13: cordon.v1.DeliveryRequest
-	(*Deliveries)(nil),             // 14: cordon.v1.Deliveries
-	(*WitnessState)(nil),           // 15: cordon.v1.WitnessState
-	(*ChangeApprovals)(nil),        // 16: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),        // 17: cordon.v1.IntervalRequest
-	(*BudgetRequest)(nil),          // 18: cordon.v1.BudgetRequest
-	(*RetentionStatus)(nil),        // 19: cordon.v1.RetentionStatus
-	(*BlockRateLimit)(nil),         // 20: cordon.v1.BlockRateLimit
-	(*Probe)(nil),                  // 21: cordon.v1.Probe
-	(*Ack)(nil),                    // 22: cordon.v1.Ack
-	(*Receipts)(nil),               // 23: cordon.v1.Receipts
-	(*BundleReceipts)(nil),         // 24: cordon.v1.BundleReceipts
-	(*Rejection)(nil),              // 25: cordon.v1.Rejection
-	(*FetchHeader)(nil),            // 26: cordon.v1.FetchHeader
-	(*CertificateRevocation)(nil),  // 27: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),               // 28: cordon.v1.Proposal
-	(*Votes)(nil),                  // 29: cordon.v1.Votes
-	(*TermStart)(nil),              // 30: cordon.v1.TermStart
-	(*Status)(nil),                 // 31: cordon.v1.Status
-	(*BlockRequest)(nil),           // 32: cordon.v1.BlockRequest
-	(*Blocks)(nil),                 // 33: cordon.v1.Blocks
-	(*BatchRequest)(nil),           // 34: cordon.v1.BatchRequest
-	(*Batches)(nil),                // 35: cordon.v1.Batches
-	(*BatchFetch)(nil),             // 36: cordon.v1.BatchFetch
-	(*Availability)(nil),           // 37: cordon.v1.Availability
-	(*Attestations)(nil),           // 38: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),       // 39: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),          // 40: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                 // 41: cordon.v1.Anchor
-	(*HistoryRequest)(nil),         // 42: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),            // 43: cordon.v1.HistoryPage
-	(*Renewal)(nil),                // 44: cordon.v1.Renewal
-	(*FetchControl)(nil),           // 45: cordon.v1.FetchControl
-	(*Delivery)(nil),               // 46: cordon.v1.Delivery
-	(*Release)(nil),                // 47: cordon.v1.Release
-	(*StreamedBatch)(nil),          // 48: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),        // 49: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),            // 50: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),         // 51: cordon.v1.ChangeApproval
-	(*ReleaseKeyAnnouncement)(nil), // 52: cordon.v1.ReleaseKeyAnnouncement
+	(RejectionReason)(0),           // 0: cordon.v1.RejectionReason
+	(*Message)(nil),                // 1: cordon.v1.Message
+	(*KeyCheck)(nil),               // 2: cordon.v1.KeyCheck
+	(*ChangeNotice)(nil),           // 3: cordon.v1.ChangeNotice
+	(*ClockCheck)(nil),             // 4: cordon.v1.ClockCheck
+	(*Ping)(nil),                   // 5: cordon.v1.Ping
+	(*SlowOrderers)(nil),           // 6: cordon.v1.SlowOrderers
+	(*AnnouncementRequest)(nil),    // 7: cordon.v1.AnnouncementRequest
+	(*Announcements)(nil),          // 8: cordon.v1.Announcements
+	(*Announcement)(nil),           // 9: cordon.v1.Announcement
+	(*CatchUpRequest)(nil),         // 10: cordon.v1.CatchUpRequest
+	(*CatchUpAnswer)(nil),          // 11: cordon.v1.CatchUpAnswer
+	(*DeliveryRequest)(nil),        // 12: cordon.v1.DeliveryRequest
+	(*Deliveries)(nil),             // 13: cordon.v1.Deliveries
+	(*WitnessState)(nil),           // 14: cordon.v1.WitnessState
+	(*ChangeApprovals)(nil),        // 15: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),        // 16: cordon.v1.IntervalRequest
+	(*BudgetRequest)(nil),          // 17: cordon.v1.BudgetRequest
+	(*RetentionStatus)(nil),        // 18: cordon.v1.RetentionStatus
+	(*BlockInterval)(nil),          // 19: cordon.v1.BlockInterval
+	(*Probe)(nil),                  // 20: cordon.v1.Probe
+	(*Ack)(nil),                    // 21: cordon.v1.Ack
+	(*Receipts)(nil),               // 22: cordon.v1.Receipts
+	(*BundleReceipts)(nil),         // 23: cordon.v1.BundleReceipts
+	(*Rejection)(nil),              // 24: cordon.v1.Rejection
+	(*FetchHeader)(nil),            // 25: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil),  // 26: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),               // 27: cordon.v1.Proposal
+	(*Votes)(nil),                  // 28: cordon.v1.Votes
+	(*TermStart)(nil),              // 29: cordon.v1.TermStart
+	(*Status)(nil),                 // 30: cordon.v1.Status
+	(*BlockRequest)(nil),           // 31: cordon.v1.BlockRequest
+	(*Blocks)(nil),                 // 32: cordon.v1.Blocks
+	(*BatchRequest)(nil),           // 33: cordon.v1.BatchRequest
+	(*Batches)(nil),                // 34: cordon.v1.Batches
+	(*BatchFetch)(nil),             // 35: cordon.v1.BatchFetch
+	(*Availability)(nil),           // 36: cordon.v1.Availability
+	(*Attestations)(nil),           // 37: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),       // 38: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),          // 39: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                 // 40: cordon.v1.Anchor
+	(*HistoryRequest)(nil),         // 41: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),            // 42: cordon.v1.HistoryPage
+	(*Renewal)(nil),                // 43: cordon.v1.Renewal
+	(*FetchControl)(nil),           // 44: cordon.v1.FetchControl
+	(*Delivery)(nil),               // 45: cordon.v1.Delivery
+	(*Release)(nil),                // 46: cordon.v1.Release
+	(*StreamedBatch)(nil),          // 47: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),        // 48: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),            // 49: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),         // 50: cordon.v1.ChangeApproval
+	(*ReleaseKeyAnnouncement)(nil), // 51: cordon.v1.ReleaseKeyAnnouncement
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	26, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
-	23, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	25, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	24, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
-	3,  // 4: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
-	4,  // 5: cordon.v1.Message.change_notice:type_name -> cordon.v1.ChangeNotice
-	27, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	28, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	29, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	30, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	31, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	32, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	33, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	34, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	5,  // 14: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
-	17, // 15: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	18, // 16: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
-	16, // 17: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	7,  // 18: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	8,  // 19: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
-	9,  // 20: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
-	11, // 21: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	12, // 22: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	13, // 23: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
-	14, // 24: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
-	35, // 25: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	36, // 26: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	37, // 27: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	6,  // 28: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	20, // 29: cordon.v1.Message.block_rate_limit:type_name -> cordon.v1.BlockRateLimit
-	19, // 30: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
-	38, // 31: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	39, // 32: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	40, // 33: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	41, // 34: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	42, // 35: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	43, // 36: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	44, // 37: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
-	45, // 38: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	46, // 39: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	47, // 40: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	21, // 41: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	22, // 42: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	48, // 43: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	49, // 44: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	10, // 45: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	50, // 46: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	39, // 47: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	15, // 48: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	46, // 49: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	50, // 50: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	51, // 51: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	0,  // 52: cordon.v1.BudgetRequest.kind:type_name -> cordon.v1.BudgetKind
-	39, // 53: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	52, // 54: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
-	39, // 55: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	23, // 56: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
-	1,  // 57: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	25, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
+	22, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	24, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	23, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
+	2,  // 4: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
+	3,  // 5: cordon.v1.Message.change_notice:type_name -> cordon.v1.ChangeNotice
+	26, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	27, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	28, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	29, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	30, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	31, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	32, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	33, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	4,  // 14: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
+	16, // 15: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	17, // 16: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
+	15, // 17: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	6,  // 18: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	7,  // 19: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
+	8,  // 20: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
+	10, // 21: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	11, // 22: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	12, // 23: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
+	13, // 24: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
+	34, // 25: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	35, // 26: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	36, // 27: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	5,  // 28: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	19, // 29: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
+	18, // 30: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
+	37, // 31: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	38, // 32: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	39, // 33: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	40, // 34: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	41, // 35: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	42, // 36: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	43, // 37: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
+	44, // 38: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	45, // 39: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	46, // 40: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	20, // 41: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	21, // 42: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	47, // 43: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	48, // 44: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	9,  // 45: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	49, // 46: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	38, // 47: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	14, // 48: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	45, // 49: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	49, // 50: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	50, // 51: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	38, // 52: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	51, // 53: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
+	38, // 54: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	22, // 55: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
+	0,  // 56: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2824,7 +2770,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_BatchFetch)(nil),
 		(*Message_Availability)(nil),
 		(*Message_Ping)(nil),
-		(*Message_BlockRateLimit)(nil),
+		(*Message_BlockInterval)(nil),
 		(*Message_RetentionStatus)(nil),
 		(*Message_Attestations)(nil),
 		(*Message_Checkpoint)(nil),
@@ -2846,7 +2792,7 @@ func file_cordon_v1_message_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      1,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,

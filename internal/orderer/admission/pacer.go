@@ -20,14 +20,10 @@ const (
 	// saturatedInterval is the longest interval that the cost model or the firewall latency sets.
 	saturatedInterval = 32 * time.Millisecond
 	maxBlockInterval  = 125 * time.Millisecond
-	maxSharedInterval = 2 * maxBlockInterval
 	// sharedIntervalFactor accounts for the many shared collections, whose blocks every member pays for.
 	sharedIntervalFactor = 2.5
 	// A shared collection is paced as if assumedCollectionCount collections had as many blocks and batches.
 	assumedCollectionCount = 8
-	// From minAlignedInterval, shared blocks are proposed at multiples of their interval on the clock. The blocks of
-	// different leaders then share wake-ups, socket writes, syncs and pairings. See journal/one-machine.md.
-	minAlignedInterval = 120 * time.Millisecond
 
 	// latencySampleCount is the number of recent blocks in the median of the firewall latency.
 	latencySampleCount = 64
@@ -127,11 +123,12 @@ func (p *Pacer) addSample(latency time.Duration, transactionCount int) {
 func (p *Pacer) GetBlockInterval(isShared bool) time.Duration {
 	idleFraction := 1 - p.utilization
 	costInterval := time.Duration(float64(minBlockInterval) / (idleFraction * idleFraction))
+	if isShared {
+		// Every voter computes about the same value. Queueing differs among them, so the block budget covers it.
+		return time.Duration(sharedIntervalFactor * float64(min(costInterval, saturatedInterval)))
+	}
 	interval := min(max(costInterval, queueingWeight*(p.firewallLatency.median-maxUnloadedLatency)), saturatedInterval)
 	interval = max(interval, latenessWeight*(cmp.Or(p.cluster, p).lateness.median-maxUnloadedLateness))
-	if isShared {
-		return min(time.Duration(sharedIntervalFactor*float64(interval)), maxSharedInterval)
-	}
 	return min(interval, maxBlockInterval)
 }
 

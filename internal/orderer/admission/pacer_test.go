@@ -3,9 +3,6 @@ package admission
 import (
 	"testing"
 	"time"
-
-	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/wire"
 )
 
 func getTestTime(milliseconds int) time.Time {
@@ -82,34 +79,5 @@ func TestOnlyLastingQueueingLengthensTheInterval(t *testing.T) {
 		if actual := p.GetBlockInterval(false); actual != test.expected {
 			t.Errorf("%s: block interval = %v, expected %v", name, actual, test.expected)
 		}
-	}
-}
-
-func TestLeaderFollowsTheSlowestClusterButNoSingleOrderer(t *testing.T) {
-	requests, now := newIntervalRequests(ledger.Parameters{OrdererFaults: 1}, intervalRequestTimeout), getTestTime(0)
-	first, second := ledger.ClusterID{Company: 2}, ledger.ClusterID{Company: 3}
-	for _, step := range []struct {
-		sender                       ledger.NodeID
-		stepCount, expectedStepCount uint32
-	}{
-		{first.Orderer(0), maxIntervalSteps, 0},
-		{second.Orderer(1), maxIntervalSteps, 0},
-		{first.Orderer(1), 2, 2},
-		{second.Orderer(2), 5, 5},
-		{second.Orderer(2), 1, 2},
-	} {
-		now = now.Add(intervalRequestPeriod / 4)
-		if err := requests.handleRequest(step.sender, &wire.IntervalRequest{StepCount: step.stepCount}, now); err != nil {
-			t.Fatal(err)
-		}
-		if actual := requests.getInterval(now); actual != time.Duration(step.expectedStepCount)*intervalStep {
-			t.Errorf("%+v: interval = %v", step, actual)
-		}
-	}
-	if actual := requests.getInterval(now.Add(intervalRequestTimeout)); actual != 0 {
-		t.Errorf("interval after intervalRequestTimeout = %v, expected 0", actual)
-	}
-	if requests.handleRequest(first.Orderer(0), &wire.IntervalRequest{StepCount: maxIntervalSteps + 1}, now) == nil {
-		t.Error("a request above maxIntervalSteps was accepted")
 	}
 }

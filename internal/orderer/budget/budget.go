@@ -1,9 +1,7 @@
 package budget
 
 import (
-	"cmp"
-	"errors"
-	"math"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,149 +11,158 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-const (
-	// A cluster is overloaded if its orderers are, or if the median time that the filters
-	// and executors take for a block, scaled to an empty one, exceeds maxFirewallLatency.
-	maxFirewallLatency  = 200 * time.Millisecond
-	firewallSampleCount = 63
-	// Only this cluster's own submissions yield samples, so they may stop. They count while the last slow one is this recent.
-	firewallSampleLifetime = time.Second
+// A collection is active for one interval and activityTimeout after each batch or block.
+const activityTimeout = time.Second
 
-	// updatePeriod is the shortest time between two evaluations of the load, each of which visits every collection.
-	updatePeriod = 20 * time.Millisecond
-	// An orderer repeats its limit to its cluster every announcementPeriod, and it counts for announcementTimeout.
-	announcementPeriod  = 500 * time.Millisecond
-	announcementTimeout = 2 * MaxInterval
-
-	blockRateHalfLife       = 250 * time.Millisecond
-	transactionRateHalfLife = 2 * time.Second
-	// A collection is active for activityTimeout after each block.
-	activityTimeout = MaxInterval + time.Second
-)
-
-// announcedLimit is the last limit of one orderer, which is zero if it has none.
-type announcedLimit struct {
-	blocksPerSecond uint32
-	receivedAt      time.Time
+// company is the exchange of intervals with the orderers of one company, which may be this orderer's own.
+type company struct {
+	id ledger.CompanyID
+	// collection is shared with the company. Messages to its orderers name it.
+	collection ledger.CollectionID
+	// activeAt is the last activity of any collection with the company.
+	activeAt time.Time
+	sent     sentRequest
+	received requestTable
 }
 
-// Budget is an orderer's view of its cluster's limit on the blocks of all shared collections.
+// Budget holds the block intervals that an orderer requests, and those that it has received.
 type Budget struct {
 	env        node.Env
 	parameters ledger.Parameters
 	self       ledger.NodeID
-	probe      *Probe
+	probe      *probe
+	controller controller
+	// measurements holds the step of each controller in this cluster, and sentMeasurement the last that this one sent.
+	measurements    requestTable
+	sentMeasurement sentRequest
 
-	firewallLatencies *timing.MedianWindow
-	slowFirewallAt    time.Time
-	blockRate         decayingValue
-	ownLimit          rateLimit
-	// limits holds the limit of each orderer of the cluster, by index.
-	limits    []announcedLimit
 	shares    []*Share
-	overloads overloadTable
+	companies []*company
 	// isOldPeer is true for the orderers whose last connection had a wire version without the budget's messages.
 	isOldPeer map[ledger.NodeID]bool
-
-	// The results of the evaluation at updatedAt.
-	updatedAt       time.Time
-	activeCount     int
-	transactionRate float64
 }
 
-// New returns a budget without a limit.
-func New(env node.Env, parameters ledger.Parameters, self ledger.NodeID, probe *Probe) *Budget {
-	return &Budget{
-		env: env, parameters: parameters, self: self, probe: probe,
-		overloads:         overloadTable{parameters, map[ledger.ClusterID][][maxStep + 1]time.Time{}},
-		firewallLatencies: timing.NewMedianWindow(firewallSampleCount), blockRate: decayingValue{halfLife: blockRateHalfLife},
-		limits: make([]announcedLimit, parameters.OrdererCount()), isOldPeer: map[ledger.NodeID]bool{},
+// New returns a budget without an interval. handleLateness receives each sample that StartSample causes.
+func New(env node.Env, parameters ledger.Parameters, self ledger.NodeID, handleLateness func(time.Duration)) *Budget {
+	b := &Budget{
+		env: env, parameters: parameters, self: self, isOldPeer: map[ledger.NodeID]bool{},
+		controller:   controller{firewallLatencies: timing.NewMedianWindow(firewallSampleCount)},
+		measurements: requestTable{parameters: parameters},
 	}
+	b.probe = newProbe(env, func(lateness time.Duration) {
+		handleLateness(lateness)
+		b.updateInterval(lateness)
+	})
+	return b
 }
+
+// StartSample measures the lateness of one timer, unless that is running. An idle orderer thus runs no timer.
+func (b *Budget) StartSample() { b.probe.startSample() }
 
 // AddFirewallLatency takes the time from a block's delivery to its bundle, scaled to that of an empty block.
 func (b *Budget) AddFirewallLatency(latency time.Duration) {
-	b.firewallLatencies.AddSample(latency)
-	if latency > maxFirewallLatency {
-		b.slowFirewallAt = b.env.Now()
-	}
+	b.controller.firewallLatencies.AddSample(latency)
 }
 
-// HandleLimit takes the limit of another orderer of this cluster.
-func (b *Budget) HandleLimit(from ledger.NodeID, limit *wire.BlockRateLimit) error {
-	if from.Cluster() != b.self.Cluster() {
-		return errors.New("block rate limit from an orderer of another cluster")
+func (b *Budget) getOrAddCompany(id ledger.CompanyID) *company {
+	index := slices.IndexFunc(b.companies, func(c *company) bool { return c.id == id })
+	if index < 0 {
+		index, b.companies = len(b.companies), append(b.companies, &company{id: id, received: requestTable{parameters: b.parameters}})
 	}
-	b.limits[from.Index()] = announcedLimit{limit.GetBlocksPerSecond(), b.env.Now()}
+	return b.companies[index]
+}
+
+// HandleInterval takes the request or the measurement of another orderer.
+func (b *Budget) HandleInterval(from ledger.NodeID, message *wire.BlockInterval) error {
+	switch received := step(message.GetStep()); {
+	case received > maxIntervalStep:
+		return fmt.Errorf("block interval has step %d, which exceeds %d", received, maxIntervalStep)
+	case !message.GetIsMeasurement():
+		b.getOrAddCompany(from.Cluster().Company).received.addRequest(from, received, b.env.Now())
+	case from.Cluster() == b.self.Cluster():
+		b.measurements.addRequest(from, received, b.env.Now())
+	default:
+		return fmt.Errorf("measured block interval from %s, which is in another cluster", from)
+	}
 	return nil
 }
 
-// GetBlocksPerSecond returns the lowest limit that f+1 orderers of the cluster do not exceed, or zero if there is none.
-func (b *Budget) GetBlocksPerSecond() uint32 {
-	var limits []uint32
-	for _, limit := range b.limits {
-		if limit.blocksPerSecond > 0 && timing.GetRemaining(announcementTimeout, limit.receivedAt, b.env.Now()) > 0 {
-			limits = append(limits, limit.blocksPerSecond)
-		}
-	}
-	if len(limits) <= b.parameters.OrdererFaults {
-		return 0
-	}
-	slices.Sort(limits)
-	return limits[b.parameters.OrdererFaults]
-}
-
-// updateLimit evaluates the load, and announces the limit in a message of collection.
-func (b *Budget) updateLimit(collection ledger.CollectionID, now time.Time) {
-	if timing.GetRemaining(updatePeriod, b.updatedAt, now) > 0 {
-		return
-	}
-	b.updatedAt, b.activeCount, b.transactionRate = now, 0, 0
+// updateInterval takes each sample of the probe, which keeps running until every request is withdrawn.
+func (b *Budget) updateInterval(lateness time.Duration) {
+	now, activeCount := b.env.Now(), 0
+	activityWindow := activityTimeout + b.getRequestedStep(now).getInterval()
 	for _, share := range b.shares {
-		if timing.GetRemaining(activityTimeout, share.transactionRate.updatedAt, now) > 0 {
-			b.activeCount++
-			b.transactionRate += share.transactionRate.getValue(now)
+		if !share.activeAt.IsZero() && timing.GetRemaining(activityWindow, share.activeAt, now) > 0 {
+			activeCount++
+		} else {
+			share.activeAt = time.Time{}
 		}
 	}
-	if b.isOverloaded() {
-		b.ownLimit.noteOverload(b.blockRate.getValue(now), now)
+	b.controller.addLateness(lateness, activeCount, now)
+	if measured := b.controller.step; b.sentMeasurement.isOutdated(measured, now) {
+		b.sentMeasurement = sentRequest{measured, now}
+		b.measurements.addRequest(b.self, measured, now)
+		b.sendMeasurement(b.parameters.ListOrderers(b.self.Cluster())...)
 	}
-	b.ownLimit.removeAbove(2*float64(b.activeCount)/(minInterval/2).Seconds(), now)
-	b.announceLimit(collection, now)
+	requested := b.getRequestedStep(now)
+	for _, c := range b.companies {
+		if timing.GetRemaining(activityWindow, c.activeAt, now) > 0 {
+			b.updateRequest(c, requested, now)
+		} else {
+			b.updateRequest(c, 0, now)
+		}
+	}
+	if activeCount > 0 && (requested > 0 || b.controller.lateDuration > 0) {
+		b.probe.startSample()
+	}
 }
 
-func (b *Budget) isOverloaded() bool {
-	return b.probe.isOverloaded(b.activeCount) || b.firewallLatencies.IsFull() && b.firewallLatencies.GetMedian() > maxFirewallLatency &&
-		timing.GetRemaining(firewallSampleLifetime, b.slowFirewallAt, b.env.Now()) > 0
+// getRequestedStep follows f+1 overloaded orderers, since they delay every quorum. It also follows this orderer alone,
+// because the peers' measurements may be queued behind the overload. A single request has no effect.
+func (b *Budget) getRequestedStep(now time.Time) step {
+	return max(b.controller.step, b.measurements.findStep(b.parameters.OrdererFaults+1, (*request).getCurrentStep, now))
 }
 
-// announceLimit sends this orderer's limit to its cluster, in a message of collection.
-func (b *Budget) announceLimit(collection ledger.CollectionID, now time.Time) {
-	limit, announced := b.ownLimit.getBlocksPerSecond(now), &b.limits[b.self.Index()]
-	isLower := limit < announced.blocksPerSecond
-	if limit == 0 && !isLower || !isLower && timing.GetRemaining(announcementPeriod, announced.receivedAt, now) > 0 {
+func (b *Budget) updateRequest(c *company, requested step, now time.Time) {
+	if !c.sent.isOutdated(requested, now) {
 		return
 	}
-	*announced = announcedLimit{limit, now}
-	peers := b.removeSelf(b.parameters.ListOrderers(b.self.Cluster()))
-	body := &wire.Message_BlockRateLimit{BlockRateLimit: &wire.BlockRateLimit{BlocksPerSecond: limit}}
-	b.sendMessage(&wire.Message{Collection: uint64(collection), Body: body}, peers...)
-}
-
-// computeInterval returns the block interval of a collection with transactionRate, or zero if there is no limit.
-// Half of the limit is divided equally among the active collections, so a flood in one cannot take the others'
-// blocks. The other half is divided in proportion to the transactions, so a busy collection keeps a short interval.
-func (b *Budget) computeInterval(transactionRate float64) time.Duration {
-	// The peers' limits may be queued behind the overload. The voters count the requests, so one orderer's has no effect alone.
-	limit := cmp.Or(b.GetBlocksPerSecond(), b.ownLimit.getBlocksPerSecond(b.env.Now()))
-	if limit == 0 {
-		return 0
+	c.sent = sentRequest{requested, now}
+	if c.id == b.self.Cluster().Company {
+		c.received.addRequest(b.self, requested, now)
 	}
-	fraction := 1/float64(max(b.activeCount, 1)) + transactionRate/max(b.transactionRate, transactionRate, math.SmallestNonzeroFloat64)
-	return time.Duration(float64(time.Second) / (float64(limit) / 2 * fraction))
+	// The origins outside the seats need the interval for their timeouts.
+	for shard := range b.parameters.ShardCount {
+		b.sendRequest(c, b.parameters.ListOrderers(ledger.ClusterID{Company: c.id, Shard: shard})...)
+	}
 }
 
-// sendMessage omits the recipients that would take message for misbehavior.
-func (b *Budget) sendMessage(message *wire.Message, recipients ...ledger.NodeID) {
-	b.env.Send(message, slices.DeleteFunc(slices.Clone(recipients), func(id ledger.NodeID) bool { return b.isOldPeer[id] })...)
+// HandleLinkUp repeats what peer may have lost with its previous connection or with a restart.
+func (b *Budget) HandleLinkUp(peer ledger.NodeID) {
+	b.isOldPeer[peer] = b.env.GetWireVersion(peer) < wire.Version3
+	now := b.env.Now()
+	if c := b.getOrAddCompany(peer.Cluster().Company); c.sent.isUnexpired(now) {
+		b.sendRequest(c, peer)
+	}
+	if peer.Cluster() == b.self.Cluster() && b.sentMeasurement.isUnexpired(now) {
+		b.sendMeasurement(peer)
+	}
+}
+
+func (b *Budget) sendRequest(c *company, recipients ...ledger.NodeID) {
+	b.sendInterval(c, &wire.BlockInterval{Step: uint32(c.sent.step)}, recipients)
+}
+
+func (b *Budget) sendMeasurement(recipients ...ledger.NodeID) {
+	own := b.getOrAddCompany(b.self.Cluster().Company)
+	b.sendInterval(own, &wire.BlockInterval{Step: uint32(b.sentMeasurement.step), IsMeasurement: true}, recipients)
+}
+
+func (b *Budget) sendInterval(c *company, interval *wire.BlockInterval, recipients []ledger.NodeID) {
+	b.sendMessage(&wire.Message{Collection: uint64(c.collection), Body: &wire.Message_BlockInterval{BlockInterval: interval}}, recipients)
+}
+
+// sendMessage omits this orderer, and the recipients that would take message for misbehavior.
+func (b *Budget) sendMessage(message *wire.Message, recipients []ledger.NodeID) {
+	b.env.Send(message, slices.DeleteFunc(slices.Clone(recipients), func(id ledger.NodeID) bool { return id == b.self || b.isOldPeer[id] })...)
 }

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,52 +13,92 @@ import (
 
 var ownCluster, partnerCluster = ledger.ClusterID{Company: 1}, ledger.ClusterID{Company: 2}
 
-// clockEnv is an Env with a manual clock, which discards messages.
+// clockEnv is an Env with a manual clock, which records the sent intervals.
 type clockEnv struct {
 	node.Env
 	now time.Time
+	// requestedSteps holds the requests that each orderer has been sent.
+	requestedSteps map[ledger.NodeID][]uint32
 }
 
-func (e *clockEnv) Now() time.Time                       { return e.now }
-func (e *clockEnv) NewTimer(func()) node.Timer           { return nil }
-func (e *clockEnv) Send(*wire.Message, ...ledger.NodeID) {}
-func (e *clockEnv) advanceClock(duration time.Duration)  { e.now = e.now.Add(duration) }
+type stoppedTimer struct{ node.Timer }
+
+func (stoppedTimer) IsRunning() bool     { return false }
+func (stoppedTimer) Reset(time.Duration) {}
+
+func (e *clockEnv) Now() time.Time                      { return e.now }
+func (e *clockEnv) NewTimer(func()) node.Timer          { return stoppedTimer{} }
+func (e *clockEnv) advanceClock(duration time.Duration) { e.now = e.now.Add(duration) }
+
+func (e *clockEnv) Send(message *wire.Message, recipients ...ledger.NodeID) {
+	for _, id := range recipients {
+		if interval := message.GetBlockInterval(); interval != nil && !interval.IsMeasurement {
+			e.requestedSteps[id] = append(e.requestedSteps[id], interval.Step)
+		}
+	}
+}
 
 func newTestBudget() (*Budget, *clockEnv) {
-	env := &clockEnv{now: time.Unix(1e9, 0)}
-	return New(env, ledger.Parameters{ShardCount: 1, OrdererFaults: 1}, ownCluster.Orderer(0), NewProbe(env, func(time.Duration) {})), env
+	env := &clockEnv{now: time.Unix(1e9, 0), requestedSteps: map[ledger.NodeID][]uint32{}}
+	return New(env, ledger.Parameters{ShardCount: 1, OrdererFaults: 1}, ownCluster.Orderer(0), func(time.Duration) {}), env
 }
 
-func addLateness(b *Budget, lateness time.Duration) {
-	b.probe.dueAt = b.env.Now().Add(-lateness)
-	b.probe.finishSample()
+// addShares adds shareCount collections with partner, and returns the last.
+func addShares(b *Budget, shareCount int, partner ledger.CompanyID) (share *Share) {
+	for range shareCount {
+		share = b.NewShare(ledger.CollectionID(len(b.shares) + 1))
+		share.SetMembers([]ledger.CompanyID{ownCluster.Company, partner})
+	}
+	return share
 }
 
-func sendRequests(t *testing.T, share *Share, requested uint32, cluster ledger.ClusterID, indexes ...int) {
+// runProbe keeps shares active for duration. The samples cycle through latenesses.
+func runProbe(b *Budget, shares []*Share, duration time.Duration, latenesses ...time.Duration) {
+	env := b.env.(*clockEnv)
+	for index, end := 0, env.now.Add(duration); env.now.Before(end); index++ {
+		b.StartSample()
+		for _, share := range shares {
+			share.NoteActivity()
+		}
+		env.advanceClock(probePeriod + latenesses[index%len(latenesses)])
+		b.probe.finishSample()
+	}
+}
+
+func sendRequests(t *testing.T, b *Budget, requested uint32, cluster ledger.ClusterID, indexes ...int) {
 	for _, index := range indexes {
-		require.NoError(t, share.HandleRequest(cluster.Orderer(index), &wire.BudgetRequest{Step: requested}))
+		require.NoError(t, b.HandleInterval(cluster.Orderer(index), &wire.BlockInterval{Step: requested}))
 	}
 }
 
 func requireIntervals(t *testing.T, share *Share, expectedObeyed, expectedTolerated time.Duration) {
 	t.Helper()
-	if obeyed, tolerated := share.GetObeyedInterval(1), share.GetToleratedInterval(); obeyed != expectedObeyed || tolerated != expectedTolerated {
+	if obeyed, tolerated := share.GetObeyedInterval(), share.GetToleratedInterval(); obeyed != expectedObeyed || tolerated != expectedTolerated {
 		t.Fatalf("obeyed and tolerated intervals are %v and %v, expected %v and %v", obeyed, tolerated, expectedObeyed, expectedTolerated)
+	}
+}
+
+func requireRequest(t *testing.T, b *Budget, expected time.Duration) {
+	t.Helper()
+	if actual := b.getRequestedStep(b.env.Now()).getInterval(); actual != expected {
+		t.Fatalf("the requested interval is %v, expected %v", actual, expected)
 	}
 }
 
 func TestVotersTolerateEveryIntervalThatLeaderObeys(t *testing.T) {
 	b, env := newTestBudget()
-	share := b.NewShare(1)
-	sendRequests(t, share, 4, ownCluster, 1)
-	sendRequests(t, share, 4, partnerCluster, 0, 0)
+	share, unrelated := addShares(b, 1, partnerCluster.Company), addShares(b, 1, 3)
+	sendRequests(t, b, 15, ownCluster, 1)
+	sendRequests(t, b, 15, partnerCluster, 0, 0)
 	requireIntervals(t, share, 0, 0)
-	sendRequests(t, share, 3, partnerCluster, 1)
+	sendRequests(t, b, 13, partnerCluster, 1)
 	requireIntervals(t, share, 0, 2*time.Second)
-	sendRequests(t, share, 2, partnerCluster, 2)
-	requireIntervals(t, share, time.Second, 2*time.Second)
+	sendRequests(t, b, 12, partnerCluster, 2)
+	requireIntervals(t, share, 1500*time.Millisecond, 2*time.Second)
+	requireIntervals(t, unrelated, 0, 0)
 
-	sendRequests(t, share, 1, partnerCluster, 0, 1, 2)
+	sendRequests(t, b, 2, partnerCluster, 0, 1, 2)
+	sendRequests(t, b, 1, partnerCluster, 0, 1, 2)
 	requireIntervals(t, share, minInterval, 2*time.Second)
 	env.advanceClock(toleranceMargin)
 	requireIntervals(t, share, minInterval, minInterval)
@@ -69,109 +110,79 @@ func TestVotersTolerateEveryIntervalThatLeaderObeys(t *testing.T) {
 
 func TestInvalidMessagesAreRefused(t *testing.T) {
 	b, _ := newTestBudget()
-	if b.NewShare(1).HandleRequest(partnerCluster.Orderer(0), &wire.BudgetRequest{Step: uint32(maxStep) + 1}) == nil {
-		t.Error("a request above maxStep was accepted")
+	sender := partnerCluster.Orderer(0)
+	if b.NewShare(1).Work.HandleRequest(sender, &wire.BudgetRequest{Step: uint32(maxSlowdownStep) + 1}) == nil {
+		t.Error("a request above maxSlowdownStep was accepted")
 	}
-	if b.HandleLimit(partnerCluster.Orderer(1), &wire.BlockRateLimit{BlocksPerSecond: 1}) == nil {
-		t.Error("a limit from another cluster was accepted")
+	if b.HandleInterval(sender, &wire.BlockInterval{Step: uint32(maxIntervalStep) + 1}) == nil {
+		t.Error("a request above maxIntervalStep was accepted")
 	}
-}
-
-func TestClusterLimitNeedsAnHonestOrderer(t *testing.T) {
-	b, env := newTestBudget()
-	for index, test := range []struct{ announced, expected uint32 }{{1, 0}, {100, 100}, {200, 100}} {
-		require.NoError(t, b.HandleLimit(ownCluster.Orderer(index+1), &wire.BlockRateLimit{BlocksPerSecond: test.announced}))
-		if actual := b.GetBlocksPerSecond(); actual != test.expected {
-			t.Errorf("the limit after %d announcements is %d, expected %d", index+1, actual, test.expected)
-		}
-	}
-	if env.advanceClock(announcementTimeout); b.GetBlocksPerSecond() != 0 {
-		t.Error("the announcements did not expire")
+	if b.HandleInterval(sender, &wire.BlockInterval{Step: 1, IsMeasurement: true}) == nil {
+		t.Error("a measurement from another cluster was accepted")
 	}
 }
 
-func TestOnlyLastingDelayIsAnOverload(t *testing.T) {
+func TestPeersMeasurementsNeedAnHonestOrderer(t *testing.T) {
 	b, env := newTestBudget()
-	share := b.NewShare(1)
-	b.activeCount = 200
-	if addLateness(b, time.Hour); b.isOverloaded() || share.GetTimeoutExtension(&ledger.Collection{}) != maxDelayExtension {
-		t.Errorf("after one stall, isOverloaded is %v and the extension is %v", b.isOverloaded(), share.GetTimeoutExtension(&ledger.Collection{}))
+	for index, test := range []struct {
+		measured uint32
+		expected time.Duration
+	}{{15, 0}, {11, time.Second}, {1, time.Second}} {
+		require.NoError(t, b.HandleInterval(ownCluster.Orderer(index+1), &wire.BlockInterval{Step: test.measured, IsMeasurement: true}))
+		requireRequest(t, b, test.expected)
 	}
-	if addLateness(b, 30*time.Millisecond); !b.isOverloaded() {
-		t.Error("two late samples in a row are no overload")
+	env.advanceClock(requestTimeout)
+	requireRequest(t, b, 0)
+}
+
+func TestStallsOfOtherTenantsAreNoOverload(t *testing.T) {
+	b, env := newTestBudget()
+	share := addShares(b, 35, partnerCluster.Company)
+	if runProbe(b, b.shares, time.Millisecond, 900*time.Millisecond); share.GetTimeoutExtension() != maxDelayExtension {
+		t.Errorf("after one stall, the extension is %v, expected %v", share.GetTimeoutExtension(), maxDelayExtension)
 	}
-	if b.activeCount = 20; b.isOverloaded() {
-		t.Error("two late samples are an overload with only 20 active collections")
+	if runProbe(b, b.shares, time.Minute, 0, 40*time.Millisecond, 40*time.Millisecond); len(env.requestedSteps) > 0 {
+		t.Errorf("stalls in two of three samples caused the requests %v", env.requestedSteps)
 	}
-	env.advanceClock(10 * time.Second)
-	if addLateness(b, 0); b.isOverloaded() || share.GetTimeoutExtension(&ledger.Collection{}) > 10*time.Millisecond {
-		t.Errorf("10 s later, isOverloaded is %v and the extension is %v", b.isOverloaded(), share.GetTimeoutExtension(&ledger.Collection{}))
+}
+
+func TestShortOverloadCausesShortInterval(t *testing.T) {
+	b, env := newTestBudget()
+	addShares(b, 35, partnerCluster.Company)
+	active := b.shares
+	addShares(b, 1, 3)
+	runProbe(b, active, 250*time.Millisecond, 27*time.Millisecond, 6*time.Millisecond)
+	requireRequest(t, b, 3*minInterval)
+	runProbe(b, active, 5*decreasePeriod, 0)
+	if actual := env.requestedSteps[partnerCluster.Orderer(0)]; !slices.Equal(actual, []uint32{4, 3, 2, 1, 0}) {
+		t.Errorf("an orderer of the partner got the steps %v, expected one message for each step from 4 to 0", actual)
 	}
+	if actual := env.requestedSteps[ledger.ClusterID{Company: 3}.Orderer(0)]; actual != nil {
+		t.Errorf("a partner without an active collection got the steps %v", actual)
+	}
+}
+
+func TestIntervalFollowsLatenessAndActiveCollections(t *testing.T) {
+	b, _ := newTestBudget()
+	addShares(b, 200, partnerCluster.Company)
+	runProbe(b, b.shares[:35], 10*time.Second, 7*time.Millisecond)
+	if interval := b.controller.step.getInterval(); interval < 180*time.Millisecond || interval > 250*time.Millisecond {
+		t.Fatalf("a lateness of 7 ms gives the interval %v, expected about %d times as much", interval, eventsPerTransaction)
+	}
+	runProbe(b, b.shares, 3*time.Second, 100*time.Millisecond)
+	requireRequest(t, b, MaxInterval)
+	runProbe(b, b.shares[:2], MaxInterval+2*activityTimeout, 100*time.Millisecond)
+	requireRequest(t, b, 2*time.Second/minBlocksPerSecond)
+}
+
+func TestSlowFirewallIsAnOverload(t *testing.T) {
+	b, _ := newTestBudget()
+	addShares(b, 250, partnerCluster.Company)
 	for range firewallSampleCount {
 		b.AddFirewallLatency(2 * maxFirewallLatency)
 	}
-	if !b.isOverloaded() {
-		t.Error("slow filters or executors are no overload")
-	}
-	if env.advanceClock(firewallSampleLifetime); b.isOverloaded() {
-		t.Error("old firewall latencies are still an overload")
-	}
-}
-
-func TestRateLimitFollowsMeasuredCapacity(t *testing.T) {
-	var limit rateLimit
-	now := time.Unix(1e9, 0)
-	requireLimit := func(expected uint32) {
-		t.Helper()
-		if actual := limit.getBlocksPerSecond(now); actual != expected {
-			t.Fatalf("the limit is %d, expected %d", actual, expected)
-		}
-	}
-	limit.noteOverload(1000, now)
-	limit.noteOverload(1000, now)
-	requireLimit(500)
-	now = now.Add(decreasePeriod)
-	limit.noteOverload(10, now)
-	limit.removeAbove(1, now)
-	requireLimit(minBlocksPerSecond)
-	now = now.Add(doublingTime)
-	limit.removeAbove(2*minBlocksPerSecond+1, now)
-	requireLimit(2 * minBlocksPerSecond)
-	limit.removeAbove(2*minBlocksPerSecond, now)
-	requireLimit(0)
-}
-
-func TestFloodTakesAtMostHalfOfTheOthersBlocks(t *testing.T) {
-	const limit, smallCount = 100, 49
-	b, env := newTestBudget()
-	flooded, small := b.NewShare(1), (*Share)(nil)
-	flooded.CountBlock(1e6)
-	for index := range smallCount {
-		small = b.NewShare(ledger.CollectionID(2 + index))
-		small.CountBlock(1)
-	}
-	for index := range 2 {
-		require.NoError(t, b.HandleLimit(ownCluster.Orderer(index+1), &wire.BlockRateLimit{BlocksPerSecond: limit}))
-	}
-	env.advanceClock(updatePeriod)
-	flooded.UpdateRequests(nil)
-	small.UpdateRequests(nil)
-	if flooded.toVoters.step != 0 || small.toVoters.step.getInterval() != time.Second {
-		t.Errorf("the intervals are %v and %v, expected 0 and 1 s", flooded.toVoters.step.getInterval(), small.toVoters.step.getInterval())
-	}
-}
-
-func TestOnlyGrowingBlocksSkipTheInterval(t *testing.T) {
-	b, _ := newTestBudget()
-	share := b.NewShare(1)
-	sendRequests(t, share, 4, partnerCluster, 0, 1, 2)
-	for _, test := range []struct {
-		parentCount, count int
-		expected           time.Duration
-	}{{1, minBurstCount - 1, MaxInterval}, {1, minBurstCount, 0}, {20, 59, MaxInterval}, {20, 60, 0}} {
-		share.CountBlock(test.parentCount)
-		if actual := share.GetObeyedInterval(test.count); actual != test.expected {
-			t.Errorf("%d transactions after %d have the interval %v, expected %v", test.count, test.parentCount, actual, test.expected)
-		}
-	}
+	runProbe(b, b.shares, decreasePeriod/2, 0)
+	requireRequest(t, b, 250*time.Second/maxBlocksPerSecond)
+	runProbe(b, b.shares, 4*time.Second, 0)
+	requireRequest(t, b, 0)
 }

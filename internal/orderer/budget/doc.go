@@ -1,9 +1,9 @@
-// Package budget bounds the blocks per second of all shared collections of a cluster together.
+// Package budget lengthens the block interval of all shared collections of an overloaded cluster.
 //
-// Each collection paces itself, so hundreds of collections with few transactions can overload a cluster while each of
-// them appears idle. An orderer that measures an overload limits the block rate (rateLimit). The orderers of a cluster
-// agree on one limit and divide it among the collections (Budget). For each collection, they request the resulting
-// block interval from the committee, whose leader obeys it and whose voters add it to their timeouts (Share).
+// Each collection paces itself by its own load, so hundreds of collections with few transactions can overload a cluster
+// while each of them appears idle. An orderer raises one interval while it measures an overload, and lowers it afterwards
+// (controller). The orderers of a cluster exchange those measurements, and request the result from the companies with
+// which they have active collections (Budget). Leaders obey it, and voters add it to their timeouts (Share).
 //
 // Requests of a second kind make voters delay expensive blocks while a cluster's executors lag (WorkThrottle).
 //

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -8,48 +9,53 @@ import (
 )
 
 const (
-	// A request has only maxStep+1 values, since it tells another company about this one's load. A collection's own
-	// pacing covers the intervals below minInterval.
-	maxStep     step = 4
-	minInterval      = 500 * time.Millisecond
-	// MaxInterval is the longest interval that a cluster can request.
-	MaxInterval = minInterval << (maxStep - 1)
-
-	// An orderer repeats its request with the first block after renewalPeriod. A leader obeys it for requestTimeout.
+	// An orderer repeats its request after renewalPeriod. A leader obeys it for requestTimeout.
 	renewalPeriod  = MaxInterval + time.Second
 	requestTimeout = 2 * renewalPeriod
 	// toleranceMargin is how much longer a voter accepts an interval, since the leader may learn of a change later.
 	toleranceMargin = 2 * time.Second
 )
 
-// step is a requested interval: none for zero, and otherwise minInterval times 2^(step-1).
+// step is the level of a block interval or of a slowdown. Zero means none.
 type step uint32
 
-func (s step) getInterval() time.Duration {
-	if s == 0 {
-		return 0
-	}
-	return minInterval << (s - 1)
+// sentRequest is the last request that an orderer sent to one group of recipients.
+type sentRequest struct {
+	step   step
+	sentAt time.Time
 }
 
-// selectStep returns the step nearest to interval. It prefers current, so that noise causes no messages.
-func selectStep(interval time.Duration, current step) step {
-	if current > 0 && interval > current.getInterval()*5/8 && interval < current.getInterval()*7/4 {
-		return current
+func (r *sentRequest) isUnexpired(now time.Time) bool {
+	return timing.GetRemaining(requestTimeout, r.sentAt, now) > 0
+}
+
+// isOutdated reports whether the recipients need a message to learn of current.
+func (r *sentRequest) isOutdated(current step, now time.Time) bool {
+	if current == 0 {
+		return r.step != 0 && r.isUnexpired(now)
 	}
-	var selected step
-	for selected < maxStep && interval >= (selected+1).getInterval()*3/4 {
-		selected++
-	}
-	return selected
+	return current != r.step || timing.GetRemaining(renewalPeriod, r.sentAt, now) == 0
 }
 
 // request is the state of one orderer's requests.
 type request struct {
 	step       step
 	receivedAt time.Time
-	// replacedAt holds, by step, when another step last replaced it.
-	replacedAt [maxStep + 1]time.Time
+	// replaced holds the earlier steps that may still be tolerated, from the highest and oldest to the lowest and newest.
+	replaced []replacedStep
+}
+
+type replacedStep struct {
+	step       step
+	replacedAt time.Time
+}
+
+func (r *request) setStep(requested step, now time.Time) {
+	current := r.getCurrentStep(now)
+	r.replaced = slices.DeleteFunc(r.replaced, func(earlier replacedStep) bool {
+		return earlier.step <= current || timing.GetRemaining(toleranceMargin, earlier.replacedAt, now) == 0
+	})
+	r.step, r.receivedAt, r.replaced = requested, now, append(r.replaced, replacedStep{current, now})
 }
 
 func (r *request) getCurrentStep(now time.Time) step {
@@ -60,17 +66,19 @@ func (r *request) getCurrentStep(now time.Time) step {
 }
 
 // getRecentStep returns the highest step that was current within toleranceMargin.
-func (r *request) getRecentStep(now time.Time) step {
-	for s := maxStep; s > 0; s-- {
-		if s == r.step && timing.GetRemaining(requestTimeout+toleranceMargin, r.receivedAt, now) > 0 ||
-			timing.GetRemaining(toleranceMargin, r.replacedAt[s], now) > 0 {
-			return s
+func (r *request) getRecentStep(now time.Time) (highest step) {
+	if timing.GetRemaining(requestTimeout+toleranceMargin, r.receivedAt, now) > 0 {
+		highest = r.step
+	}
+	for _, earlier := range r.replaced {
+		if timing.GetRemaining(toleranceMargin, earlier.replacedAt, now) > 0 {
+			return max(highest, earlier.step)
 		}
 	}
-	return 0
+	return highest
 }
 
-// requestTable holds the requests that an orderer has received for one collection.
+// requestTable holds the last request of each orderer.
 type requestTable struct {
 	parameters ledger.Parameters
 	// byCluster holds the requests by orderer index. It is nil once all have expired.
@@ -85,9 +93,8 @@ func (t *requestTable) addRequest(from ledger.NodeID, requested step, now time.T
 	if t.byCluster[from.Cluster()] == nil {
 		t.byCluster[from.Cluster()] = make([]request, t.parameters.OrdererCount())
 	}
-	r := &t.byCluster[from.Cluster()][from.Index()]
-	r.replacedAt[r.getCurrentStep(now)] = now
-	r.step, r.receivedAt, t.receivedAt = requested, now, now
+	t.byCluster[from.Cluster()][from.Index()].setStep(requested, now)
+	t.receivedAt = now
 }
 
 // getObeyedStep returns the highest step that 2f+1 orderers of one cluster request. f+1 of them are honest, and
@@ -107,12 +114,12 @@ func (t *requestTable) findStep(ordererCount int, getStep func(*request, time.Ti
 		t.byCluster = nil
 	}
 	for _, requests := range t.byCluster { // A maximum does not depend on the order.
-		var countByStep [maxStep + 1]int
+		var countByStep [maxIntervalStep + 1]int
 		for index := range requests {
 			countByStep[getStep(&requests[index], now)]++
 		}
 		count := 0
-		for s := maxStep; s > highest; s-- {
+		for s := maxIntervalStep; s > highest; s-- {
 			if count += countByStep[s]; count >= ordererCount {
 				highest = s
 			}

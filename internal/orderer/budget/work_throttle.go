@@ -1,7 +1,9 @@
 package budget
 
 import (
+	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -10,7 +12,8 @@ import (
 
 const (
 	// minSlowdown leaves a backlogged collection a quarter of one core of an executor. Each further step halves that.
-	minSlowdown = 4
+	minSlowdown          = 4
+	maxSlowdownStep step = 4
 	// At the highest step, minBlockWork covers what the smallest block can load and write within its budgets.
 	minBlockWork = 4 * time.Millisecond
 	// A batch may wait for the votes of the current block and of its own. The third delay covers the decay of peakWork.
@@ -36,6 +39,8 @@ type WorkThrottle struct {
 	backlog    backlog
 	requests   requestTable
 	toVoters   sentRequest
+	// voters are the recipients of toVoters.
+	voters []ledger.NodeID
 	// peakWorkSeconds is the highest work of the recent proposals.
 	peakWorkSeconds decayingValue
 }
@@ -59,15 +64,36 @@ func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	if w.backlog.isCompeting(now) {
 		growthSteps := int(w.backlog.growth / escalationWork)
 		// The backlogged collections share the executors.
-		own = step(min(1+bits.Len(uint(b.countCompetingBacklogs(now)-1))+growthSteps, int(maxStep)))
+		own = step(min(1+bits.Len(uint(b.countCompetingBacklogs(now)-1))+growthSteps, int(maxSlowdownStep)))
 	}
 	if !w.toVoters.isOutdated(own, now) {
 		return false
 	}
 	w.requests.addRequest(b.self, own, now)
-	w.toVoters = sentRequest{wire.BudgetKind_BUDGET_KIND_WORK, own, now, b.removeSelf(voters)}
-	b.sendRequest(w.collection, &w.toVoters, w.toVoters.recipients...)
+	w.toVoters, w.voters = sentRequest{own, now}, voters
+	w.sendRequest(voters...)
 	return true
+}
+
+func (w *WorkThrottle) sendRequest(recipients ...ledger.NodeID) {
+	body := &wire.Message_BudgetRequest{BudgetRequest: &wire.BudgetRequest{Step: uint32(w.toVoters.step)}}
+	w.budget.sendMessage(&wire.Message{Collection: uint64(w.collection), Body: body}, recipients)
+}
+
+// HandleRequest takes the request of a member's orderer.
+func (w *WorkThrottle) HandleRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
+	if step(request.GetStep()) > maxSlowdownStep {
+		return fmt.Errorf("budget request has step %d, which exceeds %d", request.GetStep(), maxSlowdownStep)
+	}
+	w.requests.addRequest(from, step(request.GetStep()), w.budget.env.Now())
+	return nil
+}
+
+// HandleLinkUp repeats a request that peer may have lost with its previous connection or with a restart.
+func (w *WorkThrottle) HandleLinkUp(peer ledger.NodeID) {
+	if slices.Contains(w.voters, peer) && w.toVoters.isUnexpired(w.budget.env.Now()) {
+		w.sendRequest(peer)
+	}
 }
 
 func (b *Budget) countCompetingBacklogs(now time.Time) (count int) {

@@ -49,8 +49,8 @@ func TestVotersTolerateEveryVoteDelay(t *testing.T) {
 	b, _ := newTestBudget()
 	share := b.NewShare(1)
 	for index, expected := range [][2]time.Duration{{0, 0}, {0, 12 * work}, {4 * work, 12 * work}} {
-		require.NoError(t, share.HandleRequest(partnerCluster.Orderer(index), &wire.BudgetRequest{Step: 1, Kind: wire.BudgetKind_BUDGET_KIND_WORK}))
-		if actual := [2]time.Duration{share.Work.NoteProposal(work), share.GetTimeoutExtension(&ledger.Collection{})}; actual != expected {
+		require.NoError(t, share.Work.HandleRequest(partnerCluster.Orderer(index), &wire.BudgetRequest{Step: 1}))
+		if actual := [2]time.Duration{share.Work.NoteProposal(work), share.GetTimeoutExtension()}; actual != expected {
 			t.Errorf("with %d requests, the vote delay and the extension are %v, expected %v", index+1, actual, expected)
 		}
 	}

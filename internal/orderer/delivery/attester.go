@@ -112,7 +112,7 @@ func (a *attester) attestThrough(height uint64) {
 
 // isDirect reports whether followers get blocks and attestations separately, which saves a hop and costs more messages.
 func (a *attester) isDirect() bool {
-	return len(a.Collection.Committee) == 1 || a.log.GetBlockInterval() < maxDirectInterval
+	return len(a.Collection.Committee) == 1 || max(a.log.GetBlockInterval(), a.log.GetBudgetInterval()) < maxDirectInterval
 }
 
 func (a *attester) listReceivers(height uint64) []ledger.NodeID {
@@ -172,7 +172,7 @@ func (a *attester) deliverAttested() {
 			return
 		}
 		if !a.received.completeTally(&a.next, a.Self.Cluster(), a.env.ReportMisbehavior) {
-			node.StartTimer(a.timer, AttestationTimeout)
+			node.StartTimer(a.timer, AttestationTimeout+a.log.GetBudgetInterval())
 			return
 		}
 		a.timer.Stop()
@@ -201,5 +201,5 @@ func (a *attester) requestAttestations() {
 		return // The seat has returned, and delivered the blocks of a standby.
 	}
 	a.sendAttestations(&wire.Attestations{FirstHeight: a.log.GetDelivered().Height + 1, Request: true}, a.clusterPeers...)
-	a.timer.Reset(AttestationTimeout)
+	a.timer.Reset(AttestationTimeout + a.log.GetBudgetInterval())
 }

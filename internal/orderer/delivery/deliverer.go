@@ -29,6 +29,8 @@ type Log interface {
 	// KnowsGeneration reports whether this orderer's configuration has reached the generation of a verified block.
 	KnowsGeneration(generation uint32) bool
 	GetBlockInterval() time.Duration
+	// GetBudgetInterval returns the time between blocks that an overloaded member has requested, or zero.
+	GetBudgetInterval() time.Duration
 	// EncodeDelivery returns a shard's part of a block that this cluster ordered, or nil if the node is failing.
 	// It has attestations if the block is delivered.
 	EncodeDelivery(height uint64, shard int) *wire.Message

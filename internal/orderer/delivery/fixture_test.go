@@ -91,6 +91,7 @@ func (o *testOrderer) GetDelivered() *ledger.Header              { return o.comp
 func (o *testOrderer) GetHeader(height uint64) *ledger.Header    { return o.company.headers[height] }
 func (o *testOrderer) FindCommittee(uint64) *consensus.Committee { return o.company.committee }
 func (o *testOrderer) KnowsGeneration(uint32) bool               { return true }
+func (o *testOrderer) GetBudgetInterval() time.Duration          { return 0 }
 func (o *testOrderer) GetBlockInterval() time.Duration           { return o.company.blockInterval }
 func (o *testOrderer) CommitFollowedBlock(*consensus.Block)      { o.committedHeight++ }
 func (o *testOrderer) GetStatus() node.Status                    { return node.Status{} }

@@ -85,7 +85,6 @@ func (v *testVoter) GetDelivered() *ledger.Header                  { return v.ti
 func (v *testVoter) HoldsMinimum(ledger.CollectionID, uint64) bool { return true }
 func (v *testVoter) CanVouch() bool                                { return true }
 func (v *testVoter) GetBlockInterval() time.Duration               { return 0 }
-func (v *testVoter) GetToleratedInterval() time.Duration           { return 0 }
 func (v *testVoter) GetBudgetInterval() time.Duration              { return 0 }
 func (v *testVoter) NoteOrderable(int)                             {}
 func (v *testVoter) GetBatchInterval() time.Duration               { return 0 }

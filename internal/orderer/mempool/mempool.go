@@ -32,8 +32,6 @@ type Log interface {
 	// GetBlockInterval and GetBatchInterval return the minimum times between blocks, and between an origin's batches.
 	GetBlockInterval() time.Duration
 	GetBatchInterval() time.Duration
-	// GetToleratedInterval returns the time between blocks that an honest leader may be following.
-	GetToleratedInterval() time.Duration
 	// GetBudgetInterval returns the further time for which the members' block budgets may make an honest leader wait.
 	GetBudgetInterval() time.Duration
 	// NoteOrderable takes each batch when this leader could first propose it.

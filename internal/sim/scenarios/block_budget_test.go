@@ -31,8 +31,21 @@ func (s *scenario) countLeaderChanges() (changeCount uint64) {
 	return changeCount
 }
 
-func buildBudgetRequest(collection *ledger.Collection, step uint32) *wire.Message {
-	return &wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_BudgetRequest{BudgetRequest: &wire.BudgetRequest{Step: step}}}
+func buildIntervalMessage(collection *ledger.Collection, interval *wire.BlockInterval) *wire.Message {
+	return &wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_BlockInterval{BlockInterval: interval}}
+}
+
+// requestInterval makes the orderers of cluster request an interval from all orderers of collection's members.
+func (s *scenario) requestInterval(collection *ledger.Collection, cluster ledger.ClusterID, step uint32) {
+	for _, from := range s.Parameters.ListOrderers(cluster) {
+		for _, seat := range collection.Committee {
+			for shard := range s.Parameters.ShardCount {
+				recipients := s.Parameters.ListOrderers(ledger.ClusterID{Company: seat.Company, Shard: shard})
+				recipients = slices.DeleteFunc(recipients, func(id ledger.NodeID) bool { return id == from })
+				s.GetNode(from).Host.GetEnv().Send(buildIntervalMessage(collection, &wire.BlockInterval{Step: step}), recipients...)
+			}
+		}
+	}
 }
 
 // The hub's orderers can afford about 130 blocks per second. 30 small collections together need 200.
@@ -68,7 +81,7 @@ func TestSmallCollectionsDoNotDelayBusyOne(t *testing.T) {
 
 		runLoad(6*time.Second, 0)
 		messageCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool {
-			return message.GetBudgetRequest() != nil || message.GetBlockRateLimit() != nil
+			return message.GetBudgetRequest() != nil || message.GetBlockInterval() != nil
 		})
 		busyLatency, _ = runLoad(2*time.Second, 0)
 		s.requireTrue(busyLatency <= 150*time.Millisecond, "the latency after the overload is %v", busyLatency)
@@ -84,18 +97,17 @@ func TestWithheldBlocksExtendNoTimeout(t *testing.T) {
 		s.startNodes()
 		isolated := s.getFollowingOrderer(z.ID)
 		requestCount := s.countMessages(func(from, _ ledger.NodeID, message *wire.Message) bool {
-			return from != z.ID && message.GetBudgetRequest() != nil
+			return from != z.ID && (message.GetBlockInterval() != nil || message.GetBudgetRequest() != nil)
 		})
 		z.setVariant(byzantine.Variant{Install: func(n *byzantine.Node) {
 			s.findVariant(ledger.RoleOrderer, "censor-company").Install(n)
 			n.OnSend = func(to ledger.NodeID, _ *wire.Message) bool { return to != isolated }
 			n.OnTick = func() {
-				limit := &wire.Message_BlockRateLimit{BlockRateLimit: &wire.BlockRateLimit{BlocksPerSecond: 1}}
 				for _, cluster := range collection.Committee {
 					peers := slices.DeleteFunc(s.Parameters.ListOrderers(cluster), func(id ledger.NodeID) bool { return id == z.ID })
-					n.Env.Send(buildBudgetRequest(collection, 4), peers...)
+					n.Env.Send(buildIntervalMessage(collection, &wire.BlockInterval{Step: 15}), peers...)
 					if cluster == z.ID.Cluster() {
-						n.Env.Send(&wire.Message{Collection: uint64(collection.ID), Body: limit}, peers...)
+						n.Env.Send(buildIntervalMessage(collection, &wire.BlockInterval{Step: 15, IsMeasurement: true}), peers...)
 					}
 				}
 			}
@@ -110,16 +122,12 @@ func TestWithheldBlocksExtendNoTimeout(t *testing.T) {
 	})
 }
 
-// A cluster of company b requests 2 s. The origins outside the seats learn of that only from their company's voters.
+// A cluster of company b requests 2 s.
 func TestLeaderObeysBudgetRequestWithoutTimeouts(t *testing.T) {
 	runScenario(t, newSpeedTopology(2, "a+b"), func(s *scenario) {
 		collection := s.Collections[0]
 		s.startNodes()
-		for _, from := range s.Parameters.ListOrderers(ledger.ClusterID{Company: 2, Shard: 1 - collection.Committee[1].Shard}) {
-			for _, seat := range collection.Committee {
-				s.GetNode(from).Host.GetEnv().Send(buildBudgetRequest(collection, 3), s.Parameters.ListOrderers(seat)...)
-			}
-		}
+		s.requestInterval(collection, ledger.ClusterID{Company: 2, Shard: 1 - collection.Committee[1].Shard}, 13)
 		s.runFor(10 * time.Millisecond)
 		s.awaitReceipt(s.submitAdd(1, collection, 0))
 		overdueCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool { return message.GetBatches().GetOverdue() })

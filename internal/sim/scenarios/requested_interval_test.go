@@ -9,21 +9,24 @@ import (
 	"pinegate.example/cordon/internal/sim/byzantine"
 )
 
-// The latency of one cluster's firewall makes it request a shared interval of 80 ms. That cluster has no voter.
+// A cluster without a voter requests an interval of 62.5 ms.
 func TestLeaderMayFollowRequestedIntervalButNotExceedIt(t *testing.T) {
 	require.SkipIfShort(t)
-	const requestedInterval, loadDuration = 80 * time.Millisecond, 12 * time.Second
+	const requestedInterval, loadDuration = time.Second / 16, 12 * time.Second
 	runScenario(t, newSpeedTopology(2, "a+b"), func(s *scenario) {
 		collection := s.Collections[0]
 		z := s.makeFaulty(s.getLeader(collection, 1))
 		s.startOnVirtualMachines()
 		busyCluster := ledger.ClusterID{Company: z.ID.Cluster().Company, Shard: 1 - z.ID.Cluster().Shard}
-		s.delayLinks(30*time.Millisecond, func(from, to ledger.NodeID) bool {
-			return from.Cluster() == busyCluster && (from.Role() == ledger.RoleFilter || to.Role() == ledger.RoleFilter)
-		})
-		s.runDenseLoad(collection, 2*time.Second)
+		runLoad := func(duration time.Duration) {
+			for range duration / time.Second {
+				s.requestInterval(collection, busyCluster, 3)
+				s.runDenseLoad(collection, time.Second)
+			}
+		}
+		runLoad(2 * time.Second)
 		firstHeight := s.getTip(collection).Height
-		s.runDenseLoad(collection, loadDuration)
+		runLoad(loadDuration)
 		s.requireTerm(collection, 1)
 		interval := loadDuration / time.Duration(s.getTip(collection).Height-firstHeight)
 		s.requireTrue(interval > requestedInterval*9/10, "the block interval is %v, expected %v", interval, requestedInterval)
