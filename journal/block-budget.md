@@ -76,3 +76,32 @@ two timers in a row, each delayed 27 ms by another tenant, counted as an overloa
 An independent model-written review found that the firewall latencies never aged, so a cluster whose clients went quiet after a burst stayed
 overloaded. It also found that a peer of v0.2.0 could get the new messages. Both are fixed.
 A later one noted that busy and private collections inherited the timeouts of small ones. They are now exempt.
+
+## One interval per cluster
+
+The sections above describe the first design. This one replaces its limit, its shares and the pacer's own interval requests.
+
+**Problem.** Two mechanisms set a shared collection's interval, each with messages for every collection. In a run of `many-collections` on four cores, they
+were 59 of about 230 messages per block and cluster. The budget's shortest interval was 500 ms, and a limit took 16 s to double. Rare stalls at two
+orderers, half a minute apart, therefore counted as one overload. A later trial on 352 machines, with only the longer overload duration above,
+no longer had the tail of 500 ms, which supports that explanation.
+
+**Decision.** An orderer controls the interval directly, in 15 steps from 31 ms, and sends it once per company. The leader shortens it for a collection with many
+waiting transactions, which replaces the transaction rates, the shares and the rule on bursts. The argument for 2f+1 and f+1 requests is unchanged, and no validity rule depends on them.
+A faulty member could already request an interval in each of its collections, so one request for all of them adds no influence.
+
+The simulated hub affords about 130 blocks per second. The figures are highest latencies, with the leader changes in parentheses.
+
+| Controller, changed in turn | 31 collections: busy / small | A burst in 91 idle collections |
+|---|---|---|
+| The first design | 0.47 s / up to 4 s (0) | 4.8 s (0) |
+| One step per 150 ms of late samples; late means 1/16 of the interval, up to 30 ms | 1.9 / 2.2 s (4) | Never completes |
+| At least 16 times the lowest lateness; 1/32 up to 15 ms; a decrease needs a majority of prompt samples; gossip and attestation requests follow the interval | 0.44 / 0.44 s (0) | 4.5 s (49) |
+| During an overload, one sample of 150 ms suffices | 0.45 / 0.44 s (0) | 2.6 s (0) |
+
+**Wrong guess: small steps suffice.** The probe's timer waits in the same queue as everything else, so the samples become rare just when the interval must rise.
+On 32 cores, the second row kept the machine saturated. In three runs of `many-collections` at 0.6 times its duration, `spread` had a p99 of 678 to 1,737 ms in the small
+collections, but also 577 to 1,908 ms in the busy ones, and the orderers logged 531 to 1,092 new leaders.
+
+**Costs.** While a member requests an interval, the timeouts of its busy collections include all of it, so a silent leader is replaced that much later.
+A collection of format 2 has no budget, and its orderers now ignore the requests of v0.2.0. During a rolling upgrade, only each collection's own load paces it.
