@@ -103,5 +103,8 @@ The simulated hub affords about 130 blocks per second. The figures are highest l
 On 32 cores, the second row kept the machine saturated. In three runs of `many-collections` at 0.6 times its duration, `spread` had a p99 of 678 to 1,737 ms in the small
 collections, but also 577 to 1,908 ms in the busy ones, and the orderers logged 531 to 1,092 new leaders.
 
+An independent model-written review found that a leader would obey a request in an idle collection whose third member had not been sent it.
+The first block of an idle collection therefore still never waits.
+
 **Costs.** While a member requests an interval, the timeouts of its busy collections include all of it, so a silent leader is replaced that much later.
 A collection of format 2 has no budget, and its orderers now ignore the requests of v0.2.0. During a rolling upgrade, only each collection's own load paces it.

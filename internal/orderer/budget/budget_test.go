@@ -73,6 +73,7 @@ func sendRequests(t *testing.T, b *Budget, requested uint32, cluster ledger.Clus
 
 func requireIntervals(t *testing.T, share *Share, expectedObeyed, expectedTolerated time.Duration) {
 	t.Helper()
+	share.NoteDelivery()
 	if obeyed, tolerated := share.GetObeyedInterval(), share.GetToleratedInterval(); obeyed != expectedObeyed || tolerated != expectedTolerated {
 		t.Fatalf("obeyed and tolerated intervals are %v and %v, expected %v and %v", obeyed, tolerated, expectedObeyed, expectedTolerated)
 	}
@@ -106,6 +107,16 @@ func TestVotersTolerateEveryIntervalThatLeaderObeys(t *testing.T) {
 	requireIntervals(t, share, 0, minInterval)
 	env.advanceClock(toleranceMargin)
 	requireIntervals(t, share, 0, 0)
+}
+
+func TestFirstBlockOfInactiveCollectionDoesNotWait(t *testing.T) {
+	b, env := newTestBudget()
+	share := addShares(b, 1, partnerCluster.Company)
+	sendRequests(t, b, 11, partnerCluster, 0, 1, 2)
+	requireIntervals(t, share, time.Second, time.Second)
+	if env.advanceClock(time.Second + activityTimeout); share.GetObeyedInterval() != 0 {
+		t.Errorf("the obeyed interval is %v, expected 0", share.GetObeyedInterval())
+	}
 }
 
 func TestInvalidMessagesAreRefused(t *testing.T) {

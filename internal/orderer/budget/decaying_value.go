@@ -20,8 +20,3 @@ func (d *decayingValue) getValue(now time.Time) float64 {
 }
 
 func (d *decayingValue) setValue(value float64, now time.Time) { d.value, d.updatedAt = value, now }
-
-// addEvents makes the value an estimate of the events per second.
-func (d *decayingValue) addEvents(eventCount int, now time.Time) {
-	d.setValue(d.getValue(now)+float64(eventCount)*math.Ln2/d.halfLife.Seconds(), now)
-}

@@ -59,9 +59,14 @@ func (s *Share) NoteActivity() {
 	}
 }
 
-// GetObeyedInterval returns the interval that applies to this leader's proposals.
+// GetObeyedInterval returns the interval that applies to this leader's proposals. That is zero for an
+// inactive collection, whose other members may not have been sent the request.
 func (s *Share) GetObeyedInterval() time.Duration {
-	return s.findInterval((*requestTable).getObeyedStep)
+	interval := s.findInterval((*requestTable).getObeyedStep)
+	if timing.GetRemaining(activityTimeout+interval, s.deliveredAt, s.budget.env.Now()) == 0 {
+		return 0
+	}
+	return interval
 }
 
 // GetToleratedInterval returns the interval that an honest leader may be obeying. The leader cannot raise it.
