@@ -20,6 +20,8 @@ const (
 	requestInterval = announcementLifetime / 2
 	// lookaheadBlockCount further blocks are requested while reads are frequent, which saves them a round trip.
 	lookaheadBlockCount = 16
+	// A subscription that brings announcements is renewed only when renewalBlockCount of its blocks remain.
+	renewalBlockCount = 3
 	// broadcastPeriod separates the unrequested announcements within a company.
 	broadcastPeriod = 250 * time.Millisecond
 )
@@ -219,7 +221,12 @@ func (a *Announcer) requestAnnouncements(reader *ledger.Collection, table *progr
 	if height <= member.requestedHeight && timing.GetRemaining(requestInterval, member.requestedAt, now) > 0 {
 		return
 	}
-	if allowsLookahead && timing.GetRemaining(announcementLifetime, member.requestedAt, now) > 0 {
+	isFrequent := timing.GetRemaining(announcementLifetime, member.neededAt, now) > 0
+	member.neededAt = now
+	if allowsLookahead && table.usable.Height+renewalBlockCount < member.requestedHeight && member.isAnnouncing(a.directory.OrdererFaults, now) {
+		return
+	}
+	if allowsLookahead && isFrequent {
 		height = table.usable.Height + lookaheadBlockCount
 	}
 	member.requestedHeight, member.requestedAt = max(height, member.requestedHeight), now

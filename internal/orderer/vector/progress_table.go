@@ -32,6 +32,21 @@ type memberProgress struct {
 	// requestedHeight and requestedAt describe the last request to the member's orderers.
 	requestedHeight uint64
 	requestedAt     time.Time
+	// neededAt is when a request was last sent, or omitted because of a subscription.
+	neededAt time.Time
+}
+
+// isAnnouncing reports whether 2f+1 orderers of every cluster have sent an announcement within requestInterval.
+func (m *memberProgress) isAnnouncing(faultBound int, now time.Time) bool {
+	return !slices.ContainsFunc(m.clusters, func(cluster clusterProgress) bool {
+		recentCount := 0
+		for _, each := range cluster.announcements {
+			if timing.GetRemaining(requestInterval, each.receivedAt, now) > 0 {
+				recentCount++
+			}
+		}
+		return recentCount <= 2*faultBound
+	})
 }
 
 // progressTable is what an orderer knows about the progress of the members' clusters in one collection.

@@ -333,3 +333,24 @@ func TestReadCompletesOnceConnectionsToSilentSeatTimeOut(t *testing.T) {
 		c.awaitApplied(c.sendDraft(private, draft), 0)
 	})
 }
+
+func TestFrequentReadsRenewOnlyEndingSubscriptions(t *testing.T) {
+	runSeed(t, 0, sim.NewTopology(2, 1, 0, 0, "a+b+c", "a+b"), func(s *scenario) {
+		all, pair := s.FindCollection("a+b+c"), s.FindCollection("a+b")
+		s.startNodes()
+		observed := s.getFollowingOrderer(s.getLeader(pair, 1))
+		requestCount := s.countMessages(func(_, to ledger.NodeID, message *wire.Message) bool {
+			return to == observed && message.GetAnnouncementRequest() != nil
+		})
+		const blockCount = 60
+		var reads []*sim.Transaction
+		for range blockCount {
+			s.submitAdd(3, all, 0)
+			reads = append(reads, s.submitCopy(1, pair, all))
+			s.runFor(60 * time.Millisecond)
+		}
+		latency := s.awaitMaxLatency(reads)
+		t.Logf("%d requests, latency %v", *requestCount, latency)
+		s.requireTrue(*requestCount <= blockCount/8, "%d requests for %d blocks of the dependency", *requestCount, blockCount)
+	})
+}
