@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"pinegate.example/cordon/internal/catchup"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/wire"
@@ -75,7 +76,9 @@ func (r *Replica) findNeighbor(id ledger.NodeID) *neighbor {
 
 func (r *Replica) scheduleGossip() {
 	period := gossipPeriod
-	if r.IsVoting() && r.GetBlockInterval != nil {
+	if !r.IsVoting() {
+		period = max(period, catchup.ComputeMinRetryDelay(len(r.Directory.Collections)))
+	} else if r.GetBlockInterval != nil {
 		period *= min(max(blocksPerGossip*r.GetBlockInterval()/gossipPeriod, 1), maxGossipBackoff)
 	}
 	node.StartAlignedTimer(r.env, r.gossip.timer, period)

@@ -177,7 +177,7 @@ func (c *catchUp) sendRequests() {
 	c.advanceCheckpoint()
 	if sources := c.listPending(); len(sources) > 0 {
 		c.sendRequest(c.checkpoints.GetRoundNonce(), sources...)
-		c.timer.Reset(c.backoff.GetNextDelay())
+		c.timer.Reset(max(c.backoff.GetNextDelay(), catchup.ComputeMinRetryDelay(len(c.log.directory.Collections))))
 	}
 }
 
