@@ -46,9 +46,9 @@ func (c *Client) CreateChannel(name string, first, second ChannelEnd, keyFiles .
 	}
 	keys.Companies = slices.Concat(c.engine.profile.Directory.Companies, keys.Companies)
 	var signers []channel.Signer
-	for _, seat := range locations[0].Collection.Committee {
-		if locations[1].Collection.HasMember(seat.Company) {
-			signer := c.engine.buildSigner(keys, seat.Company)
+	for _, company := range locations[0].Collection.ListMembers() {
+		if locations[1].Collection.HasMember(company) && c.engine.directory.FindCompany(company) != nil {
+			signer := c.engine.buildSigner(keys, company)
 			if signers = append(signers, signer); len(signer.FirstReleaseKeys) == 0 {
 				return declarations, fmt.Errorf(`%s is a member of both collections too, so the channel needs its key file, which "cordon receipt keys" prints`, signer.Name)
 			}
@@ -90,7 +90,12 @@ func (c *Client) checkChannels(target *collectionState, name string, program *sc
 			return fmt.Errorf("channel %+q names %s as a signer with keys that are not its own, so another could sign in its name", end.Name, signer.Name)
 		}
 	}
-	return contract.CheckChannels(c.engine.directory, target.Collection, name, program)
+	directory := c.engine.directory
+	members := contract.ListMembers(directory, target.Collection, nil, nil)
+	for _, later := range target.LaterMembers {
+		members = append(members, &wire.NamedMember{Company: later.Company, Name: directory.FindCompany(ledger.CompanyID(later.Company)).Name})
+	}
+	return contract.CheckChannels(directory, target.Collection, members, name, program)
 }
 
 // installedEnd is a channel's end in an installed contract.

@@ -81,7 +81,7 @@ type Proposal struct {
 	WaitingFor []string `json:"waiting_for"`
 }
 
-func (c *collectionState) convertContract(entry *wire.ContractEntry, removedMembers []uint32) Contract {
+func (c *collectionState) convertContract(entry *wire.ContractEntry, removedMembers []uint32, addedMembers []*wire.NamedMember) Contract {
 	converted := Contract{Name: entry.Name}
 	if version := contract.GetInstalledVersion(entry); version != nil {
 		converted.Version, converted.Digest = version.Number, hex.EncodeToString(version.SourceDigest)
@@ -99,11 +99,8 @@ func (c *collectionState) convertContract(entry *wire.ContractEntry, removedMemb
 	}
 	for index := range converted.Proposals {
 		proposal := &converted.Proposals[index]
-		for _, seat := range c.Committee {
-			if slices.Contains(removedMembers, uint32(seat.Company)) {
-				continue
-			}
-			if name := c.directory.FindCompany(seat.Company).Name; digests[seat.Company] == proposal.Digest {
+		for _, member := range contract.ListMembers(c.directory, c.Collection, removedMembers, addedMembers) {
+			if name := member.Name; digests[ledger.CompanyID(member.Company)] == proposal.Digest {
 				proposal.ApprovedBy = append(proposal.ApprovedBy, name)
 			} else {
 				proposal.WaitingFor = append(proposal.WaitingFor, name)
@@ -176,7 +173,7 @@ func (c *Client) approveSource(ctx context.Context, collection string, approved 
 	if err != nil {
 		return nil, err
 	}
-	approval := &Approval{Receipt: receipt, Contract: target.convertContract(entry, entry.RemovedMembers)}
+	approval := &Approval{Receipt: receipt, Contract: target.convertContract(entry, entry.RemovedMembers, entry.AddedMembers)}
 	for _, proposal := range approval.Contract.Proposals {
 		if slices.Contains(proposal.ApprovedBy, c.GetCompany()) {
 			approval.WaitingFor = proposal.WaitingFor
@@ -213,7 +210,7 @@ func (c *Client) ListContracts(ctx context.Context, collection string) ([]Contra
 	}
 	contracts := make([]Contract, len(snapshot.manifest.Contracts))
 	for index, entry := range snapshot.manifest.Contracts {
-		contracts[index] = target.convertContract(entry, snapshot.manifest.RemovedMembers)
+		contracts[index] = target.convertContract(entry, snapshot.manifest.RemovedMembers, snapshot.manifest.AddedMembers)
 	}
 	return contracts, nil
 }
@@ -233,7 +230,7 @@ func (c *Client) GetContract(ctx context.Context, collection, name string) (*Con
 	if index < 0 {
 		return nil, fmt.Errorf("%w %q in collection %q", ErrUnknownContract, name, collection)
 	}
-	found := new(target.convertContract(entries[index], snapshot.manifest.RemovedMembers))
+	found := new(target.convertContract(entries[index], snapshot.manifest.RemovedMembers, snapshot.manifest.AddedMembers))
 	if found.Version == 0 {
 		return found, nil
 	}

@@ -161,7 +161,7 @@ func newCollectionCommand() *cobra.Command {
 		addExchangeFlag(command, &exchangeDirectory)
 	}
 	return newGroupCommand("collection", "Agree on collections and their keys with other companies", propose, sign, accept,
-		newCloseCommand(), newChangeMembersCommand(), newMoveSeatCommand(), newRetainCommand(),
+		newCloseCommand(), newChangeMembersCommand(), newInviteCommand(), newJoinCommand(), newMoveSeatCommand(), newRetainCommand(),
 		newRotateKeysCommand(), newAcceptKeysCommand(), newUpgradeCommand())
 }
 

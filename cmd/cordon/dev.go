@@ -30,7 +30,7 @@ func newDevCommand() *cobra.Command {
 	flags := &devFlags{}
 	command.PersistentFlags().StringVar(&flags.directory, "dir", ".cordon", "`directory` of the deployment")
 	command.AddCommand(flags.newUpCommand(), flags.newStatusCommand(), flags.newStartCommand(), flags.newStopCommand(), flags.newDownCommand())
-	command.AddCommand(flags.newApplyCommand(), flags.newExtendCommand(), flags.newExecCommand(), newSupervisorCommand())
+	command.AddCommand(flags.newApplyCommand(), flags.newExtendCommand(), flags.newChangeMembersCommand(), flags.newExecCommand(), newSupervisorCommand())
 	return command
 }
 

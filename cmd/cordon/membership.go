@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -9,6 +11,8 @@ import (
 
 	"pinegate.example/cordon/internal/clientcli"
 	"pinegate.example/cordon/internal/deploy/company"
+	"pinegate.example/cordon/internal/deploy/local"
+	"pinegate.example/cordon/internal/deploy/nodestate"
 )
 
 // newMembershipCommand returns a command that passes options to approve.
@@ -19,7 +23,13 @@ func newMembershipCommand(
 	command = newDirectoryCommand(use, summary, func(directory *company.Directory) (string, error) {
 		plan, err := approve(directory, *options)
 		if err == nil && clientOptions.ProfilePath != "" {
-			err = clientcli.ListDependentContracts(command.Context(), command.OutOrStdout(), clientOptions, options.Collection, plan.Dependents)
+			dependencies, readers := []string{options.Collection}, plan.Dependents
+			if options.AddedMember != "" {
+				dependencies, readers = plan.LostDependencies, dependencies
+			}
+			for _, dependency := range dependencies {
+				err = errors.Join(err, clientcli.ListDependentContracts(command.Context(), command.OutOrStdout(), clientOptions, dependency, readers))
+			}
 		}
 		return formatMembershipPlan(plan, *options), err
 	})
@@ -42,12 +52,11 @@ func newCloseCommand() *cobra.Command {
 
 func newChangeMembersCommand() *cobra.Command {
 	var options company.MembershipOptions
-	command := newMembershipCommand("change-members", "Approve that a collection continues without some members", &options, (*company.Directory).RemoveMembers)
-	command.Flags().StringSliceVar(&options.OmittedMembers, "remove", nil, "the `members` to remove")
+	command := newMembershipCommand("change-members", "Approve that a collection gains a member, or loses some", &options, (*company.Directory).ChangeMembers)
+	addMemberFlags(command, &options)
 	command.Flags().StringVar(&options.ExchangeDirectory, "exchange", "", "`directory` of the files to and from other companies")
 	command.Flags().StringVar(&options.Sender, "from", "", "`name` of the member that ran this command first, and sent the new key")
 	command.Flags().BoolVar(&options.NeedsNewKey, "new-key", false, "send another key, if the first one was lost or refused")
-	command.MarkFlagsOneRequired("remove")
 	command.MarkFlagsMutuallyExclusive("from", "new-key")
 	return command
 }
@@ -57,8 +66,14 @@ func formatMembershipPlan(plan company.MembershipPlan, options company.Membershi
 	if len(plan.Dependents) > 0 {
 		fmt.Fprintf(&text, "These collections will no longer read %s: %s\n", options.Collection, strings.Join(plan.Dependents, ", "))
 	}
+	if len(plan.LostDependencies) > 0 {
+		fmt.Fprintf(&text, "%s will not read these collections until they have %s too: %s\n", options.Collection, options.AddedMember, strings.Join(plan.LostDependencies, ", "))
+	}
+	if plan.NeedsAddedMember {
+		fmt.Fprintf(&text, "Every quorum will include %s, so %s pauses from the members' updates until that company has joined.\n", options.AddedMember, options.Collection)
+	}
 	if plan.SameMembers != "" {
-		fmt.Fprintf(&text, "The remaining members also share %s. Both collections continue, each with its own records.\n", plan.SameMembers)
+		fmt.Fprintf(&text, "The resulting members also share %s. Both continue, each with its own records; to keep one, close the other.\n", plan.SameMembers)
 	}
 	if len(plan.OtherApprovers) > 0 {
 		fmt.Fprintf(&text, "The change also needs the approval and the update of: %s\n", strings.Join(plan.OtherApprovers, ", "))
@@ -67,4 +82,90 @@ func formatMembershipPlan(plan company.MembershipPlan, options company.Membershi
 		return text.String() + "Nothing was approved."
 	}
 	return text.String() + "Approved. Next: cordon company update"
+}
+
+func newExportStateCommand() *cobra.Command {
+	var configPath, collection, member, outputPath string
+	command := &cobra.Command{
+		Use:   "export-state",
+		Short: "Write this executor's part of the records with which an added member starts",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			recordCount, err := nodestate.WriteExport(command.Context(), configPath, collection, member, outputPath)
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Records in %s: %d. Next: cordon collection invite\n", outputPath, recordCount)
+			}
+			return err
+		},
+	}
+	addRequiredFlag(command, &configPath, "config", "the executor's configuration `file`")
+	addRequiredFlag(command, &collection, "collection", "the collection's `name`")
+	addRequiredFlag(command, &member, "member", "`name` of the added company")
+	addRequiredFlag(command, &outputPath, "output", "new `directory`, which holds the records unencrypted")
+	return command
+}
+
+func addJoinFlags(command *cobra.Command, options *company.JoinOptions, exportsUsage string) {
+	addRequiredFlag(command, &options.Collection, "collection", "the collection's `name`")
+	addRequiredFlag(command, &options.ExchangeDirectory, "exchange", "`directory` of the files to and from other companies")
+	command.Flags().StringSliceVar(&options.ExportPaths, "exports", nil, "`directories` from \"cordon node export-state\": "+exportsUsage)
+}
+
+func newInviteCommand() *cobra.Command {
+	var options company.JoinOptions
+	command := newDirectoryCommand("invite", "Certify to an added member the records with which it starts", func(directory *company.Directory) (string, error) {
+		recipient, err := directory.InviteMember(options)
+		return fmt.Sprintf("Wrote the invitation. Next, at %s: cordon collection join --exports", recipient), err
+	})
+	addJoinFlags(command, &options, "those of g+1 executors of each shard")
+	command.MarkFlagsOneRequired("exports")
+	return command
+}
+
+func newJoinCommand() *cobra.Command {
+	var options company.JoinOptions
+	var senders []string
+	command := newDirectoryCommand("join", "Accept a collection to which its members add this company", func(directory *company.Directory) (string, error) {
+		if len(options.ExportPaths) == 0 {
+			return "Stored the key. The members can now update their nodes.", directory.JoinCollection(options, senders)
+		}
+		return "Joined. Next: cordon company update", directory.JoinCollection(options, senders)
+	})
+	addJoinFlags(command, &options, "one of each shard, from any member; without them, only the key is stored")
+	command.Flags().StringSliceVar(&senders, "from", nil, "the `members` whose invitations must agree, including the sender of the key")
+	command.MarkFlagsOneRequired("from")
+	return command
+}
+
+func (f *devFlags) newChangeMembersCommand() *cobra.Command {
+	var options company.MembershipOptions
+	command := &cobra.Command{
+		Use:   "change-members",
+		Short: "Add a company to a collection or remove some, by every operator's steps",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			deployment, err := local.Open(f.directory)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
+			defer cancel()
+			members, err := deployment.ChangeMembers(ctx, options)
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "The members of %s are %s.\n", options.Collection, strings.Join(members, ", "))
+			}
+			return err
+		},
+	}
+	addRequiredFlag(command, &options.Collection, "collection", "the collection's `name`")
+	addMemberFlags(command, &options)
+	f.addTimeoutFlag(command)
+	return command
+}
+
+func addMemberFlags(command *cobra.Command, options *company.MembershipOptions) {
+	command.Flags().StringVar(&options.AddedMember, "add", "", "the `company` to add, which gets the current records but no history")
+	command.Flags().StringSliceVar(&options.OmittedMembers, "remove", nil, "the `members` to remove")
+	command.MarkFlagsOneRequired("add", "remove")
+	command.MarkFlagsMutuallyExclusive("add", "remove")
 }

@@ -30,6 +30,6 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&logLevel, "log-level", "info", "the lowest `LEVEL` that is logged: debug, info, warn or error")
 	command.Flags().BoolVar(&options.LogsJSON, "log-json", false, "log JSON objects instead of key=value pairs")
 	command.AddCommand(newApplyCommand(), newNodeStateCommand(), newNodeReshareCommand(),
-		newNodeBackupCommand(), newBackupKeysCommand(), newReportCommand(), newRestoreCommand(), newReplayCommand())
+		newNodeBackupCommand(), newExportStateCommand(), newBackupKeysCommand(), newReportCommand(), newRestoreCommand(), newReplayCommand())
 	return command
 }

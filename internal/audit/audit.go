@@ -31,7 +31,7 @@ type Result struct {
 	DependencyHeights map[string]uint64 `json:"dependency_heights"`
 	// Findings are the orderers that did not answer or sent something invalid.
 	Findings []string `json:"findings"`
-	// FirstHeight is 1 unless the retention has deleted blocks. Of the earlier ones, only the ends of the epochs were verified.
+	// FirstHeight is 1 unless the company was added later, or the retention has deleted blocks. Of the earlier ones, only the ends of the epochs were verified.
 	FirstHeight uint64 `json:"first_height"`
 }
 
@@ -103,6 +103,9 @@ func VerifyLogAt(
 	result := Result{name, passed.Height, passed.GetLastPosition(), fmt.Sprintf("%x", passed.Hash[:]), passed.KeyEpoch, map[string]uint64{}, a.findings, log.firstHeight}
 	for _, id := range passed.Dependencies {
 		dependency := dependencies[id]
+		if dependency == nil {
+			continue
+		}
 		result.DependencyHeights[dependency.collection.Name] = dependency.current.Height
 		if err == nil {
 			err = dependency.confirmCurrent(ctx)
@@ -117,6 +120,9 @@ func checkVector(ctx context.Context, log *chain, dependencies map[ledger.Collec
 	header := log.current
 	for index, id := range header.Dependencies {
 		dependency := dependencies[id]
+		if log.collection.IsForeignDependency(id) {
+			continue
+		}
 		if dependency == nil {
 			return fmt.Errorf("block %d has a dependency that is not one of the company's strict supersets of the collection", header.Height)
 		}

@@ -43,7 +43,7 @@ type chain struct {
 
 func (a *auditor) newChain(collection *ledger.Collection) *chain {
 	c := &chain{auditor: a, collection: collection, committee: consensus.NewCommittee(a.directory.Parameters, collection), current: ledger.NewGenesisHeader(collection)}
-	c.firstHeight = 1
+	c.firstHeight = collection.GetFirstHeight()
 	c.resetOrderers()
 	return c
 }
@@ -99,7 +99,7 @@ func (c *chain) readPage(ctx context.Context, orderer ledger.NodeID) (hasMore bo
 			if index == 0 && len(c.verified) == 0 && block.header.Height > parent.Height+1 {
 				checkLink = c.checkPrunedGap
 			}
-			block.err = errors.Join(checkLink(block.header, parent), c.directory.VerifyChange(c.company, block.header))
+			block.err = errors.Join(checkLink(block.header, parent), c.directory.VerifyChange(c.company, block.header), block.header.CheckSeats(c.committee.ListSeats()))
 		}
 		if block.err != nil {
 			return false, fmt.Errorf("block %d: %w", parent.Height+1, block.err)

@@ -14,7 +14,8 @@ const unboundedHeight = math.MaxUint64
 
 // startAbstention runs once a quorum has answered.
 func (r *Replica) startAbstention() {
-	isNewCollection := r.joining.hasInitialRecord && r.rules.Term == FirstTerm && r.notarization == nil
+	isNewCollection := r.joining.hasInitialRecord && r.notarization == nil &&
+		r.committee.Epoch == GetFirstEpoch(r.Collection) && r.rules.Term == r.committee.GetFirstTerm()
 	if !isNewCollection && len(r.peers) > 0 {
 		r.abstainInTerm(r.rules.Term)
 	}

@@ -63,6 +63,9 @@ func (a *Archive) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	if _, isVoter := a.committee.FindSeat(from); !isVoter && message.GetBlockRequest() == nil {
 		return fmt.Errorf("%T from a node that is not a voter", message.Body)
 	}
+	if !slices.Contains(a.committee.Members, from.Cluster().Company) {
+		return fmt.Errorf("%T for an epoch before the sender's company was added", message.Body)
+	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Status:
 		a.handleStatus(from, body.Status)

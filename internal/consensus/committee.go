@@ -24,15 +24,36 @@ type Committee struct {
 	turnOffset uint64
 }
 
-// NewCommittee returns the committee of collection's first epoch.
+// NewCommittee returns the committee of collection's first epoch or, at a member that was added, of the epoch after its join block.
 func NewCommittee(parameters ledger.Parameters, collection *ledger.Collection) *Committee {
-	committee := &Committee{collection: collection, faults: parameters.OrdererFaults, seats: collection.Seats, Genesis: ledger.NewGenesisHeader(collection)}
-	for _, cluster := range collection.Committee {
-		committee.Members = append(committee.Members, cluster.Company)
-		committee.Voters = append(committee.Voters, parameters.ListOrderers(cluster)...)
+	committee := &Committee{collection: collection, faults: parameters.OrdererFaults, seats: collection.FirstSeats, Genesis: ledger.NewGenesisHeader(collection)}
+	for _, seat := range committee.seats {
+		committee.Members = append(committee.Members, seat.Cluster.Company)
+		committee.Voters = append(committee.Voters, parameters.ListOrderers(seat.Cluster)...)
 	}
+	committee.Epoch = GetFirstEpoch(collection)
+	committee.restartLeadersAfterAddition()
 	return committee
 }
+
+// GetFirstEpoch returns the epoch of NewCommittee.
+func GetFirstEpoch(collection *ledger.Collection) uint32 {
+	if collection.JoinBlock == nil {
+		return 0
+	}
+	return GetNextEpoch(collection.JoinBlock)
+}
+
+// restartLeadersAfterAddition derives the sequence of leaders from a join block alone. The new member, which starts last, leads last.
+func (c *Committee) restartLeadersAfterAddition() {
+	if addition := c.Genesis.Change.GetAddition(); addition != nil {
+		firstTurn := uint64(slices.Index(c.Members, addition.GetCompany()) + 1)
+		c.turnOffset = firstTurn - FirstTerm - uint64(c.collection.ID>>32) // GetLeader's sum wraps around.
+	}
+}
+
+// ListSeats returns the read-only seats of Members.
+func (c *Committee) ListSeats() []*ledger.Seat { return c.seats }
 
 // BuildNext returns the committee that follows end, a committed block that ends c's epoch, in the log of the member owner.
 func (c *Committee) BuildNext(directory *ledger.Directory, owner ledger.CompanyID, end *ledger.Header) *Committee {
@@ -40,12 +61,15 @@ func (c *Committee) BuildNext(directory *ledger.Directory, owner ledger.CompanyI
 	next.Epoch, next.Genesis, next.turnOffset = c.Epoch+1, end, c.turnOffset+GetTermNumber(end.Term)-FirstTerm
 	next.Members, next.seats, next.Voters = end.ListOrderingMembers(owner), nil, nil
 	for _, company := range next.Members {
-		seat := c.seats[slices.Index(c.Members, company)]
-		if ledger.CompanyID(end.Change.Seat.GetCompany()) == company {
-			seat = directory.NewSeat(end.Change.Seat)
+		var seat *ledger.Seat
+		if changed := end.Change.GetNewSeat(); ledger.CompanyID(changed.GetCompany()) == company {
+			seat = directory.NewSeat(changed)
+		} else {
+			seat = c.seats[slices.Index(c.Members, company)]
 		}
 		next.seats, next.Voters = append(next.seats, seat), append(next.Voters, directory.ListOrderers(seat.Cluster)...)
 	}
+	next.restartLeadersAfterAddition()
 	return &next
 }
 

@@ -48,9 +48,10 @@ func (c *Committee) findMembershipChange(term uint64) *ledger.MembershipChange {
 	return nil
 }
 
-// isOrderable reports whether every approver of change has a seat.
+// isOrderable reports whether every approver of change has a seat, and no later addition has superseded it.
 func (c *Committee) isOrderable(change *ledger.MembershipChange) bool {
-	return !slices.ContainsFunc(change.Approvers, func(company ledger.CompanyID) bool { return !slices.Contains(c.Members, company) })
+	return !change.IsSupersededAt(c.Genesis) &&
+		!slices.ContainsFunc(change.Approvers, func(company ledger.CompanyID) bool { return !slices.Contains(c.Members, company) })
 }
 
 // CanContinueWithout reports whether the members that have no part in change are a quorum.
@@ -60,13 +61,13 @@ func (c *Committee) CanContinueWithout(change *ledger.MembershipChange) bool {
 
 // ListDependentsToClose returns the collections that must be closed before change closes collection. The approvers of a change
 // that leaves a quorum behind may commit other last blocks than it does, and these dependents could name that quorum's
-// blocks without them. The descriptors' member counts give a superset of those that matter after a removal.
+// blocks without them. The directory's member counts give a superset of those that matter after a removal.
 func ListDependentsToClose(directory *ledger.Directory, collection *ledger.Collection, change *ledger.MembershipChange) []*ledger.Collection {
-	if memberCount := len(collection.Committee); !change.Closes || memberCount-len(change.Approvers) < CountQuorumClusters(memberCount) {
+	if memberCount := collection.CountMembers(); !change.Closes || memberCount-len(change.Approvers) < CountQuorumClusters(memberCount) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(directory.Collections), func(other *ledger.Collection) bool {
-		return !other.HasSuperset(collection.ID) || CountQuorumClusters(len(other.Committee)) == len(other.Committee)
+		return !other.HasSuperset(collection.ID) || CountQuorumClusters(other.CountMembers()) == other.CountMembers()
 	})
 }
 

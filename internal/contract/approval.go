@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -69,7 +70,8 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 			return refuse("protected prefix %+q overlaps one of contract %s", prefix, other)
 		}
 	}
-	if err := CheckChannels(r.directory, r.collection, name, program); err != nil {
+	members := ListMembers(r.directory, r.collection, env.RemovedMembers, env.AddedMembers)
+	if err := CheckChannels(r.directory, r.collection, members, name, program); err != nil {
 		return refuse("%v", err)
 	}
 
@@ -100,7 +102,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	counted := slices.DeleteFunc(slices.Clone(entry.Approvals), func(a *wire.PendingApproval) bool {
 		return a.Tentative || !bytes.Equal(a.SourceDigest, digest[:])
 	})
-	isUnanimous := len(counted) == len(r.collection.Committee)-len(env.RemovedMembers)
+	isUnanimous := len(counted) == len(members)
 	if isUnanimous {
 		addVersion(entry, digest[:], env)
 	}
@@ -145,8 +147,18 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	}
 }
 
+// ListMembers returns the companies that must approve a contract, given the fields of an Environment.
+func ListMembers(directory *ledger.Directory, collection *ledger.Collection, removed []uint32, added []*wire.NamedMember) (members []*wire.NamedMember) {
+	for _, seat := range collection.Committee {
+		if company := directory.FindCompany(seat.Company); company != nil && !slices.Contains(removed, uint32(company.ID)) {
+			members = append(members, &wire.NamedMember{Company: uint32(company.ID), Name: company.Name})
+		}
+	}
+	return append(members, added...)
+}
+
 func buildApprovalResult(entry *wire.ContractEntry, env *Environment) *wire.Result {
-	data := wire.AppendEncoded(wire.Encode(entry), &wire.ContractEntry{RemovedMembers: env.RemovedMembers})
+	data := wire.AppendEncoded(wire.Encode(entry), &wire.ContractEntry{RemovedMembers: env.RemovedMembers, AddedMembers: env.AddedMembers})
 	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{{Exists: true, Data: data}}}
 }
 

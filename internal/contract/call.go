@@ -257,7 +257,8 @@ func (r *callRecords) hasKeys(keys []script.Key) bool {
 	for index, key := range keys {
 		id := getKeyCollection(r.call, index)
 		isSameCollection := id == 0 && key.Collection == "" ||
-			r.registry.collection.HasSuperset(id) && key.Collection == r.registry.directory.FindCollection(id).Name
+			r.registry.collection.HasSuperset(id) && key.Collection == r.registry.directory.FindCollection(id).Name ||
+			r.registry.collection.IsForeignDependency(id) && r.registry.directory.ComputeCollectionID(key.Collection) == id
 		if key.Channel != "" {
 			end, _ := r.program.FindChannel(key.Channel)
 			isSameCollection, key.Name = id == messageCollection, string(end.BuildOutboxKey(key.Name))

@@ -37,6 +37,8 @@ type Environment struct {
 	LogTimeOffsetNs int64
 	// RemovedMembers are the companies whose approvals no longer count, ascending.
 	RemovedMembers []uint32
+	// AddedMembers are the members that the descriptor lacks.
+	AddedMembers []*wire.NamedMember
 	// Caller is the credential that signed. Only a metered transaction uses it.
 	Caller      *wire.Credential
 	CallerRoles []string

@@ -166,15 +166,24 @@ func (e *execution) checkChannelsAreUsable(call *wire.Call) *wire.Result {
 	if call.Function == DeliveryFunction {
 		declaredKeys = call.Keys[:max(len(call.Keys)-deliveryKeyCount, 0)]
 	}
-	for _, member := range e.RemovedMembers {
-		name := e.Registry.directory.FindCompany(ledger.CompanyID(member)).Name
-		for _, end := range installed.program.Channels {
-			if end.GetSignerBit(name) != 0 && end.HasOutboxKey(declaredKeys) {
-				return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, fmt.Sprintf("channel %+q is closed, since its signer %s was removed from the collection", end.Name, name))
-			}
+	if len(e.RemovedMembers) == 0 {
+		return nil
+	}
+	members := ListMembers(e.Registry.directory, e.Registry.collection, e.RemovedMembers, e.AddedMembers)
+	for _, end := range installed.program.Channels {
+		if removed := listNonmemberSigners(end, members); len(removed) > 0 && end.HasOutboxKey(declaredKeys) {
+			return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, fmt.Sprintf("channel %+q is closed, since its signer %s was removed from the collection", end.Name, removed[0]))
 		}
 	}
 	return nil
+}
+
+func listNonmemberSigners(end *channel.End, members []*wire.NamedMember) []string {
+	var memberBits uint64
+	for _, member := range members {
+		memberBits |= end.GetSignerBit(member.Name)
+	}
+	return end.ListMissingSigners(memberBits)
 }
 
 func buildDeliveryRefusal(cause error) *wire.Result {
@@ -287,16 +296,12 @@ func selectsMessageRecords(query *wire.Query) bool {
 
 // CheckChannels returns an error unless each channel of program was created for the named contract of collection,
 // and its signers are members. An end therefore exists in only one place, whatever its declaration's readers do.
-func CheckChannels(directory *ledger.Directory, collection *ledger.Collection, name string, program *script.Program) error {
+func CheckChannels(directory *ledger.Directory, collection *ledger.Collection, members []*wire.NamedMember, name string, program *script.Program) error {
 	for _, end := range program.Channels {
 		if !end.BelongsTo(channel.Location{ConsortiumID: directory.ConsortiumID, Collection: collection, Contract: name}) {
 			return fmt.Errorf("channel %+q was created for another collection, another contract or other signers", end.Name)
 		}
-		var memberBits uint64
-		for _, seat := range collection.Committee {
-			memberBits |= end.GetSignerBit(directory.FindCompany(seat.Company).Name)
-		}
-		if missing := end.ListMissingSigners(memberBits); len(missing) > 0 {
+		if missing := listNonmemberSigners(end, members); len(missing) > 0 {
 			return fmt.Errorf("signer %+q of channel %+q is listed twice, or is not a member of the collection", missing[0], end.Name)
 		}
 	}

@@ -3,6 +3,7 @@ package contract
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -178,7 +179,7 @@ func (t *Transaction) Inspect(env *Environment, load LoadFunc) (_ *wire.Result, 
 	} else if env.Rules.ReportsLogTime {
 		// Concatenated encodings decode as one message.
 		value.Data = wire.AppendEncoded(slices.Clip(value.Data), &wire.ContractManifest{
-			LogTimeNs: env.TimestampNs + env.LogTimeOffsetNs, RemovedMembers: env.RemovedMembers,
+			LogTimeNs: env.TimestampNs + env.LogTimeOffsetNs, RemovedMembers: env.RemovedMembers, AddedMembers: env.AddedMembers,
 		})
 	}
 	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{value}}, err
@@ -192,4 +193,24 @@ func (t *Transaction) EstimateSourceSteps() int {
 	}
 	// Orderers see the estimate, so it must not show the exact size.
 	return 1 << bits.Len(uint(sourceReadSteps+approvalStepsPerByte*len(t.Approval.GetSource())-1))
+}
+
+// NewUnusedSourceFilter returns a function that reports whether a system key is that of a source
+// which the manifest in load has neither installed nor pending.
+func NewUnusedSourceFilter(load LoadFunc) (isUnusedSource func(key []byte) bool, _ error) {
+	var manifest wire.ContractManifest
+	encoded, _, err := load([]byte{manifestTag})
+	if err = errors.Join(err, manifest.UnmarshalVT(encoded)); err != nil {
+		return nil, fmt.Errorf("load the contract manifest: %w", err)
+	}
+	isUsed := map[string]bool{}
+	for _, entry := range manifest.Contracts {
+		isUsed[string(getInstalledDigest(entry))] = true
+		for _, approval := range entry.Approvals {
+			isUsed[string(approval.SourceDigest)] = true
+		}
+	}
+	return func(key []byte) bool {
+		return len(key) == 1+sha256.Size && key[0] == sourceTag && !isUsed[string(key[1:])]
+	}, nil
 }

@@ -35,6 +35,17 @@ func UpdateBackup(ctx context.Context, configPath, outputPath string) (result Ba
 	if err != nil {
 		return result, err
 	}
+	if result, err = c.updateBackup(ctx, outputPath); err != nil {
+		return result, err
+	}
+	markerPath, startedAt := c.getBackupMarkerPath(), time.Unix(0, result.Report.TimeNs)
+	if err := errors.Join(durable.ReplaceFile(markerPath, nil, 0o600), os.Chtimes(markerPath, startedAt, startedAt)); err != nil {
+		return result, fmt.Errorf("the backup is complete, but the node's metrics will not show it: %w", err)
+	}
+	return result, nil
+}
+
+func (c configuration) updateBackup(ctx context.Context, outputPath string) (result BackupResult, _ error) {
 	if ledger.NodeID(c.config.Node).Role() == ledger.RoleFilter {
 		return result, errors.New("a filter has no store to back up")
 	}
@@ -64,10 +75,6 @@ func UpdateBackup(ctx context.Context, configPath, outputPath string) (result Ba
 		return result, fmt.Errorf("update backup %s: %w", outputPath, err)
 	}
 	result.Report, result.StoreBytes = directory.GetReport(), directory.CountBytes()
-	markerPath, startedAt := c.getBackupMarkerPath(), time.Unix(0, result.Report.TimeNs)
-	if err := errors.Join(durable.ReplaceFile(markerPath, nil, 0o600), os.Chtimes(markerPath, startedAt, startedAt)); err != nil {
-		return result, fmt.Errorf("the backup is complete, but the node's metrics will not show it: %w", err)
-	}
 	return result, nil
 }
 

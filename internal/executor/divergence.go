@@ -14,12 +14,12 @@ import (
 // checkStoreOrigin returns kv.ErrForeignStore if the blocks through stored were executed under another descriptor or by
 // another cluster. The genesis root does not show that, since all empty collections have the same one.
 func (w *worker) checkStoreOrigin(stored progress) error {
-	if stored.height == 0 {
+	if stored.height < w.collection.GetFirstHeight() {
 		return nil
 	}
-	first, err := w.loadRecordWithoutWrites(1)
-	if err == nil && ledger.Hash(first.ParsedHeader.ParentHash) != w.collection.GenesisHash {
-		return fmt.Errorf("%w: block 1 follows another descriptor", kv.ErrForeignStore)
+	first, err := w.loadRecordWithoutWrites(w.collection.GetFirstHeight())
+	if err == nil && ledger.Hash(first.ParsedHeader.ParentHash) != ledger.NewGenesisHeader(w.collection).Hash {
+		return fmt.Errorf("%w: block %d follows another descriptor", kv.ErrForeignStore, first.ParsedHeader.Height)
 	}
 	if err == nil {
 		err = w.checkFirstBundle(stored.sequence)

@@ -133,5 +133,5 @@ func (s exchangeStorage) LoadValues(
 }
 
 func (w *worker) getLoader() apply.Loader {
-	return apply.Loader{Store: w.store, Collection: w.collection.ID}
+	return apply.Loader{Store: w.store, Collection: w.collection.ID, FirstHeight: w.collection.GetFirstHeight()}
 }

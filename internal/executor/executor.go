@@ -75,6 +75,9 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		if err == nil {
 			err = recordStore.Sync(uint64(collection.ID))
 		}
+		if err == nil && collection.JoinBlock != nil {
+			err = recordStore.UseDeletionDigests(uint64(collection.ID))
+		}
 		if err != nil {
 			return fmt.Errorf("open collection %q: %w", collection.Name, err)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"pinegate.example/cordon/internal/executor/export"
 	"pinegate.example/cordon/internal/executor/statesync"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
@@ -102,7 +103,11 @@ func (w *worker) dropStateBefore(height uint64, uninstalledBase *wire.Snapshot) 
 	if err := w.store.DropSnapshotsBefore(id, min(certified.GetHeight(), cmp.Or(uninstalledBase, certified).GetHeight())); err != nil {
 		return err
 	}
-	if err := w.store.SetExpiryHorizon(id, record.ParsedHeader.GetLogSeconds(), certified, record.Snapshots.GetPending(), uninstalledBase); err != nil {
+	kept, err := export.ListKeptStates(w.store, w.directory, w.collection, record.ParsedHeader)
+	if err != nil {
+		return err
+	}
+	if err := w.store.SetExpiryHorizon(id, record.ParsedHeader.GetLogSeconds(), append(kept, certified, record.Snapshots.GetPending(), uninstalledBase)...); err != nil {
 		return err
 	}
 	return w.store.DropBundlesBefore(id, height)

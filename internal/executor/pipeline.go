@@ -266,8 +266,8 @@ func (p *pipeline) startShardSection() {
 	if next == nil {
 		return
 	}
-	if dependency, _ := p.findUnmetDependency(next); dependency != nil {
-		if !slices.Contains(dependency.dependents, p) {
+	if id, _ := p.findUnmetDependency(next); id != 0 {
+		if dependency := p.supersets[id]; dependency != nil && !slices.Contains(dependency.dependents, p) {
 			dependency.dependents = append(dependency.dependents, p)
 		}
 		return
@@ -315,20 +315,20 @@ func (p *pipeline) getNextBlock() *plan.Block {
 	return nil
 }
 
-// findUnmetDependency returns a collection that b reads at a position that it has not reached.
-func (p *pipeline) findUnmetDependency(b *plan.Block) (dependency *pipeline, position uint64) {
+// findUnmetDependency returns a collection that b reads at a position that it has not reached, or zero.
+func (p *pipeline) findUnmetDependency(b *plan.Block) (id ledger.CollectionID, position uint64) {
 	for _, index := range b.Dependencies {
-		dependency, position = p.supersets[b.Header.Dependencies[index]], b.Header.DependencyPositions[index]
-		if !dependency.hasReached(position) {
-			return dependency, position
+		id, position = b.Header.Dependencies[index], b.Header.DependencyPositions[index]
+		if !p.supersets[id].hasReached(position) {
+			return id, position
 		}
 	}
-	return nil, 0
+	return 0, 0
 }
 
-// hasReached reports whether the store has the collection through position.
+// hasReached reports whether the store has the collection through position. p is nil until the update that adds a foreign dependency.
 func (p *pipeline) hasReached(position uint64) bool {
-	return p.hasGenesis && p.progress.position >= position
+	return p != nil && p.hasGenesis && p.progress.position >= position
 }
 
 func (p *pipeline) finishStep(run *blockRun) {
@@ -401,8 +401,8 @@ func (p *pipeline) describeWait() string {
 		missing := p.exchange.FindMissingShards()
 		return fmt.Sprintf("the values of shards %v for block %d", missing.ListShards(), next.Header.Height)
 	case next != nil:
-		if dependency, position := p.findUnmetDependency(next); dependency != nil {
-			return fmt.Sprintf("dependency %s to reach position %d", dependency.worker.collection.Name, position)
+		if id, position := p.findUnmetDependency(next); id != 0 {
+			return fmt.Sprintf("dependency %s to reach position %d", p.worker.directory.FormatCollectionName(id), position)
 		}
 	case p.awaitsSessions(p.executed.height + 1):
 		return fmt.Sprintf("the cluster's other executors to help decrypt block %d", p.executed.height+1)

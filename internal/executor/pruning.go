@@ -107,7 +107,9 @@ func (w *worker) hasPassedBase(header *ledger.Header, base *wire.Snapshot, isClo
 	}
 	// Vectors never decrease. A dependent that cannot read the collection only has to be at a later time.
 	position, isDependency := header.GetVector().FindPosition(w.collection.ID)
-	return position >= base.Base.Position || (!isDependency || isClosed) && header.TimestampNs > base.Base.TimestampNs+2*int64(ledger.MaxClockError)
+	// One that has gained a member reads again only from that member's join block in this collection.
+	isUnreadable := !isDependency || isClosed || !w.collection.KnowsMembers(header)
+	return position >= base.Base.Position || isUnreadable && header.TimestampNs > base.Base.TimestampNs+2*int64(ledger.MaxClockError)
 }
 
 func (w *worker) getBase() *wire.Snapshot { return w.store.GetBase(uint64(w.collection.ID)) }

@@ -27,7 +27,7 @@ func (r *blockRun) scheduleSnapshots(record *release.Record, parent progress) (l
 			return w.store.GetSnapshot(uint64(w.collection.ID), height)
 		}
 		record.Snapshots, err = snapshot.AdvanceSchedule(parameters, parent.schedule, header, logCost, loadComputed)
-		if err == nil && snapshot.NeedsBase(record.Snapshots, r.GetEarliest()) {
+		if err == nil && r.GetEarliest().GetHeight() >= r.worker.collection.GetFirstHeight() && snapshot.NeedsBase(record.Snapshots, r.GetEarliest()) {
 			var genesisCost uint64
 			if record.Snapshots.Certified.GetBase() == nil {
 				genesisCost, err = w.store.EstimateGenesisCost(uint64(w.collection.ID))

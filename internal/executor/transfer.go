@@ -30,7 +30,7 @@ func (p *pipeline) startGenesisTransfer() {
 			return
 		}
 		// The blocks survive if only a part of the genesis was lost.
-		if p.hasGenesis = true; p.progress.height == 0 {
+		if p.hasGenesis = true; p.progress.height < p.worker.collection.GetFirstHeight() {
 			p.progress.digest = root
 		}
 		p.setProgress(p.progress)

@@ -8,7 +8,7 @@ import (
 
 // loadVectorBase returns the last self-contained header through the stored block at height, or nil if the next block is one.
 func (w *worker) loadVectorBase(height uint64) (*ledger.Header, error) {
-	if height == 0 {
+	if height < w.collection.GetFirstHeight() {
 		return nil, nil
 	}
 	record, err := w.loadRecordWithoutWrites(height)

@@ -36,7 +36,16 @@ func newCollection(f *Filter, descriptor *ledger.Collection) *collection {
 		height, found := c.deliveries.findBlockWithReplies(c.releases.releasedHeight)
 		return height, found && height < c.releases.firstBodyHeight
 	})
+	if descriptor.JoinBlock != nil {
+		c.setCheckpoint(descriptor.GetGenesisCheckpoint())
+	}
 	return c
+}
+
+func (c *collection) setCheckpoint(checkpoint ledger.Checkpoint) {
+	c.checkpoint = checkpoint
+	c.releases.setCheckpoint(checkpoint)
+	c.deliveries.setCheckpoint(checkpoint)
 }
 
 // handleOuterMessage returns an error only for misbehavior.
@@ -84,9 +93,7 @@ func (c *collection) handleOuterProbe(from ledger.NodeID, probe *wire.Probe) err
 		return err
 	}
 	if checkpoint.Height > c.checkpoint.Height {
-		c.checkpoint = checkpoint
-		c.releases.setCheckpoint(checkpoint)
-		c.deliveries.setCheckpoint(checkpoint)
+		c.setCheckpoint(checkpoint)
 	}
 	c.deliveries.sources.noteProbe()
 	var laterCheckpoint *wire.StableCheckpoint

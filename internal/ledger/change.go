@@ -20,6 +20,7 @@ type Change struct {
 	Encoded    []byte
 	membership *MembershipChange
 	retention  *wire.VersionRetention
+	addition   *Addition
 }
 
 // ParseChange decodes a copy of a change.
@@ -31,7 +32,7 @@ func ParseChange(encoded []byte) (*Change, error) {
 	if err := change.UnmarshalVTUnsafe(change.Encoded); err != nil {
 		return nil, fmt.Errorf("decode change: %w", err)
 	}
-	if err := cmp.Or(checkFormatVersion(change.FormatVersion), change.parseMembership(), change.parseVersionRetention()); err != nil {
+	if err := cmp.Or(checkFormatVersion(change.FormatVersion), change.parseExtension(), change.parseVersionRetention()); err != nil {
 		return nil, fmt.Errorf("change: %w", err)
 	}
 	isRotation, kindCount := change.KeyEpoch != 0, 0
@@ -77,6 +78,8 @@ func (c *Change) ListApprovers(members []CompanyID) []CompanyID {
 		return []CompanyID{CompanyID(c.Seat.Company)}
 	case c.membership != nil:
 		return c.membership.Approvers
+	case c.addition != nil:
+		return c.addition.Approvers
 	default:
 		return members
 	}
@@ -90,6 +93,9 @@ func (c *Change) IsPending(parent *Header) bool {
 	if c.AddedDependency != 0 {
 		return !slices.Contains(parent.Dependencies, CollectionID(c.AddedDependency))
 	}
+	if c.addition != nil {
+		return c.KeyEpoch > parent.KeyEpoch && !parent.IsClosed() && parent.findSeatIndex(c.addition.GetCompany()) < 0
+	}
 	return c.IsApplicable(parent) || c.IsFormatChange() && c.GetFormat() > parent.GetFormat() ||
 		c.membership != nil && parent.GetFormat() < Format2
 }
@@ -102,6 +108,9 @@ func (c *Change) IsApplicable(parent *Header) bool {
 	if c.retention != nil {
 		return c.IsPending(parent) && parent.GetRules().HasVersionRetention
 	}
+	if c.addition != nil {
+		return c.KeyEpoch > parent.KeyEpoch && c.addition.isApplicable(parent)
+	}
 	if c.IsFormatChange() {
 		return c.GetFormat() == parent.GetFormat()+1
 	}
@@ -109,16 +118,26 @@ func (c *Change) IsApplicable(parent *Header) bool {
 		return c.KeyEpoch > parent.KeyEpoch && c.GetFormat() >= min(parent.GetFormat(), Format2)
 	}
 	if c.Seat != nil {
-		seat, isMember := parent.collection.FindSeat(CompanyID(c.Seat.Company))
-		return isMember && c.Seat.Revision > parent.getSeatVersion(seat).Revision && c.Seat.Generation >= parent.getSeatVersion(seat).Generation
+		seat := parent.findSeatIndex(CompanyID(c.Seat.Company))
+		return seat >= 0 && c.Seat.Revision > parent.getSeatVersion(seat).Revision && c.Seat.Generation >= parent.getSeatVersion(seat).Generation
 	}
 	hasRoom := len(parent.AddedDependencies) < MaxFormat2AddedDependencies ||
 		parent.GetRules().HasLongVectors && len(parent.Dependencies) < MaxVectorLength
 	return hasRoom && c.IsPending(parent)
 }
 
+// GetNewSeat returns the seat that the change replaces or adds, or nil.
+func (c *Change) GetNewSeat() *wire.Seat {
+	if c.addition != nil {
+		return c.addition.Seat
+	}
+	return c.Seat
+}
+
 // RequiresEmptyBlock reports whether the block that carries c, which may be nil, holds no batch.
-func (c *Change) RequiresEmptyBlock() bool { return c.IsFormatChange() || c.GetMembership() != nil }
+func (c *Change) RequiresEmptyBlock() bool {
+	return c.IsFormatChange() || c.GetMembership() != nil || c.GetAddition() != nil
+}
 
 // setConfiguration sets the fields of a child of parent that follow from change, which may be nil.
 func setConfiguration(fields *wire.Header, parent *Header, change *Change) {
@@ -128,16 +147,16 @@ func setConfiguration(fields *wire.Header, parent *Header, change *Change) {
 	case change == nil, change.retention != nil:
 	case change.IsFormatChange():
 		fields.FormatVersion = change.FormatVersion
+	case change.addition != nil:
+		fields.KeyEpoch = change.KeyEpoch
+		fields.SeatVersions = append(parent.listSeatVersions(), &wire.SeatVersion{Generation: change.addition.Seat.Generation})
 	case change.KeyEpoch != 0 || change.membership != nil:
 		// A later rotation may overtake a removal. The removed members never got that key either.
 		fields.KeyEpoch, fields.FormatVersion = max(change.KeyEpoch, parent.KeyEpoch), max(change.FormatVersion, parent.FormatVersion)
 	case change.Seat != nil:
-		fields.SeatVersions = make([]*wire.SeatVersion, len(parent.collection.Seats))
-		for index, seat := range parent.collection.Seats {
-			fields.SeatVersions[index] = parent.getSeatVersion(index)
-			if seat.Cluster.Company == CompanyID(change.Seat.Company) {
-				fields.SeatVersions[index] = &wire.SeatVersion{Revision: change.Seat.Revision, Generation: change.Seat.Generation}
-			}
+		fields.SeatVersions = parent.listSeatVersions()
+		if index := parent.findSeatIndex(CompanyID(change.Seat.Company)); index >= 0 {
+			fields.SeatVersions[index] = &wire.SeatVersion{Revision: change.Seat.Revision, Generation: change.Seat.Generation}
 		}
 	default:
 		fields.AddedDependencies = append(slices.Clip(parent.AddedDependencies), change.AddedDependency)
@@ -217,12 +236,14 @@ func (a *Approval) Encode() *wire.ChangeApproval {
 
 // VerifyApproval checks that approval is for collection, and signed by a company that must approve its change.
 func (d *Directory) VerifyApproval(collection *Collection, approval *Approval) error {
-	if CollectionID(approval.Collection) != collection.ID || !collection.HasMember(approval.Company) ||
-		!slices.Contains(approval.ListApprovers([]CompanyID{approval.Company}), approval.Company) {
+	// An added member approves the key of its join block, which no block needs.
+	isApprover := slices.Contains(approval.ListApprovers([]CompanyID{approval.Company}), approval.Company) ||
+		approval.addition != nil && approval.addition.GetCompany() == approval.Company
+	if CollectionID(approval.Collection) != collection.ID || !collection.HasMember(approval.Company) || d.FindCompany(approval.Company) == nil || !isApprover {
 		return fmt.Errorf("approval is for another collection, or not one that company %d can give", approval.Company)
 	}
-	if approval.Seat != nil {
-		if err := d.CheckSeat(approval.Seat); err != nil {
+	if seat := approval.GetNewSeat(); seat != nil {
+		if err := d.CheckSeat(seat); err != nil {
 			return err
 		}
 	}

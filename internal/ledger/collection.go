@@ -31,6 +31,11 @@ type Collection struct {
 	// with their keys. They are the descriptor's: a change can replace a seat.
 	Committee []ClusterID
 	Seats     []*Seat
+	// LaterMembers are those of wire.Directory, oldest first. Header.HasMember says whether the log has added one.
+	LaterMembers []*wire.LaterMember
+	// JoinBlock is nil unless the directory's company was added. FirstSeats are the seats that follow it, or else Seats.
+	JoinBlock  *Header
+	FirstSeats []*Seat
 	// Dependencies are the descriptor's, ascending. They start every vector; see Header.Dependencies.
 	Dependencies []CollectionID
 	// Supersets are the directory's collections that are, or can become, dependencies, ascending.
@@ -53,16 +58,51 @@ type Collection struct {
 	IsAbandoned bool
 }
 
-// FindSeat returns the index in the committee of company's cluster.
+// FindSeat returns the index in the descriptor's committee of company's cluster.
 func (c *Collection) FindSeat(company CompanyID) (seat int, isMember bool) {
 	seat = slices.IndexFunc(c.Committee, func(cluster ClusterID) bool { return cluster.Company == company })
 	return seat, seat >= 0
 }
 
-// HasMember reports whether company belongs to the collection.
+// FindFirstSeat returns the element of FirstSeats that company has, or nil.
+func (c *Collection) FindFirstSeat(company CompanyID) *Seat {
+	for _, seat := range c.FirstSeats {
+		if seat.Cluster.Company == company {
+			return seat
+		}
+	}
+	return nil
+}
+
+// FindLaterMember returns the element of LaterMembers that names company, or nil.
+func (c *Collection) FindLaterMember(company CompanyID) *wire.LaterMember {
+	for _, later := range c.LaterMembers {
+		if CompanyID(later.Company) == company {
+			return later
+		}
+	}
+	return nil
+}
+
+// CountMembers returns the length of ListMembers.
+func (c *Collection) CountMembers() int { return len(c.Committee) + len(c.LaterMembers) }
+
+// ListMembers returns the companies for which HasMember holds, ascending.
+func (c *Collection) ListMembers() (members []CompanyID) {
+	for _, seat := range c.Committee {
+		members = append(members, seat.Company)
+	}
+	for _, later := range c.LaterMembers {
+		members = append(members, CompanyID(later.Company))
+	}
+	slices.Sort(members)
+	return members
+}
+
+// HasMember reports whether company is in the descriptor or in LaterMembers.
 func (c *Collection) HasMember(company CompanyID) bool {
 	_, isMember := c.FindSeat(company)
-	return isMember
+	return isMember || c.FindLaterMember(company) != nil
 }
 
 // HasSuperset reports whether id is one of Supersets.
@@ -81,13 +121,15 @@ func (c *Collection) getMaxMinimumCount() int {
 	return len(c.Dependencies) + MaxFormat2AddedDependencies
 }
 
-// isStrictSubsetOf reports whether other has all of c's members and more.
+// isStrictSubsetOf reports whether other has all members of c's descriptor and more. No change of members makes that false.
 func (c *Collection) isStrictSubsetOf(other *Collection) bool {
-	return len(c.Committee) < len(other.Committee) &&
+	return len(c.Committee) < other.CountMembers() &&
 		!slices.ContainsFunc(c.Committee, func(seat ClusterID) bool { return !other.HasMember(seat.Company) })
 }
 
-func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor) (*Collection, error) {
+// verifyDescriptor skips the signature of an unknown company if the collection has later members. One of
+// those lacks the manifests of the members that were removed before it joined.
+func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor, laterMembers []*wire.LaterMember) (*Collection, error) {
 	var descriptor wire.Descriptor
 	if err := descriptor.UnmarshalVT(signed.GetEncodedDescriptor()); err != nil {
 		return nil, fmt.Errorf("decode descriptor: %w", err)
@@ -109,20 +151,30 @@ func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor) (*Collection
 		return nil, fmt.Errorf("descriptor of %q has %d seats, %d signatures and %d genesis MACs for %d shards",
 			descriptor.Name, len(descriptor.Committee), len(signed.Signatures), len(descriptor.GenesisMacs), d.ShardCount)
 	}
+	for _, later := range laterMembers {
+		if CollectionID(later.GetCollection()) != collection.ID {
+			continue
+		}
+		if d.FindCompany(CompanyID(later.Company)) == nil {
+			return nil, fmt.Errorf("no manifest of company %d, a later member of %q", later.Company, descriptor.Name)
+		}
+		collection.LaterMembers = append(collection.LaterMembers, later)
+	}
 	for index, seat := range descriptor.Committee {
 		company := d.FindCompany(CompanyID(seat.Company))
-		if company == nil || d.CheckSeat(seat) != nil || index > 0 && descriptor.Committee[index-1].Company >= seat.Company {
+		if company == nil && len(collection.LaterMembers) == 0 || d.CheckSeat(seat) != nil || index > 0 && descriptor.Committee[index-1].Company >= seat.Company {
 			return nil, fmt.Errorf("seat %d of %q is unknown, malformed or out of order", index, descriptor.Name)
 		}
-		if !company.Authority.Verify(message, signed.Signatures[index]) {
+		if company != nil && !company.Authority.Verify(message, signed.Signatures[index]) {
 			return nil, fmt.Errorf("descriptor of %q has an invalid signature of %s", descriptor.Name, company.Name)
 		}
-		collection.Committee = append(collection.Committee, ClusterID{company.ID, int(seat.Shard)})
+		collection.Committee = append(collection.Committee, ClusterID{CompanyID(seat.Company), int(seat.Shard)})
 		collection.Seats = append(collection.Seats, d.NewSeat(seat))
 		if len(seat.DelegationKey) > 0 && collection.Format.GetRules().HasDelegationKeys {
 			collection.Seats[index].getDelegationVerifier = d.getLazyVerifier(seat.DelegationKey)
 		}
 	}
+	collection.FirstSeats = collection.Seats
 	for _, id := range descriptor.Dependencies {
 		collection.Dependencies = append(collection.Dependencies, CollectionID(id))
 	}
@@ -130,16 +182,16 @@ func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor) (*Collection
 }
 
 // resolveDependencies sets collection.Supersets, and requires that the descriptor lists only those, in ascending order.
-// A member of a collection is a member of all of them, so it knows them all. A superset that
-// was created later is not in the descriptor.
+// A member of the descriptor is a member of all of them, so it knows them all. A later member may not.
+// A superset that was created later is not in the descriptor.
 func (d *Directory) resolveDependencies(collection *Collection) error {
 	for _, other := range d.Collections {
-		if collection.isStrictSubsetOf(other) {
+		if other != collection && collection.isStrictSubsetOf(other) {
 			collection.Supersets = append(collection.Supersets, other.ID)
 		}
 	}
 	for index, id := range collection.Dependencies {
-		if !collection.HasSuperset(id) || index > 0 && collection.Dependencies[index-1] >= id {
+		if !collection.HasSuperset(id) && len(collection.LaterMembers) == 0 || index > 0 && collection.Dependencies[index-1] >= id {
 			return fmt.Errorf("dependency %d in the descriptor of %q is out of order, or not one of its strict supersets", index, collection.Name)
 		}
 	}

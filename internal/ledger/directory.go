@@ -93,7 +93,7 @@ func NewDirectory(encoded *wire.Directory, suite crypto.Suite) (*Directory, erro
 	}
 	d.RefuseKeys(encoded.LastRefusedKey)
 	for _, signed := range encoded.Collections {
-		collection, err := d.verifyDescriptor(signed)
+		collection, err := d.verifyDescriptor(signed, encoded.LaterMembers)
 		if err != nil {
 			return nil, err
 		}
@@ -109,7 +109,7 @@ func NewDirectory(encoded *wire.Directory, suite crypto.Suite) (*Directory, erro
 			return nil, err
 		}
 	}
-	if err := cmp.Or(d.addApprovals(encoded.Approvals), d.addDelegations(encoded.Delegations), d.addReleaseKeys(encoded),
+	if err := cmp.Or(d.addJoinPoints(encoded.JoinPoints), d.addApprovals(encoded.Approvals), d.addDelegations(encoded.Delegations), d.addReleaseKeys(encoded),
 		d.addRestarts(encoded.Restarts), d.addLogRetentions(encoded.LogRetentions)); err != nil {
 		return nil, err
 	}

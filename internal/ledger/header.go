@@ -38,7 +38,8 @@ type Header struct {
 	// VersionRetention is that of wire.HeaderExtension. It is read-only, and nil until the members set one.
 	VersionRetention *wire.VersionRetention
 
-	collection *Collection
+	collection   *Collection
+	encodedSeats [][]byte
 }
 
 // NewHeader encodes fields, whose FirstPosition, LogBytes, clock and configuration it derives from parent.
@@ -77,8 +78,11 @@ func (p Parameters) buildHeader(parent *Header, fields *wire.Header, delta *wire
 	return header
 }
 
-// NewGenesisHeader returns the virtual header at height 0 and position 0.
+// NewGenesisHeader returns the virtual header at height 0 and position 0 or, at a member that was added, its join block.
 func NewGenesisHeader(collection *Collection) *Header {
+	if collection.JoinBlock != nil {
+		return collection.JoinBlock
+	}
 	header := &Header{Hash: collection.GenesisHash, Dependencies: collection.Dependencies, collection: collection}
 	header.Collection = uint64(collection.ID)
 	header.FirstPosition = 1
@@ -101,7 +105,7 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 		if err := extension.UnmarshalVTUnsafe(encoded); err != nil {
 			return nil, err
 		}
-		header.Membership = extension.Membership
+		header.Membership, header.encodedSeats = extension.Membership, extension.EncodedSeats
 		header.FormatStartLogSeconds = extension.FormatStartLogSeconds
 		header.CheckpointTimer = decodeCheckpointTimer(&extension)
 		if header.VectorDelta = extension.VectorDelta; header.VectorDelta != nil {
@@ -119,15 +123,22 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 // ParseHeader decodes a header of collection and validates its shape. Unlike
 // the other parsers it copies encoded, since headers outlive their messages.
 func (p Parameters) ParseHeader(collection *Collection, encoded []byte) (*Header, error) {
-	changeBytes := maxChangeBytes + 96*len(collection.Committee)
+	// A join block has the seat of each member, and every later block an entry for each added one.
+	memberBytes := 160 + 34*p.OrdererCount()
+	changeBytes := maxChangeBytes + memberBytes*(len(collection.Committee)+MaxAddedMemberCount)
 	computeLimit := func(vectorLength int) int { return 256 + 64*(p.ShardCount+1) + 28*vectorLength + changeBytes }
 	if limit := computeLimit(MaxVectorLength) + MaxRestartCount*maxRestartBytes; len(encoded) > limit {
 		return nil, fmt.Errorf("header of %d bytes exceeds %d", len(encoded), limit)
 	}
 	header, err := decodeHeader(collection, bytes.Clone(encoded))
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, fmt.Errorf("decode header: %w", err)
+	}
+	if header.GetLastAddedMember() == nil {
+		memberBytes = 96
+	}
+	changeBytes = maxChangeBytes + memberBytes*header.countSeatOwners()
+	switch {
 	case len(encoded) > computeLimit(max(collection.getMaxMinimumCount(), header.countEncodedEntries()))+len(header.Restarts)*maxRestartBytes:
 		return nil, fmt.Errorf("header of %d bytes exceeds the limit for its dependencies", len(encoded))
 	case header.VectorDelta != nil && len(header.AddedDependencies) > 0:
@@ -142,10 +153,10 @@ func (p Parameters) ParseHeader(collection *Collection, encoded []byte) (*Header
 		return nil, fmt.Errorf("header has %d sections, expected %d", len(header.Sections), p.ShardCount+1)
 	case len(header.DependencyHeights) != len(header.Dependencies) || len(header.DependencyPositions) != len(header.Dependencies):
 		return nil, fmt.Errorf("header does not have %d dependency entries", len(header.Dependencies))
-	case len(header.SeatVersions) != 0 && len(header.SeatVersions) != len(collection.Seats):
-		return nil, fmt.Errorf("header has %d seat versions, expected %d", len(header.SeatVersions), len(collection.Seats))
-	case header.Change != nil && header.Change.Seat != nil &&
-		(p.CheckSeat(header.Change.Seat) != nil || !collection.HasMember(CompanyID(header.Change.Seat.Company))):
+	case (len(header.SeatVersions) != 0 || header.GetLastAddedMember() != nil) && len(header.SeatVersions) != header.countSeatOwners():
+		return nil, fmt.Errorf("header has %d seat versions, expected %d", len(header.SeatVersions), header.countSeatOwners())
+	case header.Change != nil && header.Change.GetNewSeat() != nil &&
+		(p.CheckSeat(header.Change.GetNewSeat()) != nil || header.findSeatIndex(CompanyID(header.Change.GetNewSeat().Company)) < 0):
 		return nil, errors.New("header's new seat is malformed, or not a member's")
 	case header.CountBytes() > MaxBlockBytes || header.CountTransactions() > MaxTransactionsPerBlock:
 		return nil, fmt.Errorf("block of %d bytes and %d transactions exceeds a limit", header.CountBytes(), header.CountTransactions())

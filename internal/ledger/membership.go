@@ -12,18 +12,52 @@ type MembershipChange struct {
 	// Approvers is ascending, and not empty.
 	Approvers []CompanyID
 	Closes    bool
+	// keyEpoch is that of a parsed removal. A company's approvals have increasing key epochs, which order it among the additions.
+	keyEpoch uint32
 }
 
 // EncodeChange returns the change that closes collection or, with the key rotation in rotation, removes its other members.
 func (m *MembershipChange) EncodeChange(collection CollectionID, rotation *wire.Change) *wire.Change {
-	membership := &wire.MembershipChange{Closes: m.Closes}
-	for _, company := range m.Approvers {
-		membership.Approvers = append(membership.Approvers, uint32(company))
-	}
+	membership := &wire.MembershipChange{Approvers: encodeCompanies(m.Approvers), Closes: m.Closes}
+	return encodeExtendedChange(collection, rotation, &wire.ChangeExtension{Membership: membership})
+}
+
+func encodeExtendedChange(collection CollectionID, rotation *wire.Change, extension *wire.ChangeExtension) *wire.Change {
 	change := NewFormatChange(collection, Format3)
 	change.KeyEpoch, change.PublicKey = rotation.GetKeyEpoch(), rotation.GetPublicKey()
-	change.ProtoReflect().SetUnknown(wire.Encode(&wire.ChangeExtension{Membership: membership}))
+	change.ProtoReflect().SetUnknown(wire.Encode(extension))
 	return change
+}
+
+func encodeCompanies(companies []CompanyID) (encoded []uint32) {
+	for _, company := range companies {
+		encoded = append(encoded, uint32(company))
+	}
+	return encoded
+}
+
+func parseApprovers(encoded []uint32) (approvers []CompanyID, _ error) {
+	var previous uint32
+	for _, company := range encoded {
+		if company <= previous || company > MaxCompanyID {
+			return nil, errors.New("approvers are not ascending company IDs")
+		}
+		previous, approvers = company, append(approvers, CompanyID(company))
+	}
+	if len(approvers) == 0 {
+		return nil, errors.New("change of membership must have an approver")
+	}
+	return approvers, nil
+}
+
+// Omits reports whether the change continues collection without company. A removal does not concern a member that is added after it.
+func (m *MembershipChange) Omits(collection *Collection, company CompanyID) bool {
+	return !m.HasApprover(company) && (m.Closes || collection.FindLaterMember(company).GetKeyEpoch() <= m.keyEpoch)
+}
+
+// IsSupersededAt reports whether a block through header has added a member whose addition was approved after this removal.
+func (m *MembershipChange) IsSupersededAt(header *Header) bool {
+	return !m.Closes && header.GetLastAddedMember().GetKeyEpoch() > m.keyEpoch
 }
 
 // HasApprover reports whether company is one of Approvers.
@@ -47,32 +81,34 @@ func (c *Change) GetMembership() *MembershipChange {
 	return c.membership
 }
 
-func (c *Change) parseMembership() error {
+func (c *Change) parseExtension() error {
 	var extension wire.ChangeExtension
 	if !c.GetFormat().GetRules().HasMembershipChanges {
 		return nil
 	}
-	if err := extension.UnmarshalVT(c.Encoded); err != nil || extension.Membership == nil {
-		return err
+	err := extension.UnmarshalVT(c.Encoded)
+	if err == nil && extension.Membership != nil {
+		err = c.parseMembership(extension.Membership)
 	}
-	c.membership = &MembershipChange{Closes: extension.Membership.Closes}
-	var previous uint32
-	for _, company := range extension.Membership.Approvers {
-		if company <= previous || company > MaxCompanyID {
-			return errors.New("approvers are not ascending company IDs")
-		}
-		previous, c.membership.Approvers = company, append(c.membership.Approvers, CompanyID(company))
+	if err == nil && extension.Addition != nil {
+		err = c.parseAddition(extension.Addition)
 	}
-	if previous == 0 || c.membership.Closes == (c.KeyEpoch != 0) {
-		return errors.New("change of membership must have an approver, and must rotate the key unless it closes the collection")
+	return err
+}
+
+func (c *Change) parseMembership(encoded *wire.MembershipChange) error {
+	approvers, err := parseApprovers(encoded.Approvers)
+	if err == nil && encoded.Closes == (c.KeyEpoch != 0) {
+		return errors.New("change of membership must rotate the key unless it closes the collection")
 	}
-	return nil
+	c.membership = &MembershipChange{approvers, encoded.Closes, c.KeyEpoch}
+	return err
 }
 
 // isApplicable requires a majority for a removal, so that no two sets of members can both continue the collection.
 func (m *MembershipChange) isApplicable(parent *Header) bool {
-	memberCount := len(parent.collection.Committee) - len(parent.Membership.GetRemovedMembers())
-	if parent.IsClosed() || slices.ContainsFunc(m.Approvers, func(company CompanyID) bool { return !parent.HasMember(company) }) {
+	memberCount := len(parent.ListMembers())
+	if parent.IsClosed() || m.IsSupersededAt(parent) || slices.ContainsFunc(m.Approvers, func(company CompanyID) bool { return !parent.HasMember(company) }) {
 		return false
 	}
 	return m.Closes || len(m.Approvers) < memberCount && 2*len(m.Approvers) > memberCount
@@ -80,20 +116,59 @@ func (m *MembershipChange) isApplicable(parent *Header) bool {
 
 // deriveMembership returns the Membership of a child of parent. change may be nil.
 func deriveMembership(parent *Header, change *Change) *wire.Membership {
-	switch m := change.GetMembership(); {
-	case m == nil:
+	m, addition := change.GetMembership(), change.GetAddition()
+	if m == nil && addition == nil {
 		return parent.Membership
-	case m.Closes:
-		return &wire.Membership{RemovedMembers: parent.Membership.GetRemovedMembers(), Closed: true}
-	default:
-		derived := &wire.Membership{}
-		for _, seat := range parent.collection.Committee {
-			if !m.HasApprover(seat.Company) {
-				derived.RemovedMembers = append(derived.RemovedMembers, uint32(seat.Company))
-			}
-		}
-		return derived
 	}
+	derived := &wire.Membership{RemovedMembers: parent.Membership.GetRemovedMembers(), AddedMembers: parent.Membership.GetAddedMembers()}
+	switch {
+	case addition != nil:
+		derived.AddedMembers = append(slices.Clip(derived.AddedMembers), &wire.AddedMember{
+			Company: addition.Seat.Company, KeyEpoch: change.KeyEpoch, Height: parent.Height + 1, Position: parent.GetLastPosition(),
+		})
+	case m.Closes:
+		derived.Closed = true
+	default:
+		derived.RemovedMembers = encodeCompanies(slices.DeleteFunc(parent.listSeatOwners(), m.HasApprover))
+		slices.Sort(derived.RemovedMembers)
+	}
+	return derived
+}
+
+// listSeatOwners returns the descriptor's members and then the added ones, whether or not they were removed.
+func (h *Header) listSeatOwners() []CompanyID {
+	owners := make([]CompanyID, 0, h.countSeatOwners())
+	for _, seat := range h.collection.Committee {
+		owners = append(owners, seat.Company)
+	}
+	for _, added := range h.Membership.GetAddedMembers() {
+		owners = append(owners, CompanyID(added.Company))
+	}
+	return owners
+}
+
+func (h *Header) countSeatOwners() int {
+	return len(h.collection.Committee) + len(h.Membership.GetAddedMembers())
+}
+
+// findSeatIndex returns the index of company in listSeatOwners, or -1.
+func (h *Header) findSeatIndex(company CompanyID) int {
+	if index, found := h.collection.FindSeat(company); found {
+		return index
+	}
+	for index, added := range h.Membership.GetAddedMembers() {
+		if CompanyID(added.Company) == company {
+			return len(h.collection.Committee) + index
+		}
+	}
+	return -1
+}
+
+// ListMembers returns the companies for which HasMember holds, ascending.
+func (h *Header) ListMembers() []CompanyID {
+	members := slices.DeleteFunc(h.listSeatOwners(), h.HasRemoved)
+	slices.Sort(members)
+	return members
 }
 
 // IsClosed reports whether this block or an ancestor has closed the collection.
@@ -104,9 +179,9 @@ func (h *Header) HasRemoved(company CompanyID) bool {
 	return slices.Contains(h.Membership.GetRemovedMembers(), uint32(company))
 }
 
-// HasMember reports whether company is in the descriptor, and is not removed.
+// HasMember reports whether company is in the descriptor or was added through this block, and is not removed.
 func (h *Header) HasMember(company CompanyID) bool {
-	return h.collection.HasMember(company) && !h.HasRemoved(company)
+	return h.findSeatIndex(company) >= 0 && !h.HasRemoved(company)
 }
 
 // IsSharedWith reports whether the blocks that follow h in the log of the member owner are also those of other.
@@ -115,12 +190,9 @@ func (h *Header) IsSharedWith(owner, other CompanyID) bool {
 }
 
 // ListOrderingMembers returns the companies that order the blocks which follow h in the log of the member owner, ascending.
-func (h *Header) ListOrderingMembers(owner CompanyID) (members []CompanyID) {
-	for _, seat := range h.collection.Committee {
-		if h.IsSharedWith(owner, seat.Company) {
-			members = append(members, seat.Company)
-		}
-	}
+func (h *Header) ListOrderingMembers(owner CompanyID) []CompanyID {
+	members := slices.DeleteFunc(h.listSeatOwners(), func(company CompanyID) bool { return !h.IsSharedWith(owner, company) })
+	slices.Sort(members)
 	return members
 }
 

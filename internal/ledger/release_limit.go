@@ -17,7 +17,7 @@ func (h *Header) ComputeMaxTransactionCount() int {
 func (c *Collection) ComputeMaxVectorBytes() int {
 	const collectionIDBytes, indexBytes = 8, 2
 	// The executors may have had the update with further supersets first.
-	length := min(max(len(c.Dependencies), len(c.Supersets))+MaxFormat2AddedDependencies, MaxVectorLength)
+	length := min(max(len(c.Dependencies), len(c.Supersets)+c.countJoinDependencies())+MaxFormat2AddedDependencies, MaxVectorLength)
 	entryCount := min(length*MaxTransactionsPerBlock, max(maxBundleVectorEntries, length*MaxTransactionsPerBatch))
 	byteCount := entryCount * (binary.MaxVarintLen64 + indexBytes)
 	if !c.Format.GetRules().HasLongVectors {

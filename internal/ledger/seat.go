@@ -12,6 +12,7 @@ import (
 type Seat struct {
 	Cluster    ClusterID
 	Generation uint32
+	keys       [][]byte
 	verifiers  []lazyVerifier
 	// getDelegationVerifier is nil unless the seat is that of a descriptor, and has a delegation key.
 	getDelegationVerifier lazyVerifier
@@ -47,7 +48,7 @@ func (p Parameters) CheckSeat(seat *wire.Seat) error {
 
 // NewSeat takes a seat that has passed CheckSeat.
 func (d *Directory) NewSeat(encoded *wire.Seat) *Seat {
-	seat := &Seat{Cluster: ClusterID{CompanyID(encoded.Company), int(encoded.Shard)}, Generation: encoded.Generation}
+	seat := &Seat{Cluster: ClusterID{CompanyID(encoded.Company), int(encoded.Shard)}, Generation: encoded.Generation, keys: encoded.OrdererKeys}
 	for _, key := range encoded.OrdererKeys {
 		seat.verifiers = append(seat.verifiers, d.getLazyVerifier(key))
 	}
@@ -59,7 +60,7 @@ func (s *Seat) GetVerifier(index int) (crypto.Verifier, error) { return s.verifi
 
 // EndsEpoch reports whether the block replaces a seat or changes the membership.
 func (h *Header) EndsEpoch() bool {
-	return h.Change != nil && (h.Change.Seat != nil || h.Change.membership != nil)
+	return h.Change != nil && (h.Change.GetNewSeat() != nil || h.Change.membership != nil)
 }
 
 // getSeatVersion returns the version, with this block's change, of the seat with the given index.
@@ -70,15 +71,25 @@ func (h *Header) getSeatVersion(seat int) *wire.SeatVersion {
 	return &wire.SeatVersion{Generation: h.collection.Seats[seat].Generation}
 }
 
+// listSeatVersions returns a new slice that is aligned with listSeatOwners.
+func (h *Header) listSeatVersions() []*wire.SeatVersion {
+	versions := make([]*wire.SeatVersion, h.countSeatOwners())
+	for index := range versions {
+		versions[index] = h.getSeatVersion(index)
+	}
+	return versions
+}
+
 // GetGeneration returns the generation of a member's orderer keys that attests the block.
 func (h *Header) GetGeneration(company CompanyID) uint32 {
-	seat, isMember := h.collection.FindSeat(company)
-	if !isMember {
+	switch seat := h.findSeatIndex(company); {
+	case seat < 0:
 		return 0
+	case seat >= len(h.collection.Seats):
+		return h.SeatVersions[seat].Generation
+	case len(h.SeatVersions) > 0:
+		return max(h.collection.Seats[seat].Generation, h.SeatVersions[seat].Generation)
+	default:
+		return h.collection.Seats[seat].Generation
 	}
-	generation := h.collection.Seats[seat].Generation
-	if len(h.SeatVersions) > 0 {
-		return max(generation, h.SeatVersions[seat].Generation)
-	}
-	return generation
 }

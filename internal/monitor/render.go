@@ -63,14 +63,17 @@ func (p Problem) describe() string {
 }
 
 func (c Collection) describeName() string {
-	switch name := escapeText(c.Name); {
-	case c.IsClosed:
+	name := escapeText(c.Name)
+	if c.IsClosed {
 		return name + " (closed)"
-	case len(c.RemovedMembers) > 0:
-		return name + " (without " + escapeText(strings.Join(c.RemovedMembers, ", ")) + ")"
-	default:
-		return name
 	}
+	if len(c.AddedMembers) > 0 {
+		name += " (with " + escapeText(strings.Join(c.AddedMembers, ", ")) + ")"
+	}
+	if len(c.RemovedMembers) > 0 {
+		name += " (without " + escapeText(strings.Join(c.RemovedMembers, ", ")) + ")"
+	}
+	return name
 }
 
 func (c Collection) describeFormat() string {

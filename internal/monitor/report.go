@@ -44,9 +44,10 @@ type Collection struct {
 	MissingFormatApprovals []string      `json:"missing_format_approvals,omitempty"`
 	// ErasedPosition is the lowest one among the orderers and executors that answered.
 	ErasedPosition uint64 `json:"erased_position,omitempty"`
-	// Only orderers report IsClosed and RemovedMembers.
+	// Only orderers report IsClosed, RemovedMembers and AddedMembers.
 	IsClosed       bool     `json:"closed,omitempty"`
 	RemovedMembers []string `json:"removed_members,omitempty"`
+	AddedMembers   []string `json:"added_members,omitempty"`
 }
 
 // Kind classifies a Problem.
@@ -197,7 +198,7 @@ func summarizeCollection(key collectionKey, list []progress) Collection {
 	median := findMedian(outermost, func(p progress) uint64 { return p.Height })
 	summary := Collection{
 		Company: key.company, Name: key.name, Height: median.Height, Position: median.Position,
-		IsClosed: median.IsClosed, RemovedMembers: median.RemovedMembers,
+		IsClosed: median.IsClosed, RemovedMembers: median.RemovedMembers, AddedMembers: median.AddedMembers,
 		Rate: findMedian(outermost, func(p progress) float64 { return p.rate }).rate,
 	}
 	if voters := slices.DeleteFunc(outermost, func(p progress) bool { return p.Leader == "" }); len(voters) > 0 {

@@ -39,7 +39,7 @@ func TestOneLyingNodeDoesNotChangeTheSummary(t *testing.T) {
 		faultyOrderer, buildObservation(cluster.Orderer(1), 5, 9, "a quorum"), buildObservation(cluster.Orderer(2), 5, 9, ""),
 		buildObservation(cluster.Orderer(3), 5, 9, ""), buildObservation(cluster.Executor(0), 5, 6, ""),
 	}, now)
-	expected := []Collection{{"maker", "maker", 9, 90, 40, "maker-s0-orderer1", 2, 3, "maker-s0-executor0", 0, nil, 0, false, nil}}
+	expected := []Collection{{"maker", "maker", 9, 90, 40, "maker-s0-orderer1", 2, 3, "maker-s0-executor0", 0, nil, 0, false, nil, nil}}
 	if !reflect.DeepEqual(report.Collections, expected) || len(report.Problems) > 0 {
 		t.Errorf("report is %+v, expected the collections %+v and no problem", report, expected)
 	}

@@ -110,6 +110,7 @@ type CollectionStatus struct {
 	// Orderers set IsClosed, and name the members that the log has removed.
 	IsClosed       bool     `json:"closed,omitempty"`
 	RemovedMembers []string `json:"removed_members,omitempty"`
+	AddedMembers   []string `json:"added_members,omitempty"`
 	// IsClosing is set by an orderer whose company has approved the closure, until the log has it.
 	IsClosing bool `json:"closing,omitempty"`
 	// IsUnstarted is set by an orderer whose readiness ignores the collection, because its committee has never had a quorum.

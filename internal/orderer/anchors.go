@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/rejoin"
@@ -59,7 +60,7 @@ func (o *Orderer) getStatusWithoutLogs() (status node.Status) {
 
 func (s *logStore) saveAnchor(anchor *rejoin.Anchor) {
 	for epoch, proof := range anchor.EpochEnds {
-		s.SaveEpochEnd(uint32(epoch), proof)
+		s.SaveEpochEnd(consensus.GetFirstEpoch(s.collection)+uint32(epoch), proof)
 		s.saveAttestations(anchor.EndBlocks[epoch].Header.Height, anchor.EndBlocks[epoch].Attestations)
 	}
 	s.saveFirstBlocks(&anchor.Block)
@@ -77,11 +78,11 @@ func (s *logStore) saveFirstBlocks(blocks ...*rejoin.Block) (firstHeight uint64)
 	return firstHeight
 }
 
-// readHeight returns the height in the record of kind, or 1 if there is none.
+// readHeight returns the height in the record of kind, or the collection's first height if there is none.
 func (r recordReader) readHeight(kind byte) (uint64, error) {
 	value, found, err := r.source.GetRecord(r.buildKey(kind), 0)
 	if err != nil || !found {
-		return 1, err
+		return r.collection.GetFirstHeight(), err
 	}
 	if len(value) != 8 {
 		return 1, markCorrupt(fmt.Errorf("record %q has %d bytes, expected 8", kind, len(value)))

@@ -52,7 +52,7 @@ func (l *collectionLog) hasSeatIn(committee *consensus.Committee) bool {
 
 // findCommittee returns the committee that orders a height, which is at most one past the committed one.
 func (l *collectionLog) findCommittee(height uint64) *consensus.Committee {
-	if height > l.committee.Genesis.Height {
+	if height > l.committee.Genesis.Height || len(l.pastEpochs) == 0 {
 		return l.committee
 	}
 	return l.pastEpochs[slices.IndexFunc(l.pastEpochs, func(epoch pastEpoch) bool { return height <= epoch.endHeight })].committee
@@ -128,13 +128,22 @@ func (l *collectionLog) handleConsensusMessage(from ledger.NodeID, message *wire
 		return nil
 	case epoch == l.committee.Epoch && l.voter != nil:
 		return l.voter.replica.HandleMessage(from, message)
-	case epoch < l.committee.Epoch && l.pastEpochs[epoch].archive != nil:
-		return l.pastEpochs[epoch].archive.HandleMessage(from, message)
+	case l.findArchive(epoch) != nil:
+		return l.findArchive(epoch).HandleMessage(from, message)
 	case message.GetBlocks() != nil:
 		return nil // The request of the standby has ended.
 	default:
 		return fmt.Errorf("%T for an epoch that this cluster does not order", message.Body)
 	}
+}
+
+// findArchive returns nil unless this cluster had the seat in epoch, and that has ended.
+func (l *collectionLog) findArchive(epoch uint32) *consensus.Archive {
+	firstEpoch := consensus.GetFirstEpoch(l.collection)
+	if epoch < firstEpoch || epoch >= l.committee.Epoch {
+		return nil
+	}
+	return l.pastEpochs[epoch-firstEpoch].archive
 }
 
 // knowsGeneration reports whether this orderer's configuration lists the keys that are retired in the generation of a verified

@@ -3,6 +3,7 @@ package orderer
 import (
 	"errors"
 
+	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/rejoin"
@@ -56,7 +57,7 @@ func (l *collectionLog) readAnchor(done func(*wire.Anchor)) {
 	height, tip, anchor := l.selectAnchorHeight(), l.history.delivered, &wire.Anchor{}
 	attestations, err := l.store.readAttestations(tip.Height)
 	if err == nil {
-		anchor.EpochEnds, err = l.readEpochEnds(l.findCommittee(height).Epoch)
+		anchor.EpochEnds, err = l.readEpochEnds(l.findCommittee(height).Epoch - consensus.GetFirstEpoch(l.collection))
 	}
 	if err != nil {
 		l.history.fail(height, err)
@@ -110,7 +111,7 @@ func (l *collectionLog) readEpochEnds(epochCount uint32) ([]*wire.EpochEnd, erro
 			return nil, err
 		}
 		ends[epoch] = &wire.EpochEnd{Proof: &wire.Blocks{}, Attestations: attestations}
-		if err := l.store.readMessage(l.store.buildKey(keyEpochEnd), uint64(epoch), ends[epoch].Proof); err != nil {
+		if err := l.store.readMessage(l.store.buildKey(keyEpochEnd), uint64(l.pastEpochs[epoch].committee.Epoch), ends[epoch].Proof); err != nil {
 			return nil, err
 		}
 	}

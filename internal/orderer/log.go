@@ -84,7 +84,7 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 			Self: o.self, Parameters: o.directory.Parameters, Collection: collection, Fetcher: o.fetcher, CacheUsage: &o.cacheUsage,
 		}),
 	}
-	if len(log.membershipChanges) > 0 {
+	if len(log.membershipChanges)+len(collection.LaterMembers) > 0 {
 		log.env = memberEnv{o.env, log}
 	}
 	var err error

@@ -9,7 +9,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// isFormerMember reports whether peer belongs to a member of the descriptor with which this log exchanges no more messages.
+// isFormerMember reports whether peer belongs to a company with which this log exchanges no messages, since it was removed or is not added yet.
 //
 // A company that leaves a collection which can continue without it stops listening as soon as it has approved that.
 // An orderer that recovers a lost disk would otherwise follow the others' log past its own company's last block.
@@ -21,7 +21,7 @@ func (l *collectionLog) isFormerMember(peer ledger.NodeID) bool {
 	}
 	return slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool {
 		isRecovering := l.isRecoveringFollower() || l.voter != nil && l.voter.replica.IsRecovering()
-		return !change.HasApprover(company) && (isRecovering || change.Closes && l.committee.CanContinueWithout(change))
+		return change.Omits(l.collection, company) && (isRecovering || change.Closes && l.committee.CanContinueWithout(change))
 	})
 }
 
@@ -43,8 +43,12 @@ func (e memberEnv) Send(message *wire.Message, to ...ledger.NodeID) {
 // The approval of a change suffices to end that. The change can commit blocks that only its approvers share, and a
 // follower delivers those before it learns of the change.
 func (l *collectionLog) isReadableBy(members []ledger.CompanyID) bool {
-	return l.history.committed.IsReadableBy(members) && !slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool {
-		return slices.ContainsFunc(members, func(member ledger.CompanyID) bool { return !change.HasApprover(member) })
+	committed := l.history.committed
+	if slices.ContainsFunc(members, func(member ledger.CompanyID) bool { return !committed.HasMember(member) }) {
+		return false
+	}
+	return !committed.IsClosed() && !slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool {
+		return slices.ContainsFunc(members, func(member ledger.CompanyID) bool { return change.Omits(l.collection, member) })
 	})
 }
 
@@ -61,7 +65,16 @@ func (l *collectionLog) isClosing() bool {
 
 func (l *collectionLog) listRemovedMembers() (names []string) {
 	for _, company := range l.history.delivered.Membership.GetRemovedMembers() {
-		names = append(names, l.directory.FindCompany(ledger.CompanyID(company)).Name)
+		if removed := l.directory.FindCompany(ledger.CompanyID(company)); removed != nil {
+			names = append(names, removed.Name)
+		}
+	}
+	return names
+}
+
+func (l *collectionLog) listAddedMembers() (names []string) {
+	for _, member := range l.directory.ListAddedMembers(l.history.delivered) {
+		names = append(names, member.Name)
 	}
 	return names
 }

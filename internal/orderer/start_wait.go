@@ -34,7 +34,9 @@ func loadStartWait(log *collectionLog) (*startWait, error) {
 	return w, err
 }
 
-func (w *startWait) isActive() bool { return !w.hasStarted && w.log.history.committed.Height == 0 }
+func (w *startWait) isActive() bool {
+	return !w.hasStarted && w.log.history.committed.Height < w.log.collection.GetFirstHeight()
+}
 
 func (w *startWait) scheduleCheck() {
 	if w.isActive() {

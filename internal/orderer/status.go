@@ -53,6 +53,7 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		IsClosing:          l.isClosing(),
 		RemovedMembers:     l.listRemovedMembers(),
 		ErasedPosition:     l.erasure.erasedPosition,
+		AddedMembers:       l.listAddedMembers(),
 		FirstHeight:        l.store.firstHeight,
 		RetentionBlockers:  l.horizon.listBlockers(),
 	}

@@ -77,9 +77,9 @@ type logStore struct {
 	disk *votelog.Log
 	// records is the store behind disk, which lacks the buffered writes.
 	records kv.Store
-	// firstHeight is the lowest stored block, or 1 if no block is missing.
+	// firstHeight is the lowest stored block, or Collection.GetFirstHeight if no block is missing.
 	firstHeight uint64
-	// horizon is the lowest block that the orderer must hold, which is 1 without a retention.
+	// horizon is the lowest block that the orderer must hold, which is Collection.GetFirstHeight without a retention.
 	horizon uint64
 	// protectedHeights has the lowest block of each running read, and movedHeight is the highest one whose bodies a sweep has moved.
 	protectedHeights []uint64
@@ -153,7 +153,7 @@ func (s *logStore) readLastHeight(kind byte) (uint64, error) {
 
 // readHeader returns a committed header. It lacks its vector if the base of that precedes the first stored block.
 func (r recordReader) readHeader(height uint64) (*ledger.Header, error) {
-	if height == 0 {
+	if height < r.collection.GetFirstHeight() {
 		return ledger.NewGenesisHeader(r.collection), nil
 	}
 	encoded, err := r.read(r.buildKey(keyCommit), height)

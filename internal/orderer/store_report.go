@@ -27,7 +27,7 @@ func ReportCollection(store kv.Store, directory *ledger.Directory, self ledger.N
 		return nil, err
 	}
 	report := &wire.CollectionReport{Collection: uint64(collection.ID), Height: tip.Height, Position: tip.GetLastPosition(), Header: tip.Encoded, Horizon: s.horizon}
-	if tip.Height > 0 {
+	if tip.Height >= collection.GetFirstHeight() {
 		if report.Attestations, err = s.readAttestations(tip.Height); err != nil {
 			return nil, err
 		}
@@ -93,7 +93,7 @@ func (s *logStore) reportVectorBase(report *wire.CollectionReport, tip *ledger.H
 }
 
 func (s *logStore) reportSeat(report *wire.CollectionReport, tip *ledger.Header, company ledger.CompanyID) error {
-	for epoch := consensus.GetNextEpoch(tip); epoch > 0; epoch-- {
+	for epoch := consensus.GetNextEpoch(tip); epoch > consensus.GetFirstEpoch(s.collection); epoch-- {
 		end, _, err := s.readEpochEnd(epoch-1, tip.Height)
 		if end == nil {
 			return errors.Join(err, fmt.Errorf("the store lacks the end of epoch %d", epoch-1))
@@ -103,8 +103,7 @@ func (s *logStore) reportSeat(report *wire.CollectionReport, tip *ledger.Header,
 			return nil
 		}
 	}
-	index, _ := s.collection.FindSeat(company)
-	report.SeatShard = uint32(s.collection.Committee[index].Shard)
+	report.SeatShard = uint32(s.collection.FindFirstSeat(company).Cluster.Shard)
 	return nil
 }
 

@@ -168,6 +168,9 @@ func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempoo
 	fields.TimestampLeadMs = ledger.ComputeTimestampLeadMs(parent, now)
 	fields.PeriodMs = v.log.schedule.NoteProposal()
 	content.Block.Header = v.log.directory.NewCompactHeader(parent, fields)
+	if change.GetAddition() != nil {
+		content.Block.Header = ledger.AppendSeats(content.Block.Header, v.log.committee.ListSeats())
+	}
 	v.log.budgetShare.Work.NoteProposal(content.Block.Header.ComputeWork())
 	return &content.Block
 }
@@ -184,7 +187,7 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	if contentErr != nil && !errors.Is(contentErr, consensus.ErrDeferred) {
 		return contentErr
 	}
-	if err := v.log.directory.VerifyChange(v.log.self.Cluster().Company, header); err != nil {
+	if err := cmp.Or(v.log.directory.VerifyChange(v.log.self.Cluster().Company, header), header.CheckSeats(v.log.committee.ListSeats())); err != nil {
 		return err
 	}
 	if v.log.exceedsEpochRate(header.Change, time.Unix(0, header.TimestampNs)) {

@@ -68,10 +68,11 @@ type Client struct {
 	// Host is nil before World.Start.
 	Host *simnet.Host
 
-	world    *World
-	script   simnet.Script
-	sessions map[ledger.CollectionID]*submission.Session
-	attempts map[ledger.SubmissionID]attempt
+	world     *World
+	directory *ledger.Directory
+	script    simnet.Script
+	sessions  map[ledger.CollectionID]*submission.Session
+	attempts  map[ledger.SubmissionID]attempt
 	// positions holds the highest position in each collection's receipts, which later minimums name.
 	positions map[ledger.CollectionID]uint64
 	clockEras map[ledger.CollectionID]uint32
@@ -83,7 +84,7 @@ type Client struct {
 
 func newClient(w *World, id workload.Client, identity *submission.Identity) *Client {
 	return &Client{
-		Client: id, Company: ledger.CompanyID(id.CompanyIndex + 1), Identity: identity, world: w,
+		Client: id, Company: ledger.CompanyID(id.CompanyIndex + 1), Identity: identity, world: w, directory: w.Consortium.Members[id.CompanyIndex].Directory,
 		sessions: map[ledger.CollectionID]*submission.Session{}, attempts: map[ledger.SubmissionID]attempt{},
 		clockEras: map[ledger.CollectionID]uint32{}, formats: map[ledger.CollectionID]ledger.Format{},
 		positions: map[ledger.CollectionID]uint64{},
@@ -181,7 +182,7 @@ func (c *Client) sendRequest(r *request) {
 func (c *Client) sealRequest(r *request) (err error) {
 	w, session := c.world, c.sessions[r.collection.ID]
 	if session == nil {
-		if session, err = submission.NewSession(c.script.Env.Random(), w.GetDirectory(c.Company), r.collection); err != nil {
+		if session, err = submission.NewSession(c.script.Env.Random(), c.directory, c.directory.FindCollection(r.collection.ID)); err != nil {
 			return err
 		}
 		c.sessions[r.collection.ID] = session
@@ -228,7 +229,7 @@ func (c *Client) handleAnswer(from ledger.NodeID, answer *wire.Receipts) {
 		}
 		return
 	}
-	receipts, err := a.sealed.VerifyReceipts(w.GetDirectory(c.Company), answer)
+	receipts, err := a.sealed.VerifyReceipts(c.directory, answer)
 	if err != nil {
 		w.Counters["client/invalid receipt"]++
 		hasFaultyFilter := slices.ContainsFunc(w.Parameters.ListInnerNeighbors(from), func(id ledger.NodeID) bool { return !w.isHonest(id) })
@@ -238,7 +239,7 @@ func (c *Client) handleAnswer(from ledger.NodeID, answer *wire.Receipts) {
 		return
 	}
 	if key := receipts[0].Key; key.Epoch > c.sessions[a.collection.ID].Key.Epoch {
-		if c.sessions[a.collection.ID], err = submission.NewSessionWithKey(c.script.Env.Random(), w.GetDirectory(c.Company), a.collection, key); err != nil {
+		if c.sessions[a.collection.ID], err = submission.NewSessionWithKey(c.script.Env.Random(), c.directory, c.directory.FindCollection(a.collection.ID), key); err != nil {
 			w.ReportViolation("start a session in key epoch %d: %w", key.Epoch, err)
 			return
 		}

@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // The bounds, in virtual time, on a consortium whose faults are within its budget.
@@ -92,6 +93,9 @@ func (w *World) checkHeights() error {
 		}
 		for _, actual := range status.Collections {
 			c := w.monitor.findChain(w.FindCollection(actual.Name).ID)
+			if !c.isFollowedBy(n.ID.Cluster().Company, c.getTip().Height+1) {
+				continue
+			}
 			if expected := c.getTip().Height; actual.Height != expected {
 				return fmt.Errorf("%s is at block %d of %s, expected %d", n.ID, actual.Height, actual.Name, expected)
 			}
@@ -112,7 +116,7 @@ func buildCommitKey(collection *ledger.Collection) []byte {
 
 func (n *Node) readStoredHeight(collection *ledger.Collection) uint64 {
 	entry, _, _ := n.Store.Get(buildCommitKey(collection), kv.LatestVersion) // The store is open.
-	return entry.Version
+	return max(entry.Version, n.Directory.FindCollection(collection.ID).GetFirstHeight()-1)
 }
 
 // checkReplicas compares the disks of the honest orderers and executors.
@@ -120,7 +124,7 @@ func (w *World) checkReplicas() error {
 	for _, c := range w.monitor.chains {
 		stateByShard := make([][]byte, w.Parameters.ShardCount)
 		for _, n := range w.Nodes {
-			if n.isByzantine || n.Store == nil || !c.collection.HasMember(n.ID.Cluster().Company) {
+			if company := n.ID.Cluster().Company; n.isByzantine || n.Store == nil || !c.hasMember(company) || !c.isFollowedBy(company, c.getTip().Height+1) {
 				continue
 			}
 			var err error
@@ -140,7 +144,7 @@ func (w *World) checkReplicas() error {
 func (n *Node) checkStoredChain(c *chain) error {
 	key := buildCommitKey(c.collection)
 	retentionNs := int64(n.Directory.FindCollection(c.collection.ID).LogRetention.GetShortestSeconds()) * int64(time.Second)
-	for _, header := range c.headers[1:] {
+	for _, header := range c.headers[n.Directory.FindCollection(c.collection.ID).GetFirstHeight():] {
 		entry, _, err := n.Store.Get(key, header.Height)
 		if retentionNs > 0 && c.getTip().GetLogTimeNs()-header.GetLogTimeNs() > retentionNs && entry.Version != header.Height {
 			continue
@@ -164,6 +168,13 @@ func (n *Node) checkState(c *chain, expected *[]byte) error {
 			return err
 		}
 	}
+	// An added member has some system records in another form, which an export gives all of them.
+	if len(c.added) > 0 {
+		_, root, err := n.exportState(c.collection.ID, c.getTip())
+		if state = root[:]; err != nil {
+			return err
+		}
+	}
 	if *expected == nil {
 		*expected = state
 	} else if !bytes.Equal(*expected, state) {
@@ -173,8 +184,23 @@ func (n *Node) checkState(c *chain, expected *[]byte) error {
 }
 
 func (w *World) checkHistory() error {
-	checker := check.NewChecker(w.Workload, check.Options{})
+	options := check.Options{AddedMembers: map[string][]string{}, FormerMembers: map[string][]string{}}
+	for _, c := range w.monitor.chains {
+		for _, client := range w.Clients {
+			name, company := c.collection.Name, w.Topology.Companies[client.CompanyIndex]
+			if slices.Contains(c.added, client.Company) {
+				options.AddedMembers[name] = append(options.AddedMembers[name], company)
+			}
+			if !client.canSubmitTo(c.collection) {
+				options.FormerMembers[name] = append(options.FormerMembers[name], company)
+			}
+		}
+	}
+	checker := check.NewChecker(w.Workload, options)
 	for index, t := range w.transactions {
+		if t.Receipt != nil && t.Receipt.Result.Reason == wire.Reason_REASON_COLLECTION_CLOSED {
+			continue
+		}
 		if err := checker.AddEntry(index+1, &t.Entry); err != nil {
 			return fmt.Errorf("client history: %w", err)
 		}

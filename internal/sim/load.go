@@ -29,8 +29,9 @@ func (w *World) StartLoad(maxInterval time.Duration) (stop func()) {
 		if isStopped {
 			return
 		}
+		clients := slices.DeleteFunc(slices.Clone(w.Clients), func(c *Client) bool { return !slices.ContainsFunc(w.Collections, c.canSubmitTo) })
 		if w.pendingCount < maxPendingCount {
-			c := drawElement(w.Random, w.Clients)
+			c := drawElement(w.Random, clients)
 			collection := w.drawCollection(c)
 			arrivals := make([]*workload.Arrival, 1+w.Random.IntN(8))
 			for index := range arrivals {
@@ -46,7 +47,7 @@ func (w *World) StartLoad(maxInterval time.Duration) (stop func()) {
 
 func (w *World) drawCollection(c *Client) *workload.Collection {
 	for {
-		if index := w.Random.IntN(len(w.Collections)); w.Collections[index].HasMember(c.Company) {
+		if index := w.Random.IntN(len(w.Collections)); c.canSubmitTo(w.Collections[index]) {
 			return &w.Workload.Collections[index]
 		}
 	}
@@ -59,7 +60,7 @@ func (w *World) DrawArrival(c *Client) *workload.Arrival { return w.DrawArrivalI
 func (w *World) DrawArrivalIn(collection *workload.Collection) *workload.Arrival {
 	var sources []*workload.Collection
 	for index := range w.Workload.Collections {
-		if other := &w.Workload.Collections[index]; collection.DependsOn(other) {
+		if other := &w.Workload.Collections[index]; collection.DependsOn(other) && w.isReadable(w.FindCollection(collection.Name), w.Collections[index]) {
 			sources = append(sources, other)
 		}
 	}
@@ -131,7 +132,7 @@ func (w *World) submitReadback() {
 	}
 	for index, collection := range w.Collections {
 		for _, c := range w.Clients {
-			if c.Index != 0 || !collection.HasMember(c.Company) {
+			if c.Index != 0 || !c.canSubmitTo(collection) {
 				continue
 			}
 			for chunk := range slices.Chunk(keys, keysPerRead) {

@@ -22,8 +22,9 @@ const commitKeyTag = 'c'
 type chain struct {
 	collection *ledger.Collection
 	// owner is the member whose log the chain follows once the collection is closed. The logs of excluded are not checked.
-	owner    ledger.CompanyID
-	excluded []ledger.CompanyID
+	owner           ledger.CompanyID
+	excluded, added []ledger.CompanyID
+	isClosing       bool
 	// committee orders the block after the tip.
 	committee *consensus.Committee
 	// pastCommittees is indexed by epoch.
@@ -111,7 +112,7 @@ func (m *monitor) checkReports() {
 	}
 	for ; m.misbehaviorCount < len(w.Network.Misbehaviors); m.misbehaviorCount++ {
 		report := w.Network.Misbehaviors[m.misbehaviorCount]
-		if reporter := report.Reporter.GetID(); w.isHonest(reporter) && w.isHonest(report.Peer) && !w.isReportOfRetiredKey(report) {
+		if reporter := report.Reporter.GetID(); w.isHonest(reporter) && w.isHonest(report.Peer) && !w.isReportOfRetiredKey(report) && !m.isReportBeforeJoining(report) {
 			w.ReportViolation("%s reported the honest node %s: %w", reporter, report.Peer, report.Cause)
 		}
 		w.Counters["event/misbehavior report"]++
@@ -125,7 +126,7 @@ func (m *monitor) observeMessage(from, to ledger.NodeID, message *wire.Message) 
 			c.proposedAt[string(proposal.Header)] = w.Network.GetElapsed()
 		}
 	}
-	if c == nil || !c.collection.HasMember(to.Cluster().Company) {
+	if c == nil || !c.hasMember(to.Cluster().Company) {
 		// A rejection or an empty anchor repeats the collection ID that its receiver sent.
 		isEcho := message.GetRejection() != nil || message.GetAnchor() != nil && message.GetAnchor().SizeVT() == 0
 		if !isEcho && w.isHonest(from) {
@@ -196,6 +197,9 @@ func (s *observedStore) Apply(batch *kv.Batch) error {
 		if key := operation.Key; len(key) == 9 && key[0] == commitKeyTag && operation.Kind == kv.OperationSet && !s.node.isByzantine {
 			m := s.node.world.monitor
 			c := m.findChain(ledger.CollectionID(binary.BigEndian.Uint64(key[1:])))
+			if operation.Version < s.node.Directory.FindCollection(c.collection.ID).GetFirstHeight() {
+				m.world.ReportViolation("%s stored block %d of %s, from before it was added", s.node.ID, operation.Version, c.collection.Name)
+			}
 			if !c.isFollowedBy(s.node.ID.Cluster().Company, operation.Version) {
 				continue
 			}
@@ -216,7 +220,8 @@ func (m *monitor) observeCommit(c *chain, height uint64, encoded []byte) error {
 		return nil
 	}
 	w, parent := m.world, c.getTip()
-	header, err := w.Parameters.ParseHeader(c.collection, encoded)
+	directory := w.GetOperator(c.owner).Member.Directory
+	header, err := w.Parameters.ParseHeader(directory.FindCollection(c.collection.ID), encoded)
 	if err != nil {
 		return err
 	}
@@ -234,9 +239,9 @@ func (m *monitor) observeCommit(c *chain, height uint64, encoded []byte) error {
 	if header.EndsEpoch() {
 		w.Counters["event/epoch"]++
 		c.pastCommittees = append(c.pastCommittees, c.committee)
-		c.committee = c.committee.BuildNext(w.GetDirectory(c.owner), c.owner, header)
+		c.committee = c.committee.BuildNext(directory, c.owner, header)
 	}
-	return errors.Join(w.Parameters.CheckExtends(header, parent), w.GetDirectory(c.owner).VerifyChange(c.owner, header), m.checkVector(header))
+	return errors.Join(w.Parameters.CheckExtends(header, parent), directory.VerifyChange(c.owner, header), m.checkVector(header))
 }
 
 // checkVector requires that a dependency vector names committed blocks and is closed.

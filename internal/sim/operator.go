@@ -101,15 +101,20 @@ func (o *Operator) RefuseRetiredKeys() {
 
 // UpdateNodes starts to give Member's configuration to the company's nodes for which isSelected holds.
 func (o *Operator) UpdateNodes(isSelected func(*Node) bool) {
+	member := o.Member
+	for _, n := range o.listUpdateOrder(isSelected) {
+		o.addStep(func() { o.updateNode(n, member) })
+	}
+}
+
+func (o *Operator) listUpdateOrder(isSelected func(*Node) bool) []*Node {
 	w, member := o.world, o.Member
 	nodes := w.ListNodes(func(n *Node) bool {
 		return n.ID.Cluster().Company == member.GetID() && isSelected(n) && (!n.isRetiring || !n.isByzantine)
 	})
 	w.Random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	slices.SortStableFunc(nodes, func(a, b *Node) int { return w.Parameters.GetDepth(b.ID) - w.Parameters.GetDepth(a.ID) })
-	for _, n := range nodes {
-		o.addStep(func() { o.updateNode(n, member) })
-	}
+	return nodes
 }
 
 func (o *Operator) updateNode(n *Node, member *provision.Member) {

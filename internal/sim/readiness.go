@@ -105,9 +105,9 @@ func (m *readinessMonitor) checkOrderer(n *Node, progress node.CollectionStatus,
 			w.ReportViolation("%s is ready in generation %d of %s, before its key is committed", n.ID, generation, progress.Name)
 		}
 	}
-	if progress.IsUnstarted {
-		seat := consensus.NewCommittee(w.Parameters, c.collection).GetCluster(company)
-		if progress.Height > 0 || countInTier(reached, seat, ledger.RoleOrderer) <= 2*w.Parameters.OrdererFaults {
+	if collection := n.Directory.FindCollection(c.collection.ID); progress.IsUnstarted {
+		seat := consensus.NewCommittee(w.Parameters, collection).GetCluster(company)
+		if progress.Height >= collection.GetFirstHeight() || countInTier(reached, seat, ledger.RoleOrderer) <= 2*w.Parameters.OrdererFaults {
 			w.ReportViolation("%s is ready without %s, which its seat has started", n.ID, progress.Name)
 		}
 		return

@@ -50,6 +50,9 @@ func RunSeed(seed uint64, options Options) (result Result) {
 		}
 	}
 	result.Err = w.runRandomScenario(HasOutcomeExpiry(seed))
+	if result.Err == nil && HasMembershipChanges(seed) {
+		result.Err = w.RunMembershipChanges(1 + w.Random.IntN(3))
+	}
 	w.countCollectionChanges()
 	w.Counters["run/events"] = int(w.Network.CountEvents())
 	w.Counters["run/virtual seconds"] = int(w.Network.GetElapsed().Seconds())

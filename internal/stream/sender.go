@@ -152,7 +152,8 @@ func (s *Sender) sendEntries() {
 		s.inFlightBytes += size
 		s.cursor++
 	}
-	if s.isSynchronized && s.confirmedEnd >= s.end && s.ackedCheckpointHeight >= s.checkpoint.Height {
+	// The checkpoint of a join block has no proof to acknowledge.
+	if s.isSynchronized && s.confirmedEnd >= s.end && (s.ackedCheckpointHeight >= s.checkpoint.Height || s.checkpoint.Proof == nil) {
 		s.probeTimer.Stop()
 	} else {
 		s.startProbeTimer()

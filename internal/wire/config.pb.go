@@ -924,6 +924,7 @@ type ChangeExtension struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Membership       *MembershipChange      `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	VersionRetention *VersionRetention      `protobuf:"bytes,20,opt,name=version_retention,json=versionRetention,proto3" json:"version_retention,omitempty"`
+	Addition         *Addition              `protobuf:"bytes,12,opt,name=addition,proto3" json:"addition,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -972,6 +973,67 @@ func (x *ChangeExtension) GetVersionRetention() *VersionRetention {
 	return nil
 }
 
+func (x *ChangeExtension) GetAddition() *Addition {
+	if x != nil {
+		return x.Addition
+	}
+	return nil
+}
+
+// Addition adds a member. Its Change also rotates the key.
+type Addition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All earlier members, ascending.
+	Approvers     []uint32 `protobuf:"varint,1,rep,packed,name=approvers,proto3" json:"approvers,omitempty"`
+	Seat          *Seat    `protobuf:"bytes,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Addition) Reset() {
+	*x = Addition{}
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Addition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Addition) ProtoMessage() {}
+
+func (x *Addition) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Addition.ProtoReflect.Descriptor instead.
+func (*Addition) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Addition) GetApprovers() []uint32 {
+	if x != nil {
+		return x.Approvers
+	}
+	return nil
+}
+
+func (x *Addition) GetSeat() *Seat {
+	if x != nil {
+		return x.Seat
+	}
+	return nil
+}
+
 // MembershipChange removes members or closes a collection. It also raises the format to that of its Change.
 type MembershipChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -985,7 +1047,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1059,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1072,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MembershipChange) GetApprovers() []uint32 {
@@ -1039,7 +1101,7 @@ type ChangeApproval struct {
 
 func (x *ChangeApproval) Reset() {
 	*x = ChangeApproval{}
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1113,7 @@ func (x *ChangeApproval) String() string {
 func (*ChangeApproval) ProtoMessage() {}
 
 func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1126,7 @@ func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApproval.ProtoReflect.Descriptor instead.
 func (*ChangeApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeApproval) GetChange() []byte {
@@ -1108,13 +1170,17 @@ type Directory struct {
 	Restarts []*Restart `protobuf:"bytes,40,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	// One for each collection whose retention this company has ever set. A client profile has none.
 	LogRetentions []*LogRetention `protobuf:"bytes,41,rep,name=log_retentions,json=logRetentions,proto3" json:"log_retentions,omitempty"`
+	// The members that the descriptors lack, whether or not a log has added them.
+	LaterMembers []*LaterMember `protobuf:"bytes,45,rep,name=later_members,json=laterMembers,proto3" json:"later_members,omitempty"`
+	// One for each collection to which this company was added. A client profile has none.
+	JoinPoints    []*JoinPoint `protobuf:"bytes,46,rep,name=join_points,json=joinPoints,proto3" json:"join_points,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1192,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1205,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Directory) GetParameters() *Parameters {
@@ -1212,6 +1278,152 @@ func (x *Directory) GetLogRetentions() []*LogRetention {
 	return nil
 }
 
+func (x *Directory) GetLaterMembers() []*LaterMember {
+	if x != nil {
+		return x.LaterMembers
+	}
+	return nil
+}
+
+func (x *Directory) GetJoinPoints() []*JoinPoint {
+	if x != nil {
+		return x.JoinPoints
+	}
+	return nil
+}
+
+// LaterMember names a company whose Addition the directory's company has approved, or has found in its join block.
+type LaterMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Collection    uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Company       uint32                 `protobuf:"varint,2,opt,name=company,proto3" json:"company,omitempty"`
+	KeyEpoch      uint32                 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaterMember) Reset() {
+	*x = LaterMember{}
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaterMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaterMember) ProtoMessage() {}
+
+func (x *LaterMember) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaterMember.ProtoReflect.Descriptor instead.
+func (*LaterMember) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LaterMember) GetCollection() uint64 {
+	if x != nil {
+		return x.Collection
+	}
+	return 0
+}
+
+func (x *LaterMember) GetCompany() uint32 {
+	if x != nil {
+		return x.Company
+	}
+	return 0
+}
+
+func (x *LaterMember) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
+// JoinPoint is the genesis of a collection at a member that was added to it.
+type JoinPoint struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// The encoded Header of the join block.
+	Header []byte `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	// These replace the descriptor's. They are of a key that only this company has, and that it stores as key epoch 0.
+	PublicKey     []byte   `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	GenesisMacs   [][]byte `protobuf:"bytes,4,rep,name=genesis_macs,json=genesisMacs,proto3" json:"genesis_macs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinPoint) Reset() {
+	*x = JoinPoint{}
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinPoint) ProtoMessage() {}
+
+func (x *JoinPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinPoint.ProtoReflect.Descriptor instead.
+func (*JoinPoint) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *JoinPoint) GetCollection() uint64 {
+	if x != nil {
+		return x.Collection
+	}
+	return 0
+}
+
+func (x *JoinPoint) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *JoinPoint) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *JoinPoint) GetGenesisMacs() [][]byte {
+	if x != nil {
+		return x.GenesisMacs
+	}
+	return nil
+}
+
 // LogRetention is how long a company's orderers keep a collection's blocks.
 type LogRetention struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1226,7 +1438,7 @@ type LogRetention struct {
 
 func (x *LogRetention) Reset() {
 	*x = LogRetention{}
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1450,7 @@ func (x *LogRetention) String() string {
 func (*LogRetention) ProtoMessage() {}
 
 func (x *LogRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1463,7 @@ func (x *LogRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRetention.ProtoReflect.Descriptor instead.
 func (*LogRetention) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogRetention) GetCollection() uint64 {
@@ -1287,7 +1499,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1511,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1524,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Endpoint) GetNode() uint32 {
@@ -1340,7 +1552,7 @@ type TlsIdentity struct {
 
 func (x *TlsIdentity) Reset() {
 	*x = TlsIdentity{}
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1564,7 @@ func (x *TlsIdentity) String() string {
 func (*TlsIdentity) ProtoMessage() {}
 
 func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1577,7 @@ func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TlsIdentity.ProtoReflect.Descriptor instead.
 func (*TlsIdentity) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TlsIdentity) GetCertificate() []byte {
@@ -1399,7 +1611,7 @@ type CollectionSecret struct {
 
 func (x *CollectionSecret) Reset() {
 	*x = CollectionSecret{}
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1623,7 @@ func (x *CollectionSecret) String() string {
 func (*CollectionSecret) ProtoMessage() {}
 
 func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1636,7 @@ func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSecret.ProtoReflect.Descriptor instead.
 func (*CollectionSecret) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CollectionSecret) GetCollection() uint64 {
@@ -1480,7 +1692,7 @@ type KeyShare struct {
 
 func (x *KeyShare) Reset() {
 	*x = KeyShare{}
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1704,7 @@ func (x *KeyShare) String() string {
 func (*KeyShare) ProtoMessage() {}
 
 func (x *KeyShare) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1717,7 @@ func (x *KeyShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyShare.ProtoReflect.Descriptor instead.
 func (*KeyShare) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeyShare) GetPublicKey() []byte {
@@ -1590,7 +1802,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1814,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1827,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeConfig) GetFormatVersion() uint32 {
@@ -1794,7 +2006,7 @@ type ReshareState struct {
 
 func (x *ReshareState) Reset() {
 	*x = ReshareState{}
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +2018,7 @@ func (x *ReshareState) String() string {
 func (*ReshareState) ProtoMessage() {}
 
 func (x *ReshareState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +2031,7 @@ func (x *ReshareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareState.ProtoReflect.Descriptor instead.
 func (*ReshareState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReshareState) GetRequestDigest() []byte {
@@ -1899,7 +2111,7 @@ type NodeUpdate struct {
 
 func (x *NodeUpdate) Reset() {
 	*x = NodeUpdate{}
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2123,7 @@ func (x *NodeUpdate) String() string {
 func (*NodeUpdate) ProtoMessage() {}
 
 func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2136,7 @@ func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUpdate.ProtoReflect.Descriptor instead.
 func (*NodeUpdate) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeUpdate) GetFormatVersion() uint32 {
@@ -2002,7 +2214,7 @@ type IssuedKeys struct {
 
 func (x *IssuedKeys) Reset() {
 	*x = IssuedKeys{}
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2226,7 @@ func (x *IssuedKeys) String() string {
 func (*IssuedKeys) ProtoMessage() {}
 
 func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2239,7 @@ func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedKeys.ProtoReflect.Descriptor instead.
 func (*IssuedKeys) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IssuedKeys) GetSecrets() []*CollectionSecret {
@@ -2061,7 +2273,7 @@ type MachineWiring struct {
 
 func (x *MachineWiring) Reset() {
 	*x = MachineWiring{}
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2285,7 @@ func (x *MachineWiring) String() string {
 func (*MachineWiring) ProtoMessage() {}
 
 func (x *MachineWiring) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2298,7 @@ func (x *MachineWiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineWiring.ProtoReflect.Descriptor instead.
 func (*MachineWiring) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MachineWiring) GetMachine() string {
@@ -2139,7 +2351,7 @@ type PlannedInterface struct {
 
 func (x *PlannedInterface) Reset() {
 	*x = PlannedInterface{}
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2363,7 @@ func (x *PlannedInterface) String() string {
 func (*PlannedInterface) ProtoMessage() {}
 
 func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2376,7 @@ func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedInterface.ProtoReflect.Descriptor instead.
 func (*PlannedInterface) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PlannedInterface) GetName() string {
@@ -2210,7 +2422,7 @@ type ForbiddenEndpoint struct {
 
 func (x *ForbiddenEndpoint) Reset() {
 	*x = ForbiddenEndpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[27]
+	mi := &file_cordon_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2434,7 @@ func (x *ForbiddenEndpoint) String() string {
 func (*ForbiddenEndpoint) ProtoMessage() {}
 
 func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[27]
+	mi := &file_cordon_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2447,7 @@ func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForbiddenEndpoint.ProtoReflect.Descriptor instead.
 func (*ForbiddenEndpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ForbiddenEndpoint) GetNode() uint32 {
@@ -2290,7 +2502,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[28]
+	mi := &file_cordon_v1_config_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2514,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[28]
+	mi := &file_cordon_v1_config_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2527,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Credential) GetCompany() uint32 {
@@ -2420,7 +2632,7 @@ type SignedCredential struct {
 
 func (x *SignedCredential) Reset() {
 	*x = SignedCredential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[29]
+	mi := &file_cordon_v1_config_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2644,7 @@ func (x *SignedCredential) String() string {
 func (*SignedCredential) ProtoMessage() {}
 
 func (x *SignedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[29]
+	mi := &file_cordon_v1_config_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2657,7 @@ func (x *SignedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCredential.ProtoReflect.Descriptor instead.
 func (*SignedCredential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{29}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SignedCredential) GetCredential() []byte {
@@ -2475,7 +2687,7 @@ type CredentialExtension struct {
 
 func (x *CredentialExtension) Reset() {
 	*x = CredentialExtension{}
-	mi := &file_cordon_v1_config_proto_msgTypes[30]
+	mi := &file_cordon_v1_config_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2699,7 @@ func (x *CredentialExtension) String() string {
 func (*CredentialExtension) ProtoMessage() {}
 
 func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[30]
+	mi := &file_cordon_v1_config_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2712,7 @@ func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialExtension.ProtoReflect.Descriptor instead.
 func (*CredentialExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{30}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CredentialExtension) GetDependencyProofs() []byte {
@@ -2532,7 +2744,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[31]
+	mi := &file_cordon_v1_config_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2756,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[31]
+	mi := &file_cordon_v1_config_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2769,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{31}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -2711,7 +2923,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x12encoded_descriptor\x18\x01 \x01(\fR\x11encodedDescriptor\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
-	"signatures\"\xe7\x01\n" +
+	"signatures\"\xed\x01\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2721,19 +2933,23 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12#\n" +
 	"\x04seat\x18\x05 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersionJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15\"\x98\x01\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersionJ\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15\"\xc9\x01\n" +
 	"\x0fChangeExtension\x12;\n" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x1b.cordon.v1.MembershipChangeR\n" +
 	"membership\x12H\n" +
-	"\x11version_retention\x18\x14 \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\"H\n" +
+	"\x11version_retention\x18\x14 \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\x12/\n" +
+	"\baddition\x18\f \x01(\v2\x13.cordon.v1.AdditionR\baddition\"M\n" +
+	"\bAddition\x12\x1c\n" +
+	"\tapprovers\x18\x01 \x03(\rR\tapprovers\x12#\n" +
+	"\x04seat\x18\x02 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\"H\n" +
 	"\x10MembershipChange\x12\x1c\n" +
 	"\tapprovers\x18\x01 \x03(\rR\tapprovers\x12\x16\n" +
 	"\x06closes\x18\x02 \x01(\bR\x06closes\"`\n" +
 	"\x0eChangeApproval\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x18\n" +
 	"\acompany\x18\x02 \x01(\rR\acompany\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xbc\x04\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xb0\x05\n" +
 	"\tDirectory\x125\n" +
 	"\n" +
 	"parameters\x18\x01 \x01(\v2\x15.cordon.v1.ParametersR\n" +
@@ -2747,7 +2963,24 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\frelease_keys\x18\n" +
 	" \x03(\v2 .cordon.v1.ReleaseKeyCertificateR\vreleaseKeys\x12.\n" +
 	"\brestarts\x18( \x03(\v2\x12.cordon.v1.RestartR\brestarts\x12>\n" +
-	"\x0elog_retentions\x18) \x03(\v2\x17.cordon.v1.LogRetentionR\rlogRetentions\"s\n" +
+	"\x0elog_retentions\x18) \x03(\v2\x17.cordon.v1.LogRetentionR\rlogRetentions\x12;\n" +
+	"\rlater_members\x18- \x03(\v2\x16.cordon.v1.LaterMemberR\flaterMembers\x125\n" +
+	"\vjoin_points\x18. \x03(\v2\x14.cordon.v1.JoinPointR\n" +
+	"joinPoints\"d\n" +
+	"\vLaterMember\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\x06R\n" +
+	"collection\x12\x18\n" +
+	"\acompany\x18\x02 \x01(\rR\acompany\x12\x1b\n" +
+	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\"\x85\x01\n" +
+	"\tJoinPoint\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\x06R\n" +
+	"collection\x12\x16\n" +
+	"\x06header\x18\x02 \x01(\fR\x06header\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\x12!\n" +
+	"\fgenesis_macs\x18\x04 \x03(\fR\vgenesisMacs\"s\n" +
 	"\fLogRetention\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2895,7 +3128,7 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),             // 0: cordon.v1.Parameters
 	(*Company)(nil),                // 1: cordon.v1.Company
@@ -2910,28 +3143,31 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*SignedDescriptor)(nil),       // 10: cordon.v1.SignedDescriptor
 	(*Change)(nil),                 // 11: cordon.v1.Change
 	(*ChangeExtension)(nil),        // 12: cordon.v1.ChangeExtension
-	(*MembershipChange)(nil),       // 13: cordon.v1.MembershipChange
-	(*ChangeApproval)(nil),         // 14: cordon.v1.ChangeApproval
-	(*Directory)(nil),              // 15: cordon.v1.Directory
-	(*LogRetention)(nil),           // 16: cordon.v1.LogRetention
-	(*Endpoint)(nil),               // 17: cordon.v1.Endpoint
-	(*TlsIdentity)(nil),            // 18: cordon.v1.TlsIdentity
-	(*CollectionSecret)(nil),       // 19: cordon.v1.CollectionSecret
-	(*KeyShare)(nil),               // 20: cordon.v1.KeyShare
-	(*NodeConfig)(nil),             // 21: cordon.v1.NodeConfig
-	(*ReshareState)(nil),           // 22: cordon.v1.ReshareState
-	(*NodeUpdate)(nil),             // 23: cordon.v1.NodeUpdate
-	(*IssuedKeys)(nil),             // 24: cordon.v1.IssuedKeys
-	(*MachineWiring)(nil),          // 25: cordon.v1.MachineWiring
-	(*PlannedInterface)(nil),       // 26: cordon.v1.PlannedInterface
-	(*ForbiddenEndpoint)(nil),      // 27: cordon.v1.ForbiddenEndpoint
-	(*Credential)(nil),             // 28: cordon.v1.Credential
-	(*SignedCredential)(nil),       // 29: cordon.v1.SignedCredential
-	(*CredentialExtension)(nil),    // 30: cordon.v1.CredentialExtension
-	(*ClientProfile)(nil),          // 31: cordon.v1.ClientProfile
-	(*VersionRetention)(nil),       // 32: cordon.v1.VersionRetention
-	(*Restart)(nil),                // 33: cordon.v1.Restart
-	(*RestorePlan)(nil),            // 34: cordon.v1.RestorePlan
+	(*Addition)(nil),               // 13: cordon.v1.Addition
+	(*MembershipChange)(nil),       // 14: cordon.v1.MembershipChange
+	(*ChangeApproval)(nil),         // 15: cordon.v1.ChangeApproval
+	(*Directory)(nil),              // 16: cordon.v1.Directory
+	(*LaterMember)(nil),            // 17: cordon.v1.LaterMember
+	(*JoinPoint)(nil),              // 18: cordon.v1.JoinPoint
+	(*LogRetention)(nil),           // 19: cordon.v1.LogRetention
+	(*Endpoint)(nil),               // 20: cordon.v1.Endpoint
+	(*TlsIdentity)(nil),            // 21: cordon.v1.TlsIdentity
+	(*CollectionSecret)(nil),       // 22: cordon.v1.CollectionSecret
+	(*KeyShare)(nil),               // 23: cordon.v1.KeyShare
+	(*NodeConfig)(nil),             // 24: cordon.v1.NodeConfig
+	(*ReshareState)(nil),           // 25: cordon.v1.ReshareState
+	(*NodeUpdate)(nil),             // 26: cordon.v1.NodeUpdate
+	(*IssuedKeys)(nil),             // 27: cordon.v1.IssuedKeys
+	(*MachineWiring)(nil),          // 28: cordon.v1.MachineWiring
+	(*PlannedInterface)(nil),       // 29: cordon.v1.PlannedInterface
+	(*ForbiddenEndpoint)(nil),      // 30: cordon.v1.ForbiddenEndpoint
+	(*Credential)(nil),             // 31: cordon.v1.Credential
+	(*SignedCredential)(nil),       // 32: cordon.v1.SignedCredential
+	(*CredentialExtension)(nil),    // 33: cordon.v1.CredentialExtension
+	(*ClientProfile)(nil),          // 34: cordon.v1.ClientProfile
+	(*VersionRetention)(nil),       // 35: cordon.v1.VersionRetention
+	(*Restart)(nil),                // 36: cordon.v1.Restart
+	(*RestorePlan)(nil),            // 37: cordon.v1.RestorePlan
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -2939,40 +3175,44 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	2,  // 2: cordon.v1.Company.certificate_generations:type_name -> cordon.v1.CertificateGeneration
 	8,  // 3: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
 	8,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
-	13, // 5: cordon.v1.ChangeExtension.membership:type_name -> cordon.v1.MembershipChange
-	32, // 6: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
-	0,  // 7: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
-	1,  // 8: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
-	10, // 9: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
-	14, // 10: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
-	9,  // 11: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
-	5,  // 12: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
-	33, // 13: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
-	16, // 14: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
-	20, // 15: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
-	15, // 16: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	18, // 17: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	17, // 18: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	19, // 19: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	22, // 20: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	25, // 21: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	19, // 22: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	21, // 23: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	34, // 24: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
-	19, // 25: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	26, // 26: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	17, // 27: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	27, // 28: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	15, // 29: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	18, // 30: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	17, // 31: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	29, // 32: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	11, // 33: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	14, // 5: cordon.v1.ChangeExtension.membership:type_name -> cordon.v1.MembershipChange
+	35, // 6: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
+	13, // 7: cordon.v1.ChangeExtension.addition:type_name -> cordon.v1.Addition
+	8,  // 8: cordon.v1.Addition.seat:type_name -> cordon.v1.Seat
+	0,  // 9: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
+	1,  // 10: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
+	10, // 11: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
+	15, // 12: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
+	9,  // 13: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
+	5,  // 14: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
+	36, // 15: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
+	19, // 16: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
+	17, // 17: cordon.v1.Directory.later_members:type_name -> cordon.v1.LaterMember
+	18, // 18: cordon.v1.Directory.join_points:type_name -> cordon.v1.JoinPoint
+	23, // 19: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	16, // 20: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	21, // 21: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	20, // 22: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	22, // 23: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	25, // 24: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	28, // 25: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	22, // 26: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	24, // 27: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	37, // 28: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
+	22, // 29: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	29, // 30: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	20, // 31: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	30, // 32: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	16, // 33: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	21, // 34: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	20, // 35: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	32, // 36: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	11, // 37: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -2988,7 +3228,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -257,6 +257,8 @@ type ContractManifest struct {
 	LogTimeNs int64 `protobuf:"varint,15,opt,name=log_time_ns,json=logTimeNs,proto3" json:"log_time_ns,omitempty"`
 	// Only in the result of an Inspection: Membership.removed_members.
 	RemovedMembers []uint32 `protobuf:"varint,14,rep,packed,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
+	// Only in the result of an Inspection. An older client profile lacks them.
+	AddedMembers []*NamedMember `protobuf:"bytes,13,rep,name=added_members,json=addedMembers,proto3" json:"added_members,omitempty"`
 	// Since format 2, in the order in which the approvals applied.
 	ApprovalBases []*ApprovalBase `protobuf:"bytes,2,rep,name=approval_bases,json=approvalBases,proto3" json:"approval_bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -310,6 +312,13 @@ func (x *ContractManifest) GetLogTimeNs() int64 {
 func (x *ContractManifest) GetRemovedMembers() []uint32 {
 	if x != nil {
 		return x.RemovedMembers
+	}
+	return nil
+}
+
+func (x *ContractManifest) GetAddedMembers() []*NamedMember {
+	if x != nil {
+		return x.AddedMembers
 	}
 	return nil
 }
@@ -392,8 +401,9 @@ type ContractEntry struct {
 	Versions []*ContractVersion `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
 	// The approvals that have not taken effect, in ascending order of company.
 	Approvals []*PendingApproval `protobuf:"bytes,3,rep,name=approvals,proto3" json:"approvals,omitempty"`
-	// Only in the result of an Approval: Membership.removed_members.
-	RemovedMembers []uint32 `protobuf:"varint,14,rep,packed,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
+	// Only in the result of an Approval, and as in ContractManifest.
+	RemovedMembers []uint32       `protobuf:"varint,14,rep,packed,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
+	AddedMembers   []*NamedMember `protobuf:"bytes,13,rep,name=added_members,json=addedMembers,proto3" json:"added_members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -456,6 +466,66 @@ func (x *ContractEntry) GetRemovedMembers() []uint32 {
 	return nil
 }
 
+func (x *ContractEntry) GetAddedMembers() []*NamedMember {
+	if x != nil {
+		return x.AddedMembers
+	}
+	return nil
+}
+
+// NamedMember is a company that was added to a collection.
+type NamedMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Company       uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedMember) Reset() {
+	*x = NamedMember{}
+	mi := &file_cordon_v1_contract_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedMember) ProtoMessage() {}
+
+func (x *NamedMember) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_contract_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedMember.ProtoReflect.Descriptor instead.
+func (*NamedMember) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NamedMember) GetCompany() uint32 {
+	if x != nil {
+		return x.Company
+	}
+	return 0
+}
+
+func (x *NamedMember) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // ContractVersion is a source that every member approved.
 type ContractVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -475,7 +545,7 @@ type ContractVersion struct {
 
 func (x *ContractVersion) Reset() {
 	*x = ContractVersion{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[6]
+	mi := &file_cordon_v1_contract_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +557,7 @@ func (x *ContractVersion) String() string {
 func (*ContractVersion) ProtoMessage() {}
 
 func (x *ContractVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[6]
+	mi := &file_cordon_v1_contract_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +570,7 @@ func (x *ContractVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContractVersion.ProtoReflect.Descriptor instead.
 func (*ContractVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ContractVersion) GetNumber() uint64 {
@@ -561,7 +631,7 @@ type PendingApproval struct {
 
 func (x *PendingApproval) Reset() {
 	*x = PendingApproval{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[7]
+	mi := &file_cordon_v1_contract_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +643,7 @@ func (x *PendingApproval) String() string {
 func (*PendingApproval) ProtoMessage() {}
 
 func (x *PendingApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[7]
+	mi := &file_cordon_v1_contract_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +656,7 @@ func (x *PendingApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingApproval.ProtoReflect.Descriptor instead.
 func (*PendingApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PendingApproval) GetCompany() uint32 {
@@ -637,7 +707,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[8]
+	mi := &file_cordon_v1_contract_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +719,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[8]
+	mi := &file_cordon_v1_contract_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +732,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Event) GetContract() string {
@@ -708,21 +778,26 @@ const file_cordon_v1_contract_proto_rawDesc = "" +
 	"\x12_reviewed_position\"1\n" +
 	"\n" +
 	"Inspection\x12#\n" +
-	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"\xd3\x01\n" +
+	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"\x90\x02\n" +
 	"\x10ContractManifest\x126\n" +
 	"\tcontracts\x18\x01 \x03(\v2\x18.cordon.v1.ContractEntryR\tcontracts\x12\x1e\n" +
 	"\vlog_time_ns\x18\x0f \x01(\x03R\tlogTimeNs\x12'\n" +
-	"\x0fremoved_members\x18\x0e \x03(\rR\x0eremovedMembers\x12>\n" +
+	"\x0fremoved_members\x18\x0e \x03(\rR\x0eremovedMembers\x12;\n" +
+	"\radded_members\x18\r \x03(\v2\x16.cordon.v1.NamedMemberR\faddedMembers\x12>\n" +
 	"\x0eapproval_bases\x18\x02 \x03(\v2\x17.cordon.v1.ApprovalBaseR\rapprovalBases\"`\n" +
 	"\fApprovalBase\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1a\n" +
 	"\bcontract\x18\x02 \x01(\tR\bcontract\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xbe\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xfb\x01\n" +
 	"\rContractEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\bversions\x18\x02 \x03(\v2\x1a.cordon.v1.ContractVersionR\bversions\x128\n" +
 	"\tapprovals\x18\x03 \x03(\v2\x1a.cordon.v1.PendingApprovalR\tapprovals\x12'\n" +
-	"\x0fremoved_members\x18\x0e \x03(\rR\x0eremovedMembers\"\xea\x01\n" +
+	"\x0fremoved_members\x18\x0e \x03(\rR\x0eremovedMembers\x12;\n" +
+	"\radded_members\x18\r \x03(\v2\x16.cordon.v1.NamedMemberR\faddedMembers\";\n" +
+	"\vNamedMember\x12\x18\n" +
+	"\acompany\x18\x01 \x01(\rR\acompany\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xea\x01\n" +
 	"\x0fContractVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rsource_digest\x18\x02 \x01(\fR\fsourceDigest\x12\x1a\n" +
@@ -753,7 +828,7 @@ func file_cordon_v1_contract_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_contract_proto_rawDescData
 }
 
-var file_cordon_v1_contract_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cordon_v1_contract_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cordon_v1_contract_proto_goTypes = []any{
 	(*Call)(nil),             // 0: cordon.v1.Call
 	(*Approval)(nil),         // 1: cordon.v1.Approval
@@ -761,20 +836,23 @@ var file_cordon_v1_contract_proto_goTypes = []any{
 	(*ContractManifest)(nil), // 3: cordon.v1.ContractManifest
 	(*ApprovalBase)(nil),     // 4: cordon.v1.ApprovalBase
 	(*ContractEntry)(nil),    // 5: cordon.v1.ContractEntry
-	(*ContractVersion)(nil),  // 6: cordon.v1.ContractVersion
-	(*PendingApproval)(nil),  // 7: cordon.v1.PendingApproval
-	(*Event)(nil),            // 8: cordon.v1.Event
+	(*NamedMember)(nil),      // 6: cordon.v1.NamedMember
+	(*ContractVersion)(nil),  // 7: cordon.v1.ContractVersion
+	(*PendingApproval)(nil),  // 8: cordon.v1.PendingApproval
+	(*Event)(nil),            // 9: cordon.v1.Event
 }
 var file_cordon_v1_contract_proto_depIdxs = []int32{
 	5, // 0: cordon.v1.ContractManifest.contracts:type_name -> cordon.v1.ContractEntry
-	4, // 1: cordon.v1.ContractManifest.approval_bases:type_name -> cordon.v1.ApprovalBase
-	6, // 2: cordon.v1.ContractEntry.versions:type_name -> cordon.v1.ContractVersion
-	7, // 3: cordon.v1.ContractEntry.approvals:type_name -> cordon.v1.PendingApproval
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 1: cordon.v1.ContractManifest.added_members:type_name -> cordon.v1.NamedMember
+	4, // 2: cordon.v1.ContractManifest.approval_bases:type_name -> cordon.v1.ApprovalBase
+	7, // 3: cordon.v1.ContractEntry.versions:type_name -> cordon.v1.ContractVersion
+	8, // 4: cordon.v1.ContractEntry.approvals:type_name -> cordon.v1.PendingApproval
+	6, // 5: cordon.v1.ContractEntry.added_members:type_name -> cordon.v1.NamedMember
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_contract_proto_init() }
@@ -789,7 +867,7 @@ func file_cordon_v1_contract_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_contract_proto_rawDesc), len(file_cordon_v1_contract_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

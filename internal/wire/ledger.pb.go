@@ -664,6 +664,8 @@ type HeaderExtension struct {
 	CheckpointDueNs int64 `protobuf:"varint,37,opt,name=checkpoint_due_ns,json=checkpointDueNs,proto3" json:"checkpoint_due_ns,omitempty"`
 	// Absent while the collection is open and has the members of its descriptor.
 	Membership *Membership `protobuf:"bytes,33,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Only in a block that adds a member: the seats of the epoch that it ends. The new member reads no earlier block.
+	EncodedSeats [][]byte `protobuf:"bytes,32,rep,name=encoded_seats,json=encodedSeats,proto3" json:"encoded_seats,omitempty"`
 	// In place of dependency_heights, dependency_positions and added_dependencies. A header without it is self-contained.
 	VectorDelta *VectorDelta `protobuf:"bytes,38,opt,name=vector_delta,json=vectorDelta,proto3" json:"vector_delta,omitempty"`
 	// Every restart of the log through this block, oldest first.
@@ -739,6 +741,13 @@ func (x *HeaderExtension) GetMembership() *Membership {
 	return nil
 }
 
+func (x *HeaderExtension) GetEncodedSeats() [][]byte {
+	if x != nil {
+		return x.EncodedSeats
+	}
+	return nil
+}
+
 func (x *HeaderExtension) GetVectorDelta() *VectorDelta {
 	if x != nil {
 		return x.VectorDelta
@@ -760,13 +769,15 @@ func (x *HeaderExtension) GetVersionRetention() *VersionRetention {
 	return nil
 }
 
-// Membership is the result of the MembershipChanges through a block.
+// Membership is the result of the MembershipChanges and Additions through a block.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ascending.
 	RemovedMembers []uint32 `protobuf:"varint,1,rep,packed,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
 	// Each member continues the log by itself, and only to answer reads.
-	Closed        bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Oldest first. Their seats follow the descriptor's in Header.seat_versions.
+	AddedMembers  []*AddedMember `protobuf:"bytes,3,rep,name=added_members,json=addedMembers,proto3" json:"added_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +826,82 @@ func (x *Membership) GetClosed() bool {
 	return false
 }
 
+func (x *Membership) GetAddedMembers() []*AddedMember {
+	if x != nil {
+		return x.AddedMembers
+	}
+	return nil
+}
+
+// AddedMember describes a join block: the one that added a company to a collection.
+type AddedMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Company       uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`
+	KeyEpoch      uint32                 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddedMember) Reset() {
+	*x = AddedMember{}
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddedMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddedMember) ProtoMessage() {}
+
+func (x *AddedMember) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
+func (*AddedMember) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AddedMember) GetCompany() uint32 {
+	if x != nil {
+		return x.Company
+	}
+	return 0
+}
+
+func (x *AddedMember) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
+func (x *AddedMember) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *AddedMember) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // VectorDelta has the entries of a dependency vector that have changed since the last self-contained header.
 type VectorDelta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -831,7 +918,7 @@ type VectorDelta struct {
 
 func (x *VectorDelta) Reset() {
 	*x = VectorDelta{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +930,7 @@ func (x *VectorDelta) String() string {
 func (*VectorDelta) ProtoMessage() {}
 
 func (x *VectorDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +943,7 @@ func (x *VectorDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VectorDelta.ProtoReflect.Descriptor instead.
 func (*VectorDelta) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VectorDelta) GetBaseHeight() uint64 {
@@ -909,7 +996,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1008,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1021,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Restart) GetCollection() uint64 {
@@ -976,7 +1063,7 @@ type SeatVersion struct {
 
 func (x *SeatVersion) Reset() {
 	*x = SeatVersion{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1075,7 @@ func (x *SeatVersion) String() string {
 func (*SeatVersion) ProtoMessage() {}
 
 func (x *SeatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1088,7 @@ func (x *SeatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatVersion.ProtoReflect.Descriptor instead.
 func (*SeatVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SeatVersion) GetRevision() uint32 {
@@ -1030,7 +1117,7 @@ type SignedChange struct {
 
 func (x *SignedChange) Reset() {
 	*x = SignedChange{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1129,7 @@ func (x *SignedChange) String() string {
 func (*SignedChange) ProtoMessage() {}
 
 func (x *SignedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1142,7 @@ func (x *SignedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedChange.ProtoReflect.Descriptor instead.
 func (*SignedChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignedChange) GetChange() []byte {
@@ -1086,7 +1173,7 @@ type SectionSummary struct {
 
 func (x *SectionSummary) Reset() {
 	*x = SectionSummary{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1185,7 @@ func (x *SectionSummary) String() string {
 func (*SectionSummary) ProtoMessage() {}
 
 func (x *SectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1198,7 @@ func (x *SectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SectionSummary.ProtoReflect.Descriptor instead.
 func (*SectionSummary) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SectionSummary) GetTransactionCount() uint32 {
@@ -1153,7 +1240,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1252,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1265,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Signature) GetSigner() uint32 {
@@ -1215,7 +1302,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1314,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1327,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Delivery) GetHeader() []byte {
@@ -1299,7 +1386,7 @@ type StreamedBatch struct {
 
 func (x *StreamedBatch) Reset() {
 	*x = StreamedBatch{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1398,7 @@ func (x *StreamedBatch) String() string {
 func (*StreamedBatch) ProtoMessage() {}
 
 func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1411,7 @@ func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedBatch.ProtoReflect.Descriptor instead.
 func (*StreamedBatch) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamedBatch) GetBatch() []byte {
@@ -1379,7 +1466,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1478,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1491,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Statement) GetCollection() uint64 {
@@ -1523,7 +1610,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1622,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1635,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Release) GetStatement() []byte {
@@ -1596,7 +1683,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1695,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1708,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Bundle) GetSubmissions() []*SubmissionReplies {
@@ -1643,7 +1730,7 @@ type SubmissionReplies struct {
 
 func (x *SubmissionReplies) Reset() {
 	*x = SubmissionReplies{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1742,7 @@ func (x *SubmissionReplies) String() string {
 func (*SubmissionReplies) ProtoMessage() {}
 
 func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1755,7 @@ func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReplies.ProtoReflect.Descriptor instead.
 func (*SubmissionReplies) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SubmissionReplies) GetSubmissionId() []byte {
@@ -1701,7 +1788,7 @@ type StableCheckpoint struct {
 
 func (x *StableCheckpoint) Reset() {
 	*x = StableCheckpoint{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1800,7 @@ func (x *StableCheckpoint) String() string {
 func (*StableCheckpoint) ProtoMessage() {}
 
 func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1813,7 @@ func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StableCheckpoint.ProtoReflect.Descriptor instead.
 func (*StableCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StableCheckpoint) GetStatement() []byte {
@@ -1772,7 +1859,7 @@ type VersionRetention struct {
 
 func (x *VersionRetention) Reset() {
 	*x = VersionRetention{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1871,7 @@ func (x *VersionRetention) String() string {
 func (*VersionRetention) ProtoMessage() {}
 
 func (x *VersionRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1884,7 @@ func (x *VersionRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRetention.ProtoReflect.Descriptor instead.
 func (*VersionRetention) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VersionRetention) GetRevision() uint32 {
@@ -1896,7 +1983,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
 	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
 	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\x12*\n" +
-	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"\xb0\x03\n" +
+	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10(\"\xd5\x03\n" +
 	"\x0fHeaderExtension\x127\n" +
 	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\x12)\n" +
 	"\x10timed_checkpoint\x18# \x01(\bR\x0ftimedCheckpoint\x12!\n" +
@@ -1904,14 +1991,21 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x11checkpoint_due_ns\x18% \x01(\x03R\x0fcheckpointDueNs\x125\n" +
 	"\n" +
 	"membership\x18! \x01(\v2\x15.cordon.v1.MembershipR\n" +
-	"membership\x129\n" +
+	"membership\x12#\n" +
+	"\rencoded_seats\x18  \x03(\fR\fencodedSeats\x129\n" +
 	"\fvector_delta\x18& \x01(\v2\x16.cordon.v1.VectorDeltaR\vvectorDelta\x12.\n" +
 	"\brestarts\x18' \x03(\v2\x12.cordon.v1.RestartR\brestarts\x12H\n" +
-	"\x11version_retention\x18\" \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\"M\n" +
+	"\x11version_retention\x18\" \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\"\x8a\x01\n" +
 	"\n" +
 	"Membership\x12'\n" +
 	"\x0fremoved_members\x18\x01 \x03(\rR\x0eremovedMembers\x12\x16\n" +
-	"\x06closed\x18\x02 \x01(\bR\x06closed\"\xa5\x01\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\x12;\n" +
+	"\radded_members\x18\x03 \x03(\v2\x16.cordon.v1.AddedMemberR\faddedMembers\"x\n" +
+	"\vAddedMember\x12\x18\n" +
+	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1b\n" +
+	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xa5\x01\n" +
 	"\vVectorDelta\x12\x1f\n" +
 	"\vbase_height\x18\x01 \x01(\x04R\n" +
 	"baseHeight\x12#\n" +
@@ -2013,7 +2107,7 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
 	(*EnvelopeExtension)(nil), // 1: cordon.v1.EnvelopeExtension
@@ -2023,38 +2117,40 @@ var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Header)(nil),            // 5: cordon.v1.Header
 	(*HeaderExtension)(nil),   // 6: cordon.v1.HeaderExtension
 	(*Membership)(nil),        // 7: cordon.v1.Membership
-	(*VectorDelta)(nil),       // 8: cordon.v1.VectorDelta
-	(*Restart)(nil),           // 9: cordon.v1.Restart
-	(*SeatVersion)(nil),       // 10: cordon.v1.SeatVersion
-	(*SignedChange)(nil),      // 11: cordon.v1.SignedChange
-	(*SectionSummary)(nil),    // 12: cordon.v1.SectionSummary
-	(*Signature)(nil),         // 13: cordon.v1.Signature
-	(*Delivery)(nil),          // 14: cordon.v1.Delivery
-	(*StreamedBatch)(nil),     // 15: cordon.v1.StreamedBatch
-	(*Statement)(nil),         // 16: cordon.v1.Statement
-	(*Release)(nil),           // 17: cordon.v1.Release
-	(*Bundle)(nil),            // 18: cordon.v1.Bundle
-	(*SubmissionReplies)(nil), // 19: cordon.v1.SubmissionReplies
-	(*StableCheckpoint)(nil),  // 20: cordon.v1.StableCheckpoint
-	(*VersionRetention)(nil),  // 21: cordon.v1.VersionRetention
+	(*AddedMember)(nil),       // 8: cordon.v1.AddedMember
+	(*VectorDelta)(nil),       // 9: cordon.v1.VectorDelta
+	(*Restart)(nil),           // 10: cordon.v1.Restart
+	(*SeatVersion)(nil),       // 11: cordon.v1.SeatVersion
+	(*SignedChange)(nil),      // 12: cordon.v1.SignedChange
+	(*SectionSummary)(nil),    // 13: cordon.v1.SectionSummary
+	(*Signature)(nil),         // 14: cordon.v1.Signature
+	(*Delivery)(nil),          // 15: cordon.v1.Delivery
+	(*StreamedBatch)(nil),     // 16: cordon.v1.StreamedBatch
+	(*Statement)(nil),         // 17: cordon.v1.Statement
+	(*Release)(nil),           // 18: cordon.v1.Release
+	(*Bundle)(nil),            // 19: cordon.v1.Bundle
+	(*SubmissionReplies)(nil), // 20: cordon.v1.SubmissionReplies
+	(*StableCheckpoint)(nil),  // 21: cordon.v1.StableCheckpoint
+	(*VersionRetention)(nil),  // 22: cordon.v1.VersionRetention
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
-	12, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
-	11, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
-	10, // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
+	13, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
+	12, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
+	11, // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
 	7,  // 4: cordon.v1.HeaderExtension.membership:type_name -> cordon.v1.Membership
-	8,  // 5: cordon.v1.HeaderExtension.vector_delta:type_name -> cordon.v1.VectorDelta
-	9,  // 6: cordon.v1.HeaderExtension.restarts:type_name -> cordon.v1.Restart
-	21, // 7: cordon.v1.HeaderExtension.version_retention:type_name -> cordon.v1.VersionRetention
-	13, // 8: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	19, // 9: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
-	13, // 10: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 5: cordon.v1.HeaderExtension.vector_delta:type_name -> cordon.v1.VectorDelta
+	10, // 6: cordon.v1.HeaderExtension.restarts:type_name -> cordon.v1.Restart
+	22, // 7: cordon.v1.HeaderExtension.version_retention:type_name -> cordon.v1.VersionRetention
+	8,  // 8: cordon.v1.Membership.added_members:type_name -> cordon.v1.AddedMember
+	14, // 9: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
+	20, // 10: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	14, // 11: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_ledger_proto_init() }
@@ -2068,7 +2164,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1129,7 +1129,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x11earliest_position\x18\x14 \x01(\x04R\x10earliestPosition\";\n" +
 	"\tKeyHolder\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\x04R\x06shards\"\xbb\x03\n" +
+	"\x06shards\x18\x02 \x01(\x04R\x06shards\"\xc1\x03\n" +
 	"\aOutcome\x12-\n" +
 	"\x12transaction_digest\x18\x01 \x01(\fR\x11transactionDigest\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.cordon.v1.ResultR\x06result\x12\x1a\n" +
@@ -1143,7 +1143,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x0eclaimed_shards\x18\n" +
 	" \x01(\x04R\rclaimedShards\x12\x1d\n" +
 	"\n" +
-	"client_key\x18\v \x01(\fR\tclientKey\"\xa7\x02\n" +
+	"client_key\x18\v \x01(\fR\tclientKeyJ\x04\b\x0f\x10\x10\"\xa7\x02\n" +
 	"\tReplyBody\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x121\n" +

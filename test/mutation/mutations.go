@@ -55,7 +55,7 @@ var mutations = []mutation{
 	disable("Timestamp: not behind the clock", "internal/ledger/block_time.go", "offset < -MaxClockError"),
 
 	// Configuration changes.
-	{"Change: voters verify its approvals", "internal/orderer/voter.go", "VerifyChange(v.log.self.Cluster().Company, header); err != nil", "VerifyChange(v.log.self.Cluster().Company, header); false"},
+	{"Change: voters verify its approvals", "internal/orderer/voter.go", "v.log.directory.VerifyChange(v.log.self.Cluster().Company, header)", "error(nil)"},
 	disable("Change: authority signature", "internal/ledger/change.go", "!company.Authority.Verify(collection.FrameChange(approval.Encoded), approval.Signature)"),
 	disable("Change: applies once", "internal/ledger/change.go", "!header.Change.IsApplicable(parent)"),
 	disable("Change: needed for a new dependency", "internal/ledger/change.go", "!slices.Equal(header.AddedDependencies, expected.AddedDependencies)"),
@@ -64,7 +64,7 @@ var mutations = []mutation{
 
 	// Epochs.
 	disable("Epoch: signatures name it", "internal/consensus/certificate.go", "GetEpoch(term) != c.Epoch"),
-	{"Epoch: has the new seat's keys", "internal/consensus/committee.go", "seat = directory.NewSeat(end.Change.Seat)", "moved := *seat; moved.Cluster, seat = directory.NewSeat(end.Change.Seat).Cluster, &moved"},
+	{"Epoch: has the new seat's keys", "internal/consensus/committee.go", "seat = directory.NewSeat(changed)", "moved := *seat; moved.Cluster, seat = directory.NewSeat(changed).Cluster, &moved"},
 	{"Epoch: closing blocks stay out of the log", "internal/consensus/chain.go", "chain = chain[:count]", "_ = count"},
 	disable("Epoch: closing blocks are empty", "internal/consensus/proposal.go", "e.Header.CountBytes() > 0"),
 	disable("Epoch: closing blocks open a term", "internal/consensus/proposal.go", "e.Header.Term == parent.Term"),
@@ -145,7 +145,7 @@ var mutations = []mutation{
 	{"Contract: a shard section loads the stored debt", "internal/executor/apply/step_debt.go", "Exists: exists, Data: data", "Exists: exists && false, Data: data"},
 	{"Contract: slices agree on a debt", "internal/executor/plan/slice.go", "shards |= readers[t.DebtSlot] | 1<<", "shards |= 1<<"},
 	{"Contract: a debt's shard executes the call", "internal/executor/plan/slice.go", "readers[t.DebtSlot] | 1<<keys[t.DebtSlot].Shard", "readers[t.DebtSlot]"},
-	{"Contract: approval by every member", "internal/contract/approval.go", "len(counted) == len(r.collection.Committee)", "len(counted) > 0"},
+	{"Contract: approval by every member", "internal/contract/approval.go", "len(counted) == len(members)", "len(counted) > 0"},
 	disable("Contract: approval of the same source", "internal/contract/approval.go", "!bytes.Equal(a.SourceDigest, digest[:])"),
 	disable("Contract: replaced version", "internal/contract/call.go", "call.Version < version"),
 	disable("Contract: declared keys", "internal/contract/call.go", "key.Name != string(r.call.Keys[index])"),

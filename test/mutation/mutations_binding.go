@@ -19,7 +19,7 @@ func init() {
 		disable("Binding: the owner of a store", "internal/daemon/owner.go", "string(stored.Value) != expected"),
 		disable("Binding: an orderer's first block", "internal/orderer/store_origin.go",
 			"!bytes.Equal(header.ParentHash, collection.GenesisHash[:])"),
-		disable("Binding: an executor's first block", divergence, "ledger.Hash(first.ParsedHeader.ParentHash) != w.collection.GenesisHash"),
+		disable("Binding: an executor's first block", divergence, "ledger.Hash(first.ParsedHeader.ParentHash) != ledger.NewGenesisHeader(w.collection).Hash"),
 		{"Binding: an executor's first bundle", divergence, "w.checkFirstBundle(stored.sequence)", "nil"},
 		disable("Binding: a passed checkpoint", divergence, "!w.isCheckpointDigest(checkpoint, ledger.Hash(successor.PreviousDigest))"),
 		disable("Binding: the collections of format 1", origin, "!slices.ContainsFunc(directory.Collections, isStored)"),

@@ -5,7 +5,7 @@ func init() {
 	mutations = append(mutations, []mutation{
 		{"Anchor: attestations", verification, "ledger.CopySignatures(valid)}, err", "ledger.CopySignatures(valid)}, nil"},
 		disable("Anchor: a lifetime below the tip", verification, "tip.Header.Height < block.Header.Height+ledger.BatchLifetimeBlocks"),
-		disable("Anchor: every earlier epoch", verification, "len(encoded.EpochEnds) != int(consensus.GetEpoch(block.Header.Term))"),
+		disable("Anchor: every earlier epoch", verification, "len(encoded.EpochEnds) != int(consensus.GetEpoch(block.Header.Term)-consensus.GetFirstEpoch(v.collection))"),
 		disable("Anchor: closing blocks form a chain", verification, "!bytes.Equal(header.ParentHash, parent.BlockHash)"),
 		disable("Anchor: an epoch's end is finalized", verification, "parent.GetKind() != wire.VoteKind_VOTE_KIND_FINALIZE"),
 		disable("Backfill: hash chain", verification, "!bytes.Equal(block.Header.Hash[:], child.ParentHash)"),

@@ -186,17 +186,18 @@ func TestOperationsCloseCollection(t *testing.T) {
 }
 
 func TestOperationsChangeMembers(t *testing.T) {
+	t.Run("remove", testRemoval)
+	t.Run("add", testAddition)
+}
+
+func testRemoval(t *testing.T) {
 	c := startConsortiumWithRival(t)
 	const flags = "--administer-contracts"
 	maker, supplier, rival := c.openClient("maker", "orders", flags), c.openClient("supplier", "orders", flags), c.openClient("rival", "orders", flags)
-	approveContract := func(approver *client.Client, price int) *client.Approval {
-		source := fmt.Appendf(nil, "def price_keys(args):\n    return []\n\ndef price(ctx, args):\n    return %d\n", price)
-		return require.Value(approver.ApproveContract(t.Context(), "all", client.Contract{Name: "prices", Source: source}))
-	}
 	for _, approver := range []*client.Client{maker, supplier, rival} {
-		approveContract(approver, 12)
+		approvePrice(t, approver, 12)
 	}
-	approveContract(rival, 99)
+	approvePrice(t, rival, 99)
 	stopIncrements := startIncrements(t, maker, supplier)
 
 	command := "collection change-members --collection all --remove rival --exchange " + c.getPath("exchange")
@@ -225,10 +226,10 @@ func TestOperationsChangeMembers(t *testing.T) {
 	}
 	expectClosedDependency(t, maker, "maker+rival")
 	applyTransaction(t, rival, "maker+rival", "", client.Put("order", []byte("open")))
-	if waitingFor := approveContract(maker, 99).WaitingFor; !slices.Equal(waitingFor, []string{"supplier"}) {
+	if waitingFor := approvePrice(t, maker, 99).WaitingFor; !slices.Equal(waitingFor, []string{"supplier"}) {
 		t.Errorf("the approval waits for %q, expected only the supplier", waitingFor)
 	}
-	if version := approveContract(supplier, 99).Contract.Version; version != 2 {
+	if version := approvePrice(t, supplier, 99).Contract.Version; version != 2 {
 		t.Errorf("the contract has version %d, expected 2", version)
 	}
 	if result := c.auditLog("all", "--company=supplier"); result.KeyEpoch != 1 || result.Position < written.ID.Position {
@@ -335,5 +336,15 @@ func TestOperationsRehearseAdmission(t *testing.T) {
 	runClient("hospital", "put", "all", "order", "seven")
 	if output := runClient("supplier", "get", "all", "order"); !strings.Contains(output, "seven") {
 		t.Errorf("the supplier reads %q, expected the hospital's record", output)
+	}
+
+	runClient("maker", "put", "maker+supplier", "price", "twelve")
+	for range 2 {
+		harness.RunCommand(t, "dev", "change-members", "--dir", c.Directory, "--collection=maker+supplier", "--add=hospital", "--timeout=40s")
+	}
+	harness.RunCommand(t, "dev", "change-members", "--dir", c.Directory, "--collection=maker+supplier", "--remove=maker")
+	c.KillNodes(c.ListCompanyNodes("maker")...)
+	if output := runClient("hospital", "get", "maker+supplier", "price"); !strings.Contains(output, "twelve") {
+		t.Errorf("the hospital reads %q, expected the record from before it was added", output)
 	}
 }

@@ -24,6 +24,8 @@ type Options struct {
 	AllowDropped bool
 	// AllowMissingReadback accepts a history without a complete readback.
 	AllowMissingReadback bool
+	// AddedMembers and FormerMembers are by collection. The readback need not go through the latter.
+	AddedMembers, FormerMembers map[string][]string
 }
 
 // Violation is a broken promise or an invalid entry.
@@ -135,7 +137,10 @@ func (c *Checker) CheckHistory() (Result, error) {
 		}
 		return cmp.Or(c.checkSourcePositions(log), log.replayTransactions(), log.checkOwnWrites())
 	})...)
-	readbackViolations := c.checkEachLog(func(log *collectionLog) error { return log.checkReadback(c.clientCompanies) })
+	readbackViolations := c.checkEachLog(func(log *collectionLog) error {
+		isFormer := func(member string) bool { return slices.Contains(c.options.FormerMembers[log.Name], member) }
+		return log.checkReadback(c.clientCompanies, slices.DeleteFunc(slices.Concat(log.Members, c.options.AddedMembers[log.Name]), isFormer))
+	})
 	for _, log := range c.logs {
 		c.result.WrittenKeyCount += len(log.records)
 		c.result.ReadbackKeyCount += log.readbackKeyCount

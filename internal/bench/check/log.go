@@ -124,7 +124,7 @@ func (c *Checker) addTransaction(line int, entry *history.Entry) error {
 		return fmt.Errorf("collection %q is not in the workload", entry.Collection)
 	}
 	log, clientID := c.logs[logIndex], c.internClient(entry.Client)
-	if !slices.Contains(log.Members, c.clientCompanies[clientID]) {
+	if company := c.clientCompanies[clientID]; !slices.Contains(log.Members, company) && !slices.Contains(c.options.AddedMembers[log.Name], company) {
 		return fmt.Errorf("client %q has a receipt of %q, but its company is not a member", entry.Client, log.Name)
 	}
 	if err := validateEntry(entry); err != nil {

@@ -61,8 +61,12 @@ func (d *Directory) ReplaceCollections(spec provision.Spec) error {
 	spec.Collections = slices.DeleteFunc(spec.ListCollections(d.getName()), func(c provision.Collection) bool { return c.IsAbandoned && !d.isAccepted(c) })
 	earlier := d.state.Spec
 	for _, accepted := range earlier.Collections {
-		if d.isAccepted(accepted) && !slices.ContainsFunc(spec.Collections, accepted.IsEquivalent) {
-			return fmt.Errorf("collection %q is missing or has other members; an accepted collection never changes, so add a new one", accepted.Name)
+		if !accepted.HasMember(d.getName()) {
+			spec.Collections = append(spec.Collections, accepted) // The company has joined it later.
+		}
+		index := slices.IndexFunc(spec.Collections, func(c provision.Collection) bool { return c.Name == accepted.Name })
+		if d.isAccepted(accepted) && (index < 0 || !accepted.IsEquivalent(spec.Collections[index])) {
+			return fmt.Errorf("collection %q is missing or has other members; its entry never changes, not even after \"cordon collection change-members\"", accepted.Name)
 		}
 	}
 	d.state.Spec.Collections, d.state.Spec.Companies = spec.Collections, spec.Companies

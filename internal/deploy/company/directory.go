@@ -99,6 +99,8 @@ type state struct {
 	UnwrittenMessages map[string]message `json:"unwritten_messages,omitempty"`
 	// AcceptedKeySignatures has, by sender, the signature of the last message whose keys were approved.
 	AcceptedKeySignatures map[string][]byte `json:"accepted_key_signatures,omitempty"`
+	// JoinKeys has, by collection, the keys that its members have sent for adding this company, until JoinCollection completes.
+	JoinKeys map[string][]*wire.CollectionSecret `json:"join_keys,omitempty"`
 	// OutputCount is the number of calls of commitOutput that have saved the state.
 	OutputCount uint64 `json:"output_count,omitempty"`
 }

@@ -62,7 +62,7 @@ func hasIssuedFormat2(member *provision.Member) bool {
 func (d *Directory) checkFormat1Exit(member *provision.Member) (err error) {
 	isUpgraded := hasIssuedFormat2(member)
 	for _, collection := range member.Directory.Collections {
-		if collection.IsAbandoned {
+		if collection.IsAbandoned || collection.JoinBlock != nil {
 			continue
 		}
 		if !collection.IsFormatApproved() {

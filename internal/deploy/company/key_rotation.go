@@ -190,7 +190,7 @@ func (d *Directory) approveKeys(member *provision.Member, secrets map[string]*wi
 	}
 	d.releaseConfirmedKeys()
 	for name, secret := range secrets {
-		if err := d.checkRemovalIssued(member.Directory.FindCollection(ledger.CollectionID(secret.Collection))); err != nil {
+		if err := d.checkMembershipIssued(member.Directory.FindCollection(ledger.CollectionID(secret.Collection))); err != nil {
 			return nil, err
 		}
 		d.state.Collections[name].Agreement = member.GetAgreement(ledger.CollectionID(secret.Collection))

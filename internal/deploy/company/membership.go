@@ -9,24 +9,28 @@ import (
 	"path/filepath"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// MembershipOptions are the inputs of CloseCollection and RemoveMembers.
+// MembershipOptions are the inputs of CloseCollection and ChangeMembers.
 type MembershipOptions struct {
 	Collection string
 	// OmittedMembers names the companies that have no part in the change. IsAlone omits all others.
 	OmittedMembers []string
 	IsAlone        bool
+	// AddedMember excludes OmittedMembers.
+	AddedMember string
 	// IsCheckOnly leaves the directory unchanged.
 	IsCheckOnly bool
 
-	// The other fields concern the key of a removal. Sender is the member that has generated it, or empty for this one.
+	// The other fields concern the key of a change of members. Sender is the member that has generated it, or empty for this one.
 	ExchangeDirectory, Sender string
-	// NeedsNewKey generates a key although the company has already approved the same removal.
+	// NeedsNewKey generates a key although the company has already approved the same change.
 	NeedsNewKey bool
 }
 
@@ -36,18 +40,25 @@ type MembershipPlan struct {
 	OtherApprovers []string
 	// Dependents names the company's collections that can no longer read the changed one.
 	Dependents []string
-	// SameMembers names another collection of exactly the remaining members, if there is one.
+	// LostDependencies names the collections that the changed one can no longer read, since they lack the added member.
+	LostDependencies []string
+	// NeedsAddedMember reports that the earlier members are no quorum of the new committee.
+	NeedsAddedMember bool
+	// SameMembers names another collection of exactly the resulting members, if there is one.
 	SameMembers string
 
 	member     *provision.Member
 	collection *ledger.Collection
-	change     *ledger.MembershipChange
+	// If addition is set, change only lists its approvers.
+	change   *ledger.MembershipChange
+	addition *ledger.Addition
 }
 
-// removalKey is the plaintext of the message with which one member sends the others the key of a removal.
-type removalKey struct {
+// membershipKey is the plaintext of the message with which one member sends the others the key of a change of members.
+type membershipKey struct {
 	Approvers []ledger.CompanyID     `json:"approvers"`
 	Secret    *wire.CollectionSecret `json:"secret"`
+	AddedSeat *wire.Seat             `json:"added_seat,omitempty"`
 }
 
 func (d *Directory) planMembershipChange(options MembershipOptions, closes bool) (plan MembershipPlan, err error) {
@@ -58,15 +69,19 @@ func (d *Directory) planMembershipChange(options MembershipOptions, closes bool)
 	if plan.collection = directory.FindCollection(directory.ComputeCollectionID(options.Collection)); plan.collection == nil {
 		return plan, fmt.Errorf("company %q has no collection %.80q", d.getName(), options.Collection)
 	}
+	if options.AddedMember != "" {
+		err = d.planAddition(&plan, options.AddedMember)
+		return plan, err
+	}
 	var omitted []ledger.CompanyID
 	for _, name := range options.OmittedMembers {
 		if omitted = append(omitted, d.state.Spec.GetCompanyID(name)); !plan.collection.HasMember(d.state.Spec.GetCompanyID(name)) {
 			return plan, fmt.Errorf("%.80q is not a member of collection %q", name, options.Collection)
 		}
 	}
-	for _, seat := range plan.collection.Committee {
-		if options.IsAlone && seat.Company != d.company.GetID() {
-			omitted = append(omitted, seat.Company)
+	for _, company := range plan.collection.ListMembers() {
+		if options.IsAlone && company != d.company.GetID() {
+			omitted = append(omitted, company)
 		}
 	}
 	if plan.change, err = plan.member.BuildMembershipChange(plan.collection, omitted, closes); err != nil {
@@ -118,59 +133,72 @@ func (d *Directory) closeAbandonedCollections() error {
 	return nil
 }
 
-// RemoveMembers approves that the collection continues without options.OmittedMembers, under a new key. One of the
-// remaining members generates that key, and writes a message to each of the others, which name it as their Sender.
-func (d *Directory) RemoveMembers(options MembershipOptions) (MembershipPlan, error) {
-	if len(options.OmittedMembers) == 0 {
-		return MembershipPlan{}, errors.New("--remove names no member")
+// ChangeMembers approves that the collection continues without options.OmittedMembers or with options.AddedMember, under a new key.
+// One approver generates that key, and writes a message to each of the others, which name it as their Sender.
+func (d *Directory) ChangeMembers(options MembershipOptions) (MembershipPlan, error) {
+	if len(options.OmittedMembers) == 0 && options.AddedMember == "" {
+		return MembershipPlan{}, errors.New("--add or --remove names no member")
+	}
+	// The seat of an added member has the keys of its latest manifest.
+	if options.ExchangeDirectory != "" {
+		if err := d.refreshPeers(options.ExchangeDirectory); err != nil {
+			return MembershipPlan{}, err
+		}
 	}
 	plan, err := d.planMembershipChange(options, false)
 	if err != nil || options.IsCheckOnly {
 		return plan, err
 	}
 	if options.ExchangeDirectory == "" {
-		return plan, errors.New("the remaining members need a new key; pass --exchange")
+		return plan, errors.New("the members need a new key; pass --exchange")
 	}
-	if err := errors.Join(os.MkdirAll(options.ExchangeDirectory, 0o755), d.flushMessages(options.ExchangeDirectory), d.refreshPeers(options.ExchangeDirectory)); err != nil {
+	if err := errors.Join(os.MkdirAll(options.ExchangeDirectory, 0o755), d.flushMessages(options.ExchangeDirectory)); err != nil {
 		return plan, err
 	}
 	switch {
 	case options.Sender != "":
-		return plan, d.acceptRemovalKey(plan, options)
+		return plan, d.acceptMembershipKey(plan, options)
 	case plan.isApproved() && !options.NeedsNewKey:
-		d.warnings = append(d.warnings, "an earlier command has approved this removal; to send the other members another key, pass --new-key")
+		d.warnings = append(d.warnings, "an earlier command has approved this change; to send the other members another key, pass --new-key")
 		return plan, nil
 	default:
-		return plan, d.sendRemovalKey(plan, options)
+		return plan, d.sendMembershipKey(plan, options)
 	}
 }
 
 func (p MembershipPlan) isApproved() bool {
+	if p.addition != nil {
+		return p.collection.HasMember(p.addition.GetCompany())
+	}
 	return p.change.IsEqual(provision.FindLastMembershipChange(p.collection))
 }
 
-// formatMessageName names the collection, so that one exchange can carry the removals from several.
-func (p MembershipPlan) formatMessageName(sender, recipient string) string {
-	return formatMessageName(fmt.Sprintf("members-%016x", uint64(p.collection.ID)), sender, recipient)
+// formatMembershipKeyName names the collection, so that one exchange can carry the changes of several.
+func formatMembershipKeyName(collection ledger.CollectionID, sender, recipient string) string {
+	return formatMessageName(fmt.Sprintf("members-%016x", uint64(collection)), sender, recipient)
 }
 
-func (d *Directory) sendRemovalKey(plan MembershipPlan, options MembershipOptions) error {
+func (d *Directory) sendMembershipKey(plan MembershipPlan, options MembershipOptions) error {
 	secret, err := provision.GenerateKeySecret(d.env, plan.collection)
 	if err != nil {
 		return err
 	}
 	secret.KeyEpoch = max(secret.KeyEpoch, d.state.Collections[plan.collection.Name].getLastKeyEpoch()+1)
 	d.state.UnwrittenMessages = map[string]message{}
-	for _, peer := range plan.OtherApprovers {
-		if !options.NeedsNewKey && !durable.IsAbsent(filepath.Join(options.ExchangeDirectory, plan.formatMessageName(peer, d.getName()))) {
+	key, recipients := membershipKey{Approvers: plan.change.Approvers, Secret: secret}, plan.OtherApprovers
+	if plan.addition != nil {
+		key.AddedSeat, recipients = plan.addition.Seat, append(slices.Clip(recipients), options.AddedMember)
+	}
+	for _, peer := range recipients {
+		if !options.NeedsNewKey && !durable.IsAbsent(filepath.Join(options.ExchangeDirectory, formatMembershipKeyName(plan.collection.ID, peer, d.getName()))) {
 			return fmt.Errorf("%q has already sent a key; pass --from %s", peer, peer)
 		}
-		name := plan.formatMessageName(d.getName(), peer)
-		if d.state.UnwrittenMessages[name], err = d.buildMessage(name, peer, removalKey{plan.change.Approvers, secret}); err != nil {
+		name := formatMembershipKeyName(plan.collection.ID, d.getName(), peer)
+		if d.state.UnwrittenMessages[name], err = d.buildMessage(name, peer, key); err != nil {
 			return err
 		}
 	}
-	if err := d.approveRemoval(plan, secret); err != nil {
+	if err := d.approveMembershipKey(plan, secret); err != nil {
 		return err
 	}
 	// A secret that another member has approved must not be lost here.
@@ -180,25 +208,29 @@ func (d *Directory) sendRemovalKey(plan MembershipPlan, options MembershipOption
 	return d.flushMessages(options.ExchangeDirectory)
 }
 
-func (d *Directory) acceptRemovalKey(plan MembershipPlan, options MembershipOptions) error {
+func (d *Directory) acceptMembershipKey(plan MembershipPlan, options MembershipOptions) error {
 	if !slices.Contains(plan.OtherApprovers, options.Sender) {
 		return fmt.Errorf("%.80q is not one of the other remaining members %q", options.Sender, plan.OtherApprovers)
 	}
-	name := plan.formatMessageName(options.Sender, d.getName())
+	name := formatMembershipKeyName(plan.collection.ID, options.Sender, d.getName())
 	path, received := filepath.Join(options.ExchangeDirectory, name), message{}
 	if err := readJSON(path, &received, &received.FormatVersion); errors.Is(err, fs.ErrNotExist) && plan.isApproved() {
-		d.warnings = append(d.warnings, fmt.Sprintf("an earlier command has approved this removal, and %s is absent", path))
+		d.warnings = append(d.warnings, fmt.Sprintf("an earlier command has approved this change, and %s is absent", path))
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("wait for the key from %q: %w", options.Sender, err)
 	}
 	if !slices.Equal(d.state.AcceptedKeySignatures[name], received.Signature) || !plan.isApproved() {
-		var key removalKey
+		var key membershipKey
 		if err := d.readMessage(path, options.Sender, &key); err != nil {
 			return err
 		}
-		if !slices.Equal(key.Approvers, plan.change.Approvers) || ledger.CollectionID(key.Secret.GetCollection()) != plan.collection.ID {
-			return fmt.Errorf("%q removes other members from collection %q than this command", options.Sender, plan.collection.Name)
+		if !slices.Equal(key.Approvers, plan.change.Approvers) || ledger.CollectionID(key.Secret.GetCollection()) != plan.collection.ID ||
+			ledger.CompanyID(key.AddedSeat.GetCompany()) != d.state.Spec.GetCompanyID(options.AddedMember) {
+			return fmt.Errorf("%q changes other members of collection %q than this command", options.Sender, plan.collection.Name)
+		}
+		if plan.addition != nil && !proto.Equal(key.AddedSeat, plan.addition.Seat) {
+			return fmt.Errorf("%q has another manifest of %q; put the latest one in both exchange directories, and let it pass --new-key", options.Sender, options.AddedMember)
 		}
 		if err := cmp.Or(plan.member.CheckKeyEpoch(plan.collection, key.Secret), d.checkUnreserved(plan.collection.Name, key.Secret.KeyEpoch)); err != nil {
 			return fmt.Errorf("%w: repeat this command with --new-key instead of --from", err)
@@ -207,7 +239,7 @@ func (d *Directory) acceptRemovalKey(plan MembershipPlan, options MembershipOpti
 			d.state.AcceptedKeySignatures = map[string][]byte{}
 		}
 		d.state.AcceptedKeySignatures[name] = received.Signature
-		if err := d.approveRemoval(plan, key.Secret); err != nil {
+		if err := d.approveMembershipKey(plan, key.Secret); err != nil {
 			return err
 		}
 		// The messages of other removals need the same message key.
@@ -223,11 +255,17 @@ func (d *Directory) acceptRemovalKey(plan MembershipPlan, options MembershipOpti
 	return os.Remove(path)
 }
 
-func (d *Directory) approveRemoval(plan MembershipPlan, secret *wire.CollectionSecret) error {
-	if err := d.checkRemovalIssued(plan.collection); err != nil && !plan.isApproved() {
+func (d *Directory) approveMembershipKey(plan MembershipPlan, secret *wire.CollectionSecret) (err error) {
+	if err := d.checkMembershipIssued(plan.collection); err != nil && !plan.isApproved() {
 		return err
 	}
-	member, err := plan.member.ApproveRemoval(d.env, plan.change, secret)
+	var member *provision.Member
+	if plan.addition != nil {
+		manifest := d.state.Peers[d.state.Spec.Companies[plan.addition.GetCompany()-1]].Company
+		member, err = plan.member.ApproveAddition(d.env, plan.addition, manifest, secret)
+	} else {
+		member, err = plan.member.ApproveRemoval(d.env, plan.change, secret)
+	}
 	if err == nil {
 		d.releaseConfirmedKeys()
 		d.state.Collections[plan.collection.Name].Agreement = member.GetAgreement(plan.collection.ID)
@@ -236,12 +274,12 @@ func (d *Directory) approveRemoval(plan MembershipPlan, secret *wire.CollectionS
 	return err
 }
 
-// checkRemovalIssued refuses a key rotation that would drop the withheld approval of a removal.
-func (d *Directory) checkRemovalIssued(collection *ledger.Collection) error {
+// checkMembershipIssued refuses a key rotation that would drop the withheld approval of a change of members.
+func (d *Directory) checkMembershipIssued(collection *ledger.Collection) error {
 	c := d.state.Collections[collection.Name]
 	for _, approval := range collection.Approvals {
-		if _, isWithheld := c.WithheldKeys[approval.KeyEpoch]; isWithheld && approval.GetMembership() != nil {
-			return fmt.Errorf("collection %q: finish the removal of its member first, by confirming the executors' states and updating the nodes", collection.Name)
+		if _, isWithheld := c.WithheldKeys[approval.KeyEpoch]; isWithheld && (approval.GetMembership() != nil || approval.GetAddition() != nil) {
+			return fmt.Errorf("collection %q: finish the change of its members first, by confirming the executors' states and updating the nodes", collection.Name)
 		}
 	}
 	return nil

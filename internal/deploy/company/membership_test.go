@@ -15,7 +15,7 @@ import (
 func (c ceremony) removeMembers(company string, options MembershipOptions, names ...string) error {
 	options.Collection, options.OmittedMembers, options.ExchangeDirectory = "all", names, c.exchange
 	return c.runStep(company, func(d *Directory) error {
-		_, err := d.RemoveMembers(options)
+		_, err := d.ChangeMembers(options)
 		return err
 	})
 }

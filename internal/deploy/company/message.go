@@ -115,6 +115,9 @@ func (d *Directory) sendSignatures(exchangeDirectory string, isResend bool) erro
 	for _, peer := range recipients {
 		signatures := map[string][]byte{}
 		for _, collection := range d.state.Spec.ListCollections(peer) {
+			if !collection.HasMember(d.getName()) {
+				continue
+			}
 			descriptor := d.state.Collections[collection.Name].Agreement.Descriptor
 			signature, err := d.signAsAuthority(d.company.Parameters.FrameDescriptor(descriptor.EncodedDescriptor))
 			if err != nil {

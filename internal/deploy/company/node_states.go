@@ -91,7 +91,7 @@ func (d *Directory) storeNodeState(state nodestate.State, directory *ledger.Dire
 	if d.state.NodeStates == nil {
 		d.state.NodeStates = map[uint32]confirmedState{}
 	}
-	state.Collections = collections
+	state.Collections, state.Export = collections, nil
 	d.state.NodeStates[uint32(state.Node)] = confirmedState{state, d.getCertificateGeneration(state.Node), d.env.Now.UTC()}
 }
 

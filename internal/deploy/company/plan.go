@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -67,8 +68,11 @@ func (d *Directory) checkPartnerAddresses() error {
 
 // isPartner reports whether the company has signed a collection with peer. Before the founding, every peer counts.
 func (d *Directory) isPartner(peer string) bool {
-	for _, collection := range d.state.Spec.ListCollections(peer) {
-		if d.state.Collections[collection.Name].isSigned() {
+	isPeer := func(later *wire.LaterMember) bool {
+		return ledger.CompanyID(later.Company) == d.state.Spec.GetCompanyID(peer)
+	}
+	for _, collection := range d.state.Spec.Collections {
+		if c := d.state.Collections[collection.Name]; c.isSigned() && (collection.HasMember(peer) || slices.ContainsFunc(c.Agreement.LaterMembers, isPeer)) {
 			return true
 		}
 	}

@@ -130,13 +130,15 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 		if err := descriptor.UnmarshalVT(signed.EncodedDescriptor); err != nil {
 			return err
 		}
-		collection := provision.Collection{Name: descriptor.Name}
-		for _, seat := range descriptor.Committee {
-			member := directory.FindCompany(ledger.CompanyID(seat.Company)).Name
-			if _, isKnown := d.state.Peers[member]; !isKnown && member != d.getName() {
-				return fmt.Errorf("no manifest of %q, a member of collection %q; run \"cordon company add-peer\"", member, descriptor.Name)
+		recovered := directory.FindCollection(directory.ComputeCollectionID(descriptor.Name))
+		for _, id := range recovered.ListMembers() {
+			if member := directory.FindCompany(id); member != nil && d.getManifest(member.Name).Company == nil {
+				return fmt.Errorf("no manifest of %q, a member of collection %q; run \"cordon company add-peer\"", member.Name, descriptor.Name)
 			}
-			collection.Members = append(collection.Members, member)
+		}
+		collection, err := d.buildSpecEntry(recovered)
+		if err != nil {
+			return err
 		}
 		agreement, err := buildIssuedAgreement(directory.ComputeCollectionID(descriptor.Name), signed, encoded.Approvals)
 		if err != nil {
@@ -145,7 +147,7 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 		collection.IsAbandoned = slices.Contains(encoded.AbandonedCollections, collection.Name) ||
 			slices.ContainsFunc(earlierSpec, func(c provision.Collection) bool { return c.IsAbandoned && c.Name == collection.Name })
 		d.addRecoveredCollection(collection)
-		recovered := directory.FindCollection(directory.ComputeCollectionID(descriptor.Name))
+		agreement.DecodeLaterMembers(recovered, encoded)
 		agreement.Delegations, agreement.Restarts, agreement.LogRetention = recovered.Delegations, recovered.Restarts, recovered.LogRetention
 		adopted := &collectionState{Agreement: agreement, IsAccepted: true}
 		lastKeyEpoch := adopted.getLastKeyEpoch()

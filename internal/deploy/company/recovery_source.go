@@ -47,6 +47,12 @@ func (d *Directory) selectRecoverySource(files []configFile) (*wire.NodeConfig, 
 	d.adoptExecutorManifest(source, selectRole(files, ledger.RoleExecutor))
 	directory := source.Directory
 	for _, file := range files {
+		for _, point := range file.Directory.JoinPoints {
+			// No member has signed a join point, so one node does not suffice.
+			if !slices.ContainsFunc(directory.JoinPoints, func(held *wire.JoinPoint) bool { return proto.Equal(held, point) }) {
+				return nil, fmt.Errorf("%s has joined a collection that the orderers lack; apply their updates first", file.path)
+			}
+		}
 		for _, signed := range file.Directory.Collections {
 			if !slices.ContainsFunc(directory.Collections, func(held *wire.SignedDescriptor) bool { return proto.Equal(held, signed) }) {
 				directory.Collections = append(directory.Collections, signed)

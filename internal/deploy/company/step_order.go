@@ -102,7 +102,7 @@ func (d *Directory) checkFirstQuorums(member *provision.Member, orderer ledger.N
 	company := member.Directory.FindCompany(member.GetID())
 	for _, collection := range member.Directory.Collections {
 		generation := d.state.Collections[collection.Name].UnstartedGeneration
-		if generation == nil || collection.IsAbandoned || !slices.Contains(collection.Committee, orderer.Cluster()) {
+		if generation == nil || collection.IsAbandoned || collection.FindFirstSeat(member.GetID()).Cluster != orderer.Cluster() {
 			continue
 		}
 		replaced := slices.DeleteFunc(member.Parameters.ListOrderers(orderer.Cluster()), func(other ledger.NodeID) bool {

@@ -33,8 +33,8 @@ func (r WithheldRotation) IsConfirmed() bool { return r.AwaitedExecutors == "" }
 // withholdUnissuedKeys must precede the update that issues their shares.
 func (d *Directory) withholdUnissuedKeys() {
 	for _, c := range d.state.Collections {
-		for _, secret := range c.Agreement.RotatedSecrets {
-			if !keyring.HasKey(secret) {
+		for index, secret := range c.Agreement.RotatedSecrets {
+			if isInJoinBlock := index == 0 && c.Agreement.JoinPoint != nil; isInJoinBlock || !keyring.HasKey(secret) {
 				continue
 			}
 			if c.WithheldKeys == nil {

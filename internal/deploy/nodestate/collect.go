@@ -84,7 +84,7 @@ func (s *State) addStatus(status *host.Status, directory *ledger.Directory) {
 	for _, reported := range status.Collections {
 		id := directory.ComputeCollectionID(reported.Name)
 		if index := slices.IndexFunc(s.Collections, func(c Collection) bool { return c.ID == id }); index >= 0 {
-			s.Collections[index].IsStarted, s.Collections[index].Format = reported.Height > 0, reported.Format
+			s.Collections[index].IsStarted, s.Collections[index].Format = reported.Height >= directory.FindCollection(id).GetFirstHeight(), reported.Format
 		}
 	}
 }

@@ -34,6 +34,8 @@ type State struct {
 	// UpdateKey is the public key of an executor's update secret, if it has one.
 	UpdateKey   []byte       `json:"update_key,omitempty"`
 	Collections []Collection `json:"collections"`
+	// Export is set only by WriteExport.
+	Export *Export `json:"export,omitempty"`
 }
 
 // Collection is the state of one collection in the node's configuration.

@@ -41,12 +41,13 @@ func (m *Member) ApproveChange(env Environment, changes ...*wire.Change) (*Membe
 	return m.Join(env, slices.Collect(maps.Values(m.manifests)), agreements)
 }
 
-// ListDependencyChanges returns a change for each strict superset that a collection's descriptor lacks, unless it is approved.
+// ListDependencyChanges returns a change for each strict superset that a collection's descriptor lacks, unless it is approved
+// or lacks a later member of that collection.
 func (m *Member) ListDependencyChanges() (changes []*wire.Change) {
 	for _, collection := range m.Directory.Collections {
 		for _, id := range collection.Supersets {
 			isApproved := slices.ContainsFunc(collection.Approvals, func(approval *ledger.Approval) bool { return approval.AddedDependency == uint64(id) })
-			if _, found := collection.FindDependency(id); !found && !isApproved {
+			if _, found := collection.FindDependency(id); !found && !isApproved && m.hasLaterMembersOf(m.Directory.FindCollection(id), collection) {
 				changes = append(changes, &wire.Change{Collection: uint64(collection.ID), AddedDependency: uint64(id)})
 			}
 		}

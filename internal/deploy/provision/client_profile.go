@@ -132,7 +132,7 @@ func (m *Member) buildProfile(
 func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.Directory {
 	directory := proto.CloneOf(m.encodeDirectory(collections, false))
 	directory.LastRefusedKey, directory.LogRetentions = nil, nil
-	directory.Delegations, directory.Restarts = nil, nil
+	directory.Delegations, directory.Restarts, directory.JoinPoints = nil, nil, nil
 	for _, company := range directory.Companies {
 		company.CertificateGenerations = slices.DeleteFunc(company.CertificateGenerations, func(entry *wire.CertificateGeneration) bool {
 			return ledger.NodeID(entry.Node).Role() != ledger.RoleOrderer
@@ -174,6 +174,7 @@ func (m *Member) listKnownCollections(credentials []*wire.Credential) []*ledger.
 func buildUnscopedCredential(collection *ledger.Collection, isReadable func(ledger.CollectionID) bool) *wire.Credential {
 	// Every submission has its credential, so that should be short. But format 1 ignores the flag.
 	usesFlag := collection.Format != ledger.Format1 || len(collection.Supersets) > maxFormat1ListedDependencies
+	usesFlag = usesFlag && !slices.ContainsFunc(collection.Dependencies, collection.IsForeignDependency)
 	credential := &wire.Credential{Collection: uint64(collection.ID), ReadsDescriptorDependencies: usesFlag}
 	for _, id := range collection.Supersets {
 		if _, isInDescriptor := collection.FindDependency(id); isInDescriptor && !credential.ReadsDescriptorDependencies || !isInDescriptor && isReadable(id) {

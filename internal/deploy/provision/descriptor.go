@@ -121,9 +121,13 @@ func encodeDescriptor(parameters ledger.Parameters, terms Terms, secret []byte) 
 		descriptor.Dependencies = append(descriptor.Dependencies, uint64(parameters.ComputeCollectionID(name)))
 	}
 	slices.Sort(descriptor.Dependencies)
-	for _, root := range terms.GenesisRoots {
-		mac := key.ComputeMAC("genesis", root[:])
-		descriptor.GenesisMacs = append(descriptor.GenesisMacs, mac[:])
-	}
+	descriptor.GenesisMacs = computeGenesisMACs(key, terms.GenesisRoots)
 	return descriptor.MarshalVT()
+}
+
+func computeGenesisMACs(key *seal.CollectionKey, roots []ledger.Hash) (macs [][]byte) {
+	for _, root := range roots {
+		macs = append(macs, new(key.ComputeMAC("genesis", root[:]))[:])
+	}
+	return macs
 }

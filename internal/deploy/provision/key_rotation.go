@@ -43,8 +43,8 @@ func (m *Member) ApproveKeys(env Environment, secrets ...*wire.CollectionSecret)
 	return m.approveKeys(env, nil, secrets)
 }
 
-// approveKeys makes removal, unless it is nil, a part of each rotation.
-func (m *Member) approveKeys(env Environment, removal *ledger.MembershipChange, secrets []*wire.CollectionSecret) (*Member, error) {
+// approveKeys passes each rotation through extendChange, unless that is nil.
+func (m *Member) approveKeys(env Environment, extendChange func(ledger.CollectionID, *wire.Change) *wire.Change, secrets []*wire.CollectionSecret) (*Member, error) {
 	var changes []*wire.Change
 	for _, secret := range secrets {
 		collection := m.Directory.FindCollection(ledger.CollectionID(secret.Collection))
@@ -62,8 +62,8 @@ func (m *Member) approveKeys(env Environment, removal *ledger.MembershipChange, 
 			Collection: secret.Collection, KeyEpoch: secret.KeyEpoch, PublicKey: key.GetPublicKey(),
 			FormatVersion: ledger.Format2.Encode(),
 		}
-		if removal != nil {
-			change = removal.EncodeChange(collection.ID, change)
+		if extendChange != nil {
+			change = extendChange(collection.ID, change)
 		}
 		changes = append(changes, change)
 	}

@@ -22,6 +22,9 @@ type Agreement struct {
 	Restarts []*wire.Restart `json:",omitempty"`
 	// LogRetention is nil unless the company has ever set one.
 	LogRetention *wire.LogRetention `json:",omitempty"`
+	// LaterMembers are oldest first. JoinPoint is nil unless the company itself is one.
+	LaterMembers []*wire.LaterMember `json:",omitempty"`
+	JoinPoint    *wire.JoinPoint     `json:",omitempty"`
 	// IsAbandoned is Collection.IsAbandoned, which the specification stores.
 	IsAbandoned bool `json:"-"`
 	// WithheldKeyEpochs are those of the rotations in Approvals whose signatures no node may get yet.
@@ -61,17 +64,18 @@ func (c *Company) Join(env Environment, manifests []*wire.Company, agreements []
 		if err := descriptor.UnmarshalVT(agreement.Descriptor.GetEncodedDescriptor()); err != nil {
 			return nil, fmt.Errorf("decode descriptor: %w", err)
 		}
-		for _, seat := range descriptor.Committee {
-			if m.manifests[ledger.CompanyID(seat.Company)] != nil {
+		for _, company := range agreement.listPartners(&descriptor) {
+			if m.manifests[ledger.CompanyID(company)] != nil {
 				continue
 			}
-			index := slices.IndexFunc(manifests, func(manifest *wire.Company) bool { return manifest.GetId() == seat.Company })
+			index := slices.IndexFunc(manifests, func(manifest *wire.Company) bool { return manifest.GetId() == company })
 			if index < 0 {
-				return nil, fmt.Errorf("no manifest of company %d, a member of collection %q", seat.Company, descriptor.Name)
+				return nil, fmt.Errorf("no manifest of company %d, a member of collection %q", company, descriptor.Name)
 			}
-			m.manifests[ledger.CompanyID(seat.Company)] = manifests[index]
+			m.manifests[ledger.CompanyID(company)] = manifests[index]
 			encoded.Companies = append(encoded.Companies, manifests[index])
 		}
+		agreement.encodeLaterMembers(encoded)
 		m.agreements[c.Parameters.ComputeCollectionID(descriptor.Name)] = agreement
 		encoded.Collections = append(encoded.Collections, agreement.Descriptor)
 		encoded.Approvals = append(encoded.Approvals, agreement.Approvals...)
@@ -122,6 +126,7 @@ func (m *Member) encodeDirectory(collections []*ledger.Collection, isForOrderer 
 				directory.AbandonedCollections = append(directory.AbandonedCollections, collection.Name)
 			}
 		}
+		m.agreements[collection.ID].encodeLaterMembers(directory)
 		// Only orderers use these, but a lost company directory may have to recover them from an executor.
 		directory.Delegations = append(directory.Delegations, collection.Delegations...)
 		directory.Restarts = append(directory.Restarts, collection.Restarts...)

@@ -9,10 +9,15 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// FindLastMembershipChange returns the last one that the company has approved in collection, or nil.
+// FindLastMembershipChange returns the last one that the company has approved in collection since its last addition, or nil.
 // Each has fewer approvers than the one before, or closes the collection.
 func FindLastMembershipChange(collection *ledger.Collection) (last *ledger.MembershipChange) {
-	for _, change := range collection.ListMembershipChanges() {
+	addition := FindLastAddition(collection)
+	for _, approval := range collection.Approvals {
+		change := approval.GetMembership()
+		if change == nil || !change.Closes && addition != nil && approval.KeyEpoch < addition.KeyEpoch {
+			continue
+		}
 		if last == nil || len(change.Approvers) < len(last.Approvers) || len(change.Approvers) == len(last.Approvers) && change.Closes {
 			last = change
 		}
@@ -23,6 +28,9 @@ func FindLastMembershipChange(collection *ledger.Collection) (last *ledger.Membe
 // ListRemainingMembers returns the companies with which this one shares collection once the log has its approvals, itself included.
 func (m *Member) ListRemainingMembers(collection *ledger.Collection) []ledger.CompanyID {
 	switch last := FindLastMembershipChange(collection); {
+	case last == nil && FindLastAddition(collection) != nil:
+		addition := FindLastAddition(collection).GetAddition()
+		return slices.Sorted(slices.Values(append(slices.Clip(addition.Approvers), addition.GetCompany())))
 	case last == nil:
 		return ledger.NewGenesisHeader(collection).ListOrderingMembers(m.GetID())
 	case last.Closes:
@@ -36,7 +44,7 @@ func (m *Member) ListRemainingMembers(collection *ledger.Collection) []ledger.Co
 // It also omits every company that an earlier change has, which keeps the sets of approvers nested.
 func (m *Member) BuildMembershipChange(collection *ledger.Collection, omitted []ledger.CompanyID, closes bool) (*ledger.MembershipChange, error) {
 	members, last := m.ListRemainingMembers(collection), FindLastMembershipChange(collection)
-	if last != nil {
+	if last != nil && last.Closes {
 		members = last.Approvers
 	}
 	change := &ledger.MembershipChange{Closes: closes}
@@ -74,5 +82,5 @@ func (m *Member) checkDependentsClosed(collection *ledger.Collection, change *le
 
 // ApproveRemoval is ApproveKeys for the key with which the approvers of removal continue the collection.
 func (m *Member) ApproveRemoval(env Environment, removal *ledger.MembershipChange, secret *wire.CollectionSecret) (*Member, error) {
-	return m.approveKeys(env, removal, []*wire.CollectionSecret{secret})
+	return m.approveKeys(env, removal.EncodeChange, []*wire.CollectionSecret{secret})
 }

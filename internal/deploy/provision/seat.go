@@ -19,8 +19,8 @@ func (m *Member) GetSeat(collection *ledger.Collection) *wire.Seat {
 			return &wire.Seat{Shard: seat.Shard, Generation: seat.Generation, Revision: seat.Revision}
 		}
 	}
-	index, _ := collection.FindSeat(m.GetID())
-	return &wire.Seat{Shard: uint32(collection.Committee[index].Shard), Generation: collection.Seats[index].Generation}
+	seat := collection.FindFirstSeat(m.GetID())
+	return &wire.Seat{Shard: uint32(seat.Cluster.Shard), Generation: seat.Generation}
 }
 
 // BuildSeatChange returns the change that seats the current orderers of shard in collection, or nil if it is approved already.

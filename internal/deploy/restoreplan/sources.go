@@ -68,7 +68,7 @@ func (s *source) verifyOrdererReport(directory *ledger.Directory, collection *le
 		}
 		return header, err
 	}
-	if s.tip = ledger.NewGenesisHeader(collection); s.Height > 0 {
+	if s.tip = ledger.NewGenesisHeader(collection); s.Height >= collection.GetFirstHeight() {
 		if s.tip, err = verifyHeader(s.Header, s.Attestations); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ func (s *Snapshot) hideExpired(keys []plan.Key, values []*wire.Value) {
 	for index, value := range values {
 		switch {
 		case keys[index].Space != plan.SpaceExpiring || !value.Exists:
-		case records.IsExpired(value.Data, s.logSeconds):
+		case records.IsExpired(value.Data, s.logSeconds), value.Position <= s.joinPosition && plan.IsStagedKey(keys[index].Name):
 			values[index] = unwrittenValue
 		case s.unexpiredPositions != nil:
 			s.unexpiredPositions[string(keys[index].Name)] = value.Position
@@ -128,7 +128,7 @@ func (l Loader) loadExpiringVersion(name []byte, position, readPosition uint64) 
 // loadWritesOfPosition returns the writes of the block with position, by a binary search of the stored block records.
 func (l Loader) loadWritesOfPosition(position uint64) ([]*wire.RecordWrite, error) {
 	// The height in a request is untrusted, so it does not bound the search.
-	low, high := max(l.Store.GetBase(uint64(l.Collection)).GetHeight(), 1), uint64(math.MaxInt64)
+	low, high := max(l.Store.GetBase(uint64(l.Collection)).GetHeight(), l.FirstHeight, 1), uint64(math.MaxInt64)
 	for low < high {
 		middle := high - (high-low)/2
 		header, found, err := l.loadHeader(middle)

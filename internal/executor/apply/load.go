@@ -44,6 +44,8 @@ type Snapshot struct {
 	isExecuted         bool
 	// earliestPosition is that of the horizon before the block.
 	earliestPosition uint64
+	// joinPosition is that of the last join block. The values that were staged before it are absent, since no export has them.
+	joinPosition uint64
 	// readBytes, if set, is increased by the size of each value that is read.
 	readBytes *int
 }
@@ -57,6 +59,8 @@ func (s *Snapshot) omitsData(key plan.Key) bool {
 type Loader struct {
 	Store      *records.Store
 	Collection ledger.CollectionID
+	// FirstHeight is Collection.GetFirstHeight. LoadOutcome does not need it.
+	FirstHeight uint64
 	// unstored holds, in order, the writes that the store may still lack. No read may name a position before them.
 	unstored []*writeList
 }

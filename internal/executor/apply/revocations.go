@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -73,6 +74,11 @@ func (s *revocationSet) isRevoked(opened *submission.Opened) bool {
 
 // loadThrough extends s through position. It reads storage only after a start or a state transfer.
 func (s *revocationSet) loadThrough(loader Loader, position uint64) error {
+	if s.position == 0 && loader.FirstHeight > 1 {
+		if err := s.loadExported(loader, position); err != nil {
+			return fmt.Errorf("load revocations: %w", err)
+		}
+	}
 	for next := position; next > s.position; {
 		stored, err := loader.loadSystemRecord(revocationKey, next)
 		if err != nil {
@@ -81,15 +87,31 @@ func (s *revocationSet) loadThrough(loader Loader, position uint64) error {
 		if !stored.Exists {
 			break
 		}
-		var revocation wire.Revocation
-		if revocation.UnmarshalVTUnsafe(stored.Data) != nil || len(revocation.ClientIds)%contract.ClientIDSize != 0 ||
-			stored.Position == 0 {
-			return fmt.Errorf("%w: revocation of position %d", kv.ErrCorrupt, stored.Position)
+		if err := s.addStored(stored); err != nil {
+			return err
 		}
-		s.addClients(&revocation)
 		next = stored.Position - 1
 	}
 	s.position = position
+	return nil
+}
+
+// loadExported adds the revocations from before this company joined the collection. See records.Store.ExportRecords.
+func (s *revocationSet) loadExported(loader Loader, position uint64) (addErr error) {
+	start, end := append(slices.Clip(revocationKey), 0), kv.GetPrefixEnd(revocationKey)
+	err := loader.Store.ScanRecords(uint64(loader.Collection), records.NamespaceSystem, start, end, position, func(_ []byte, stored records.Value) bool {
+		addErr = s.addStored(stored)
+		return addErr == nil
+	})
+	return cmp.Or(err, addErr)
+}
+
+func (s *revocationSet) addStored(stored records.Value) error {
+	var revocation wire.Revocation
+	if revocation.UnmarshalVTUnsafe(stored.Data) != nil || len(revocation.ClientIds)%contract.ClientIDSize != 0 || stored.Position == 0 {
+		return fmt.Errorf("%w: revocation of position %d", kv.ErrCorrupt, stored.Position)
+	}
+	s.addClients(&revocation)
 	return nil
 }
 

@@ -13,8 +13,9 @@ import (
 
 // State is what execution keeps between the blocks of one collection. One job at a time may use it and its Run.
 type State struct {
-	loader  Loader
-	cluster ledger.ClusterID
+	loader    Loader
+	directory *ledger.Directory
+	cluster   ledger.ClusterID
 	// registry holds the contracts after registryPosition.
 	registry         *contract.Registry
 	registryPosition uint64
@@ -28,8 +29,8 @@ func NewState(
 	cluster ledger.ClusterID,
 	store *records.Store,
 ) *State {
-	loader := Loader{Store: store, Collection: collection.ID}
-	return &State{loader: loader, cluster: cluster, registry: contract.NewRegistry(directory, collection)}
+	loader := Loader{Store: store, Collection: collection.ID, FirstHeight: collection.GetFirstHeight()}
+	return &State{loader: loader, directory: directory, cluster: cluster, registry: contract.NewRegistry(directory, collection)}
 }
 
 // Answer is the outcome of a transaction that this cluster replies to.
@@ -100,7 +101,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 	header := planned.Header
 	parent := Snapshot{
 		Height: header.Height, Position: header.FirstPosition - 1, Vector: header.GetVector(),
-		Rules: header.GetRules(), logSeconds: header.GetLogSeconds(),
+		Rules: header.GetRules(), logSeconds: header.GetLogSeconds(), joinPosition: header.GetLastAddedMember().GetPosition(),
 	}
 	if err := s.loadThrough(parent.Position); err != nil {
 		return nil, err
@@ -116,6 +117,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 		Restarts:        header.Restarts,
 		LogTimeOffsetNs: header.LogTimeOffsetNs,
 		Registry:        s.registry,
+		AddedMembers:    s.directory.ListAddedMembers(header),
 		RemovedMembers:  header.Membership.GetRemovedMembers(),
 	}}
 	r.reserveMemory()

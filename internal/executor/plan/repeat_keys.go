@@ -28,6 +28,9 @@ func BuildOutcomeKey(opened *submission.Opened, idempotencyKey []byte) []byte {
 	return appendOutcomeKey(nil, opened, idempotencyKey)
 }
 
+// IsOutcomeKey reports whether a key of SpaceExpiring is a result of BuildOutcomeKey.
+func IsOutcomeKey(name []byte) bool { return len(name) == timeGroupBytes+outcomeHashBytes }
+
 func appendOutcomeKey(key []byte, opened *submission.Opened, idempotencyKey []byte) []byte {
 	var buffer [nameHashBytes + ledger.MaxIdempotencyKeyBytes]byte
 	nameHash := opened.GetNameHash()

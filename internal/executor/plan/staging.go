@@ -66,3 +66,6 @@ func (s *Section) declareStagedKeys() {
 		}
 	}
 }
+
+// IsStagedKey reports whether a key of SpaceExpiring is a result of BuildStagedKey.
+func IsStagedKey(name []byte) bool { return len(name) == timeGroupBytes+len(ledger.Hash{}) }

@@ -122,7 +122,7 @@ var errOutcomePruned = errors.New("the outcome precedes the earliest position")
 // loadEarliestPosition uses the horizon as of position, so the result does not depend on how far a dependency has executed.
 func (s *queryStorage) loadEarliestPosition(position uint64) (_ uint64, err error) {
 	s.horizon, err = apply.Loader{Store: s.builder.Store, Collection: s.collection.ID}.LoadHorizon(position)
-	return s.horizon.GetEarliest().GetPosition(), err
+	return max(s.horizon.GetEarliest().GetPosition(), s.collection.GetGenesisPosition()), err
 }
 
 func (s *queryStorage) iterateVersions(namespace records.Namespace, start, end []byte, read func(query.Iterator)) error {

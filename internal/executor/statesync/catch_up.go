@@ -64,7 +64,7 @@ func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 		r.transferCost = &transferCost{logCost: r.estimateMissingCost(c, probe), initialLogBytes: store.MeasureLogBytes(r.scope.getID())}
 		certified := probe.schedule.GetCertified()
 		installedHeight := r.scope.getInstalledHeight()
-		isSmaller := c.Stored.Height == 0 || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
+		isSmaller := c.Stored.Height < r.scope.collection.GetFirstHeight() || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
 		if certified.GetHeight() <= max(c.Stored.Height, installedHeight) || !isSmaller || r.abandonedCount >= maxSnapshotAttempts {
 			r.skipSnapshot(c)
 			return

@@ -85,6 +85,7 @@ func NewVoter(env node.Env, config Config, log Log, stored *wire.StableCheckpoin
 	ordererCount := config.Directory.OrdererCount()
 	v = &Voter{Config: config, env: env, log: log, votes: make([][]vote, ordererCount), isVerifying: make([]bool, ordererCount)}
 	v.timer = env.NewTimer(v.repeatVote)
+	v.stable = v.Directory.FindCollection(v.Collection).GetGenesisCheckpoint()
 	v.stable, err = v.Directory.TrustRetiredKeys().AdvanceCheckpoint(v.Collection, v.Self.Cluster(), v.stable, stored)
 	return v, err
 }

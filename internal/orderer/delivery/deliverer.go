@@ -102,7 +102,7 @@ func New(env node.Env, config Config, log Log) *Deliverer {
 
 // Start resumes the streams, and delivers what is possible.
 func (d *Deliverer) Start() {
-	for height := d.log.GetCommitted().Height + 1; height > 0 && d.senders == nil; {
+	for height := d.log.GetCommitted().Height + 1; height >= d.Collection.GetFirstHeight() && d.senders == nil; {
 		if d.isVoterAt(height) {
 			d.StartVoting()
 		}
@@ -134,7 +134,7 @@ func (d *Deliverer) createSenders() {
 }
 
 func (d *Deliverer) createSender(follower ledger.NodeID) (sender *stream.Sender) {
-	readStored := d.log.NewCatchUpReader(follower.Cluster().Shard, func() { sender.SetRange(1, d.offeredEnd) })
+	readStored := d.log.NewCatchUpReader(follower.Cluster().Shard, func() { sender.SetRange(d.Collection.GetFirstHeight(), d.offeredEnd) })
 	return stream.NewSender(d.env, d.Collection.ID, follower, func(height uint64) *wire.Message {
 		switch {
 		case !d.isVoterAt(height) || height < d.log.GetFirstHeight():
@@ -157,7 +157,7 @@ func (d *Deliverer) extendSenders() {
 	if d.attester.isDirect() {
 		height = max(height, d.attester.attestedHeight)
 	}
-	for height > 0 && !d.isVoterAt(height+1) && !d.isVoterAt(height) {
+	for height >= d.Collection.GetFirstHeight() && !d.isVoterAt(height+1) && !d.isVoterAt(height) {
 		height = d.log.FindCommittee(height).Genesis.Height
 	}
 	d.offeredEnd = max(d.offeredEnd, height+1)

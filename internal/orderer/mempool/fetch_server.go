@@ -83,9 +83,10 @@ func (m *Mempool) findRequestedBatches(
 	}
 	addUncommitted(request.GetOfferedDigests())
 	var committed []*wire.BlockDigests
+	joinHeight := m.log.GetCommitted().FindJoinHeight(requester.Cluster().Company)
 	isRequested := map[ledger.Hash]bool{}
 	for _, block := range request.GetBlocks() {
-		if block.GetHeight() == 0 || block.Height > m.log.GetCommitted().Height {
+		if block.GetHeight() <= joinHeight || block.Height > m.log.GetCommitted().Height {
 			addUncommitted(block.GetDigests())
 			continue
 		}

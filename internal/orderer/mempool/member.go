@@ -168,9 +168,11 @@ func (m *member) hasExpired(batch *ledger.Batch, heldSince time.Time) bool {
 
 // checkBody checks, except for its clients' signatures, a batch that a voter is asked to hold after parent.
 func (m *member) checkBody(batch *ledger.Batch, parent *ledger.Header) error {
-	switch {
+	switch origin := batch.Origin.Cluster().Company; {
 	case m.isRemote(&batch.BatchSummary):
 		return errors.New("batch belongs in a remote section")
+	case !parent.HasMember(origin) && !parent.HasRemoved(origin):
+		return errors.New("batch is from a company that is not added yet")
 	case !batch.IsRecovery && !parent.GetRules().AcceptsSubmissions:
 		return errors.New("batch holds submissions before the format change")
 	case batch.IsRecovery && m.isRemoteCluster(batch.Origin.Cluster()):

@@ -37,7 +37,7 @@ func TestVotedBatchOfLaterEpochSurvivesSeatChanges(t *testing.T) {
 
 	moveSeat := func(seat ledger.ClusterID) {
 		block := v.buildBlock(v.tip, nil)
-		v.committee = consensus.NewCommittee(v.Directory.Parameters, &ledger.Collection{Committee: []ledger.ClusterID{seat}})
+		v.committee = consensus.NewCommittee(v.Directory.Parameters, &ledger.Collection{FirstSeats: []*ledger.Seat{{Cluster: seat}}})
 		v.committee.Genesis, v.leader, v.tip = block.Header, seat.Orderer(2), block.Header
 		signer.NoteCommitted(block)
 	}

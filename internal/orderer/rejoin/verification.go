@@ -158,7 +158,7 @@ func (v verifier) verifyAnchor(encoded *wire.Anchor) (*Anchor, error) {
 	if !block.Header.HasVector() {
 		return nil, fmt.Errorf("block %d is not self-contained", block.Header.Height)
 	}
-	if block.Header.EndsEpoch() || len(encoded.EpochEnds) != int(consensus.GetEpoch(block.Header.Term)) {
+	if block.Header.EndsEpoch() || len(encoded.EpochEnds) != int(consensus.GetEpoch(block.Header.Term)-consensus.GetFirstEpoch(v.collection)) {
 		return nil, fmt.Errorf("block %d ends an epoch, or does not follow %d epochs", block.Header.Height, len(encoded.EpochEnds))
 	}
 	anchor, committee := &Anchor{Block: *block}, consensus.NewCommittee(v.Directory.Parameters, v.collection)

@@ -58,11 +58,11 @@ func NewFrontier(collection *ledger.Collection, log Log) *Frontier {
 	return &Frontier{collection: collection, log: log, usable: ledger.NewGenesisHeader(collection), startHeight: log.GetDelivered().Height}
 }
 
-// getFirstHeight returns the lowest stored block whose vector is known, or 1 if no block is missing.
+// getFirstHeight returns the lowest stored block whose vector is known, and at least 1.
 func (f *Frontier) getFirstHeight() uint64 {
 	first := f.log.GetFirstHeight()
-	if first == 1 {
-		return 1
+	if first == f.collection.GetFirstHeight() {
+		return max(first-1, 1) // The configuration has a join block.
 	}
 	if first != f.firstStoredHeight {
 		storedCount := int(max(f.log.GetDelivered().Height, first) - first)
@@ -102,10 +102,16 @@ func (all Frontiers) getUsable(id ledger.CollectionID) *ledger.Header {
 	return unknownLogHeader
 }
 
+// isForeign is Collection.IsForeignDependency for the collection of header. No block after the join block reads such a dependency.
+func (all Frontiers) isForeign(header *ledger.Header, id ledger.CollectionID) bool {
+	reader := all[ledger.CollectionID(header.Collection)]
+	return reader != nil && reader.collection.IsForeignDependency(id)
+}
+
 // IsUsable reports whether header's vector names only usable blocks.
 func (all Frontiers) IsUsable(header *ledger.Header) bool {
 	for index, id := range header.Dependencies {
-		if height := header.DependencyHeights[index]; height > 0 && height > all.getUsable(id).Height {
+		if height := header.DependencyHeights[index]; height > 0 && height > all.getUsable(id).Height && !all.isForeign(header, id) {
 			return false
 		}
 	}

@@ -25,7 +25,7 @@ func (*independentLog) GetHeader(height uint64) *ledger.Header {
 func TestFreshHeightIsHighestOneUsableForTheBound(t *testing.T) {
 	arrivalsMs, startTime := []int{0, 300, 20_000, 20_400, 20_800, 21_200, 21_600, 22_000, 60_000}, time.Unix(1e9, 0)
 	log := &independentLog{}
-	frontiers := Frontiers{1: {log: log, usable: log.GetHeader(0)}}
+	frontiers := Frontiers{1: {collection: &ledger.Collection{}, log: log, usable: log.GetHeader(0)}}
 	for nowMs := 0; nowMs < 62_000; nowMs += 100 {
 		var expected uint64
 		for index, arrivalMs := range arrivalsMs {

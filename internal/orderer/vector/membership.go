@@ -6,7 +6,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
-// IsClosedTo reports whether a known collection is closed, or one of members has left it. A log that members order then
+// IsClosedTo reports whether a known collection is closed, or lacks one of members. A log that members order then
 // has no further read of it, and raises its entry only as far as closure requires.
 func (all Frontiers) IsClosedTo(id ledger.CollectionID, members []ledger.CompanyID) bool {
 	return all[id] != nil && !all[id].log.IsReadableBy(members)
@@ -24,4 +24,9 @@ func (all Frontiers) listMembers(header *ledger.Header) []ledger.CompanyID {
 
 func (t *progressTable) isSharedWith(peer ledger.NodeID) bool {
 	return slices.Contains(t.log.GetCommittee().Members, peer.Cluster().Company)
+}
+
+// findJoinHeight returns the lowest height at which all of members have the log's state.
+func (f *Frontier) findJoinHeight(members []ledger.CompanyID) uint64 {
+	return f.log.GetCommittee().Genesis.FindJoinHeight(members...)
 }

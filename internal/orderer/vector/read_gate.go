@@ -67,7 +67,8 @@ func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool
 		return ledger.HeightRange{}, new(g.self.Cluster())
 	}
 	own := table.updateOwnAnnouncement(g.env.Now(), false)
-	ownRange := memberRange{ledger.HeightRange{Low: max(read.MinHeight, own.requiredHeight), High: own.usableHeight}, g.self.Cluster()}
+	lowestHeight := max(read.MinHeight, own.requiredHeight, table.findJoinHeight(g.log.GetCommittee().Members))
+	ownRange := memberRange{ledger.HeightRange{Low: lowestHeight, High: own.usableHeight}, g.self.Cluster()}
 	var submitter memberRange
 	members := make([]memberRange, 0, 8)
 	for _, company := range g.log.GetCommittee().Members {
@@ -129,13 +130,13 @@ func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyI
 // canExecuteNamedBlocks reports whether the entries of a dependency's own vector are executable at cluster.
 // If that dependency's quorum can omit a member, it may have ordered a read that has stalled it there.
 func (g *ReadGate) canExecuteNamedBlocks(table *progressTable, cluster ledger.ClusterID, height uint64) bool {
-	if memberCount := len(table.collection.Committee); consensus.CountQuorumClusters(memberCount) == memberCount || height < table.getFirstHeight() {
+	if memberCount := table.collection.CountMembers(); consensus.CountQuorumClusters(memberCount) == memberCount || height < table.getFirstHeight() {
 		return true
 	}
 	header := table.log.GetHeader(height)
 	for index, id := range header.Dependencies {
 		named, namedHeight := g.findTable(id), header.DependencyHeights[index]
-		if namedHeight == 0 {
+		if namedHeight == 0 || named == nil || !named.log.GetDelivered().HasMember(cluster.Company) {
 			continue
 		}
 		if named.updateOwnAnnouncement(g.env.Now(), false); named.findExecutableHeight(cluster) < namedHeight {

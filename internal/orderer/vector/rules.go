@@ -26,7 +26,7 @@ func (all Frontiers) ChooseVector(header *wire.Header, parent *ledger.Header, ch
 		return true
 	}
 	header.DependencyHeights, header.DependencyPositions = slices.Clone(parent.DependencyHeights), slices.Clone(parent.DependencyPositions)
-	builder := &vectorBuilder{frontiers: all, dependencies: parent.Dependencies, header: header}
+	builder := &vectorBuilder{frontiers: all, parent: parent, dependencies: parent.Dependencies, header: header}
 	if change != nil && change.AddedDependency != 0 {
 		builder.dependencies = append(slices.Clip(parent.Dependencies), ledger.CollectionID(change.AddedDependency))
 		header.DependencyHeights, header.DependencyPositions = append(header.DependencyHeights, 0), append(header.DependencyPositions, 0)
@@ -52,6 +52,7 @@ func (all Frontiers) CanAddDependency(parent *ledger.Header, change *ledger.Chan
 
 type vectorBuilder struct {
 	frontiers    Frontiers
+	parent       *ledger.Header
 	dependencies []ledger.CollectionID
 	header       *wire.Header
 	lacksBlock   bool
@@ -71,7 +72,7 @@ func (b *vectorBuilder) setEntry(index int, height uint64) {
 	if height == 0 {
 		return
 	}
-	if b.frontiers.isPruned(b.dependencies[index], height) && height == b.header.DependencyHeights[index] {
+	if b.frontiers.isPruned(b.parent, b.dependencies[index], height) && height == b.header.DependencyHeights[index] {
 		return
 	}
 	frontier := b.frontiers[b.dependencies[index]]
@@ -83,7 +84,7 @@ func (b *vectorBuilder) setEntry(index int, height uint64) {
 	b.header.DependencyHeights[index], b.header.DependencyPositions[index] = height, named.GetLastPosition()
 	for namedIndex, id := range named.Dependencies {
 		namedHeight, ownIndex := named.DependencyHeights[namedIndex], slices.Index(b.dependencies, id)
-		if ownIndex >= 0 && namedHeight > b.header.DependencyHeights[ownIndex] && b.frontiers.isPruned(id, namedHeight) {
+		if ownIndex >= 0 && namedHeight > b.header.DependencyHeights[ownIndex] && b.frontiers.isPruned(b.parent, id, namedHeight) {
 			b.header.DependencyHeights[ownIndex], b.header.DependencyPositions[ownIndex] = namedHeight, named.DependencyPositions[namedIndex]
 		}
 		b.raiseEntry(id, namedHeight)
@@ -105,7 +106,8 @@ func (all Frontiers) CheckVector(header, parent *ledger.Header, reads []ledger.C
 			return fmt.Errorf("block %d reads %s, which is closed to its members", header.Height, all[id].collection.Name)
 		}
 		index, found := header.FindDependency(id)
-		if found && all[id] != nil && header.DependencyHeights[index] < all[id].getRequiredHeight(receivedAt.Add(-FreshnessBound)) {
+		if found && all[id] != nil && (header.DependencyHeights[index] < all[id].getRequiredHeight(receivedAt.Add(-FreshnessBound)) ||
+			header.DependencyHeights[index] < all[id].findJoinHeight(all.listMembers(header))) {
 			return fmt.Errorf("block %d reads a stale position of %s", header.Height, all[id].collection.Name)
 		}
 	}
@@ -141,7 +143,7 @@ func (all Frontiers) checkChangedEntries(header, parent *ledger.Header) (namedHe
 			!hasGrown && height == parent.DependencyHeights[index] && position == parent.DependencyPositions[index] {
 			continue
 		}
-		if all.isPruned(id, height) {
+		if all.isPruned(header, id, height) {
 			prunedIndexes = append(prunedIndexes, index)
 			continue
 		}
@@ -180,9 +182,15 @@ func (all Frontiers) checkChangedEntries(header, parent *ledger.Header) (namedHe
 	return namedHeaders, deferral
 }
 
-// isPruned reports whether the retention may have deleted the block at height, or the base of its vector.
-func (all Frontiers) isPruned(id ledger.CollectionID, height uint64) bool {
-	return height > 0 && all[id] != nil && all[id].log.GetHorizon() > 1 && height < all[id].log.GetHorizon()+ledger.MaxBlocksPerCheckpoint
+// isPruned reports whether this company may lack the block at height of a dependency of reader for good: it was no member
+// then, or the retention may have deleted the block or the base of its vector.
+func (all Frontiers) isPruned(reader *ledger.Header, id ledger.CollectionID, height uint64) bool {
+	target := all[id]
+	if height == 0 || target == nil {
+		return height > 0 && all.isForeign(reader, id)
+	}
+	firstHeight, horizon := target.collection.GetFirstHeight(), target.log.GetHorizon()
+	return height+1 < firstHeight || horizon > firstHeight && height < horizon+ledger.MaxBlocksPerCheckpoint
 }
 
 // holdsBlock reports whether a block of another collection is delivered and stored. It demands an undelivered one.
@@ -202,7 +210,7 @@ func (all Frontiers) holdsBlock(id ledger.CollectionID, height uint64) bool {
 // Executors need their blocks, and what those name in turn, to execute named.
 func (all Frontiers) holdsOmittedEntries(header, named *ledger.Header) bool {
 	for index, id := range named.Dependencies {
-		if _, found := header.FindDependency(id); !found && named.DependencyHeights[index] > all.getUsable(id).Height {
+		if _, found := header.FindDependency(id); !found && named.DependencyHeights[index] > all.getUsable(id).Height && !all.isForeign(named, id) {
 			all.holdsBlock(id, named.DependencyHeights[index])
 			return false
 		}

@@ -24,7 +24,7 @@ const (
 
 const (
 	targetChunkBytes     = 1 << 20
-	maxRecordHeaderBytes = 2 * binary.MaxVarintLen32
+	maxRecordHeaderBytes = 2*binary.MaxVarintLen32 + binary.MaxVarintLen64
 	// chunksPerTable is the number of consecutive chunks that share one table file.
 	chunksPerTable = 16
 )
@@ -71,22 +71,42 @@ func appendChunkHash(list ChunkList, chunk []byte) ChunkList {
 	return append(list, hash[:]...)
 }
 
-func appendRecord(buffer []byte, namespace Namespace, key, value []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(1+len(key))), uint64(len(value)))
-	return append(append(append(buffer, byte(namespace)), key...), value...)
+// positionFlag in the value's length means that a nonzero position follows that length.
+const positionFlag = 2 * MaxGenesisValueBytes
+
+func appendRecord(buffer []byte, record GenesisRecord) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(1+len(record.Key)))
+	if record.Position == 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(len(record.Value)))
+	} else {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(record.Value))|positionFlag), record.Position)
+	}
+	return append(append(append(buffer, byte(record.Namespace)), record.Key...), record.Value...)
+}
+
+// decodeRecordPosition takes a record that has passed decodeRecordHeader.
+func decodeRecordPosition(record []byte) (position uint64) {
+	_, keyLengthBytes := binary.Uvarint(record)
+	if length, lengthBytes := binary.Uvarint(record[keyLengthBytes:]); length&positionFlag != 0 {
+		position, _ = binary.Uvarint(record[keyLengthBytes+lengthBytes:])
+	}
+	return position
 }
 
 // decodeRecordHeader returns the offsets in data at which the first record's
 // qualified key (namespace and key) starts and ends, and at which the record
 // ends. The offsets may exceed len(data). It accepts only minimal varints.
 func decodeRecordHeader(data []byte) (keyStart, keyEnd, recordEnd int, ok bool) {
-	var lengths [2]uint64
-	for index := range lengths {
+	var lengths [3]uint64 // The last one is the position.
+	for index := 0; index < 2 || index == 2 && lengths[1]&positionFlag != 0; index++ {
 		length, size := binary.Uvarint(data[keyStart:])
 		if size <= 0 || size > 1 && data[keyStart+size-1] == 0 {
 			return 0, 0, 0, false
 		}
 		lengths[index], keyStart = length, keyStart+size
+	}
+	if lengths[2] != 0 {
+		lengths[1] &^= positionFlag
 	}
 	if lengths[0] == 0 || lengths[0] > 1+MaxGenesisKeyBytes || lengths[1] > MaxGenesisValueBytes {
 		return 0, 0, 0, false

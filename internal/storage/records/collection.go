@@ -42,6 +42,9 @@ func (v *view) getIndexedEnd() int64 {
 
 // collection is the open files of one collection.
 type collection struct {
+	// hasDeletionDigests is set by UseDeletionDigests.
+	hasDeletionDigests atomic.Bool
+
 	id           uint64
 	store        *Store
 	directory    files.Directory

@@ -103,9 +103,16 @@ const (
 func PruneExpiring(key, data []byte) (pruned []byte, isKept bool) {
 	var outcome wire.Outcome
 	expirySeconds, encoded := CutExpiry(data)
-	if len(key) != OutcomeKeyBytes || outcome.UnmarshalVTUnsafe(encoded) != nil || outcome.IsFence || outcome.Result == nil && outcome.WrittenValues == nil {
+	if len(key) != OutcomeKeyBytes || outcome.UnmarshalVTUnsafe(encoded) != nil || outcome.IsFence {
 		return data, len(key) != StagedKeyBytes
 	}
-	outcome.Result, outcome.WrittenValues = nil, nil
-	return wire.AppendEncoded(AppendExpiry(nil, expirySeconds), &outcome), true
+	return EncodeReducedOutcome(expirySeconds, &outcome), true
+}
+
+// EncodeReducedOutcome returns the data of an outcome record with only what decides whether a later transaction executes.
+func EncodeReducedOutcome(expirySeconds uint64, outcome *wire.Outcome) []byte {
+	return wire.AppendEncoded(AppendExpiry(nil, expirySeconds), &wire.Outcome{
+		TransactionDigest: outcome.TransactionDigest, UnboundDigest: outcome.UnboundDigest,
+		Position: outcome.Position, IsFence: outcome.IsFence, ClaimedShards: outcome.ClaimedShards,
+	})
 }

@@ -67,7 +67,7 @@ func (s *Store) writeSalvagedTable(collection uint64, list ChunkList, firstChunk
 	for index := firstChunk; index < min(firstChunk+chunksPerTable, list.GetChunkCount()); index++ {
 		var chunk []byte
 		err := readChunk(index, func(record GenesisRecord) error {
-			if chunk = appendRecord(chunk, record.Namespace, record.Key, record.Value); len(chunk) > MaxChunkBytes {
+			if chunk = appendRecord(chunk, record); len(chunk) > MaxChunkBytes {
 				return fmt.Errorf("%w: genesis chunk %d exceeds %d bytes", kv.ErrCorrupt, index, MaxChunkBytes)
 			}
 			readable[string(append([]byte{byte(record.Namespace)}, record.Key...))] = append([]byte{tagData}, record.Value...)

@@ -55,10 +55,15 @@ func NewGenesisBuilder(directory string, collection uint64) (*GenesisBuilder, er
 
 // AddRecord copies one record into the genesis. Finish detects duplicate keys.
 func (b *GenesisBuilder) AddRecord(namespace Namespace, key, value []byte) error {
+	return b.AddVersion(GenesisRecord{Namespace: namespace, Key: key, Value: value})
+}
+
+// AddVersion is AddRecord for a record that may have a position.
+func (b *GenesisBuilder) AddVersion(record GenesisRecord) error {
 	if b.closed {
 		return errBuilderClosed
 	}
-	if err := b.filling.addRecord(namespace, key, value); err != nil || b.filling.getSizeBytes() < b.runBytes {
+	if err := b.filling.addRecord(record); err != nil || b.filling.getSizeBytes() < b.runBytes {
 		return err
 	}
 	return b.startSpill()
@@ -102,7 +107,7 @@ func BuildSortedGenesis(directory string, collection uint64, visitRecords func(a
 	return writeArtifact(directory, collection, func(visit recordVisitor) error {
 		var encoder recordEncoder
 		return visitRecords(func(namespace Namespace, key, value []byte) error {
-			return visit(encoder.encodeRecord(namespace, key, value))
+			return visit(encoder.encodeRecord(GenesisRecord{Namespace: namespace, Key: key, Value: value}))
 		})
 	})
 }

@@ -17,7 +17,7 @@ func NewGenesisHasher() *GenesisHasher {
 
 // AddRecord appends a record. Records must ascend by namespace and then by key.
 func (h *GenesisHasher) AddRecord(namespace Namespace, key, value []byte) error {
-	return h.chunker.addRecord(h.encoder.encodeRecord(namespace, key, value))
+	return h.chunker.addRecord(h.encoder.encodeRecord(GenesisRecord{Namespace: namespace, Key: key, Value: value}))
 }
 
 // Finish returns the root. It is called once.
@@ -31,8 +31,9 @@ func (h *GenesisHasher) Finish() (GenesisRoot, error) {
 // recordEncoder reuses one buffer for the arguments of a recordVisitor.
 type recordEncoder struct{ buffer []byte }
 
-func (e *recordEncoder) encodeRecord(namespace Namespace, key, value []byte) (qualifiedKey, record []byte) {
-	e.buffer = appendRecord(e.buffer[:0], namespace, key, value)
+func (e *recordEncoder) encodeRecord(record GenesisRecord) (qualifiedKey, encoded []byte) {
+	key, value := record.Key, record.Value
+	e.buffer = appendRecord(e.buffer[:0], record)
 	keyEnd := len(e.buffer) - len(value)
 	return e.buffer[keyEnd-len(key)-1 : keyEnd], e.buffer
 }

@@ -1,9 +1,11 @@
 package records
 
-// GenesisRecord is one record of a genesis that is small enough to hold in memory.
+// GenesisRecord is one record of a genesis.
 type GenesisRecord struct {
 	Namespace  Namespace
 	Key, Value []byte
+	// Position is that of the record's last write. It is zero except at a member that was added to a running collection.
+	Position uint64
 }
 
 // ComputeGenesisRoot returns the root that a GenesisBuilder computes for
@@ -44,7 +46,7 @@ func (s *Store) InstallGenesisRecords(collection uint64, records []GenesisRecord
 func buildChunks(records []GenesisRecord) (list ChunkList, chunks [][]byte, err error) {
 	var run sortRun
 	for _, record := range records {
-		if err := run.addRecord(record.Namespace, record.Key, record.Value); err != nil {
+		if err := run.addRecord(record); err != nil {
 			return nil, nil, err
 		}
 	}

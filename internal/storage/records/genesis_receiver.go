@@ -119,7 +119,7 @@ func (r *GenesisReceiver) AddSortedRecords(visitRecords func(add func(GenesisRec
 	c.emitChunk = func(chunk []byte) error { return r.AddChunk(c.list.GetChunkCount()-1, chunk) }
 	var encoder recordEncoder
 	err := visitRecords(func(record GenesisRecord) error {
-		return c.addRecord(encoder.encodeRecord(record.Namespace, record.Key, record.Value))
+		return c.addRecord(encoder.encodeRecord(record))
 	})
 	if err != nil {
 		return err

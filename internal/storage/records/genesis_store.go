@@ -92,7 +92,7 @@ func (s *Store) readChunkFrom(tables table.Run, boundsKey []byte, list ChunkList
 		if !isValid || bytes.Compare(entry.Key, bounds.Last) > 0 {
 			break
 		}
-		chunk = appendRecord(chunk, record.Namespace, record.Key, record.Value)
+		chunk = appendRecord(chunk, record)
 		if bytes.Equal(entry.Key, bounds.Last) {
 			break // Damage to the next entry must not fail this chunk.
 		}

@@ -19,7 +19,7 @@ func formatGenesisTableName(collection uint64, chunkIndex int) string {
 	return newGenesisSeries(collection).formatName(uint64(chunkIndex / chunksPerTable))
 }
 
-// writeGenesisTable writes the records of valid chunks to a synced table, as versions at position 0.
+// writeGenesisTable writes the records of valid chunks to a synced table.
 // The table has no filters: they would take memory for every record, and save a read only for an absent one.
 func writeGenesisTable(directory files.Directory, name string, chunks [][]byte) error {
 	return writeTable(directory, name, false, func(writer *table.Writer) error {
@@ -28,6 +28,7 @@ func writeGenesisTable(directory files.Directory, name string, chunks [][]byte) 
 			for len(chunk) > 0 {
 				keyStart, keyEnd, recordEnd, _ := decodeRecordHeader(chunk)
 				entry.Key, entry.Value = chunk[keyStart:keyEnd], append(entry.Value[:1], chunk[keyEnd:recordEnd]...)
+				entry.Version = decodeRecordPosition(chunk)
 				if err := writer.AddEntry(&entry); err != nil {
 					return err
 				}
@@ -57,10 +58,10 @@ func writeTable(directory files.Directory, name string, hasFilters bool, fill fu
 
 // decodeGenesisEntry returns the record of an entry that writeGenesisTable could have written.
 func decodeGenesisEntry(entry *kv.Entry) (record GenesisRecord, isValid bool) {
-	if len(entry.Key) == 0 || entry.Version != 0 || len(entry.Value) == 0 || entry.Value[0] != tagData {
+	if len(entry.Key) == 0 || len(entry.Value) == 0 || entry.Value[0] != tagData {
 		return record, false
 	}
-	return GenesisRecord{Namespace(entry.Key[0]), entry.Key[1:], entry.Value[1:]}, true
+	return GenesisRecord{Namespace(entry.Key[0]), entry.Key[1:], entry.Value[1:], entry.Version}, true
 }
 
 // openCompleteGenesis opens the tables of the collection's genesis, if it is complete.

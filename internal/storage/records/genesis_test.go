@@ -23,7 +23,7 @@ import (
 func generateRecords(count int) []GenesisRecord {
 	var records []GenesisRecord
 	for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(count) {
-		records = append(records, GenesisRecord{Namespace(index % 2), fmt.Appendf(nil, "confidential/{%d}", index/2), bytes.Repeat([]byte{byte(index)}, index%2000)})
+		records = append(records, GenesisRecord{Namespace(index % 2), fmt.Appendf(nil, "confidential/{%d}", index/2), bytes.Repeat([]byte{byte(index)}, index%2000), 0})
 	}
 	return records
 }
@@ -76,7 +76,7 @@ func transferGenesis(t testing.TB, source, target *Store) {
 
 func TestGenesisRootMatchesSpecification(t *testing.T) {
 	chunkHash := sha256.Sum256([]byte("\x02\x01\x00b1" + "\x02\x00\x01a"))
-	root, err := ComputeGenesisRoot([]GenesisRecord{{NamespaceSystem, []byte("a"), nil}, {NamespaceUser, []byte("b"), []byte("1")}})
+	root, err := ComputeGenesisRoot([]GenesisRecord{{NamespaceSystem, []byte("a"), nil, 0}, {NamespaceUser, []byte("b"), []byte("1"), 0}})
 	if expected := sha256.Sum256(append([]byte{0}, chunkHash[:]...)); err != nil || root != expected {
 		t.Errorf("root = %x, %v; expected %x", root, err, expected)
 	}
@@ -117,7 +117,7 @@ func TestEveryInstallationPathYieldsSameGenesis(t *testing.T) {
 func TestBuilderRejectsBadRecords(t *testing.T) {
 	records := generateRecords(500)
 	for _, runBytes := range []int{32 << 10, defaultRunBytes} {
-		_, err := buildArtifact(t, append(records, GenesisRecord{records[0].Namespace, records[0].Key, nil}), runBytes)
+		_, err := buildArtifact(t, append(records, GenesisRecord{records[0].Namespace, records[0].Key, nil, 0}), runBytes)
 		require.ErrorIs(t, err, ErrDuplicateKey)
 		if strings.Contains(err.Error(), "confidential") {
 			t.Errorf("error contains the key: %v", err)
@@ -189,7 +189,7 @@ func TestAlteredGenesisIsReportedAsCorrupt(t *testing.T) {
 // FuzzReceiveChunks gives the receiver arbitrary chunks under a matching root.
 // Whatever it accepts must read back unchanged.
 func FuzzReceiveChunks(f *testing.F) {
-	first, second := appendRecord(nil, 0, []byte("a"), []byte("1")), appendRecord(nil, 1, nil, nil)
+	first, second := appendRecord(nil, GenesisRecord{Key: []byte("a"), Value: []byte("1")}), appendRecord(nil, GenesisRecord{Namespace: 1})
 	f.Add(first, second)
 	f.Add(second, first)
 	f.Add(first, first)

@@ -66,7 +66,7 @@ func (c *chunker) addTable(readTable func(visit func(*kv.Entry) error) error) er
 		if !isValid {
 			return errOtherRecords
 		}
-		return c.addRecord(encoder.encodeRecord(record.Namespace, record.Key, record.Value))
+		return c.addRecord(encoder.encodeRecord(record))
 	})
 	if err != nil {
 		return err

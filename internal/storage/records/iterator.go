@@ -130,7 +130,7 @@ func (v *VersionIterator) SkipKey(maxCount int) (olderCount int, isValid bool) {
 	v.seekKey = append(v.seekKey[:0], v.entry.Key...)
 	for ; olderCount < maxCount; olderCount++ {
 		if omittedCount, found := v.getOmittedCount(); found {
-			olderCount, isValid = olderCount+omittedCount, v.skipVersionsAfter(0)
+			olderCount, isValid = olderCount+omittedCount, v.skipVersionsAfter(v.findGenesisPosition())
 		} else {
 			isValid = v.Next()
 		}

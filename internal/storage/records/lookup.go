@@ -115,7 +115,10 @@ func (r *reader) findVersions(namespace Namespace, keys [][]byte, maxPosition ui
 			l.version = version
 		}
 	}
-	return lookups, r.completeLookups(lookups, maxPosition)
+	if err := r.completeLookups(lookups, maxPosition); err != nil || namespace != NamespaceUser || !r.collection.hasDeletionDigests.Load() {
+		return lookups, err
+	}
+	return lookups, r.findEarlierDeletions(lookups)
 }
 
 // findInTables determines the result of getTableVersion.

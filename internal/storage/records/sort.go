@@ -34,15 +34,16 @@ type sortItem struct {
 	offset          int
 }
 
-func (r *sortRun) addRecord(namespace Namespace, key, value []byte) error {
+func (r *sortRun) addRecord(record GenesisRecord) error {
+	key, value := record.Key, record.Value
 	if len(key) > MaxGenesisKeyBytes || len(value) > MaxGenesisValueBytes {
 		return fmt.Errorf("%w: key of %d bytes (limit %d) with value of %d bytes (limit %d)",
 			ErrGenesisTooLarge, len(key), MaxGenesisKeyBytes, len(value), MaxGenesisValueBytes)
 	}
-	prefix := [16]byte{byte(namespace)}
+	prefix := [16]byte{byte(record.Namespace)}
 	copy(prefix[1:], key)
 	r.items = append(r.items, sortItem{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), len(r.data)})
-	r.data = appendRecord(r.data, namespace, key, value)
+	r.data = appendRecord(r.data, record)
 	return nil
 }
 

@@ -21,9 +21,10 @@ const (
 )
 
 // AddBlockCost returns the cost of the log through the block of format 2 that has header. parentCost is 0 if no earlier
-// block has that format. encodedBytes is the size of the block's writes and events in its record.
+// block has that format, or after the join block of this company.
+// encodedBytes is the size of the block's writes and events in its record.
 func AddBlockCost(parameters ledger.Parameters, parentCost uint64, header *ledger.Header, writeCount, encodedBytes int) uint64 {
-	if parentCost == 0 && header.Height > 1 {
+	if parentCost == 0 && header.Height > 1 && header.GetLastAddedMember() == nil {
 		parentCost = estimateShardBatchBytes(parameters, &header.Header) / format1CostDivisor
 	}
 	return parentCost + uint64(blockCost+entryCost*writeCount+encodedBytes)

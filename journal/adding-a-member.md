@@ -1,0 +1,32 @@
+# Adding a member to a running collection
+
+**Problem.** A company that joined late could not enter `all`. The members had to close it and import its records into a new collection, which lost
+its name, contracts, positions, feeds and idempotency keys.
+
+**Decision.** Like a [removal](membership.md), an addition ends an epoch of the same log. [protocol.md](../docs/protocol.md#adding-a-member) has the rules.
+
+| Option | Result |
+|---|---|
+| A successor collection | Rejected on paper: writes wait while the state is copied, and every profile, contract and feed needs an alias |
+| The new member replays the old log | Rejected on paper: it would get the history |
+| **The join block is the new member's genesis** | Chosen. Its nodes start as for a new collection, at another height and epoch |
+
+## Safety argument
+
+1. **One log.** The old committee commits the join block under the ordinary rules, and the next committee is a function of that block. Its voters check the seats that it lists,
+   so the new member derives the same committee without earlier blocks. It has cast no earlier vote, so its empty voting record is true.
+2. **No overtaking.** An addition applies only if its approvers are exactly the current members. A removal that was approved before it has a lower key epoch, and is void after it.
+3. **One state.** Execution reads records with their positions, deletions, outcomes, revocations and installed or proposed sources. The export has each of those, and an outcome's size,
+   which counts against a block's budget. It omits a result, which only the submitter's own company releases. Staged values are void for all.
+4. **A false state** needs all senders of invitations to lie, or more than g executors at each. It would harm only the new member, whose executors answer only its own clients.
+5. **Confidentiality.** Every earlier ciphertext is under a key that the new member never gets. Archives and batch servers also refuse it everything up to the join block.
+
+## Wrong guesses
+
+- Merges drop expired outcomes, so two exports of the same block differed with their time. Executors now keep the outcomes of a join block for 30 days.
+- `cordon dev change-members` first finished the members' updates before the export. With two members it waited forever, since a restarted orderer needs the third for a quorum.
+
+**Limits.** That pause of a collection of two remains. A seat that votes only after a second change would remove it. The new member's nodes count messages from before their update as misbehavior.
+
+**Tests.** `TestOperationsChangeMembers`, `TestOperationsRehearseAdmission` and `TestRandomMembershipChangesKeepHistoryValid`. A quarter of the random simulator's seeds
+end with up to three additions, removals and closures under load and faults, and compare the exports of all honest executors.
