@@ -1,7 +1,7 @@
 # What a block costs
 
 **Problem.** In v0.2.0, a block of `smoke` cost each cluster about 20 ms of CPU time, whatever it held. The target was a third of that, on half of the cores.
-**It is missed:** the changes below and [the log tail](vote-log.md) give 14.2 ms. The pacer spends that gain on more blocks, so the nodes still use 17 cores.
+**It is missed:** the changes below and [the log tail](vote-log.md) give 13.7 ms. The pacer spends that gain on more blocks, so the nodes still use 17 cores.
 
 ## The roofline
 
@@ -99,7 +99,57 @@ alternating runs of `smoke` on 32 cores, with passing histories. The host withhe
 In the two comparable pairs, deferral saved 1 to 4% of the TCP segments per block and 0 to 2% of the CPU time. It was not kept. Its lower latencies
 are within the spread of these runs, and deserve a repetition on a quiet host.
 
+## Wake-ups, counted
+
+`experiments/blockcost/count.py` gave these averages per block and cluster at b4cd2ba, on `smoke` with 1,200 cluster blocks a second. A lone transaction causes
+exactly one block, so there are no empty or trailing blocks to remove.
+
+| | 4 orderers | 4 filters | 3 executors |
+|---|---|---|---|
+| CPU time, ms | 6.5 | 4.1 | 3.4 |
+| Messages | 44, of which 15.5 votes and 10 deliveries | 31 | 9 |
+| Socket writes | 36 | 20 | 9 |
+| Context switches | 58 | 16 | 22 |
+| Verifying other nodes' Ed25519 signatures, in % of all CPU time | 7.5 | 3.1 | 2.2 |
+| BLS, likewise | | 4.0 | 2.5 |
+| Sockets, TLS and polling, likewise | 14 | 10 | 5 |
+| Disks and their code, likewise | 10 | | 1.5 |
+
+In a private collection alone, 20 of the executors' 27 switches were handoffs to jobs, or the runtime's monitor thread. A sync of an orderer cost about ten: three waits for the disk, and seven for the
+scheduler and the monitor. Pebble writes its log on a goroutine of its own.
+
+The next runs had one company with two shards, at 50 tx/s. Each variant ran beside its baseline on a busy 32-core machine, once, with a passing history.
+
+| Change | Before, after, in ms per block and cluster | Decision |
+|---|---|---|
+| An executor runs one job per round on its loop, and a standby takes over the loop after 1.5 ms | Executors: 4.5, 3.8, with 27 and 16 switches | Kept |
+| The log tail through the kernel's asynchronous I/O | Orderers: 5.8, 5.3 | Rejected. Part of that moves to kernel threads, which the figure omits, and tools that trace or delay `fdatasync` would see no sync |
+| One Go processor; with asynchronous I/O too | 13.1, 11.3; 10.5 | Rejected again. Switching the count with the load would need a notice before every long job |
+| The heap as huge pages, faulted in at the start; faulted in on use | 13.1, 12.4; 20.8, 20.7 | Rejected: 12 GiB for 66 nodes; no gain |
+| A timer slack of 8 ms for the monitor thread, at 200 tx/s | 14.4, 13.9 | Rejected: two blocking calls would then stall a loop for up to 16 ms |
+| No heap ballast, and `GOGC=200` | 13.1, 13.2 | Rejected |
+| Relays for two members at every interval, in one shared collection | 15.6, 14.6 | Rejected. The simulator's separate machines showed a median 2 to 3 ms higher, also when CPU time is plentiful |
+
+On `smoke` and a machine of its own, the first and the last row together gave 14.0, 13.8 and 13.5 ms, against 16.2, 14.1 and 14.2. **We had expected 9%, and got 3%.** Busy nodes already shared those wake-ups.
+
+Two syncs were examined on paper, and stay. Without the one before a finalize vote, a restarted voter could not report until it knew whether its last block was notarized, and
+one silent voter could keep it from learning that. Without the one after a shared commit, a power loss would make a delivered block depend on the partners' votes again.
+
+## Fewer blocks on small shares of a machine
+
+The pacer's cost model assumes two cores for each node, and a node of `smoke` has half of one. `experiments/blockcost/core-share.patch`, against d1e74cf, scales the fixed costs by that
+ratio. These are alternating runs on a quiet 32-core machine, with passing histories. The last two rows are at 8f21a2f.
+
+| Version | Local p50, ms | Cross-cluster p99, ms | Node cores | Cluster blocks/s | CPU per block, ms |
+|---|---|---|---|---|---|
+| v0.2.0 | 81, 70, 59 | 129, 101, 94 | 18.7, 17.3, 17.5 | 977, 987, 1,058 | 19.2, 17.5, 16.6 |
+| Without the patch | 36, 30, 26 | 75, 69, 58 | 16.7, 17.0, 16.3 | 1,203, 1,244, 1,258 | 13.9, 13.7, 12.9 |
+| With it | 28, 27, 27 | 125, 126, 128 | 10.4, 10.2, 9.5 | 564, 573, 570 | 18.5, 17.8, 16.6 |
+
+The two rows imply about 10 ms for each further block, and 4.5 cores for the transactions and timers. **The patch is not kept.** It still misses half of the cores, and it doubles the
+cross-cluster p99 to free cores that nothing else needs. Voters on large machines would also find a leader on a small one slow, since each judges it by its own interval.
+
 ## What would close the gap
 
-These are estimates. Fewer blocks are the only way to half of the cores. Row 0 could share a pairing among
-releases if it waited for them. Asynchronous disk writes from the loop would save about 4%.
+The roofline of 4.5 ms uses the costs of hot loops. A third of v0.2.0's cost would need every node to stay within half again of those, although each runs for 100 µs at a time.
+Removing every handoff reaches 10.5 ms. The rest is the protocol: 65 writes, about 40 verifications and a pairing in each filter of row 0.

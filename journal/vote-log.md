@@ -49,3 +49,9 @@ The pacer spent the gain on more blocks, so the nodes used no fewer cores. Those
 
 An independent model-written review read the code and found no counterexample. It asked whether a salvage could read stale votes. It cannot: it
 opens the store by the same path, which either restores the tail or fails.
+
+## Tests with orderers
+
+`internal/orderer/power_loss_test.go` runs four orderers on this store. Power fails on all of them during each sync of a tail, and every sent vote and
+delivered block must survive. That test fails if a finalize vote precedes its sync. Another flips a bit in the write that preceded a finalize vote, and fails if the store
+takes that for a torn write.
