@@ -19,7 +19,7 @@
 //
 // HeavyNeighbor has no target either. It times light clients beside one with scans or endless contract calls.
 //
-// Backup times the backup commands, and Retention prints an orderer's disk use while it prunes. -history sets the duration of their load.
+// Backup times the backup commands, and Retention prints the nodes' disk use while they prune. -history sets the duration of their load.
 //
 // LargeReplies reports the peak memory of each role while clients read 2 MiB at a time.
 package measure

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -124,5 +127,33 @@ func TestRetryBeforeTheEarliestPositionDoesNotExecuteAgain(t *testing.T) {
 		}
 		c.awaitNotExecuted(sendPayment(), 0, wire.Reason_REASON_HISTORY_PRUNED)
 		c.requireValue(collection, c.findKey(1), "1")
+	})
+}
+
+func TestExecutorWithABaseRecoversFromEachDamagedFile(t *testing.T) {
+	t.Parallel()
+	runSeed(t, 0, newTopology(1, "a"), func(s *scenario) {
+		collection, n := s.FindCollection("a"), s.GetNode(firstCluster.Executor(0))
+		s.startNodes()
+		s.retainVersions(2*time.Second, 1)
+		eraseTip := func() {
+			s.awaitReceipt(s.submitAdd(1, collection, 0))
+			for position, count := s.getTip(collection).GetLastPosition(), 0; s.getErasedPosition(collection) < position; count++ {
+				s.requireTrue(count < 40, "position %d is not erased", position)
+				s.passCheckpoints(collection, 1)
+				s.runFor(time.Second)
+			}
+		}
+		for _, kind := range []string{"index", "values", "snapshot"} {
+			eraseTip()
+			n.Crash(sim.KillProcess)
+			store := n.CopyDisk()
+			damaged, _ := records.FindDamagedFile(files.NewCorruptionError(require.Value(store.GetFiles().List(kind))[0], "test"))
+			s.requireNoError(damaged.Discard(store))
+			s.requireTrue(n.RestoreDisk(store), "%s exceeds the fault bound", n.ID)
+			n.Restart()
+			s.runUntil("readiness without a file of "+kind, func() bool { return n.GetStatus().Ready })
+		}
+		eraseTip()
 	})
 }

@@ -91,6 +91,12 @@ func (f DamagedFile) discardLogEnd(store *Store, batch *kv.Batch) error {
 	if err != nil {
 		return err
 	}
+	if f.kind == kindSnapshot && findBase(history) != nil {
+		// The base has replaced the tables of the genesis.
+		prefix := buildMetadataKey(metadataChunkBounds, f.collection)
+		batch.DeleteRange(prefix, kv.GetPrefixEnd(prefix))
+		batch.Delete(buildMetadataKey(metadataGenesisRoot, f.collection), 0)
+	}
 	// Every earlier segment was synced before the one at logEnd was created.
 	logEnd := f.selectLogEnd(history, names)
 	batch.Delete(buildMetadataKey(metadataManifest, f.collection), 0)
