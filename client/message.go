@@ -20,6 +20,9 @@ import (
 // The interval between two checks of a message that waits for another signer doubles from the first to the second.
 const minMessagePollInterval, maxMessagePollInterval = 25 * time.Millisecond, time.Second
 
+// redeliveryInterval is how often a waiting message is delivered again, so that a destination that has closed meanwhile rejects it.
+const redeliveryInterval = time.Minute
+
 // MessageStatus is how far a message between two collections has got.
 type MessageStatus string
 
@@ -130,8 +133,8 @@ type transfer struct {
 	Message
 	owner       *Client
 	destination *collectionState
-	// isDelivered is set once the destination has this company's attestation.
-	isDelivered bool
+	// deliveredAt is when the destination last got this company's attestation.
+	deliveredAt time.Time
 }
 
 func (t *transfer) complete(ctx context.Context) error {
@@ -161,11 +164,11 @@ func (t *transfer) advance(ctx context.Context) error {
 	}
 	isOpen := bytes.Equal(sent.record.Id, id)
 	delivery := &wire.MessageDelivery{Address: destination.GetAddress(), Nonce: sent.record.Nonce, Data: sent.record.Data, Attestation: sent.attestation}
-	if isOpen && !t.isDelivered {
+	if isOpen && time.Since(t.deliveredAt) > redeliveryInterval {
 		if _, err := c.submitDelivery(ctx, destination, delivery); err != nil {
 			return err
 		}
-		t.isDelivered = true
+		t.deliveredAt = time.Now()
 	}
 	received, err := c.readMessageRecord(ctx, destination.target, channel.BuildInboxKey(id))
 	switch {
@@ -180,7 +183,11 @@ func (t *transfer) advance(ctx context.Context) error {
 	verdict := received.record.Verdict
 	if isOpen && *channel.SelectVerdictSigners(sent.record, verdict)&source.GetSignerBit(c.GetCompany()) == 0 {
 		delivery.Address, delivery.Name, delivery.Verdict, delivery.Attestation = source.GetAddress(), t.Name, verdict, received.attestation
-		if sent.record, err = c.submitDelivery(ctx, source, delivery); err != nil {
+		sent.record, err = c.submitDelivery(ctx, source, delivery)
+		if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Receipt.Reason == ReasonCollectionClosed &&
+			verdict == wire.MessageVerdict_MESSAGE_VERDICT_ACCEPTED {
+			sent.record = &wire.MessageRecord{} // The source can never record the verdict, and has nothing to refund.
+		} else if err != nil {
 			t.WaitingFor = nil
 			return err
 		}

@@ -71,4 +71,15 @@ receiver's private collection can read the shared one.
 
 After a restart, a contract version from before it can neither send nor deliver. Only a private collection restarts, so the company that accepted the loss is the channel's only signer, and its new approval says that it has reconciled both ends.
 
-A closed destination does not attest a rejection for a message that it lacks. Members can close separately, so a delivery in flight may have applied in another member's copy, and the refund would then double the lot. The source's members decide instead.
+| A message to a closed destination | Verdict |
+|---|---|
+| It stays open (the first version) | Each closure then needs a contract upgrade at every source |
+| A query attests the absence of a record | An attestation names no collection, so any closed collection of a signer could reject a message to an open one |
+| **The delivery executes, and writes only a rejection** (chosen) | The installed line binds it to its collection, and step 2 of the argument holds unchanged |
+
+Members can close separately, so the rejection needs `Membership.closed_for_all`: the omitted members are no majority. They can then neither order blocks nor remove the closers, so no copy accepts writes,
+and every finalized block is in the closers' log. An omitted member's copy can differ only in a block that was in flight. If that member is a signer, the verdicts differ and nothing is refunded.
+Otherwise its read-only copy shows a lot that was refunded, as it may show any write in flight.
+
+**A removed signer.** The other end cannot learn of a removal from the remaining signers: a dishonest one could then declare the honest one removed, and invent messages alone.
+The removed signer gains nothing, since every message still needs all signers. A sole signer's word was always enough.

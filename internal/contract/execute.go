@@ -31,6 +31,8 @@ type Environment struct {
 	TimestampNs int64
 	// Vector holds the positions at which the transaction reads its dependencies.
 	Vector ledger.Vector
+	// RejectsMessages is set once the collection is closed for all members. No handler runs then.
+	RejectsMessages bool
 	// Restarts are those of the transaction's block. A dependency is shared, and so has none.
 	Restarts ledger.Restarts
 	// LogTimeOffsetNs is the block's log time minus TimestampNs.

@@ -74,6 +74,11 @@ func parseDelivery(call *wire.Call, program *script.Program) (*delivery, error) 
 	return d, nil
 }
 
+// HasOnlyDeliveries reports whether t has operations, and each is a delivery.
+func (t *Transaction) HasOnlyDeliveries() bool {
+	return t.hasCall && !slices.ContainsFunc(t.operations, func(o *wire.Operation) bool { return o.GetCall().GetFunction() != DeliveryFunction })
+}
+
 // listRecordKeys returns the keys that follow the handler's.
 func (d *delivery) listRecordKeys() [][]byte {
 	return [][]byte{d.recordKey, channel.BuildGenerationKey(ledger.CompanyID(d.Attestation.GetCompany()), d.Attestation.GetShard())}
@@ -222,7 +227,11 @@ func (e *execution) verifyDelivery(d *delivery, releaseKey []byte) *wire.Result 
 type handlerFunc func() (*script.Error, *wire.Result)
 
 func (e *execution) receiveMessage(d *delivery, signerBit uint64, reference uint16, record *wire.MessageRecord, runHandler handlerFunc) *wire.Result {
-	if record.Signers&signerBit != 0 {
+	if e.RejectsMessages && record.Verdict == undecided {
+		record.Id, record.Verdict, record.RejectionReason = d.messageID, rejected, "the collection is closed"
+		e.writeMessageRecord(reference, record)
+	}
+	if record.Verdict != undecided || record.Signers&signerBit != 0 {
 		return nil
 	}
 	record.Id, record.Signers = d.messageID, record.Signers|signerBit
@@ -243,6 +252,9 @@ func (e *execution) settleMessage(d *delivery, signerBit uint64, reference uint1
 	signers := channel.SelectVerdictSigners(record, d.Verdict)
 	if !bytes.Equal(record.Id, d.messageID) || *signers&signerBit != 0 {
 		return nil
+	}
+	if e.RejectsMessages {
+		return buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, "")
 	}
 	if *signers |= signerBit; len(d.end.ListMissingSigners(*signers)) > 0 {
 		e.writeMessageRecord(reference, record)

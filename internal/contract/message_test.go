@@ -369,3 +369,16 @@ func TestRemovedSignerStopsNewMessagesOnly(t *testing.T) {
 	source.deliver(message, rejected, 1)
 	source.requireBalance("0")
 }
+
+func TestClosedCollectionRejectsOnlyUndecidedMessages(t *testing.T) {
+	for signerCount, expected := range []wire.MessageVerdict{rejected, rejected, accepted} {
+		source, destination := newChannelEnds(t)
+		message := source.sendAmount(5)
+		destination.deliver(message, undecided, []uint32{1, 2}[:signerCount]...)
+		source.env.RejectsMessages, destination.env.RejectsMessages = true, true
+		destination.deliver(message, undecided, 1, 2)
+		destination.requireVerdict(message, expected)
+		destination.requireBalance(map[wire.MessageVerdict]string{accepted: "5"}[expected])
+		requirePrefix(t, source.submit(1, source.buildDelivery(1, message, expected)), "REASON_COLLECTION_CLOSED")
+	}
+}

@@ -127,7 +127,7 @@ func deriveMembership(parent *Header, change *Change) *wire.Membership {
 			Company: addition.Seat.Company, KeyEpoch: change.KeyEpoch, Height: parent.Height + 1, Position: parent.GetLastPosition(),
 		})
 	case m.Closes:
-		derived.Closed = true
+		derived.Closed, derived.ClosedForAll = true, 2*len(m.Approvers) >= len(parent.ListMembers())
 	default:
 		derived.RemovedMembers = encodeCompanies(slices.DeleteFunc(parent.listSeatOwners(), m.HasApprover))
 		slices.Sort(derived.RemovedMembers)

@@ -43,3 +43,17 @@ func TestChangeOfFormat2HasNoMembership(t *testing.T) {
 		t.Error("the change closes the collection")
 	}
 }
+
+func TestClosureByMinorityLeavesOtherCopiesOpen(t *testing.T) {
+	f := getFixture()
+	for approverCount := 1; approverCount <= len(f.shared.Committee); approverCount++ {
+		closure := &ledger.MembershipChange{Closes: true}
+		for _, seat := range f.shared.Committee[:approverCount] {
+			closure.Approvers = append(closure.Approvers, seat.Company)
+		}
+		closed := f.buildEmptyChild(ledger.NewGenesisHeader(f.shared), 0, f.signChange(closure.EncodeChange(f.shared.ID, nil), closure.Approvers...))
+		if canContinue := len(f.shared.Committee)-approverCount > approverCount; closed.Membership.ClosedForAll == canContinue {
+			t.Errorf("a closure by %d members has ClosedForAll %t", approverCount, canContinue)
+		}
+	}
+}

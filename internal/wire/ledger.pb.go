@@ -777,7 +777,9 @@ type Membership struct {
 	// Each member continues the log by itself, and only to answer reads.
 	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Oldest first. Their seats follow the descriptor's in Header.seat_versions.
-	AddedMembers  []*AddedMember `protobuf:"bytes,3,rep,name=added_members,json=addedMembers,proto3" json:"added_members,omitempty"`
+	AddedMembers []*AddedMember `protobuf:"bytes,3,rep,name=added_members,json=addedMembers,proto3" json:"added_members,omitempty"`
+	// The members that the closure omits are no majority, so no other copy of the log can accept writes either.
+	ClosedForAll  bool `protobuf:"varint,4,opt,name=closed_for_all,json=closedForAll,proto3" json:"closed_for_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,13 @@ func (x *Membership) GetAddedMembers() []*AddedMember {
 		return x.AddedMembers
 	}
 	return nil
+}
+
+func (x *Membership) GetClosedForAll() bool {
+	if x != nil {
+		return x.ClosedForAll
+	}
+	return false
 }
 
 // AddedMember describes a join block: the one that added a company to a collection.
@@ -1995,12 +2004,13 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\rencoded_seats\x18  \x03(\fR\fencodedSeats\x129\n" +
 	"\fvector_delta\x18& \x01(\v2\x16.cordon.v1.VectorDeltaR\vvectorDelta\x12.\n" +
 	"\brestarts\x18' \x03(\v2\x12.cordon.v1.RestartR\brestarts\x12H\n" +
-	"\x11version_retention\x18\" \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\"\x8a\x01\n" +
+	"\x11version_retention\x18\" \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\"\xb0\x01\n" +
 	"\n" +
 	"Membership\x12'\n" +
 	"\x0fremoved_members\x18\x01 \x03(\rR\x0eremovedMembers\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12;\n" +
-	"\radded_members\x18\x03 \x03(\v2\x16.cordon.v1.AddedMemberR\faddedMembers\"x\n" +
+	"\radded_members\x18\x03 \x03(\v2\x16.cordon.v1.AddedMemberR\faddedMembers\x12$\n" +
+	"\x0eclosed_for_all\x18\x04 \x01(\bR\fclosedForAll\"x\n" +
 	"\vAddedMember\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x16\n" +

@@ -28,7 +28,7 @@ func shipLot(t *testing.T, d *harness.Deployment) (maker, supplier *client.Clien
 	}))
 }
 
-func TestKnownBugMessageToClosedCollectionIsNotRefunded(t *testing.T) {
+func TestMessageToClosedCollectionIsRefunded(t *testing.T) {
 	c := startConsortium(t, twoCompanies)
 	c.load.FinishAndCheck()
 	maker, _, receipt := shipLot(t, c.Deployment)
@@ -41,8 +41,17 @@ func TestKnownBugMessageToClosedCollectionIsNotRefunded(t *testing.T) {
 		}
 		return err
 	})
-	_, err := maker.DeliverMessages(t.Context(), receipt)
-	require.ExpectFailure(t, err, "is pending.*collection_closed")
+	for range 2 {
+		if message := require.Value(maker.DeliverMessages(t.Context(), receipt))[0]; message.Status != client.MessageRejected || !strings.Contains(message.Reason, "closed") {
+			t.Errorf("got %+v, expected a rejection by the closed collection", message)
+		}
+	}
+	for collection, expected := range map[string]bool{"maker": true, "maker+supplier": false} {
+		lot := require.Value(maker.GetAt(t.Context(), client.Query{Collection: collection}, "held/1")).Values[0].Data
+		if strings.Contains(string(lot), "here") != expected {
+			t.Errorf("%s has the lot as %q, expected here: %t", collection, lot, expected)
+		}
+	}
 }
 
 func checkRelayedTransfer(t *testing.T, d *harness.Deployment) {

@@ -114,6 +114,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 		Rules:           parent.Rules,
 		TimestampNs:     header.TimestampNs,
 		Vector:          parent.Vector,
+		RejectsMessages: header.Membership.GetClosedForAll(),
 		Restarts:        header.Restarts,
 		LogTimeOffsetNs: header.LogTimeOffsetNs,
 		Registry:        s.registry,

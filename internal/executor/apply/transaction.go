@@ -85,7 +85,7 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	}
 	var effect contract.Effect
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
-	case r.Block.Header.IsClosed() && !t.Body.IsReadOnly():
+	case r.Block.Header.IsClosed() && !t.Body.IsReadOnly() && (!r.environment.RejectsMessages || !t.Body.HasOnlyDeliveries()):
 		effect.Result = buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED)
 	case t.Body.HasPurge && !r.canPurge(t):
 		effect.Result = buildRefusal(wire.Reason_REASON_PURGE_NOT_APPROVED)
