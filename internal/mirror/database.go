@@ -32,7 +32,9 @@ const maxStatementRows = 256
 
 // Database is an open SQLite or PostgreSQL database with the mirror's tables. One goroutine uses it at a time.
 type Database struct {
-	connections  *sql.DB
+	connections *sql.DB
+	// checkpointer is nil for PostgreSQL. It waits only briefly for readers, so that a long report cannot stall the mirror.
+	checkpointer *sql.DB
 	isPostgreSQL bool
 	statements   map[statementKey]*sql.Stmt
 	// isLogClean is false while SQLite's files may hold a purged value, as they may after a kill.
@@ -58,7 +60,7 @@ func OpenDatabase(ctx context.Context, location string) (d *Database, err error)
 	case isURL:
 		err = fmt.Errorf("the scheme %.16q is unknown, expected a postgres:// URL or the path of an SQLite file", scheme)
 	default:
-		d.connections, err = openSQLite(location)
+		err = d.openSQLite(location)
 	}
 	if err != nil {
 		return nil, err
@@ -69,33 +71,43 @@ func OpenDatabase(ctx context.Context, location string) (d *Database, err error)
 	return d, nil
 }
 
-func openSQLite(path string) (*sql.DB, error) {
+func (d *Database) openSQLite(path string) error {
 	// SQLite would let everyone read a new file. Its journal gets this one's mode.
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if path, err = filepath.Abs(path); errors.Join(err, file.Close()) != nil {
-		return nil, fmt.Errorf("open %s: %w", file.Name(), err)
+	path, err = filepath.Abs(path)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("open %s: %w", file.Name(), err)
 	}
 	// A power loss can then undo the last SQL transactions, with their progress.
 	const settings = "_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)&_pragma=synchronous(NORMAL)&_pragma=cache_size(-65536)" +
 		"&_pragma=secure_delete(ON)&_txlock=immediate"
-	return sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: settings}).String())
+	if d.connections, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: settings}).String()); err == nil {
+		d.checkpointer, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: "_pragma=busy_timeout(100)"}).String())
+	}
+	return err
 }
 
 // truncateLog removes purged values from SQLite's files. If a long read prevents that, the next batch tries again.
-func (d *Database) truncateLog(ctx context.Context) (err error) {
-	var isBusy bool
-	if !d.isPostgreSQL {
-		err = d.connections.QueryRowContext(ctx, "PRAGMA wal_checkpoint(TRUNCATE)").Scan(&isBusy, new(int), new(int))
+func (d *Database) truncateLog(ctx context.Context) error {
+	if d.checkpointer == nil {
+		return nil
 	}
+	var isBusy bool
+	err := d.checkpointer.QueryRowContext(ctx, "PRAGMA wal_checkpoint(TRUNCATE)").Scan(&isBusy, new(int), new(int))
 	d.isLogClean = err == nil && !isBusy
 	return err
 }
 
 // Close closes the connections.
-func (d *Database) Close() error { return d.connections.Close() }
+func (d *Database) Close() (err error) {
+	if d.checkpointer != nil {
+		err = d.checkpointer.Close()
+	}
+	return errors.Join(err, d.connections.Close())
+}
 
 // executeForRows executes template, whose %s stands for a list of rows, with arguments that have columnCount for each row.
 func (d *Database) executeForRows(ctx context.Context, transaction *sql.Tx, template string, columnCount int, arguments []any) error {

@@ -39,6 +39,14 @@ type Source struct {
 
 // Run copies source to d until an error, the end of ctx or source.Query.At. It calls onFollowing once the snapshot is complete.
 func (d *Database) Run(ctx context.Context, source Source, onFollowing func(position uint64)) error {
+	err := d.copyAndFollow(ctx, source, onFollowing)
+	if errors.Is(err, client.ErrHistoryPruned) || errors.Is(err, client.ErrPositionLost) {
+		return fmt.Errorf("%w; the mirror cannot continue from there, and may have missed purges, so delete the collection's rows from its five tables", err)
+	}
+	return err
+}
+
+func (d *Database) copyAndFollow(ctx context.Context, source Source, onFollowing func(position uint64)) error {
 	current, err := d.loadProgress(ctx, source)
 	for err == nil && current.snapshotCursor.Valid {
 		current, err = d.copySnapshotPage(ctx, source, current)

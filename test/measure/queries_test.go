@@ -71,6 +71,10 @@ func BenchmarkQueries(b *testing.B) {
 	e.timeQuery("history", smallItemCount, "history counter/small", func() int { return countItems(ledger.GetHistory(ctx, query, "counter/small")) })
 	e.timeQuery("watch", smallItemCount, fmt.Sprint("watch --after 0 --until ", smallEnd), func() int { return countItems(ledger.Watch(ctx, smallFeed, "", 0)) })
 	e.timeQuery("scan", *queryKeyCount, "scan balance/", func() int { return countItems(ledger.Scan(ctx, query, "balance/")) })
+	reversed := query
+	reversed.IsReversed = true
+	e.timeQuery("scan --reverse", smallItemCount, "scan small/ --reverse", func() int { return countItems(ledger.Scan(ctx, reversed, "small/")) })
+	e.timeQuery("scan --reverse", *queryKeyCount, "scan balance/ --reverse", func() int { return countItems(ledger.Scan(ctx, reversed, "balance/")) })
 	e.timeQuery("history", *queryVersionCount, "history counter/large", func() int { return countItems(ledger.GetHistory(ctx, query, "counter/large")) })
 	e.timeQuery("watch", *queryVersionCount, fmt.Sprint("watch --after ", smallEnd, " --until ", largeEnd), func() int {
 		return countItems(ledger.Watch(ctx, largeFeed, "", smallEnd))

@@ -56,9 +56,11 @@ func TestMirror(t *testing.T) {
 	if _, err := os.Stat(unusedPath); invalid == nil || err == nil {
 		t.Errorf("a mirror with an invalid query succeeded or created its database")
 	}
+	purgerPath := s.issuePurger(t)
 	s.KillNodes(s.FindNode("a-s0-executor0"), s.FindNode("a-s1-orderer1"))
 	for _, driver := range []string{"sqlite", "pgx"} {
 		t.Run(driver, func(t *testing.T) { s.testMirrorResumesExactly(t, driver) })
+		t.Run(driver+" purge", func(t *testing.T) { s.testMirrorAppliesPurges(t, driver, purgerPath) })
 	}
 }
 
