@@ -35,6 +35,9 @@ func TestUserCannotExceedItsCredential(t *testing.T) {
 	messageScan := require.Value(contract.Parse(wire.Encode(&wire.Transaction{
 		IdempotencyKey: []byte("k"), Inspection: &wire.Inspection{}, Query: &wire.Query{Kind: &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: []byte("mo")}}},
 	})))
+	sending := require.Value(contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte("k"), Operations: []*wire.Operation{{Kind: &wire.Operation_Call{
+		Call: &wire.Call{Contract: "c", Version: 1, Function: "f", Arguments: []byte("0"), Keys: [][]byte{[]byte("mo1")}, Collections: []uint64{2}, Written: []bool{true}},
+	}}}})))
 	grant := func(prefix string) []*wire.Grant { return []*wire.Grant{{Prefix: []byte(prefix), AllowsWrites: true}} }
 	addUser := func(name, role, prefix string) func([]byte) []byte {
 		return func(signature []byte) []byte {
@@ -60,6 +63,8 @@ func TestUserCannotExceedItsCredential(t *testing.T) {
 		"no delegation":            {&wire.Permissions{FurtherRoles: []string{"doctor"}}, addUser("ana", "clerk", ""), write, unauthorized},
 		"the client's approval":    {delegation, keep, approval, admitted},
 		"a user's approval":        {delegation, addUser("ana", "clerk", ""), approval, unauthorized},
+		"sending, with a prefix":   {limited, keep, sending, admitted},
+		"sending, as a reader":     {&wire.Permissions{HasPrefixLimit: true, Grants: []*wire.Grant{{}}}, keep, sending, unauthorized},
 		"messages, with all keys":  {delegation, addUser("ana", "clerk", ""), messageScan, admitted},
 		"messages, with prefix m":  {delegation, addUser("ana", "clerk", "m"), messageScan, unauthorized},
 	} {

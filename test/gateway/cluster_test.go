@@ -69,6 +69,7 @@ func (c *consortium) testRecords(t *testing.T) {
 	}
 	c.maker.putRecord(t, "all", "binary/\xff", "\xfe")
 	c.maker.expect(t, 200, `[{"key_base64":"YmluYXJ5L/8=","exists":true,"value_base64":"/g=="`, "GET all/records?prefix=binary/", "")
+	c.maker.expect(t, 403, "role purger", "DELETE all/history?key=binary/a", "")
 	c.maker.putRecord(t, "all", "binary/a", "lower")
 	c.maker.expect(t, 200, `[{"key_base64":"YmluYXJ5L/8="`, "GET all/records?prefix=binary/&reverse=true", "")
 	c.maker.expect(t, 200, `"values":[{"exists":false,"position":0},{"exists":true,"value_base64":"/g=="`, "GET all/values?key=none&key=binary/%FF", "")

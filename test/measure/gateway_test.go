@@ -82,6 +82,11 @@ func (e *gatewayExperiment) timeQueries() {
 	const scan, history = "records?prefix=balance/", "history?key=counter/large"
 	compareTimes(e.b, "scan", *queryKeyCount, func() int { return countItems(ledger.Scan(ctx, query, "balance/")) },
 		e.countInResponse(http.MethodGet, scan, "", record, linesContentType), e.countInPages(scan+"&limit=100000", record))
+	reversed := query
+	reversed.IsReversed = true
+	compareTimes(e.b, "reverse scan", smallItemCount, func() int { return countItems(ledger.Scan(ctx, reversed, "small/")) }, e.countInPages("records?prefix=small/&reverse=true", record))
+	compareTimes(e.b, "reverse scan", *queryKeyCount, func() int { return countItems(ledger.Scan(ctx, reversed, "balance/")) },
+		e.countInResponse(http.MethodGet, scan+"&reverse=true", "", record, linesContentType), e.countInPages(scan+"&reverse=true&limit=100000", record))
 	compareTimes(e.b, "history", *queryVersionCount, func() int { return countItems(ledger.GetHistory(ctx, query, "counter/large")) },
 		e.countInResponse(http.MethodGet, history, "", record, linesContentType), e.countInPages(history+"&limit=100000", record))
 	compareTimes(e.b, "feed", *queryVersionCount, func() int { return countItems(ledger.Watch(ctx, largeFeed, "", smallEnd)) },

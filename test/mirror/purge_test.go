@@ -44,7 +44,7 @@ func (s *source) testMirrorAppliesPurges(t *testing.T, driver, purgerPath string
 		return fmt.Sprint(require.Value(s.ledger.Submit(t.Context(), client.Transaction{Collection: collection, Operations: operations})).ID.Position)
 	}
 	writeWithEvent := func(key, value string) string {
-		return submit(client.Put(prefix+key, []byte(value)), client.Call("events", "announce", value))
+		return submit(client.Put(prefix+key, []byte(value)), client.Call("events", "announce", strings.ToValidUTF8(value, "")))
 	}
 	runMirror := func(position string) string {
 		s.startMirror(t, location, "--prefix", prefix, "--until", position).WaitForSuccess()

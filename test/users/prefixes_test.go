@@ -117,4 +117,9 @@ func TestPrefixScopes(t *testing.T) {
 	if execution := require.Value(clerk.GetOutcome(c.ctx, private, "billed")).Executions[0]; execution.Status != client.StatusApplied || len(execution.Values)+len(execution.Events) > 0 {
 		t.Errorf("the outcome is %+v, expected only its status", execution)
 	}
+	requireContains(t, c.submit(harness.OpenClient(t, c.issueProfile(t, "--name buyer")), private, "copied", client.Copy(shared, "price/1", "quote")), "secret")
+	buyer := harness.OpenClient(t, c.issueProfile(t, "--name buyer --write hospital: --read hospital+maker:lot/"))
+	if execution := require.Value(buyer.GetOutcome(c.ctx, private, "copied")).Executions[0]; execution.Status != client.StatusApplied || len(execution.Values) > 0 {
+		t.Errorf("the outcome of a dependency read is %+v, expected only its status", execution)
+	}
 }
