@@ -81,7 +81,7 @@ func TestRemovedMemberGetsNoLaterKey(t *testing.T) {
 		return err
 	}
 	c.requireNoError(c.writeUpdates("first"))
-	c.requireError(c.runStep("a", rotateKey), "finish the removal")
+	c.requireError(c.runStep("a", rotateKey), "finish the change")
 	c.runSteps("bc", rotateKey)
 	if messages := listMessagesToRemoved(); !slices.Equal(messages, earlierMessages) {
 		t.Errorf("c has the messages %q", messages)

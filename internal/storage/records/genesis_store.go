@@ -87,7 +87,7 @@ func (s *Store) readChunkFrom(tables table.Run, boundsKey []byte, list ChunkList
 		return nil, err
 	}
 	chunk, iterator := make([]byte, 0, targetChunkBytes+4096), tables.NewIterator()
-	for entry := iterator.Seek(bounds.First, 0); entry != nil && len(chunk) <= MaxChunkBytes; entry = iterator.Next() {
+	for entry := iterator.Seek(bounds.First, kv.LatestVersion); entry != nil && len(chunk) <= MaxChunkBytes; entry = iterator.Next() {
 		record, isValid := decodeGenesisEntry(entry)
 		if !isValid || bytes.Compare(entry.Key, bounds.Last) > 0 {
 			break
