@@ -28,7 +28,7 @@ func (c *consortium) exportState(company, member string) (paths []string) {
 	return paths
 }
 
-// The rival is switched off after its approval, so the hospital joins without it and is then part of every quorum.
+// The hospital joins without an invitation of the rival. Once that is switched off, every quorum needs the hospital.
 func testAddition(t *testing.T) {
 	topology, founders := twoCompanies, []string{"maker", "supplier", "rival"}
 	topology.Companies = append(slices.Clone(founders), "hospital")

@@ -82,6 +82,8 @@ type state struct {
 	ExecutorKeys map[uint32]executorKeys `json:"executor_keys,omitempty"`
 	// NodeStates is by node ID.
 	NodeStates map[uint32]confirmedState `json:"node_states,omitempty"`
+	// LaterRevisions has, by node ID, the signed revisions above Revision, until RecoverState.
+	LaterRevisions map[uint32]uint64 `json:"later_revisions,omitempty"`
 	// RefusedKeyCount is provision.Company.RefusedKeyCount.
 	RefusedKeyCount uint32 `json:"refused_key_count,omitempty"`
 	// ReshareSerial is that of the last request, and the certificate generation of that request's replacements.

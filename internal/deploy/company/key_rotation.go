@@ -173,6 +173,9 @@ func (d *Directory) checkUnreserved(name string, keyEpoch uint32) error {
 
 // joinForRotation requires that all executors get the new secrets in the same way, from the next update.
 func (d *Directory) joinForRotation() (*provision.Member, error) {
+	if err := d.checkCurrent(); err != nil {
+		return nil, err
+	}
 	if slices.ContainsFunc(d.company.Parameters.ListCompanyNodes(d.company.GetID()), d.hasKey) {
 		return nil, errors.New("some nodes have no bundle yet; run \"cordon company bundle\" first")
 	}

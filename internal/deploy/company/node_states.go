@@ -26,6 +26,9 @@ type confirmedState struct {
 func (d *Directory) ConfirmStates(paths []string) (nodeCount int, _ error) {
 	files, err := nodestate.ListFiles(paths)
 	if err == nil {
+		err = d.recordLaterRevisions(files)
+	}
+	if err == nil {
 		nodeCount, err = d.storeStates(files)
 	}
 	if err != nil {

@@ -66,6 +66,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	d.state.ReshareSerial = max(d.state.ReshareSerial, uint32(d.env.Now.Unix())) + uint32(d.state.Revision)
 	d.state.ReshareRequest, d.state.Inventory, d.state.ReshareInventory = nil, nil, nil
 	d.state.NodeStates, d.state.ShareSwitch, d.state.RefusedKeyCount = nil, nil, 0
+	d.state.LaterRevisions = nil
 	d.refuseKeys(directory.FindCompany(d.company.GetID()).GetRefusedKeyCount())
 	if _, err := d.join(); err != nil {
 		return 0, err

@@ -118,6 +118,9 @@ func (d *Directory) checkFirstQuorums(member *provision.Member, orderer ledger.N
 
 // ListNextSteps describes what the operator has yet to do, in order, as far as the confirmed states show.
 func (d *Directory) ListNextSteps() (steps []string, _ error) {
+	if err := d.checkCurrent(); err != nil {
+		return []string{err.Error()}, nil
+	}
 	if d.checkNoReplacement() != nil {
 		return []string{`run "cordon node reshare" on the executors, and then "cordon company finish-reshare"; an update would abandon that replacement`}, nil
 	}
@@ -145,12 +148,18 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 	}
 	behind := d.listUnconfirmedNodes(nodes, d.state.Revision)
 	addStep(len(behind) > 0 && d.state.Revision > 0 && d.state.ShareSwitch == nil && d.state.RevisionGap == 0,
-		`apply revision %d, and pass the states to "cordon company confirm": %s`, d.state.Revision, d.formatNodeNames(behind))
+		`apply revision %d, and pass the states to "cordon company confirm": %s; if an update is lost, %s`,
+		d.state.Revision, d.formatNodeNames(behind), d.describeNextUpdate(behind))
+	lostKeys := d.listCollectionsWithLostKey()
+	addStep(len(lostKeys) > 0, "repeat the key rotation of %q, or its change of members with --new-key, since updated executors lack the key", lostKeys)
+	joining := slices.Sorted(maps.Keys(d.state.JoinKeys))
+	addStep(len(joining) > 0, `once the members of %q have sent their invitations and exports, run "cordon collection join --exports"`, joining)
 	digest, err := d.computeIssuedDigest()
 	hasChange := d.state.IssuedDigest != nil && !slices.Equal(digest, d.state.IssuedDigest) || d.state.RevisionGap > 0 ||
 		d.hasUnissuedCollections() || slices.ContainsFunc(d.ListWithheldRotations(), WithheldRotation.IsConfirmed)
 	addStep(d.state.ShareSwitch != nil, "start the new executor, and wait until it is ready")
-	addStep(hasChange || d.state.ShareSwitch != nil, `run "cordon company update", since the directory has a change that no update has`)
+	addStep(d.state.RevisionGap > 0, `exchange manifests with the partners, and pass --inventory and --exchange to the next update`)
+	addStep(hasChange || d.state.ShareSwitch != nil, "the directory has a change that no update has: %s", d.describeNextUpdate(nodes))
 	addStep(len(steps) == 0 && len(unstarted) > 0, "once the other members have started %q, confirm an orderer's state", unstarted)
 	return steps, err
 }

@@ -40,7 +40,7 @@ type UpdateOptions struct {
 // WriteUpdates writes, for each node, the company's collections and partners, the secrets that it
 // lacks and a new TLS identity. It erases those secrets, and returns the new revision.
 func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err error) {
-	if err := d.requireShareSwitch(options.replaced); err != nil {
+	if err := cmp.Or(d.checkCurrent(), d.requireShareSwitch(options.replaced)); err != nil {
 		return 0, err
 	}
 	d.state.ShareSwitch = nil
@@ -143,7 +143,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 }
 
 func (d *Directory) advanceRevision() {
-	d.state.Revision, d.state.RevisionGap = d.state.Revision+d.state.RevisionGap+1, 0
+	d.state.Revision, d.state.RevisionGap, d.state.LaterRevisions = d.state.Revision+d.state.RevisionGap+1, 0, nil
 }
 
 func (d *Directory) hasKey(node ledger.NodeID) bool {

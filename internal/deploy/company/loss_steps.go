@@ -1,0 +1,122 @@
+package company
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"pinegate.example/cordon/internal/deploy/nodestate"
+	"pinegate.example/cordon/internal/ledger"
+)
+
+// recordLaterRevisions saves the revisions in files that this directory has not issued, and returns the error of checkCurrent.
+func (d *Directory) recordLaterRevisions(files []string) error {
+	member, err := d.join()
+	if err != nil {
+		return err
+	}
+	later := map[uint32]uint64{}
+	maps.Copy(later, d.state.LaterRevisions)
+	for _, path := range files {
+		if state, err := nodestate.Load(path, member.Directory); err == nil && state.Node.Cluster().Company == member.GetID() &&
+			state.Revision > d.state.Revision+d.state.RevisionGap {
+			later[uint32(state.Node)] = state.Revision
+		}
+	}
+	if len(later) == 0 {
+		return nil
+	}
+	d.state.LaterRevisions = later
+	return cmp.Or(d.saveState(), d.checkCurrent())
+}
+
+// checkCurrent fails once more nodes of one tier of a cluster have signed a later revision than can be faulty.
+func (d *Directory) checkCurrent() error {
+	parameters := d.company.Parameters
+	faultBounds := [...]int{ledger.RoleOrderer: parameters.OrdererFaults, ledger.RoleFilter: parameters.FilterFaults, ledger.RoleExecutor: parameters.ExecutorFaults}
+	for id := range d.state.LaterRevisions {
+		if node := ledger.NodeID(id); d.countTierNodes(node, func(revision uint64) bool { return revision > 0 }) > faultBounds[node.Role()] {
+			return fmt.Errorf("nodes have a revision above this directory's, so it is an old copy; restore the latest one, or confirm every node's state and %s",
+				d.describeRecovery())
+		}
+	}
+	return nil
+}
+
+// countTierNodes counts the nodes with the cluster and role of node whose entry in LaterRevisions satisfies isCounted.
+func (d *Directory) countTierNodes(node ledger.NodeID, isCounted func(revision uint64) bool) (nodeCount int) {
+	for id, revision := range d.state.LaterRevisions {
+		if other := ledger.NodeID(id); other.Cluster() == node.Cluster() && other.Role() == node.Role() && isCounted(revision) {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+// describeRecovery names the configurations that RecoverState needs: those of the f+1 or more orderers of one cluster
+// with the highest revision, of each orderer with another one, and of the nodes that are ahead of them.
+func (d *Directory) describeRecovery() string {
+	parameters, revisions := d.company.Parameters, d.state.LaterRevisions
+	nodes := parameters.ListCompanyNodes(d.company.GetID())
+	cluster, agreedRevision := nodes[0].Cluster(), uint64(0)
+	for _, node := range nodes {
+		revision := revisions[uint32(node)]
+		if node.Role() == ledger.RoleOrderer && revision > agreedRevision &&
+			d.countTierNodes(node, func(other uint64) bool { return other == revision }) > parameters.OrdererFaults {
+			cluster, agreedRevision = node.Cluster(), revision
+		}
+	}
+	var sources, executors []string
+	for _, node := range nodes {
+		switch revision, name := revisions[uint32(node)], node.FormatName(d.getName()); {
+		case node.Role() == ledger.RoleOrderer && (node.Cluster() == cluster || revision != agreedRevision):
+			sources = append(sources, name)
+		case node.Role() == ledger.RoleExecutor && revision > agreedRevision:
+			executors = append(executors, name)
+		}
+	}
+	step := `run "cordon company recover" with a --from for the config.json of each of ` + strings.Join(sources, ", ")
+	if len(executors) > 0 {
+		step += `, and for the output of "jq '{format_version, node, revision, directory}' config.json" on each of ` + strings.Join(executors, ", ")
+	}
+	return step
+}
+
+// describeNextUpdate names those of nodes whose states lack a collection that an earlier update has introduced.
+func (d *Directory) describeNextUpdate(nodes []ledger.NodeID) string {
+	isMissing := map[string]bool{}
+	var lacking []ledger.NodeID
+	for _, node := range nodes {
+		state, hasState := d.findNodeState(node)
+		for name, c := range d.state.Collections {
+			isIssued, id := c.IsAccepted && c.Agreement.Secret == nil, d.company.Parameters.ComputeCollectionID(name)
+			if isIssued && hasState && state.FindCollection(id).ID != id && node.Role() != ledger.RoleFilter {
+				isMissing[name], lacking = true, append(lacking, node)
+			}
+		}
+	}
+	const step = `run "cordon company update"`
+	if len(lacking) == 0 {
+		return step
+	}
+	return fmt.Sprintf("import any records of %q again, %s, and apply it with --after-loss on those of %s that have never had them",
+		slices.Sorted(maps.Keys(isMissing)), step, d.formatNodeNames(slices.Compact(lacking)))
+}
+
+// listCollectionsWithLostKey finds each withheld key that an executor lacks at the current revision, and that no update can issue again.
+func (d *Directory) listCollectionsWithLostKey() (names []string) {
+	for name, c := range d.state.Collections {
+		for keyEpoch, key := range c.WithheldKeys {
+			if slices.ContainsFunc(key.ExecutorsWithoutCopy, func(executor ledger.NodeID) bool {
+				state, _ := d.findNodeState(executor)
+				keys := state.FindCollection(d.company.Parameters.ComputeCollectionID(name)).Keys
+				return state.Revision == d.state.Revision && !slices.ContainsFunc(keys, func(held nodestate.Key) bool { return held.KeyEpoch == keyEpoch })
+			}) {
+				names = append(names, name)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
