@@ -40,6 +40,7 @@ func TestFixedSeeds(t *testing.T) {
 		"event/genesis transfer request", "event/node stopped by a storage error", "event/unsynced batch lost",
 		"event/executor recovered from disk loss", "event/orderer recovered from disk loss", "fault/lasting outage",
 		"query/get", "query/scan", "query/history", "query/feed", "query/outcome, found true", "query/outcome, found false",
+		"change/member added", "change/member removed", "change/collection closed",
 		"query/dependency read", "query/truncated page",
 		"contract/version 3", "contract/dependency read", "contract/REASON_UNSPECIFIED", "contract/REASON_CONTRACT_UPGRADED",
 		"contract/REASON_CONTRACT_REFUSED", "contract/REASON_CONTRACT_FAILED", "contract/REASON_KEY_PROTECTED",

@@ -136,7 +136,8 @@ func (g *ReadGate) canExecuteNamedBlocks(table *progressTable, cluster ledger.Cl
 	header := table.log.GetHeader(height)
 	for index, id := range header.Dependencies {
 		named, namedHeight := g.findTable(id), header.DependencyHeights[index]
-		if namedHeight == 0 || named == nil || !named.log.GetDelivered().HasMember(cluster.Company) {
+		// A company announces no progress in a collection that it does not share with this one, as after a closure.
+		if namedHeight == 0 || named == nil || !named.isSharedWith(cluster.Orderer(0)) {
 			continue
 		}
 		if named.updateOwnAnnouncement(g.env.Now(), false); named.findExecutableHeight(cluster) < namedHeight {

@@ -446,3 +446,20 @@ func TestLeavingVoterCommitsNothingAboveItsReport(t *testing.T) {
 		s.requireTrue(s.getStatus(victim, collection).Position == 0, "the voter has committed a block that the closure omits")
 	})
 }
+
+// The members announce nothing about the closed collection, which the dependency's last block names.
+func TestDependencyStaysReadableAfterItsOwnDependencyCloses(t *testing.T) {
+	runMembershipScenario(t, sim.NewTopology(1, 0, 0, 0, "a+b+c+d+e", "a+b+c+d", "a+b"), func(s *scenario) {
+		all, dependency, closure := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d"), newClosure(1, 2, 3, 4, 5)
+		s.startNodes()
+		s.awaitReceipt(s.submitAdd(1, all, 0))
+		s.awaitReceipt(s.submitCopy(1, dependency, all))
+		s.ChangeMembership(all, closure)
+		s.awaitMembershipChange(all, closure)
+		for _, n := range s.Nodes {
+			n.Crash(sim.KillProcess)
+			n.Restart()
+		}
+		s.awaitReceipt(s.submitCopy(1, s.FindCollection("a+b"), dependency))
+	})
+}
