@@ -105,18 +105,26 @@ func (d *Directory) describeNextUpdate(nodes []ledger.NodeID) string {
 		slices.Sorted(maps.Keys(isMissing)), step, d.formatNodeNames(slices.Compact(lacking)))
 }
 
-// listCollectionsWithLostKey finds each withheld key that an executor lacks at the current revision, and that no update can issue again.
-func (d *Directory) listCollectionsWithLostKey() (names []string) {
+// listCollectionsWithUncopiedKey finds each withheld key of which one of nodes has confirmed no share, and no update can issue one again.
+func (d *Directory) listCollectionsWithUncopiedKey(nodes []ledger.NodeID) (names []string) {
 	for name, c := range d.state.Collections {
 		for keyEpoch, key := range c.WithheldKeys {
 			if slices.ContainsFunc(key.ExecutorsWithoutCopy, func(executor ledger.NodeID) bool {
 				state, _ := d.findNodeState(executor)
 				keys := state.FindCollection(d.company.Parameters.ComputeCollectionID(name)).Keys
-				return state.Revision == d.state.Revision && !slices.ContainsFunc(keys, func(held nodestate.Key) bool { return held.KeyEpoch == keyEpoch })
+				return slices.Contains(nodes, executor) && !slices.ContainsFunc(keys, func(held nodestate.Key) bool { return held.KeyEpoch == keyEpoch })
 			}) {
 				names = append(names, name)
 			}
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// describeLostUpdate returns the steps for the case that nodes cannot get the last update.
+func (d *Directory) describeLostUpdate(nodes []ledger.NodeID) string {
+	if names := d.listCollectionsWithUncopiedKey(nodes); len(names) > 0 {
+		return fmt.Sprintf("first repeat the key rotation of %q, and then %s", names, d.describeNextUpdate(nodes))
+	}
+	return d.describeNextUpdate(nodes)
 }

@@ -149,9 +149,7 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 	behind := d.listUnconfirmedNodes(nodes, d.state.Revision)
 	addStep(len(behind) > 0 && d.state.Revision > 0 && d.state.ShareSwitch == nil && d.state.RevisionGap == 0,
 		`apply revision %d, and pass the states to "cordon company confirm": %s; if an update is lost, %s`,
-		d.state.Revision, d.formatNodeNames(behind), d.describeNextUpdate(behind))
-	lostKeys := d.listCollectionsWithLostKey()
-	addStep(len(lostKeys) > 0, "repeat the key rotation of %q, or its change of members with --new-key, since updated executors lack the key", lostKeys)
+		d.state.Revision, d.formatNodeNames(behind), d.describeLostUpdate(behind))
 	joining := slices.Sorted(maps.Keys(d.state.JoinKeys))
 	addStep(len(joining) > 0, `once the members of %q have sent their invitations and exports, run "cordon collection join --exports"`, joining)
 	digest, err := d.computeIssuedDigest()
