@@ -164,17 +164,25 @@ func (e evidence) listCiphertexts(t *testing.T, id ledger.CollectionID) (request
 		if encoded := message.GetSubmission(); encoded != nil {
 			var request wire.Submission
 			require.NoError(t, request.UnmarshalVT(encoded))
-			requests = append(requests, request.Ciphertext[len(request.Ciphertext)-ciphertextSampleBytes:])
+			requests = appendSample(requests, request.Ciphertext)
 		}
 		for _, answer := range submission.ListAnswers(message) {
 			for _, encoded := range answer.Replies {
 				var reply wire.Reply
 				require.NoError(t, reply.UnmarshalVT(encoded))
-				replies = append(replies, reply.Ciphertext[len(reply.Ciphertext)-ciphertextSampleBytes:])
+				replies = appendSample(replies, reply.Ciphertext)
 			}
 		}
 	}
 	return requests, replies
+}
+
+// appendSample skips the empty ciphertext of a request for the current key, and of its reply.
+func appendSample(samples [][]byte, ciphertext []byte) [][]byte {
+	if len(ciphertext) == 0 {
+		return samples
+	}
+	return append(samples, ciphertext[len(ciphertext)-ciphertextSampleBytes:])
 }
 
 // findSources returns the sources that contain any of patterns.
