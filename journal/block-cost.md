@@ -1,7 +1,7 @@
 # What a block costs
 
 **Problem.** In v0.2.0, a block of `smoke` cost each cluster about 20 ms of CPU time, whatever it held. The target was a third of that, on half of the cores.
-**It is missed:** the changes below and [the log tail](vote-log.md) give 13.7 ms. The pacer spends that gain on more blocks, so the nodes still use 17 cores.
+**It is missed:** the changes below and [the log tail](vote-log.md) give 13.7 ms, against 17.5 for v0.2.0 in the same runs. The pacer spends that gain on more blocks, so the nodes still use 17 cores.
 
 ## The roofline
 
@@ -148,6 +148,26 @@ ratio. These are alternating runs on a quiet 32-core machine, with passing histo
 
 The two rows imply about 10 ms for each further block, and 4.5 cores for the transactions and timers. **The patch is not kept.** It still misses half of the cores, and it doubles the
 cross-cluster p99 to free cores that nothing else needs. Voters on large machines would also find a leader on a small one slow, since each judges it by its own interval.
+
+## Deferring the redundant messages
+
+On 352 machines at 40,000 tx/s, the median orderer made 2,970 socket writes a second, and its kernel used 0.47 cores, as much as its process. It sent 1,088 deliveries a second.
+Of the eight that a block's filters get, six only let a filter notice a late source. The attestations of a finalized private block do the same for a follower.
+With `experiments/blockcost/deferred-redundant-writes.patch`, against bfcf63a, those wait for their link's next write, as do periodic acknowledgements, announcements and gossip.
+
+| Rule | Orderers' writes per block, at 48 and 155 blocks/s | CPU time on one machine | Decision |
+|---|---|---|---|
+| No deferral | 33.1, 29.5 | 18.4, 14.2 ms | |
+| Up to 20 ms after the message | 28.8, 23.7 | 18.6, 14.0 | Rejected. On an idle link a timer's wake-up replaces a write in a burst, and a filter replaced a silent source 20 ms later |
+| Until 16 ms after the link's last write | 32.3, 25.0 | 0 to 2% more | In the patch. Not merged, since no gain is measured |
+
+On one machine a write in a burst is nearly free. **Question for separate machines:** how much of their CPU time does deferral save, and what does it do to latency?
+**It is still open.** On 88 virtual machines with 354 blocks/s per cluster, the patched median orderer made 2,572 writes a second, and its machine used 0.95 cores. That history passed, but
+the baseline's generator missed its start time, so there is no comparison. The patch has passed the simulator's tests and a model-written review.
+
+**Safety.** Only the time of a write changes, and the order on a link does not. No link to a client or another company defers, nor any link of a filter or an
+executor, so no timing that a rival or the outside of a firewall sees gains an input. With a silent source, one filter gets a block up to 16 ms later than before, until it
+has selected another. Each filter's first source never defers, and those of a row are distinct, so no single orderer delays a whole row. A follower notices a late stream up to 16 ms later.
 
 ## What would close the gap
 
