@@ -18,6 +18,9 @@ const (
 	// burstBits, each further bitsPerBoost add one to the factor by which a miss counts, up to maxBoost.
 	burstLifetime                     = time.Second
 	burstBits, bitsPerBoost, maxBoost = 20, 8, 4
+	// One stall makes every block in flight miss, which is no evidence that the delays stay too short.
+	// Those misses together get at most maxStallSurchargeBits. See journal/filter-stalls.md.
+	maxStallSurchargeBits = 40
 
 	// minIdleTime without a release is an idle period, and not a quiet one.
 	minIdleTime = time.Second
@@ -33,6 +36,9 @@ type budget struct {
 	burst, disturbance      float64
 	lastGrantAt, lastMissAt time.Time
 	quietTime               time.Duration
+	// stallSurcharge is the sum of the surcharges of the blocks that were in flight at the miss at stallMissAt.
+	stallSurcharge float64
+	stallMissAt    time.Time
 }
 
 func newBudget(bitsPerSecond float64) budget {
@@ -75,6 +81,17 @@ func (b *budget) chargeMiss(revealed float64, now time.Time) (surcharge float64)
 	b.burst += revealed
 	b.disturbance += revealed + surcharge
 	b.lastMissAt, b.quietTime = now, 0
+	return surcharge
+}
+
+// limitSurcharge returns the part of a late departure's surcharge that is within its stall's limit.
+func (b *budget) limitSurcharge(surcharge float64, departure Departure) float64 {
+	// The bound of maxDelay ends a stall after a backward step of the clock.
+	if ageAtMiss := b.stallMissAt.Sub(departure.AcceptedAt); ageAtMiss <= 0 || ageAtMiss > maxDelay {
+		b.stallSurcharge, b.stallMissAt = 0, departure.SendAt
+	}
+	surcharge = min(surcharge, maxStallSurchargeBits-b.stallSurcharge)
+	b.stallSurcharge += surcharge
 	return surcharge
 }
 

@@ -106,6 +106,7 @@ func (s *Scheduler) lengthenDelays(departure Departure, modelWeight, revealed fl
 	// The grid alone may have taken the release past the limit.
 	sendAge, dueAge := departure.SendAt.Sub(departure.AcceptedAt), departure.DueAt.Sub(departure.AcceptedAt)
 	if dueAge < s.delayLimit && sendAge <= s.delayLimit+s.delayLimit/gridDivisor {
+		surcharge = s.budget.limitSurcharge(surcharge, departure)
 		if s.model.adjustCosts(departure.features, (revealed+surcharge)*costStepPerBit) {
 			s.budget.saveSurcharge(surcharge)
 		}
