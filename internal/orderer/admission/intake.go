@@ -100,6 +100,7 @@ func (in *Intake) HandleSubmission(client ledger.NodeID, encoded []byte) {
 	}
 	admitted := &waiter{
 		client: client, id: id, usage: getUsage(submission), reservedBytes: submission.ComputeReservation(),
+		steps: in.getDeclaredSteps(submission),
 	}
 	in.waiters.add(admitted)
 	if isOversized || in.isProbeDue() {

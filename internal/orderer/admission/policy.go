@@ -42,7 +42,8 @@ const (
 func (in *Intake) isWithinLimits(client ledger.NodeID, submission *ledger.Submission) bool {
 	held := in.waiters.usageByClient[client.GetClient()]
 	return in.log.GetCongestion() != CongestionFull && held.add(getUsage(submission)).isWithin(clientQuota) &&
-		in.waiters.reservations.hasRoom(client.GetClient(), submission.ComputeReservation(), in.env.Now())
+		in.waiters.reservations.hasRoom(client.GetClient(), submission.ComputeReservation(), in.env.Now()) &&
+		(submission.ExtraSteps == 0 || !in.waiters.stepPauses.isPaused(client.GetClient(), in.env.Now()))
 }
 
 // canAdmitOversized admits one submission at a time that exceeds every share, so that a lasting overload does not starve it.

@@ -19,8 +19,10 @@ type waiter struct {
 	usage  usage
 	// reservedBytes is what the submission reserves for its results.
 	reservedBytes int
+	steps         declaredSteps
 	// height is the block that holds the submission, or zero until that is delivered.
-	height uint64
+	height      uint64
+	deliveredAt time.Time
 	// forwardedCopy identifies the unverified copy of a bundle that the client has been sent, or is zero.
 	forwardedCopy uint64
 	isRemoved     bool
@@ -29,10 +31,12 @@ type waiter struct {
 // waiters holds the unanswered submissions. No timeout removes one that executors may still
 // answer. One that they have passed without a reply, because it does not decrypt, is forgotten.
 type waiters struct {
+	env           node.Env
 	waitersByID   map[ledger.SubmissionID][]*waiter
 	usageByClient map[ledger.NodeID]usage
 	totalUsage    usage
 	reservations  reservations
+	stepPauses    stepPauses
 
 	// delivered is in ascending height. Its first element is never a removed one.
 	delivered []*waiter
@@ -42,8 +46,9 @@ type waiters struct {
 }
 
 func newWaiters(env node.Env) *waiters {
-	w := &waiters{waitersByID: map[ledger.SubmissionID][]*waiter{}, usageByClient: map[ledger.NodeID]usage{}}
+	w := &waiters{env: env, waitersByID: map[ledger.SubmissionID][]*waiter{}, usageByClient: map[ledger.NodeID]usage{}}
 	w.reservations.bytesByClient = map[ledger.NodeID]int{}
+	w.stepPauses.clients = map[ledger.NodeID]stepAccount{}
 	w.timer = env.NewTimer(w.removeSkipped)
 	return w
 }
@@ -54,6 +59,7 @@ func (w *waiters) add(added *waiter) {
 	w.usageByClient[client] = w.usageByClient[client].add(added.usage)
 	w.totalUsage = w.totalUsage.add(added.usage)
 	w.reservations.addBytes(client, added.reservedBytes)
+	w.stepPauses.addSteps(client, added.steps)
 }
 
 func (w *waiters) remove(removed *waiter) {
@@ -68,6 +74,9 @@ func (w *waiters) remove(removed *waiter) {
 	}
 	client := removed.client.GetClient()
 	w.reservations.addBytes(client, -removed.reservedBytes)
+	if removed.steps.stepCount > 0 {
+		w.stepPauses.removeSteps(client, removed.steps, removed.deliveredAt, w.env.Now())
+	}
 	if remaining := w.usageByClient[client].subtract(removed.usage); remaining.transactionCount == 0 {
 		delete(w.usageByClient, client)
 	} else {
@@ -83,9 +92,10 @@ func (w *waiters) remove(removed *waiter) {
 }
 
 func (w *waiters) noteDelivered(delivered []*waiter, height uint64) {
+	now := w.env.Now()
 	for _, each := range delivered {
 		if !each.isRemoved {
-			each.height = height
+			each.height, each.deliveredAt = height, now
 			w.delivered = append(w.delivered, each)
 		}
 	}

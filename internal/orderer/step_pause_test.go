@@ -1,0 +1,58 @@
+package orderer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// measureCallFlood has one client keep a call that declares ledger.MaxDeclaredSteps at every orderer for 20 s. It returns
+// the answered calls, and the median and the 90th percentile of the work for which another client's transaction would wait.
+func measureCallFlood(t *testing.T, callCost time.Duration) (callCount int, median, tail time.Duration) {
+	const floodDuration, retryPeriod = 20 * time.Second, 10 * time.Millisecond
+	c := startCluster(t)
+	model, isPending := &executorModel{cluster: c, cost: callCost}, map[ledger.NodeID]bool{}
+	c.OnSend = func(from *simnet.Host, to ledger.NodeID, message *wire.Message) {
+		if to != firstClient {
+			return
+		}
+		if isPending[from.GetID()] = false; message.GetRejection() == nil {
+			callCount++
+		}
+	}
+	var lags []time.Duration
+	for range floodDuration / retryPeriod {
+		for _, o := range c.orderers {
+			if !isPending[o.self] {
+				isPending[o.self] = true
+				body := &wire.Message_Submission{Submission: c.encodeCalls(1, ledger.MaxDeclaredSteps)}
+				o.HandleMessage(firstClient, &wire.Message{Collection: uint64(c.subject.collection.ID), Body: body})
+			}
+		}
+		c.RunFor(retryPeriod)
+		model.scheduleDelivered()
+		lags = append(lags, max(model.idleAt-c.GetElapsed(), 0))
+	}
+	slices.Sort(lags)
+	median, tail = lags[len(lags)/2], lags[len(lags)*9/10]
+	t.Logf("%d calls, median lag %v, 90th percentile %v", callCount, median, tail)
+	return callCount, median, tail
+}
+
+func TestEndlessCallsQueueAboutOneCallAtExecutors(t *testing.T) {
+	const callCost = ledger.MaxDeclaredSteps * slowestStepCost
+	if callCount, median, tail := measureCallFlood(t, callCost); callCount < 100 || median > callCost || tail > 2*callCost {
+		t.Errorf("expected half of the capacity of 200 calls, a median lag of at most %v, and twice that at the 90th percentile", callCost)
+	}
+}
+
+// The model releases no checkpoint, so the log ends after about 456 calls. Pauses would allow about 150.
+func TestUnusedDeclaredStepsDoNotPauseClient(t *testing.T) {
+	if callCount, _, _ := measureCallFlood(t, time.Millisecond); callCount < 450 {
+		t.Error("expected at least 450 calls")
+	}
+}
