@@ -105,5 +105,23 @@ One pair of runs of `workloads/overload/companies.json` on 32 cores compared bot
 | Before | 76,900 | 106,400 | 1,496 |
 | After | 91,000 | 117,800 | 1,216 |
 
-**Recovery within 10 s is still missed.** The backlogs of those runs drained after 22 s and after 41 to 47 s. In one later run, whose generator also recorded its history through several queues, they took 18.5 and 17.1 s.
-We suspect the generator's limit of three times each destination's best second, since single seconds exceed the mean severalfold. That was not confirmed.
+**Recovery within 10 s was still missed.** The backlogs of those runs drained after 22 s and after 41 to 47 s. In one later run, whose generator also recorded its history through several queues, they took 18.5 and 17.1 s.
+We suspected the generator's limit of three times each destination's best second, since single seconds exceed the mean severalfold. That was not confirmed.
+
+## The slow recovery was a late generator
+
+That guess was wrong: the backlog was about 3 s of work. A count for each second showed that the generator, on the same saturated 32 cores, reached only 50,000 to 400,000 of a
+burst's million arrivals per second. It kept submitting the burst for 20 to 30 s after its end. A phase that has dropped an arrival now ends on time, and its remaining
+arrivals are recorded as dropped after the drain. A phase without a drop is unchanged, so no passing run loses an arrival.
+
+| 1,000,000 tx/s for 10 s, one run each | Completed before, tx/s | Drained after, s | Completed now | Drained after |
+|---|---|---|---|---|
+| Three companies with two shards | 75,300 | 32.1 | 71,000 | 1.8 |
+| One company with eight shards | 92,600 | 22.8 | 107,000 | 4.4 |
+
+**This corrects the measurement, and makes no node faster.** The SDK received at most about twice the maximum rate, so one machine cannot tell a burst of 3x from one of 10x.
+Dropping every late arrival was rejected on paper: a generator that cannot even record drops at the offered rate would then submit nothing.
+
+One run of each expensive shape, at 10x on four shards, completed 2,141 additions of 256 keys, 446 puts of 256 KiB and 1,388 reads per second. The nominal maxima are 2,000, 400 and 1,500.
+The slowest light reads took 916, 2,125 and 498 ms. Latency was normal 7 and 2 s after the last two had drained; the first run ended 4 s after its drain, before that.
+The reads had `--max-open 3000`. With the default of 32,768, their backlog drained at only about 620 large reads per second.

@@ -54,3 +54,22 @@ Any bound on them contradicts the promise that every transaction gets 4,000 step
   calls declare no debt above 64, so the limit bound only honest clients. `TestClientStepsAreBoundedOverTime` failed, since it requires the promise.
 - **Not tried:** A second debt that the replying shard charges after each cross section. It needs a charge marker for every call, or an orderer's
   replays would stop all calls of a client.
+
+## One client's calls queued at the executors
+
+**Cause.** One call at the limit fills an orderer's quota, but the SDK then fails over, and every orderer admits one. With two shards, eight calls ran in series before a neighbor's transaction.
+
+**Decision.** After a slow answer, an orderer admits no declared steps of that client for the execution time multiplied by the number of origins, plus its own index so that the orderers drift apart.
+The execution time is the lower of two bounds: the block's latency above 60 ms, and the client's declared steps at 50 ns each. Admission is local, so no signed byte changes.
+
+| | Before | After |
+|---|---|---|
+| `TestEndlessCallsQueueAboutOneCallAtExecutors`, with simulated calls of 100 ms: median and 90th percentile of the queue, ms | 330, 380 | 70, 180 |
+| Its calls in 20 s | 160 | 142 |
+| One shard on four busy cores, one run: a neighbor's p50 / p99 beside 64 pending calls, ms | 100 / 245 | 59 / 141 |
+| The same beside 1,024 | 82 / 172 | 68 / 159 |
+
+With 66 nodes on four busy cores, `BenchmarkHeavyNeighbor` showed no gain: medians of 1.2 and 0.8 s. Twelve executors run each call there, so a step probably takes several times 50 ns.
+
+**Rejected on paper.** A fixed rate of declared steps would throttle honest clients that declare more than they use. Treating large declarations as heavy only under
+overload lets all orderers admit together again once the queue is empty. Several clients still add up, as do a faulty orderer's calls.

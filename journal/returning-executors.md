@@ -15,3 +15,7 @@ We took that for a fault, and planned to let them execute the missed blocks inst
 
 **Decision.** Copying stays. Executing the blocks would need a signature share for each, every session from the two peers on which all receipts then depend, and every
 exchanged value from the other shards. The filters would also have to keep blocks past their checkpoint, since an executor may not request anything through the firewall.
+
+**On the full topology again.** In one run at 40,000 tx/s, the 32 returning executors started 644 such transfers, and fetched no snapshot. Three of the seven generators were examined. They dropped nothing, and their
+longest commit gap was 445 ms. Their cross-cluster p99 was 260 to 506 ms per 5 s of the outage, 433 to 701 in the first 5 s of the return, and 189 to 333 in the next.
+Orderers and filters returned at the same moment, so the run does not show the transfers' part in that.

@@ -48,3 +48,26 @@ The host withheld up to a quarter of the CPU time in the first ones. Neither tar
 
 We had expected a third of the CPU time. At 400 tx/s, where blocks cost nearly everything, the nodes already use 17 cores. In these runs the SDK sent the complete transaction
 after 10 s, which adds load to an overloaded shard. It now does so only if the shard is silent.
+
+## What limits `pallets`
+
+**Two errors of measurement came first.** The generator offered all arrivals from one goroutine, although encoding and hashing a pallet takes about 1.4 ms. At the peak even small puts were
+sent 11 s late. And a tenth of the records makes a read meet a staged key of its block ten times as often, after which that whole part is exchanged. With several goroutines and all records,
+one run on a quiet 32-core machine at 60% of the duration gave the first column. The two changes were not separated.
+
+| | Default | An overloaded orderer admits 2 MiB instead of 256 KiB |
+|---|---|---|
+| Local and cross-cluster p99 at 2,000 tx/s, ms | 305, 654 | 304, 649 |
+| Completed of 4,000 tx/s | 3,033 | 2,970 |
+| Their local and cross-cluster p99, s | 4.8, 17.6 | 1.2, 23.0 |
+
+Both targets are still missed. We had guessed that admission starved the pipeline, since the SDK's windows sat at the orderers' minimum share. The larger share only moved the queue into ordering, and was discarded.
+
+- **At 2,000 tx/s the release deadline dominates.** An executor took 28 ms at the median and 145 at the p99, and the firewall 174 and 188. A pallet passes it twice.
+- **At 4,000 tx/s** the nodes and the generator used 25.5 cores, and an orderer's sync had a p99 of 176 ms. Each byte is written 26 times to the machine's one disk, so that rate needs 1.3 GB/s.
+  We did not measure the disk's limit.
+- **The CPU profile is flat.** Over all processes, with only the shared collection on four cores: system calls 17.5%, allocation 11.5%, Curve25519 10.5%, copying 10.4%, SHA-256 9.6%, AES 6.3%, garbage collection 5.4%.
+  No single caller has 3%. An executor hashes a staged byte about six times, each for under 1%.
+
+**Not built.** Each inner filter and executor receives every body from both outer neighbors; one source would save an estimated tenth of the CPU time. Sending the staged form as soon as its parts are
+*ordered* would save one deadline, but needs a new message from the origin.
