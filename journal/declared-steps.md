@@ -61,6 +61,8 @@ Any bound on them contradicts the promise that every transaction gets 4,000 step
 
 **Decision.** After a slow answer, an orderer admits no declared steps of that client for the execution time multiplied by the number of origins, plus its own index so that the orderers drift apart.
 The execution time is the lower of two bounds: the block's latency above 60 ms, and the client's declared steps at 50 ns each. Admission is local, so no signed byte changes.
+A model-written review noted that the latency includes the release deadline, which would have paused a busy gateway's ordinary calls. Only calls that each declare 200,000 steps now count, so
+a flood of shorter ones is as before.
 
 | | Before | After |
 |---|---|---|

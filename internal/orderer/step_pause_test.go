@@ -10,9 +10,9 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// measureCallFlood has one client keep a call that declares ledger.MaxDeclaredSteps at every orderer for 20 s. It returns
-// the answered calls, and the median and the 90th percentile of the work for which another client's transaction would wait.
-func measureCallFlood(t *testing.T, callCost time.Duration) (callCount int, median, tail time.Duration) {
+// measureCallFlood has one client keep transactionCount calls that declare ledger.MaxDeclaredSteps together at every orderer for 20 s.
+// It returns the answered submissions, and the median and the 90th percentile of the work for which another client's transaction would wait.
+func measureCallFlood(t *testing.T, transactionCount int, callCost time.Duration) (callCount int, median, tail time.Duration) {
 	const floodDuration, retryPeriod = 20 * time.Second, 10 * time.Millisecond
 	c := startCluster(t)
 	model, isPending := &executorModel{cluster: c, cost: callCost}, map[ledger.NodeID]bool{}
@@ -29,7 +29,7 @@ func measureCallFlood(t *testing.T, callCost time.Duration) (callCount int, medi
 		for _, o := range c.orderers {
 			if !isPending[o.self] {
 				isPending[o.self] = true
-				body := &wire.Message_Submission{Submission: c.encodeCalls(1, ledger.MaxDeclaredSteps)}
+				body := &wire.Message_Submission{Submission: c.encodeCalls(uint32(transactionCount), ledger.MaxDeclaredSteps/transactionCount)}
 				o.HandleMessage(firstClient, &wire.Message{Collection: uint64(c.subject.collection.ID), Body: body})
 			}
 		}
@@ -45,14 +45,20 @@ func measureCallFlood(t *testing.T, callCost time.Duration) (callCount int, medi
 
 func TestEndlessCallsQueueAboutOneCallAtExecutors(t *testing.T) {
 	const callCost = ledger.MaxDeclaredSteps * slowestStepCost
-	if callCount, median, tail := measureCallFlood(t, callCost); callCount < 100 || median > callCost || tail > 2*callCost {
+	if callCount, median, tail := measureCallFlood(t, 1, callCost); callCount < 100 || median > callCost || tail > 2*callCost {
 		t.Errorf("expected half of the capacity of 200 calls, a median lag of at most %v, and twice that at the 90th percentile", callCost)
 	}
 }
 
 // The model releases no checkpoint, so the log ends after about 456 calls. Pauses would allow about 150.
 func TestUnusedDeclaredStepsDoNotPauseClient(t *testing.T) {
-	if callCount, _, _ := measureCallFlood(t, time.Millisecond); callCount < 450 {
+	if callCount, _, _ := measureCallFlood(t, 1, time.Millisecond); callCount < 450 {
 		t.Error("expected at least 450 calls")
+	}
+}
+
+func TestManyOrdinaryCallsDoNotPauseClient(t *testing.T) {
+	if _, median, _ := measureCallFlood(t, 250, 100*time.Millisecond); median < 200*time.Millisecond {
+		t.Error("expected submissions of several orderers to be queued at the executors")
 	}
 }

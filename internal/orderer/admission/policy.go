@@ -43,7 +43,7 @@ func (in *Intake) isWithinLimits(client ledger.NodeID, submission *ledger.Submis
 	held := in.waiters.usageByClient[client.GetClient()]
 	return in.log.GetCongestion() != CongestionFull && held.add(getUsage(submission)).isWithin(clientQuota) &&
 		in.waiters.reservations.hasRoom(client.GetClient(), submission.ComputeReservation(), in.env.Now()) &&
-		(submission.ExtraSteps == 0 || !in.waiters.stepPauses.isPaused(client.GetClient(), in.env.Now()))
+		(submission.ExtraSteps < minLongCallSteps || !in.waiters.stepPauses.isPaused(client.GetClient(), in.env.Now()))
 }
 
 // canAdmitOversized admits one submission at a time that exceeds every share, so that a lasting overload does not starve it.

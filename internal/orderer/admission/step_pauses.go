@@ -11,6 +11,9 @@ import (
 const (
 	// slowestStepCost is the time of the most expensive kind of contract step.
 	slowestStepCost = 50 * time.Nanosecond
+	// Only a transaction with minLongCallSteps counts. The latency includes the filters' deadline, so a gateway's many
+	// ordinary calls would otherwise pause it after every block of a busy cluster.
+	minLongCallSteps = 200_000
 	// A block that is answered within maxUnpausedLatency of its delivery pauses no client.
 	maxUnpausedLatency = 60 * time.Millisecond
 	maxStepPause       = 4 * time.Second
@@ -19,7 +22,7 @@ const (
 // stepPauses keeps one client's contract calls from queueing at the executors. See journal/declared-steps.md.
 //
 // Every orderer admits a call at the step limit, and the executors run them all in series. After a slow answer, an
-// orderer therefore admits no declared steps of that client for as long as its calls at all orderers would take.
+// orderer therefore admits no long call of that client for as long as its calls at all orderers would take.
 type stepPauses struct {
 	clients  map[ledger.NodeID]stepAccount
 	prunedAt time.Time
@@ -36,6 +39,9 @@ type stepAccount struct {
 type declaredSteps struct{ stepCount, pauseFactor int }
 
 func (in *Intake) getDeclaredSteps(submission *ledger.Submission) declaredSteps {
+	if submission.ExtraSteps < minLongCallSteps {
+		return declaredSteps{}
+	}
 	originCount := in.Directory.OrdererCount()
 	if submission.Envelope.CrossShard {
 		originCount *= in.Directory.ShardCount
