@@ -38,6 +38,8 @@ func TestUserCannotExceedItsCredential(t *testing.T) {
 	sending := require.Value(contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte("k"), Operations: []*wire.Operation{{Kind: &wire.Operation_Call{
 		Call: &wire.Call{Contract: "c", Version: 1, Function: "f", Arguments: []byte("0"), Keys: [][]byte{[]byte("mo1")}, Collections: []uint64{2}, Written: []bool{true}},
 	}}}})))
+	scan := require.Value(contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte("k"), Query: messageScan.Query})))
+	foreignGrant := &wire.Permissions{HasPrefixLimit: true, Grants: []*wire.Grant{{Collection: uint64(f.private.ID) + 2, AllowsWrites: true}}}
 	grant := func(prefix string) []*wire.Grant { return []*wire.Grant{{Prefix: []byte(prefix), AllowsWrites: true}} }
 	addUser := func(name, role, prefix string) func([]byte) []byte {
 		return func(signature []byte) []byte {
@@ -52,21 +54,24 @@ func TestUserCannotExceedItsCredential(t *testing.T) {
 		transaction   *contract.Transaction
 		expected      wire.Reason
 	}{
-		"the user's prefix":        {delegation, addUser("ana", "clerk", "count"), write, admitted},
-		"beyond the user's prefix": {delegation, addUser("ana", "clerk", "counters"), write, unauthorized},
-		"beyond the credential's":  {limited, addUser("ana", "clerk", ""), write, unauthorized},
-		"a read-only prefix":       {&wire.Permissions{HasPrefixLimit: true, Grants: []*wire.Grant{{}}}, keep, write, unauthorized},
-		"without the user":         {limited, keep, write, unauthorized},
-		"without the marker":       {limited, removeMarker, write, unauthorized},
-		"another role":             {delegation, addUser("ana", "doctor", ""), write, unauthorized},
-		"a role in the name":       {delegation, addUser("ana\x00doctor", "clerk", ""), write, unauthorized},
-		"no delegation":            {&wire.Permissions{FurtherRoles: []string{"doctor"}}, addUser("ana", "clerk", ""), write, unauthorized},
-		"the client's approval":    {delegation, keep, approval, admitted},
-		"a user's approval":        {delegation, addUser("ana", "clerk", ""), approval, unauthorized},
-		"sending, with a prefix":   {limited, keep, sending, admitted},
-		"sending, as a reader":     {&wire.Permissions{HasPrefixLimit: true, Grants: []*wire.Grant{{}}}, keep, sending, unauthorized},
-		"messages, with all keys":  {delegation, addUser("ana", "clerk", ""), messageScan, admitted},
-		"messages, with prefix m":  {delegation, addUser("ana", "clerk", "m"), messageScan, unauthorized},
+		"the user's prefix":          {delegation, addUser("ana", "clerk", "count"), write, admitted},
+		"beyond the user's prefix":   {delegation, addUser("ana", "clerk", "counters"), write, unauthorized},
+		"beyond the credential's":    {limited, addUser("ana", "clerk", ""), write, unauthorized},
+		"a read-only prefix":         {&wire.Permissions{HasPrefixLimit: true, Grants: []*wire.Grant{{}}}, keep, write, unauthorized},
+		"without the user":           {limited, keep, write, unauthorized},
+		"without the marker":         {limited, removeMarker, write, unauthorized},
+		"another role":               {delegation, addUser("ana", "doctor", ""), write, unauthorized},
+		"a role in the name":         {delegation, addUser("ana\x00doctor", "clerk", ""), write, unauthorized},
+		"no delegation":              {&wire.Permissions{FurtherRoles: []string{"doctor"}}, addUser("ana", "clerk", ""), write, unauthorized},
+		"the client's approval":      {delegation, keep, approval, admitted},
+		"a user's approval":          {delegation, addUser("ana", "clerk", ""), approval, unauthorized},
+		"another collection's grant": {foreignGrant, keep, write, unauthorized},
+		"a scan of the prefix":       {delegation, addUser("ana", "clerk", "m"), scan, admitted},
+		"a scan beyond the prefix":   {limited, keep, scan, unauthorized},
+		"sending, with a prefix":     {limited, keep, sending, admitted},
+		"sending, as a reader":       {&wire.Permissions{HasPrefixLimit: true, Grants: []*wire.Grant{{}}}, keep, sending, unauthorized},
+		"messages, with all keys":    {delegation, addUser("ana", "clerk", ""), messageScan, admitted},
+		"messages, with prefix m":    {delegation, addUser("ana", "clerk", "m"), messageScan, unauthorized},
 	} {
 		if actual := f.admitWithPermissions(test.permissions, test.editSignature, test.transaction, ledger.Format3); actual != test.expected {
 			t.Errorf("%s: got %s, expected %s", name, actual, test.expected)
