@@ -13,7 +13,9 @@ const (
 	packingIntervalPerSender = 250 * time.Microsecond
 	// The interval is at most 1/packingIntervalDivisor of the route's latency, and at most maxPackingInterval.
 	packingIntervalDivisor = 6
-	maxPackingInterval     = 16 * time.Millisecond
+	maxPackingInterval     = 32 * time.Millisecond
+	// The interval is also at most packedGapCount of the sender's mean gaps, since further calls would save little each.
+	packedGapCount = 5
 	// gapSmoothing is the number of recent calls that a sender's mean gap mostly depends on.
 	gapSmoothing = 8
 	// senderLifetime is how long a route remembers a sender without calls.
@@ -51,7 +53,7 @@ func (p *packer) recordCall(key batchKey, latency time.Duration, now time.Time) 
 	s.lastCallAt = now
 	maxInterval := min(latency/packingIntervalDivisor, maxPackingInterval)
 	p.setFrequent(s, s.meanGap < maxInterval)
-	interval := min(time.Duration(p.frequentCount)*packingIntervalPerSender, maxInterval)
+	interval := min(time.Duration(p.frequentCount)*packingIntervalPerSender, packedGapCount*s.meanGap, maxInterval)
 	if interval <= max(s.meanGap, minFlushInterval) {
 		return s, 0
 	}

@@ -75,3 +75,24 @@ func TestBusyRouteSpreadsOverConnectedOrderers(t *testing.T) {
 		}
 	})
 }
+
+func TestPackingIntervalFollowsLatencyAndGap(t *testing.T) {
+	const senderCount, roundCount, ms = 200, 100, time.Millisecond
+	for _, test := range []struct{ latency, gap, expected time.Duration }{
+		{60 * ms, 20 * ms, 0},
+		{180 * ms, 20 * ms, 30 * ms},
+		{900 * ms, 20 * ms, maxPackingInterval},
+		{900 * ms, 2 * ms, 10 * ms},
+		{900 * ms, 50 * ms, 0},
+	} {
+		p, now := packer{senders: map[batchKey]*sender{}}, time.Now()
+		var interval time.Duration
+		for index := range senderCount * roundCount {
+			now = now.Add(test.gap / senderCount)
+			_, interval = p.recordCall(batchKey{credentialIndex: index % senderCount}, test.latency, now)
+		}
+		if interval.Round(ms) != test.expected {
+			t.Errorf("the interval at latency %v and gap %v is %v, expected %v", test.latency, test.gap, interval, test.expected)
+		}
+	}
+}
