@@ -77,11 +77,27 @@ From 160,000 to 220,000 tx/s the sum rose from 19.7 to 23.3 cores, or 60 µs per
 own routes, on which nearly every transaction was a packet of its own. A connection now paces its writes over all of its routes. A ping is written
 at once, and time in the route's queue counts toward the interval. The effect on the full topology has not been measured.
 
-These options were not built:
+Signing with one inversion for a whole flush would save 4 µs, but means writing Ed25519 ourselves. It was not built.
 
-- **Signing with one inversion for a whole flush** would save 4 µs, but means writing Ed25519 ourselves.
-- **One pairing product for a company's four clusters.** On `pinegate` we estimate 6,500 bundles per second, or 7 of the 48 cores.
-  They rarely arrive together, so the product gains little unless bundles wait. A wait of 3 ms would save about 3 cores.
+### One pairing product for several shards
+
+A generator once used 3 cores at 5,700 tx/s on the full topology, probably because it served every company and so verified the bundles of 32 clusters.
+With `--part-companies`, two sampled generators used 1.1 to 1.3 cores at that rate, and verifying bundles was 41% of the seven generators' profiles.
+
+| Keys in a product | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| µs per signature, in one run of `BenchmarkVerifyJointly` on a busy machine | 964 | 555 | 482 | 357 |
+
+Each signature keeps its own subgroup check and random coefficient, so errors cannot cancel between keys. If a product fails, each cluster's batch is verified separately,
+and the cluster with the forgery stays out of the products for 10 s.
+
+| When bundles share a product | Decision |
+|---|---|
+| They wait 3 ms for each other | Not built. By estimate it saves a quarter of a core per company, and every transaction pays the wait |
+| A quarter of the workers verify, and the bundles that arrive meanwhile form the next product | Chosen. It needs no timer, and saves more the less processor time the client has |
+
+**Halving the client's cost is missed.** With four shards and 32 processors, where few bundles wait, one pair of runs gave 2.32 and 2.15 cores at 12,000 tx/s. The nodes differed by more.
+An independent model-written review read the change.
 
 ## One process and one busy shard
 

@@ -19,3 +19,5 @@ This is one run on four cores of a busy machine, in ms of CPU time per block and
 - A withheld run executes just before the block that needs it. The release deadlines follow the slowest 1% of blocks, so that delay would lengthen every reply.
 
 It would pay for a hub with many shards and many slow collections of single-shard transactions.
+
+[With eight busy shards](shard-scaling.md), skipping other shards' transactions within a block would not pay either.

@@ -53,6 +53,8 @@ instead of a million (`TestAnnouncementsRecheckBacklogOfReadsAtBoundedRate`). **
 Reading the other callers then showed the same product twice more. Each block of any dependency rechecked every deferred batch, and at an origin each
 announcement evaluated the read of every deferred submission. All three now use `timing.RecheckLimiter`. With 1,000 deferred submissions, 400 announcements
 caused 400,000 evaluations, and now at most 12,000 (`TestAnnouncementsRecheckDeferredSubmissionsAtBoundedRate`).
+Two companies with four shards, on 88 machines, were then offered steps up to 320,000 tx/s, 8% of them dependency reads. They completed up to 212,000. Back at 60,000, the local p99 was
+261 ms from the twelfth second on, and the history passed. Between 160,000 and 320,000, the shared collection changed its leader six times, and the p99 of ordering reached 4 to 5 s. That is not explained.
 
 The cross-cluster p99 of about 520 ms at 40,000 tx/s is a regression too. It began 5 s into the phase, with orderers at half a core.
 The likely cause is that the block budget took other tenants for an overload, and requested intervals of 500 ms. That is unconfirmed, because the

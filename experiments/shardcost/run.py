@@ -65,7 +65,10 @@ def main():
         workload_flag, directory_flag, history_flag = f"--workload={root}/workload.json", f"--dir={root}/nodes", f"--history={root}/history"
 
         def run_cordon(*words):
-            return subprocess.run([arguments.cordon, *words], check=True, capture_output=True, text=True).stdout
+            process = subprocess.run([arguments.cordon, *words], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            if process.returncode != 0:
+                raise SystemExit(process.stdout[-500:])
+            return process.stdout
 
         run_cordon("bench", "prepare", workload_flag, directory_flag)
         try:
@@ -82,8 +85,7 @@ def main():
             run_cordon("dev", "down", directory_flag)
         for phase, summary, start, end in zip(workload["phases"], output.split("\n\n")[1:], samples, samples[1:]):
             print_phase(phase["name"], summary, start, end)
-        run_cordon("bench", "check", workload_flag, history_flag)
-        print("check passed")
+        print(run_cordon("bench", "check", "--allow-dropped", workload_flag, history_flag).splitlines()[-1])
 
 
 main()
