@@ -14,6 +14,8 @@ import (
 const (
 	minOverdueTimeout = 200 * time.Millisecond
 	maxOverdueTimeout = 2 * time.Second
+	// An offer to every voter adds to an overload, so the time between offers then doubles up to this many budget intervals.
+	maxBudgetBackoff = 4
 )
 
 // offerAttempt is the reason for an offer.
@@ -192,9 +194,11 @@ func (o *outbox) handleTimeout() {
 	var resent usage
 	delay, budgetInterval := maxOverdueTimeout, o.log.GetBudgetInterval()
 	for _, sent := range o.queue {
-		period := min(timeout*time.Duration(sent.overdueCount+1), maxOverdueTimeout) + budgetInterval
+		period := min(timeout*time.Duration(sent.overdueCount+1), maxOverdueTimeout) +
+			timing.ComputeBackoff(budgetInterval, maxBudgetBackoff*budgetInterval, sent.overdueCount)
 		remaining := timing.GetRemaining(period, sent.timedFrom, now)
-		if remaining == 0 && !sent.isUploading && !resent.hasReached(forwardQuota) {
+		// A committed batch waits only for this cluster's attestations.
+		if remaining == 0 && !sent.isUploading && !o.ordered.digests[sent.Digest] && !resent.hasReached(forwardQuota) {
 			sent.overdueCount, sent.timedFrom, resent = sent.overdueCount+1, now, resent.add(&sent.BatchSummary)
 			o.noteOverdueReads(&sent.BatchSummary)
 			if sent.overdueCount == 1 {
