@@ -16,6 +16,9 @@ const (
 	// A leader change costs as much as several blocks, so a leader whose round trip is slow stays until it has
 	// delayed minDelayedBlockCount in a row. One busy orderer then does not lose all of its idle collections at once.
 	minDelayedBlockCount = 5
+	// A block interval above maxOutlierInterval means that a member is overloaded. Round trips then differ by
+	// chance, and each leader change adds load. The turnaround still reveals a leader that delays batches.
+	maxOutlierInterval = 125 * time.Millisecond
 	// leadingMargin is added to twice the excess that the work of leading has caused.
 	leadingMargin = 5 * time.Millisecond
 	// A complaint about speed is repeated with a backoff between these periods.
@@ -85,6 +88,9 @@ func (r *Replica) measureCommit(block *Block) {
 // a leader becomes slow just after it has replaced a slow one, the cause is the work of leading.
 func (r *Replica) isLeaderOutlier() bool {
 	s, leader := &r.speed, r.GetLeader()
+	if r.GetBlockInterval != nil && r.GetBlockInterval() > maxOutlierInterval {
+		return false
+	}
 	if isSlow := r.Speeds.IsSlow(leader); !isSlow || r.rules.Term > r.getCommittedTerm() {
 		return isSlow
 	}
