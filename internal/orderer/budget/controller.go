@@ -31,6 +31,8 @@ const (
 	// A sample counts as at most half of increasePeriod, so a single stall is no overload.
 	increasePeriod = 150 * time.Millisecond
 	decreasePeriod = 500 * time.Millisecond
+	// It falls by two steps if the prompt samples exceed the late ones by idleMajority, which allows about one late sample.
+	idleMajority = int(decreasePeriod/probePeriod) - 3
 
 	// The active collections bound the interval. No orderer exceeds maxBlocksPerSecond, and an overload that
 	// persists at minBlocksPerSecond has another cause than the number of blocks.
@@ -87,6 +89,9 @@ func (c *controller) addLateness(lateness time.Duration, activeCount int, now ti
 		c.step = max(c.step, selectStep(singleSampleFactor*lateness))
 	case c.step > 0 && timing.GetRemaining(decreasePeriod, c.periodStartedAt, now) == 0:
 		if c.lateMajority < 0 {
+			c.step--
+		}
+		if c.step > 0 && c.lateMajority <= -idleMajority {
 			c.step--
 		}
 		c.lateMajority, c.periodStartedAt = 0, now
