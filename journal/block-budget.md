@@ -106,5 +106,24 @@ collections, but also 577 to 1,908 ms in the busy ones, and the orderers logged 
 An independent model-written review found that a leader would obey a request in an idle collection whose third member had not been sent it.
 The first block of an idle collection therefore still never waits.
 
+With the table's last row, `many-collections` ran three times on 32 cores, which waited 57 to 117 s per run for their host. The histories passed.
+The first design did not run alternately with it; [its figures](many-collections.md) are from another machine.
+
+| p99 in ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `warmup`, the worse of the private collection and the busy pairs | 637 | 1,024 | 1,049 |
+| `spread`, the same | 897 | 865 | 797 |
+| `spread`, the small collections | 1,288 | 1,061 | 1,080 |
+| The other phases, at most | 277 | 236 | 344 |
+| "new leader" lines | 768 | 264 | 776 |
+
+`warmup` follows the generator's 828 simultaneous reads. Three changes followed, none of which has run on 32 cores:
+
+- Every slow leader in those logs was found by its round trip, so that rule now pauses during an overload.
+- The interval falls by two steps at a time once hardly any sample is late.
+- An origin repeats an overdue batch less often during an overload, and not at all once it has committed. With all 110 nodes on four cores of a busy machine, a readback of 2,808
+  transactions had stalled for minutes at about 900, while a hub's orderer sent 144,000 offers. In single runs, the whole experiment took 453 s with the first design,
+  over 240 s with this one, and under 200 s with that change. It still logged 7,117 new leaders, against 22,130, and its load of 25 tx/s had a p99 of 39 s behind the initial reads.
+
 **Costs.** While a member requests an interval, the timeouts of its busy collections include all of it, so a silent leader is replaced that much later.
 A collection of format 2 has no budget, and its orderers now ignore the requests of v0.2.0. During a rolling upgrade, only each collection's own load paces it.

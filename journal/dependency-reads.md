@@ -70,3 +70,10 @@ It found no fault in the validity rules, and these:
   when a rival's collection read `all`. An announcement now derives only from the dependency's own log and from broadcasts
   (`TestAnnouncementShowsNoReadOfAnotherCollection`).
 - A leader with an emptied disk ordered no read until it had backfilled every dependency. It now needs only the blocks that it names.
+
+## Fewer announcements
+
+On the full topology at 40,000 tx/s, an orderer sent about 500 announcements per second. A leader with frequent reads repeated its request every 150 ms although
+its subscription was running, and every orderer answered each. It now renews only a subscription that is about to end, or that has brought nothing from 2f+1 orderers of some
+cluster for 150 ms. In the simulator, 60 blocks of the dependency cause 6 requests instead of 21, at the same latency. Separate machines were not measured.
+Subscribing only after reads in several consecutive blocks would save about as much, by count, but would add a round trip to most reads of small collections.

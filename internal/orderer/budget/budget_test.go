@@ -165,8 +165,8 @@ func TestShortOverloadCausesShortInterval(t *testing.T) {
 	runProbe(b, active, 250*time.Millisecond, 27*time.Millisecond, 6*time.Millisecond)
 	requireRequest(t, b, 3*minInterval)
 	runProbe(b, active, 5*decreasePeriod, 0)
-	if actual := env.requestedSteps[partnerCluster.Orderer(0)]; !slices.Equal(actual, []uint32{4, 2, 0}) {
-		t.Errorf("an orderer of the partner got the steps %v, expected 4, 2 and 0", actual)
+	if actual := env.requestedSteps[partnerCluster.Orderer(0)]; !slices.Equal(actual, []uint32{4, 3, 1, 0}) {
+		t.Errorf("an orderer of the partner got the steps %v, expected 4, 3 after a period with late samples, 1 and 0", actual)
 	}
 	if actual := env.requestedSteps[ledger.ClusterID{Company: 3}.Orderer(0)]; actual != nil {
 		t.Errorf("a partner without an active collection got the steps %v", actual)

@@ -33,6 +33,7 @@ func TestOverdueOffersBackOffDuringOverloadAndEndAtCommit(t *testing.T) {
 	if v.network.RunFor(15 * time.Second); messageCount != 3 {
 		t.Errorf("the origin sent %d messages in 15 s, expected 3", messageCount)
 	}
+	origin.SetReplica(v) // Only a voter commits a shared block before it delivers it.
 	origin.NoteCommitted(block)
 	messageCount = 0
 	if v.network.RunFor(10 * time.Second); messageCount != 0 {
