@@ -102,6 +102,9 @@ func (r *queryRun) readRound(ctx context.Context, reader query.Reader) ([]query.
 		if err == nil {
 			return rows, nil
 		}
+		if errors.Is(err, query.ErrReverseScanUnsupported) {
+			return nil, newInvalidQueryError(err)
+		}
 		if retryCount == 0 {
 			lagDeadline = time.Now().Add(dependencyLagTimeout)
 		}
