@@ -12,7 +12,7 @@ import (
 func buildCommittee(clusterCount, faults int) *consensus.Committee {
 	collection := &ledger.Collection{}
 	for seat := range clusterCount {
-		collection.Committee = append(collection.Committee, ledger.ClusterID{Company: ledger.CompanyID(seat + 1)})
+		collection.FirstSeats = append(collection.FirstSeats, &ledger.Seat{Cluster: ledger.ClusterID{Company: ledger.CompanyID(seat + 1)}})
 	}
 	return consensus.NewCommittee(ledger.Parameters{ShardCount: 1, OrdererFaults: faults}, collection)
 }
