@@ -29,6 +29,7 @@ its name, contracts, positions, feeds and idempotency keys.
 - It also found an older stall (seed 1172). A read of a large dependency waited for the partners' progress in a collection that the dependency names, which they no longer announce once that is closed.
 
 **Limits.** That pause of a collection of two remains. A seat that votes only after a second change would remove it. The new member's nodes count messages from before their update as misbehavior.
+No test combines an addition with a retention, a restore or a recovered company directory.
 
 **Tests.** `TestOperationsChangeMembers`, `TestOperationsRehearseAdmission` and `TestRandomMembershipChangesKeepHistoryValid`. A quarter of the random simulator's seeds
 end with up to three additions, removals and closures under load and faults, and compare the exports of all honest executors.
