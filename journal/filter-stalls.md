@@ -109,7 +109,10 @@ retrying its readback, so a fresh ledger could answer. Every violation that we s
 readback. Wiping and restarting one local cluster during the readback gave the same message. **That the script caused all violations is unproven:** we saw two lines of each check, and did not keep the histories.
 The same code passed nine of nine checks of `smoke` on one machine.
 
-## The flood
+## The timing channel
 
 `BenchmarkFlood` with pauses, messages of 512 KiB, two leads and three runs of 10 s, on two cores per node: 0 to 0.6 bit/s with the probe as receiver, and 0 to 0.2 with the releases.
 The earlier 2.1 bit/s came from runs of 3 s. All of these are far below the budget of 10, although the meter does not count them.
+
+With pauses and the limited surcharge, the simulator's best encodings with jobs of 8 ms carried 2.0 and 8.2 bit/s in one collection, with the faulty filter in row 0 and in row 1,
+and 2.9 and 9.2 in eight. [Before](waits.md#the-deadline-model), those were 1.5, 8.6, 2.1 and 9.9.
