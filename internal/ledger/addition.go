@@ -199,3 +199,11 @@ func (c *Collection) KnowsMembers(header *Header) bool {
 		return !c.HasMember(CompanyID(added.Company)) && !header.HasRemoved(CompanyID(added.Company))
 	})
 }
+
+// countKnownSeatOwners bounds Header.countSeatOwners through the last addition that the directory has.
+func (c *Collection) countKnownSeatOwners() int {
+	if c.JoinBlock == nil {
+		return c.CountMembers()
+	}
+	return c.JoinBlock.countSeatOwners() + len(c.LaterMembers)
+}

@@ -125,7 +125,7 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 func (p Parameters) ParseHeader(collection *Collection, encoded []byte) (*Header, error) {
 	// A join block has the seat of each member, and every later block an entry for each added one.
 	memberBytes := 160 + 34*p.OrdererCount()
-	changeBytes := maxChangeBytes + memberBytes*(len(collection.Committee)+MaxAddedMemberCount)
+	changeBytes := maxChangeBytes + memberBytes*collection.countKnownSeatOwners()
 	computeLimit := func(vectorLength int) int { return 256 + 64*(p.ShardCount+1) + 28*vectorLength + changeBytes }
 	if limit := computeLimit(MaxVectorLength) + MaxRestartCount*maxRestartBytes; len(encoded) > limit {
 		return nil, fmt.Errorf("header of %d bytes exceeds %d", len(encoded), limit)
