@@ -161,10 +161,10 @@ func (c *Client) canSubmitTo(collection *ledger.Collection) bool {
 	return c.directory.FindCollection(collection.ID) != nil && !slices.Contains(chain.excluded, c.Company) && (!chain.isClosing || c.Company == chain.owner)
 }
 
-// isReadable reports whether no approved change has closed dependency to a member of reader.
+// isReadable reports whether every client of reader has dependency in its profile, and no approved change has closed it to them.
 func (w *World) isReadable(reader, dependency *ledger.Collection) bool {
 	c, target := w.monitor.findChain(reader.ID), w.monitor.findChain(dependency.ID)
 	return !c.isClosing && !target.isClosing && !slices.ContainsFunc(append(reader.ListMembers(), c.added...), func(company ledger.CompanyID) bool {
-		return !target.hasMember(company) || slices.Contains(target.excluded, company)
+		return !dependency.HasMember(company) || slices.Contains(target.excluded, company)
 	})
 }
