@@ -39,3 +39,8 @@ Rule 4 uses timestamps for a dependent that cannot read the collection yet, or a
   execute again, but a retention below 25 hours shortens the time in which it gets its receipt. `cordon collection retain` says so.
 - A scan of message records was charged for older versions, which no snapshot counts for system records. A recovering executor could therefore sign another page. Such scans now count none.
 - An orderer kept a segment that was at least half in use, and with it a purged value's ciphertext. If a collection allows purges, one unused byte now suffices to copy the rest out.
+- `TestOperationsPurge` searches every file for the value and for samples of its ciphertext. It found two faults. Orderers reported an erasure although their sweep had skipped a segment with unwritten bodies.
+  Small batches were also in Pebble's recycled write-ahead logs, so an orderer now makes no such copies once its company approves purges. That costs a sync, which is not measured.
+- After the loss of a base's table, the store still listed the deleted genesis as complete, and the executor could not start.
+
+A model-written review read the change of the headers and queries. The storage and the deletion rule have had no independent review.

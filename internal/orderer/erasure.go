@@ -6,7 +6,10 @@ import "pinegate.example/cordon/internal/wire"
 type erasureProgress struct {
 	// The records of the blocks through prunedPosition are durably deleted. unsweptCount of them were after the last sweep began.
 	prunedPosition, unsweptCount uint64
-	// The values of prunedPosition when the last sweep and the one before it began.
+	// When the last sweep began, the bodies through markedPosition were pruned, and in the first markedSegmentCount segments.
+	markedPosition     uint64
+	markedSegmentCount int
+	// The positions through which the last sweep, and the one before it, could see every pruned body.
 	sweptPosition, previousSweptPosition uint64
 	erasedPosition                       uint64
 }
@@ -31,6 +34,13 @@ func (l *collectionLog) findPositionBefore(height uint64) uint64 {
 	return header.FirstPosition - 1
 }
 
-func (e *erasureProgress) startSweep() {
-	e.previousSweptPosition, e.sweptPosition, e.unsweptCount = e.sweptPosition, e.prunedPosition, 0
+// noteSweep runs before a sweep scans the first closedCount of segmentCount segments. The last ones may still have unwritten bodies.
+func (l *collectionLog) noteSweep(closedCount, segmentCount int) {
+	e := &l.erasure
+	if e.previousSweptPosition = e.sweptPosition; !l.allowsPurges() {
+		e.previousSweptPosition, e.sweptPosition = 0, 0
+	} else if closedCount >= e.markedSegmentCount {
+		e.sweptPosition = e.markedPosition
+	}
+	e.markedPosition, e.markedSegmentCount, e.unsweptCount = e.prunedPosition, segmentCount, 0
 }

@@ -74,6 +74,9 @@ type collectionLog struct {
 }
 
 func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog, error) {
+	if len(collection.FindApprovedRetention().GetPurgingCompanies()) > 0 {
+		o.disk.DisableBodyCopies()
+	}
 	if !collection.HasMember(o.self.Cluster().Company) {
 		return nil, fmt.Errorf("%s is not a member", o.self)
 	}

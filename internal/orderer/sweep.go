@@ -48,14 +48,10 @@ func (o *Orderer) startSweepIfDue() {
 		return
 	}
 	o.isSweeping, o.unsweptBlockCount = true, 0
-	for _, log := range o.logs {
-		if log.allowsPurges() {
-			log.erasure.startSweep()
-		} else {
-			log.erasure.sweptPosition, log.erasure.previousSweptPosition = 0, 0
-		}
-	}
 	o.disk.CloseSegment(func(lengths []uint32) {
+		for _, log := range o.logs {
+			log.noteSweep(len(lengths), o.disk.CountSegments())
+		}
 		sweep := &segmentSweep{Orderer: o, lengths: lengths, usedBytes: make([]uint32, len(lengths))}
 		sweep.runStep([]byte{keyUnordered})
 	})

@@ -27,3 +27,11 @@ func (l *Log) CountClosedSegments() int {
 func RemoveSegment(directory files.Directory, segment uint32) error {
 	return directory.Remove(formatSegmentName(segment))
 }
+
+// CountSegments returns the number of segments, from segment 1, that have been given a body.
+func (l *Log) CountSegments() int {
+	if l.next.Offset == 0 {
+		return int(l.next.Segment) - 1
+	}
+	return int(l.next.Segment)
+}

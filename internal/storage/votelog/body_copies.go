@@ -32,6 +32,7 @@ type bodyCopies struct {
 	appendedBytes int
 	copied        []batchlog.Location
 	copiedBytes   int
+	isDisabled    bool
 }
 
 type appendedBody struct {
@@ -48,7 +49,8 @@ func (c *bodyCopies) addBody(location batchlog.Location, body []byte) {
 func (c *bodyCopies) canCopyAppended() bool {
 	// A segment without a stored length would get its number reused after a restart.
 	startsSegment := slices.ContainsFunc(c.appended, func(appended appendedBody) bool { return appended.location.Offset == 0 })
-	return c.appendedBytes <= maxCopiedFlushBytes && c.copiedBytes+c.appendedBytes <= maxCopiedBytes && !startsSegment
+	return (!c.isDisabled || len(c.appended) == 0) &&
+		c.appendedBytes <= maxCopiedFlushBytes && c.copiedBytes+c.appendedBytes <= maxCopiedBytes && !startsSegment
 }
 
 // copyAppended adds the appended bodies to records.
@@ -107,3 +109,6 @@ func readBodyCopy(store kv.Store, location batchlog.Location) ([]byte, error) {
 	}
 	return entry.Value, err
 }
+
+// DisableBodyCopies keeps later bodies out of the store, whose files may hold a deleted entry for any time. A small flush then needs two syncs.
+func (l *Log) DisableBodyCopies() { l.copies.isDisabled = true }

@@ -8,6 +8,9 @@ import (
 	"pinegate.example/cordon/internal/storage/kv"
 )
 
+// CountSegments returns the number of segments, from segment 1, that have been given a body.
+func (l *Log) CountSegments() int { return l.bodies.CountSegments() }
+
 // CloseSegment directs later bodies to a new segment. Once every earlier write is durable, it passes then
 // the length of each segment that gets no further write, from segment 1. That of a removed one is zero.
 func (l *Log) CloseSegment(then func(lengths []uint32)) {
