@@ -44,3 +44,18 @@ Rule 4 uses timestamps for a dependent that cannot read the collection yet, or a
 - After the loss of a base's table, the store still listed the deleted genesis as complete, and the executor could not start.
 
 A model-written review read the change of the headers and queries. The storage and the deletion rule have had no independent review.
+
+## Measurement
+
+`BenchmarkRetention` ran once for 30 minutes on 4 overloaded shared cores: one shard, 300 tx/s of eight 1,000-byte puts, and both retentions at 60 s. That offers about 4 GiB of values.
+
+| MiB | Minute 3 | Minute 15 | Minute 30 |
+|---|---|---|---|
+| An executor's value log | 183 | 219 | 321 |
+| Its base | 13 | 33 | 72, with an unfinished second one |
+| Its resident memory | 353 | 446 | 579 |
+| An orderer's segments | 177 | 186 | 182 |
+
+The executor is not flat. Outcomes stay for 25 hours, so the base grows for that long. We suspect that a larger base takes longer to certify and install, which keeps more of the log.
+The growth of the memory is unexplained. Emptied at the end, the executor was ready after 12.3 s with 361 MiB, about 30 MB/s. A peer serves at most 64 MiB/s, so the target of 100 MB/s is missed.
+The cost in throughput is not measured.
