@@ -100,3 +100,10 @@ that one partner with a slow uplink lengthened the timeouts for all others, whic
 
 One transfer serves every demand for a batch. If another cluster had offered a private batch that a proposal then named, the query to that offerer named the
 block, and the offerer reported an honest voter. A simulated seed found it. Only the own cluster is now asked for a private batch by its block.
+
+## One stall discarded most of a response
+
+A credential that was a few bytes shorter made `TestMemberFetchesLargeBlockOnceOverSlowDownlink` carry 1.92 copies. The test had passed by chance: 9 of 24 seeds carried 1.82 to 1.92.
+Another response delayed one chunk past the timeout, and a source with one chunk replaced the one with 138. A stalled attempt that is ahead is now awaited for a part of the time
+that fetching its chunks again would take, at the other source's measured rate. That part halves with each stall, and is at most 4 s. A faulty peer that sends chunks and stalls thus
+costs less than one more honest transfer. All 24 seeds now carry 1.14 to 1.17 copies.

@@ -133,14 +133,32 @@ func (t *Transfer) isAwaitingUnseenCopy() bool {
 
 func (t *Transfer) getPromotionTime(a *attempt) time.Duration {
 	switch {
-	case !t.hasPromotedAttempt() && !t.isAwaitingUnseenCopy(),
-		!a.peer.isRemote && !slices.ContainsFunc(t.attempts, func(other *attempt) bool { return other.isRunning() && !other.peer.isRemote }):
+	case !a.peer.isRemote && !slices.ContainsFunc(t.attempts, func(other *attempt) bool { return other.isRunning() && !other.peer.isRemote }):
 		return 0
+	case !t.hasPromotedAttempt() && !t.isAwaitingUnseenCopy():
+		return t.getTakeoverTime(a)
 	case a.receivedCount == 0:
 		return never
 	default:
 		return t.getHedgeTime(a.peer, a.transmissionTime/time.Duration(a.receivedCount), countChunks(a.byteCount)-a.receivedCount)
 	}
+}
+
+// getTakeoverTime returns when a may replace the stalled attempts. One that is ahead of a may resume, and is awaited for a part of
+// the time in which a would fetch its chunks again. That part halves with each stall, so all waits for one attempt take less than that time.
+func (t *Transfer) getTakeoverTime(a *attempt) (takeoverTime time.Duration) {
+	for _, stalled := range t.attempts {
+		leadCount := stalled.receivedCount - a.receivedCount
+		if !stalled.isPromoted || leadCount <= 0 {
+			continue
+		}
+		if a.receivedCount == 0 {
+			return never // Its first chunk measures its rate.
+		}
+		refetchTime := a.transmissionTime / time.Duration(a.receivedCount) * time.Duration(min(leadCount, countChunks(a.byteCount)))
+		takeoverTime = max(takeoverTime, stalled.respondedAt+min(refetchTime>>stalled.stallCount, maxTimeout))
+	}
+	return takeoverTime
 }
 
 // getHedgeTime returns when a further copy of chunkCount chunks from p is worth its bytes. A copy also needs the round trips
