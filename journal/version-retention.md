@@ -42,6 +42,8 @@ Rule 4 uses timestamps for a dependent that cannot read the collection yet, or a
 - `TestOperationsPurge` searches every file for the value and for samples of its ciphertext. It found two faults. Orderers reported an erasure although their sweep had skipped a segment with unwritten bodies.
   Small batches were also in Pebble's recycled write-ahead logs, so an orderer now makes no such copies once its company approves purges. That costs a sync, which is not measured.
 - After the loss of a base's table, the store still listed the deleted genesis as complete, and the executor could not start.
+- **Open.** The test then failed in 1 of 5 runs on a loaded machine: `000006.log` of two orderers matched a sample, although they should make no copies. Either a body still reaches the database, or the last
+  sample, which lies just past the value, covers public bytes of a later batch. Neither is confirmed. The test should first report which sample matched.
 
 A model-written review read the change of the headers and queries. The storage and the deletion rule have had no independent review.
 
