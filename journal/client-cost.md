@@ -140,3 +140,16 @@ An independent model-written review of the window, the packing and the multiproo
 At 160,000 tx/s, two runs on a quiet host had a p50 / p99 of 249 / 305 and 184 / 243 ms. In four later runs the host withheld 4 to 8 cores on average, and that step completed only 60,000 to 112,000.
 Three of those gave each executor 11 processors instead of 5. The noise hid any effect, so that change was dropped.
 Three runs of commit 3edcea87 on a quiet host then had 226 / 310, 133 / 188 and 136 / 192 ms, and their histories passed.
+
+### More processors for the executors
+
+An executor on a shared machine now gets four times its share of the cores, which is 11 processors instead of 5 for `one-shard`. `experiments/shardcost/run.py` ran both alternately.
+
+| Processors | Steps, s | p50 / p99 at 160,000 tx/s, ms | Completed of 200,000 | Wait for the host, s | History |
+|---|---|---|---|---|---|
+| 5 | 5 | 173 / 247 | 176,000 | 2 | Passed |
+| 11 | 5 | 156 / 230 | 184,000 | 3 | Passed |
+| 5 | 5 | 141 / 193 | Not offered | 0.3 | Passed |
+| 11 | 8, the workload's own | Not recorded | 115,000, with arrivals that got no receipt | 185 | Failed without `--allow-dropped`; the message was not recorded |
+
+The gain is within the spread of these runs. The target has not been shown with the workload's own durations.

@@ -39,10 +39,11 @@ Every history passed with `--allow-dropped`. For eight shards, a cell is from tw
 
 One shard completed 55,000 to 57,000 of 58,000 tx/s in three runs. Its highest rate with a p99 of 250 was none, 36,000 and 24,000. In the first run other tenants took half of
 its orderers' cores, and eight shards were also slower in the step at which nothing is packed. The rows therefore overstate the gain.
+**The target is missed:** eight shards met the p99 only at 60,000 tx/s, the step below 130,000, and completed four times the rate of one shard.
 
 - **The slowest executors set the limit,** not the voting cluster as before. Every shard waits for the values of the slowest, while the median executor uses under one core.
 - **More shards mean less packing.** An identity's calls are divided among the routes, so at 200,000 tx/s its gap on each is 20 ms. The limit of the packing interval is now 32 ms. It stays at
-  most a sixth of the latency, and five gaps, so that a single busy shard waits no longer than before.
+  most a sixth of the latency, and five gaps, so that one shard at 160,000 tx/s waits no longer than before. These final limits have not been measured.
 - **Saturation doubled the block rate,** from 35 to 74 per second. The pacer's model saw fewer transactions, the idle orderers notarized faster, and the firewall latency of 200 ms scaled to about its threshold.
   That probably explains the lower rates beyond the maximum. **It is not fixed.** A floor of a fifth of the unscaled firewall latency was dropped, because it also takes deadlines and network delay for
   queueing (`TestOnlyLastingQueueingLengthensTheInterval`). The model's block cost should instead grow with the shards that exchange values.
