@@ -9,7 +9,7 @@ two margins were most of the stage. **That holds in the simulator, but [not on r
 
 ## The rule
 
-While the deadline of any block with a delay of at least 8 ms lies ahead, a filter runs a *periodic tick* at every multiple of 4 ms. If one fires at least 2 ms late, a *pause*
+While the deadline of any block with a delay of at least 8 ms lies ahead, a filter runs a *periodic tick* at every multiple of 4 ms. If one fires 2 to 176 ms late, a *pause*
 lasts from its due time until 4 ms after it fired. Every permitted release time within the pause moves to its end, **whether or not the release is certified**.
 A release that is not certified by then is a miss as before, and so is one that was due before the pause.
 
@@ -27,7 +27,8 @@ A sender that can stall a filter thus gains no choice from the pause. It hides a
 (`TestPauseHidesWhetherShareArrivedBeforeStall`). The lateness of a tick that a certified release has requested is never used, since whether that tick runs
 depends on the inner side. A pause starts at the periodic tick's due time and no earlier, so it never excuses a miss that the outer side has seen.
 
-A release skips one pause at most, so a filter whose every tick is late still sends.
+A release skips one pause at most, so a filter whose every tick is late still sends. The first version had no upper limit. A clock that stepped
+an hour ahead and was corrected then left a pause of an hour, which held every release (`TestCorrectedClockLeavesNoLongPause`). A longer stall now causes counted misses, as it did before pauses.
 
 An independent model-written review swept 14 stalls against every arrival time of a share, and found no uncounted choice. It noted that a pause
 lengthens a stall's visible effect by up to 6 ms. A receiver further out, which cannot probe, therefore sees a stall more easily than before, but never

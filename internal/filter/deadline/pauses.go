@@ -22,7 +22,8 @@ type pause struct{ start, end time.Time }
 type pauseList []pause
 
 func (l *pauseList) noteTick(dueAt, firedAt time.Time) {
-	if firedAt.Sub(dueAt) < minStall {
+	// A lateness beyond maxDelay may be a step of the clock. Once that is corrected, its pause would hold every release.
+	if lateness := firedAt.Sub(dueAt); lateness < minStall || lateness > maxDelay {
 		return
 	}
 	added := pause{dueAt, RoundUp(firedAt.Add(recoveryTime), Resolution)}

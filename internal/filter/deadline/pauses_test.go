@@ -20,3 +20,14 @@ func TestReleaseLeavesAlthoughEveryTickIsLate(t *testing.T) {
 		}
 	}
 }
+
+// A forward step of the clock makes a periodic tick seem late by that step.
+func TestCorrectedClockLeavesNoLongPause(t *testing.T) {
+	for _, step := range []time.Duration{time.Second, time.Hour} {
+		d := newDriver()
+		d.NoteTick(d.now, d.now.Add(step))
+		if departure := d.releaseBlock(smallBlock, 0); departure.SendAt.Sub(departure.AcceptedAt) > maxDelay {
+			t.Errorf("step %v: a release waits for %v after the clock was corrected", step, departure.SendAt.Sub(departure.AcceptedAt))
+		}
+	}
+}
