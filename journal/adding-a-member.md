@@ -27,6 +27,8 @@ its name, contracts, positions, feeds and idempotency keys.
 - `cordon dev change-members` first finished the members' updates before the export. With two members it waited forever, since a restarted orderer needs the third for a quorum.
 - The random simulator found that an executor served a genesis chunk without its first record if that had a position, and then stopped (seeds 1170 and 1183).
 - It also found an older stall (seed 1172). A read of a large dependency waited for the partners' progress in a collection that the dependency names, which they no longer announce once that is closed.
+- A removed company's orderer with an empty disk waited 4 s for each former partner between two responses of its own cluster (seed 378). It now asks only the approvers
+  of its term. That changes no check of a fetched block.
 
 **Limits.** That pause of a collection of two remains. A seat that votes only after a second change would remove it. The new member's nodes count messages from before their update as misbehavior.
 No test combines an addition with a retention, a restore or a recovered company directory.

@@ -135,7 +135,7 @@ func (r *Replica) requestBlocks() {
 		MaxBytes: ledger.MaxMessageBytes, ExpectedBytes: f.responseBytes,
 		// The batches of the next block are being fetched, and the response may repeat them.
 		MayBePushed:    slices.ContainsFunc(f.proposals, func(e *entry) bool { return e.Certificate != nil }),
-		ListSources:    func() []ledger.NodeID { return r.peers },
+		ListSources:    r.listBlockSources,
 		BuildQuery:     func(source ledger.NodeID) *wire.Message { return r.buildBlockRequest(source, target) },
 		HandleResponse: r.handleBlockResponse,
 		IsPreviousResponse: func(message *wire.Message) bool {
@@ -274,4 +274,13 @@ func (r *Replica) addCertifiedBlock(block *Block) {
 		e.Batches, e.missingCount = block.Batches, 0
 	}
 	r.acceptCertificate(block.Certificate)
+}
+
+// listBlockSources omits the members that have no part in the current term. They may answer nothing, and each costs a timeout.
+func (r *Replica) listBlockSources() []ledger.NodeID {
+	change := r.GetMembershipChange()
+	if change == nil {
+		return r.peers
+	}
+	return slices.DeleteFunc(slices.Clone(r.peers), func(peer ledger.NodeID) bool { return !change.HasApprover(peer.Cluster().Company) })
 }
