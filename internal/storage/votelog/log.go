@@ -210,7 +210,7 @@ func (l *Log) startFlush() {
 		l.startWritingCopied()
 	} else {
 		l.copies.deleteCopies(records, len(l.copies.copied))
-		l.copies, bodies = bodyCopies{}, l.bodies.StartFlush()
+		l.copies, bodies = bodyCopies{isDisabled: l.copies.isDisabled}, l.bodies.StartFlush()
 	}
 	for segment, length := range bodies.ListSegmentLengths() {
 		setSegmentLength(records, segment, length)
