@@ -43,6 +43,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [A filter's heap under a data limit](filter-heap.md)
 - [The timing channel through the firewall](timing-channel.md)
 - [A budget for the release deadlines](release-budget.md)
+- [A filter's own stalls](filter-stalls.md)
 - [Checking and rehearsing the network separation](network-separation.md)
 
 ## Keys
@@ -81,6 +82,8 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Disk space for repairs](repair-space.md)
 - [A returning executor copies block records](returning-executors.md)
 - [Deleting old blocks at the orderers](log-retention.md)
+- [Deleting old versions at the executors, and erasure](version-retention.md)
+- [The purge operation](purge-operation.md)
 - [Old disks and a member's false data: what can be fixed](old-disks-and-false-data.md)
 
 ## Applications
@@ -89,6 +92,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Reply nonces, reservations and decoding limits](submission-format.md)
 - [How the SDK chooses an orderer](client-orderer-choice.md)
 - [Queries and the change feed](queries.md)
+- [Reverse scans](reverse-scans.md)
 - [Feeds wait for notices](change-notices.md)
 - [The HTTP gateway](gateway.md)
 - [The gateway ends waits instead of keeping reserves](gateway-preemption.md)
@@ -112,12 +116,14 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [One format change, as a key rotation](format-change.md). From format 2 on, it is **superseded** by [Upgrading one node at a time](rolling-upgrade.md).
 - [Backups that restore a cluster or a site](disaster-recovery.md)
 - [Closing a collection and removing a member](membership.md)
+- [Adding a member to a running collection](adding-a-member.md)
 - [Silent connections and unread logs](silent-connections-and-logs.md)
 
 ## Speed
 
 - [What a block costs](block-cost.md)
 - [What a block costs a shard that it does not concern](empty-blocks.md)
+- [What limits eight shards](shard-scaling.md)
 - [What an orderer costs per block and per transaction](orderer-cost.md)
 - [The SDK's latency and CPU time](client-cost.md)
 - [The waits on a transaction's path](waits.md)

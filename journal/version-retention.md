@@ -41,6 +41,8 @@ Rule 4 uses timestamps for a dependent that cannot read the collection yet, or a
 - An orderer kept a segment that was at least half in use, and with it a purged value's ciphertext. If a collection allows purges, one unused byte now suffices to copy the rest out.
 - `TestOperationsPurge` searches every file for the value and for samples of its ciphertext. It found two faults. Orderers reported an erasure although their sweep had skipped a segment with unwritten bodies.
   Small batches were also in Pebble's recycled write-ahead logs, so an orderer now makes no such copies once its company approves purges. That costs a sync, which is not measured.
+  The test then still failed in 1 of 5 runs, and we guessed that it had sampled public bytes. The leak was real: the first flush reset the flag that disables the copies.
+  The test samples only segments, so it missed the copies in most runs. `TestDisabledCopiesKeepEveryBodyOutOfStore` fails without the fix.
 - After the loss of a base's table, the store still listed the deleted genesis as complete, and the executor could not start.
 - **Open.** The test then failed in 1 of 5 runs on a loaded machine: `000006.log` of two orderers matched a sample, although they should make no copies. Either a body still reaches the database, or the last
   sample, which lies just past the value, covers public bytes of a later batch. Neither is confirmed. The test should first report which sample matched.

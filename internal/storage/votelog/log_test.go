@@ -204,3 +204,21 @@ func TestScheduledSyncIsNotPostponedByOtherWrites(t *testing.T) {
 		t.Errorf("version %d is durable after 60 ms, with the error %v; expected 3", entry.Version, err)
 	}
 }
+
+func TestDisabledCopiesKeepEveryBodyOutOfStore(t *testing.T) {
+	store, body := memorykv.New(), []byte("a small body")
+	log, network := openLog(1, store)
+	log.DisableBodyCopies()
+	for range 3 {
+		log.AppendBody(body)
+		log.SetRecord(testKey, 0, nil)
+		log.AwaitSync(log.CountWrites(), func() {})
+		network.RunFor(time.Second)
+	}
+	require.NoError(t, store.Scan(nil, nil, func(entry kv.Entry) bool {
+		if bytes.Contains(entry.Value, body) {
+			t.Errorf("version %d of a key holds the body", entry.Version)
+		}
+		return true
+	}))
+}
