@@ -117,3 +117,6 @@ The earlier 2.1 bit/s came from runs of 3 s. All of these are far below the budg
 
 With pauses and the limited surcharge, the simulator's best encodings with jobs of 8 ms carried 2.0 and 8.2 bit/s in one collection, with the faulty filter in row 0 and in row 1,
 and 2.9 and 9.2 in eight. [Before](waits.md#the-deadline-model), those were 1.5, 8.6, 2.1 and 9.9.
+
+On real processes at e98167c, in three runs, a faulty filter of row 1 that withheld one release in 16 carried 3.2 to 6.4 bit/s in one collection, and 3.2 to 4.3 in eight (12 s each).
+The flood of 512 KiB carried 0.4 to 0.9 bit/s to the probe, and 0 to 0.8 through the releases (10 s each). The other encodings were not repeated.
