@@ -125,3 +125,12 @@ Dropping every late arrival was rejected on paper: a generator that cannot even 
 One run of each expensive shape, at 10x on four shards, completed 2,141 additions of 256 keys, 446 puts of 256 KiB and 1,388 reads per second. The nominal maxima are 2,000, 400 and 1,500.
 The slowest light reads took 916, 2,125 and 498 ms. Latency was normal 7 and 2 s after the last two had drained; the first run ended 4 s after its drain, before that.
 The reads had `--max-open 3000`. With the default of 32,768, their backlog drained at only about 620 large reads per second.
+
+Three runs of e98167c with three companies on 32 cores, with passing histories and a nominal maximum of 100,000 tx/s:
+
+| Burst | Completed, thousand tx/s | Normal latency after, s |
+|---|---|---|
+| 3x | 56, 69, 80 | 0.7, 2.3, 5.2 |
+| 10x | 83, 102, 91 | 7.5, 4.9, 3.8 |
+
+The first run's times are those of the drain, since its baseline dropped arrivals. **80% of the maximum is missed at 3x.** The true maximum was not measured.

@@ -431,3 +431,7 @@ By the code, only one encoding lacks the minimum: that of a removed function or 
 does not advance. The check now omits calls that are refused with that reason or with `contract_upgraded`, since neither executes. It still covers every
 other operation of such a transaction, and every call that executes.
 An independent model-written review reproduced the symptom with a removed function, found fresh entries in all 16 controls, and accepted the change.
+
+## The snapshot space tests' model of the disk
+
+Their free space now also falls by the records that a transfer has written, and the limit is unchanged. An independent model-written check removed the fix of the estimate, and both tests failed.

@@ -63,3 +63,8 @@ A model-written review read the change of the headers and queries. The storage a
 The executor is not flat. Outcomes stay for 25 hours, so the base grows for that long. We suspect that a larger base takes longer to certify and install, which keeps more of the log.
 The growth of the memory is unexplained. Emptied at the end, the executor was ready after 12.3 s with 361 MiB, about 30 MB/s. A peer serves at most 64 MiB/s, so the target of 100 MB/s is missed.
 The cost in throughput is not measured.
+
+## Not reviewed
+
+No independent review has covered the storage of bases, the rule for deleting, their state transfer or the orderers' erasure. No test combines a base with
+`company restore` or with a change of members. By reading, a dependent that still has a removed member may keep `hasPassedBase` false for good.
