@@ -435,3 +435,8 @@ An independent model-written review reproduced the symptom with a removed functi
 ## The snapshot space tests' model of the disk
 
 Their free space now also falls by the records that a transfer has written, and the limit is unchanged. An independent model-written check removed the fix of the estimate, and both tests failed.
+
+## The simulator took a correct refusal for a failure
+
+Seed 379 removed b from `a+b+c+d`, and then added c to `a+b+d`. That would give the second collection a quorum without b, which could read the first, so b's directory refused.
+The simulator already skipped the changes that the first approver refuses. It now also skips an addition for this one error of any approver. Every other error still fails the run.

@@ -63,11 +63,20 @@ func (w *World) ApproveAddition(collection *ledger.Collection, company ledger.Co
 	if err = errors.Join(err, secretErr); err != nil {
 		return nil, err
 	}
+	approvedMembers, errs := make([]*provision.Member, len(addition.Approvers)), make([]error, len(addition.Approvers))
+	for index, approver := range addition.Approvers {
+		o := w.GetOperator(approver)
+		approvedMembers[index], errs[index] = o.Member.ApproveAddition(o.Environment, addition, newcomer.Member.Manifest, secret)
+		// An approver that has left a dependency must refuse. Any other error fails the run below.
+		if errors.Is(errs[index], provision.ErrOpenDependent) {
+			return nil, errs[index]
+		}
+	}
 	c.added = append(c.added, company)
 	var manifests []*wire.Company
-	for _, approver := range addition.Approvers {
+	for index, approver := range addition.Approvers {
 		o := w.GetOperator(approver)
-		o.setMember(o.Member.ApproveAddition(o.Environment, addition, newcomer.Member.Manifest, secret))
+		o.setMember(approvedMembers[index], errs[index])
 		o.UpdateNodes(func(*Node) bool { return true })
 		manifests = append(manifests, o.Member.Manifest)
 	}

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -66,6 +67,9 @@ func (m *Member) BuildMembershipChange(collection *ledger.Collection, omitted []
 	return change, m.checkDependentsClosed(collection, change)
 }
 
+// ErrOpenDependent ends the error for a dependent whose quorum could read a collection that the company has left.
+var ErrOpenDependent = errors.New("whose other members could still read the first")
+
 // checkDependentsClosed accepts a nil change.
 func (m *Member) checkDependentsClosed(collection *ledger.Collection, change *ledger.MembershipChange) error {
 	if change == nil {
@@ -73,8 +77,8 @@ func (m *Member) checkDependentsClosed(collection *ledger.Collection, change *le
 	}
 	for _, dependent := range consensus.ListDependentsToClose(m.Directory, collection, change) {
 		if last := FindLastMembershipChange(dependent); last == nil || !last.Closes {
-			return fmt.Errorf("%q cannot both leave collection %q and keep %q open, whose other members could still read the first",
-				m.Manifest.Name, collection.Name, dependent.Name)
+			return fmt.Errorf("%q cannot both leave collection %q and keep %q open, %w",
+				m.Manifest.Name, collection.Name, dependent.Name, ErrOpenDependent)
 		}
 	}
 	return nil
