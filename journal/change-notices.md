@@ -24,3 +24,15 @@ An independent model-written review, by reading, found that one faulty orderer a
 ## Live feeds beside backlogs
 
 A gateway's feeds shared one group of fetch slots for each identity, so a live feed queued behind every reader of a backlog. A feed that has caught up now has a group of its own, until one of its pages is truncated.
+
+## The delay of a change
+
+The time runs from the gateway's answer to a put until a waiting feed prints the change. `cordon dev up` ran on a quiet 32-core machine. Each of three alternating runs
+made seven puts of each size, 1.2 to 1.9 s apart. A cell has the range of the medians, and the maximum, in milliseconds.
+
+| Reader | Value | v0.2.0 | 6e1dc36 |
+|---|---|---|---|
+| `cordon watch` | 10 bytes | 193-264, 426 | 10-12, 42 |
+| | 100 kB | 100-252, 424 | 31-34, 52 |
+| `GET /feed` | 10 bytes | 140-190, 464 | 9-10, 42 |
+| | 100 kB | 133-273, 436 | 30-46, 60 |
