@@ -5,7 +5,7 @@ removed: they ran only on shared machines, so the process tests exercised a prot
 
 **Problem.** With 352 processes on 32 cores, filters spent half of their CPU time on pairings and an eighth on attestations
 ([one-machine.md](one-machine.md)). Batches were too small to help: each filter sees about 20 releases per second. Yet every
-copy arrives from several neighbors, and enough equal copies prove as much as a signature. [docs/firewall.md](../docs/firewall.md)
+copy arrives from several neighbors, and enough equal copies prove as much as a signature. [docs/internals/firewall.md](../docs/internals/firewall.md)
 has the remaining rules and their safety argument.
 
 ## Each change by itself

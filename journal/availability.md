@@ -3,7 +3,7 @@
 **Problem.** With 8 shards, one company collapsed from 72,000 tx/s while its executors were idle. The four voters of its
 private collection received, stored and forwarded every body.
 
-**Choice.** Single-shard bodies stay in their cluster, which certifies them; `docs/protocol.md` has the rules. These
+**Choice.** Single-shard bodies stay in their cluster, which certifies them; `docs/internals/protocol.md` has the rules. These
 details differ from the first design.
 
 | Decision | Alternative | Reason |

@@ -5,7 +5,7 @@ ask a hub for about 500 blocks per second, at about 2 ms of an orderer's event l
 was saturated. Voters then blamed their leaders. Each new leader committed an empty block, which reset the growth of the timeout, so the
 changes never ended. In v0.2.0 the private collection's p99 was 16 to 27 s, and the orderers logged a new leader 17,000 to 30,000 times.
 
-**Decision.** `docs/protocol.md` has the rules. An overloaded cluster halves the block rate that it has just achieved, divides that among its
+**Decision.** `docs/internals/protocol.md` has the rules. An overloaded cluster halves the block rate that it has just achieved, divides that among its
 collections, and requests the resulting intervals. Timeouts include those intervals and the voter's own scheduling delay.
 
 ## Options

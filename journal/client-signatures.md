@@ -3,7 +3,7 @@
 **Problem.** Executors set the maximum throughput, and client signatures were about a quarter of their time per transaction.
 
 **Decision.** Orderers verify them, under a short-lived key that a certification inside the ciphertext binds to the client.
-[docs/encryption.md](../docs/encryption.md#authentication) has the construction and what it trusts.
+[docs/internals/encryption.md](../docs/internals/encryption.md#authentication) has the construction and what it trusts.
 
 ## The alternative: larger batches at the executors
 

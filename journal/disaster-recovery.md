@@ -31,7 +31,7 @@ consensus, which must therefore accept the authority's signature anyway. With th
 
 Heights are reused, so old signatures are a hazard. New orderer keys would end it, but a collection of two or three members needs the old keys
 to commit new ones. A new generation does not exclude the old block H+1, which has the generation of H. The restart's position therefore became
-part of headers, statements and votes. docs/protocol.md has the argument.
+part of headers, statements and votes. docs/internals/protocol.md has the argument.
 
 ## Any order of backups
 

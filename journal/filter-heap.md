@@ -14,4 +14,4 @@ Filters ran out of memory under `prlimit --data` of 768 MiB with concurrent larg
 The first two suspects were wrong: the live data was at most 167 MiB. The collector doubles the ballast too, the limit counts
 untouched mappings, and the runtime's memory limit was three quarters of the machine. The budget now follows `RLIMIT_DATA`.
 Smaller pools were not tried. Their sum exceeds 768 MiB, so faulty neighbors may still exhaust such a limit;
-[the manual](../docs/firewall.md#memory) gives that sum.
+[the manual](../docs/internals/firewall.md#memory) gives that sum.

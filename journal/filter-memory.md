@@ -4,7 +4,7 @@
 Only an idle collection got an early checkpoint, so one with a transaction every few seconds kept 256 blocks.
 
 **Decision.** The reserves of each quota have a fixed sum. A checkpoint is due 10 s after a collection has pinned 128 KiB. When the pool is
-full, a few preemptible slots each admit one collection through its next checkpoint. `docs/firewall.md` has the rules.
+full, a few preemptible slots each admit one collection through its next checkpoint. `docs/internals/firewall.md` has the rules.
 
 | Option | Result |
 |---|---|
@@ -17,7 +17,7 @@ full, a few preemptible slots each admit one collection through its next checkpo
 | A checkpoint at multiples of 10 s, which needs one header field instead of two | Rejected on paper: a busy collection would lose a quarter of its window each time |
 
 **Cost.** Up to 8 collections are as isolated as before. Beyond that, stalled collections can fill the pool, and a healthy one then has only its
-part of 160 MiB, or waits for slots. The worst case in `docs/firewall.md` is computed, not measured. It omits the statements of releases whose blocks a preemption has dropped,
+part of 160 MiB, or waits for slots. The worst case in `docs/internals/firewall.md` is computed, not measured. It omits the statements of releases whose blocks a preemption has dropped,
 which are at most about 150 KiB per collection.
 
 An independent model-written review found that a faulty outer neighbor could occupy the slots with forged headers. Only an attested block now requests one.

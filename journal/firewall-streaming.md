@@ -1,7 +1,7 @@
 # Streaming batches through the firewall
 
 **Problem.** Each filter of row 0 received every batch from all four orderers, and executors saw a batch only after its commit.
-[docs/firewall.md](../docs/firewall.md#blocks) has the rules that replaced this.
+[docs/internals/firewall.md](../docs/internals/firewall.md#blocks) has the rules that replaced this.
 
 ## Options
 

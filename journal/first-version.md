@@ -26,7 +26,7 @@ bin/cordon dev down --dir trial && rm -r trial trial.jsonl
 ```
 
 The offered rate is 40,000 tx/s times `--rate-scale`. Runs with a 30 s peak use `--duration-scale 0.5` and were made once
-each. All figures describe the phase `peak`, as [docs/benchmark.md](../docs/benchmark.md) defines them. The runs at 8,000 and
+each. All figures describe the phase `peak`, as [docs/internals/benchmark.md](../docs/internals/benchmark.md) defines them. The runs at 8,000 and
 12,000 tx/s, run 1 at 5,200 and the `smoke` runs used one instance of the virtual machine, and the others a second one.
 
 ## Throughput and latency of `pinegate`

@@ -17,7 +17,7 @@ moved releases twice, where the old test counted each release. That is looser in
 ## Encryption to a release share, and the update secrets
 
 A second independent model-written review, of `internal/crypto/share_encryption.go`, its two callers and the
-[update keys](../docs/keys.md#update-keys). It rests on reading them and circl 1.6.5, and is no proof. It found no way to decrypt
+[update keys](../docs/internals/keys.md#update-keys). It rests on reading them and circl 1.6.5, and is no proof. It found no way to decrypt
 without a documented secret.
 
 | Question | Result |

@@ -18,7 +18,7 @@ These were compared by argument. Only the last was built, so there are no measur
 | A skip vote per height | Bars one height | A certificate per skipped height | Unsafe if one certificate skips a whole term, so a stable leader is slow to replace |
 | Non-binding complaints, then reports (chosen) | No effect | The highest notarization and the last complaint certificate | One more message delay and sync per leader change, and a quorum of reports in the term's first block |
 
-The normal case is unchanged. [docs/protocol.md](../docs/protocol.md) has the rules and the safety argument.
+The normal case is unchanged. [docs/internals/protocol.md](../docs/internals/protocol.md) has the rules and the safety argument.
 
 The choice has a price in recovery. A quorum that has complained about term t may still commit in t. An orderer may
 therefore report for t+1, lose its disk, and see its recovery batch commit in t. If it then finalized a block of t, its

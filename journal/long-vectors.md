@@ -6,7 +6,7 @@ The sizes of frames followed from those, so a collection could add only 128 depe
 
 **Decision.** A header lists the entries that have changed since the last self-contained header, and the first block after each checkpoint is one.
 An envelope names the last position whose vector the client has. If that is at or after the header's base, the reply has only the header's entries.
-`docs/protocol.md` has the rules.
+`docs/internals/protocol.md` has the rules.
 
 | Option | Result |
 |---|---|

@@ -3,7 +3,7 @@
 **Problem.** A partner that had gone for good froze its collections. The survivor could not even read them, because a read is ordered like a write, and its
 orderers never became ready again. Nobody could be expelled, and a new collection lost the contracts, positions and outcomes of the old one.
 
-**Decision.** Both operations end an epoch of the same log, with fewer seats in the next. [protocol.md](../docs/protocol.md#changes-of-membership) has the rules and the safety argument.
+**Decision.** Both operations end an epoch of the same log, with fewer seats in the next. [protocol.md](../docs/internals/protocol.md#changes-of-membership) has the rules and the safety argument.
 
 ## In place, or through a successor
 
@@ -34,7 +34,7 @@ The first plan was to seal the collection, and to start a successor with a new I
 
 An independent model-written review found two more problems on paper. A company that left could commit a notarized block that the others had dropped, and a large dependent
 could then read the wrong records at the same position. Executors had only refused later positions; now the dependent must close first. The argument also
-assumed honest approvers without saying so, which `docs/guarantees.md` now does.
+assumed honest approvers without saying so, which `docs/internals/guarantees.md` now does.
 
 Under load on real processes, the slowest write to the collection took 2.0 s during a closure and 1.9 s during a removal, including the updates of all nodes (one run each, 33 processes on 4 cores).
 

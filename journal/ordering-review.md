@@ -1,7 +1,7 @@
 # Review of the changes to ordering
 
 This is an independent model-written review of the orderer, consensus, the vote log and the transport from cc35e6f through b077de1.
-It compared the safety arguments of docs/protocol.md with the code, and wrote a failing test for each defect before its fix.
+It compared the safety arguments of docs/internals/protocol.md with the code, and wrote a failing test for each defect before its fix.
 
 ## Defects
 

@@ -1,6 +1,6 @@
 # Outcomes that are compact and expire
 
-`docs/storage.md` describes the result.
+`docs/internals/storage.md` describes the result.
 
 ## Problem
 

@@ -85,7 +85,7 @@ estimate before from its latency. A member with f+1 lying orderers in one cluste
 
 The pressure included the network. It therefore lengthened the intervals of a cluster with idle cores, and a
 shared machine needed a rule of its own. The interval now follows a utilization that each orderer computes from the
-blocks, batches and transactions that it delivers; `docs/protocol.md` has the rule. The latency remains only as a guard for
+blocks, batches and transactions that it delivers; `docs/internals/protocol.md` has the rule. The latency remains only as a guard for
 machines that are far slower than the model.
 
 - **The first model ignored batches,** charged 750 µs per block, and closed three batches per interval. One cluster at 5,000

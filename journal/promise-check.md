@@ -1,7 +1,7 @@
 # The promise check
 
 An independent, model-written check: its author wrote none of the product. The promises come from the requirements and
-the manual, and are listed in `docs/guarantees.md`. The model of the operations follows the manual, but its author had
+the manual, and are listed in `docs/internals/guarantees.md`. The model of the operations follows the manual, but its author had
 read the contract's source, so a mistake common to both could pass. The benchmark's checker was not read.
 
 ## Design
@@ -139,7 +139,7 @@ collection, a gateway's restart, and writes of a client that is then revoked.
 ## Format 2
 
 A third independent, model-written check followed the rebuild of the orderer, the filter, the executor, the store, the
-submission format and the keys. The promises are those of `docs/guarantees.md`. The table has the ones that the rebuild put at
+submission format and the keys. The promises are those of `docs/internals/guarantees.md`. The table has the ones that the rebuild put at
 risk and that the record did not reach.
 
 | Promise | Addition |

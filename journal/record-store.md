@@ -1,6 +1,6 @@
 # The executor's store: a value log, a hash index and sorted runs
 
-This replaces the part of `storage.md` about executors. `docs/storage.md` describes the result.
+This replaces the part of `storage.md` about executors. `docs/internals/storage.md` describes the result.
 
 ## Problem
 

@@ -68,10 +68,10 @@ by different rules, and no test connected them.
 | The external key exchange and the check for a zero result | `decap` in Go's `crypto/hpke`, and RFC 9180, section 7.1.4 |
 | The batched proof | `GenerateProof` and `ComputeCompositesFast` of RFC 9497. The statement digest covers every input of the weights, the nonce and the challenge |
 | Single and batch signature verification | ZIP-215, and the options and batch verifier of curve25519-voi |
-| Resharing | The four steps of `docs/keys.md` |
+| Resharing | The four steps of `docs/internals/keys.md` |
 | Paths for an unsigned submission | Admission, both pools, proposals, fetched bodies, recovery batches, the format change and the adoption of streamed batches. Within the fault model, each has an honest verifier |
 | The 16 KiB bound | Allocation, reservations, reply segments and replayed reads and writes |
-| Repeated batches, recovery after an empty disk, catch-up and block time | The rules and arguments of `docs/protocol.md` |
+| Repeated batches, recovery after an empty disk, catch-up and block time | The rules and arguments of `docs/internals/protocol.md` |
 | The bytes that a filter sends outward | Source selection, block quotas and acknowledgements take no input from inner nodes, apart from certified releases |
 
 The RFCs were read as excerpts in public copies and drafts, and not in full.

@@ -4,7 +4,7 @@
 
 The [first deadlines](timing-channel.md#deadlines) kept one delay per size class, in steps of 2 ms, up to 48 ms. Past that limit
 they leaked 41 to 48 bit/s. They added 7 to 16 ms to the median on virtual machines, and a lone add took 24 ms after a phase of
-scans, because a delay fell by only 1 ms per second. [docs/firewall.md](../docs/firewall.md#timing) has the policy that replaced
+scans, because a delay fell by only 1 ms per second. [docs/internals/firewall.md](../docs/internals/firewall.md#timing) has the policy that replaced
 them. `experiments/timingchannel` keeps both earlier policies.
 
 ## Results

@@ -42,7 +42,7 @@ position. It would also show every receipt's holder the collections of the compa
    separate them, and every old proof would then need a path from the company, which ends offline verification.
 2. A verifier that has seen no later certificate has the same view as in a run without the replacement.
 
-Both are assumptions in [keys.md](../docs/keys.md#release-keys). `TestProofUnderRetiredReleaseKeyVerifiesAndIsMarked` tests that boundary.
+Both are assumptions in [keys.md](../docs/internals/keys.md#release-keys). `TestProofUnderRetiredReleaseKeyVerifiesAndIsMarked` tests that boundary.
 
 An independent model-written review confirmed both arguments by reading. It found that a newly started client could accept a receipt before any honest
 orderer had reported the new key. The client now waits for f+1 reports (`TestClientAwaitsKeyReportOfHonestOrderer`).

@@ -1,6 +1,6 @@
 # Snapshots that are hashed but not written
 
-`docs/storage.md` has the design and its safety argument.
+`docs/internals/storage.md` has the design and its safety argument.
 
 ## Problem
 

@@ -11,8 +11,8 @@ released such an executor once it was ready, and now also waits for a new block.
 isolate the orderers, restart the filters, and restore an old disk on each executor in turn, each after the previous one
 is ready. All three report ready at height 0, with the stable checkpoint at 37, and the cluster never converges again.
 This is bug 3 of [simulation.md](simulation.md) with old disks. `docs/consortium.md` has the safe procedure, but also says
-that the node catches up before it reports ready. `docs/guarantees.md` states the limit only for orderers, and both it and
-`docs/architecture.md` allow the next replacement once every node is ready. Remedy: an executor asks its peers for their
+that the node catches up before it reports ready. `docs/internals/guarantees.md` states the limit only for orderers, and both it and
+`docs/internals/architecture.md` allow the next replacement once every node is ready. Remedy: an executor asks its peers for their
 stable checkpoint at every start, and is not ready below a proved one. That need not wait for a silent peer. The remaining
 limit belongs in all three pages, and the script in the regression tests.
 
@@ -159,7 +159,7 @@ Both were reproduced, and both are false alarms. The history checker did not cha
 
 | Seed | Cause | Replacement |
 |---|---|---|
-| 91210035 | The faulty client's put had expired by its own clock, but every orderer's clock was 21 hours behind. An instrumented run showed executors admitting that very expiry, as `docs/protocol.md` allows | As strict: the put expires before the last block's time, and must still never write the guarded record. The seed now draws other events, so it is a weak regression test |
+| 91210035 | The faulty client's put had expired by its own clock, but every orderer's clock was 21 hours behind. An instrumented run showed executors admitting that very expiry, as `docs/internals/protocol.md` allows | As strict: the put expires before the last block's time, and must still never write the guarded record. The seed now draws other events, so it is a weak regression test |
 | 530568 | At b09a792, the final read of 32 keys was refused as `result_too_large`, a documented limit | As strict: every member still reads every key. The seed passes with only this change |
 
 ## Less strict than before

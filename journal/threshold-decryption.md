@@ -4,7 +4,7 @@
 
 The timing channel was measured at about 200 bit/s, and every executor held every collection secret of its company. One
 faulty node per tier could therefore leak 32 bytes and read a whole collection, past and future. Narrowing the channel only
-delays that. [docs/keys.md](../docs/keys.md) has the construction that replaced it, and its current figures.
+delays that. [docs/internals/keys.md](../docs/internals/keys.md) has the construction that replaced it, and its current figures.
 
 ## Decisions
 

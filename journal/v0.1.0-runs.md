@@ -4,7 +4,7 @@ These are the complete tables of the first release, with the void and the unchec
 
 The measure is completed transactions per second while the slowest 1% of local transactions, and of cross-cluster ones,
 stay within a bound. Latency runs from the scheduled arrival to the verified receipt. f=g=h=1, and TLS, encryption,
-signatures, filters and fsync are on, with default settings. [benchmark.md](../docs/benchmark.md) has the commands.
+signatures, filters and fsync are on, with default settings. [benchmark.md](../docs/internals/benchmark.md) has the commands.
 
 ## 352 machines
 

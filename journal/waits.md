@@ -34,7 +34,7 @@ On one quiet 32-core machine, `smoke` gave these local latencies in three altern
 
 ## Delivery by finalization
 
-The [rule](../docs/protocol.md) reuses the field of the attestations, so filters, executors and followers changed in one function. Each verifies
+The [rule](../docs/internals/protocol.md) reuses the field of the attestations, so filters, executors and followers changed in one function. Each verifies
 2f+1 signatures instead of f+1. Followers still get attestations, which are how they notice a late stream.
 
 - The closing blocks of an epoch are finalized and never enter the log. They must be empty, so empty blocks keep their attestations.

@@ -1,4 +1,4 @@
-// Command overload judges a run of a workload in workloads/overload. docs/benchmark.md has the procedure.
+// Command overload judges a run of a workload in workloads/overload. docs/internals/benchmark.md has the procedure.
 //
 //	overload light PROFILE COLLECTION > LIGHT_HISTORY
 //	overload report HISTORY LIGHT_HISTORY

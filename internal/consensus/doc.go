@@ -1,6 +1,6 @@
 // Package consensus orders the blocks of one collection among its committee.
 //
-// docs/protocol.md states the protocol and its safety argument. Safety rests on
+// docs/internals/protocol.md states the protocol and its safety argument. Safety rests on
 // two small parts: Rules, which decides what a voter may sign, and
 // Committee.IsQuorum. A Replica adds liveness around them: proposals, vote
 // relays, catch-up, and the replacement of leaders that stop or are slow. It runs

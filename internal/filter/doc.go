@@ -15,7 +15,7 @@
 //   - Shares of different generations are never combined, and a share of a
 //     generation that the filter does not accept is dropped without a report.
 //   - Memory is bounded over all collections, and no collection waits forever for another's.
-//     See quotas.go, slots.go and docs/firewall.md.
+//     See quotas.go, slots.go and docs/internals/firewall.md.
 //   - No release waits for a particular neighbor.
 //
 // A block passes through deliveries.go, with the help of sources.go and admission.go.

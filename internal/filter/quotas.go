@@ -14,7 +14,7 @@ const blockPoolIntervals = 12
 // copyOverheadBytes is the memory for one neighbor's copy of a release, without its body.
 const copyOverheadBytes = 1 << 10
 
-// quotas bound a filter's memory over all collections. docs/firewall.md lists their sizes.
+// quotas bound a filter's memory over all collections. docs/internals/firewall.md lists their sizes.
 type quotas struct {
 	// blocks covers the committed blocks after the stable checkpoints. slots.go ensures progress when it is full.
 	blocks *stream.Quota

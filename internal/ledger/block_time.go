@@ -10,7 +10,7 @@ import (
 
 // A block has two times. Its timestamp follows the voters' clocks, and since format 2 also follows
 // them back after an error. Its log time always increases, and a clock error barely moves it, so
-// retention periods and rates use that. docs/protocol.md has the rules and their reasons.
+// retention periods and rates use that. docs/internals/protocol.md has the rules and their reasons.
 const (
 	// MaxClockError bounds the difference between a block's timestamp and a voter's clock.
 	MaxClockError = 30 * time.Second

@@ -8,7 +8,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// Limits of a submission's encryption. See docs/encryption.md.
+// Limits of a submission's encryption. See docs/internals/encryption.md.
 const (
 	// EncapsulationSize is the length of an HPKE encapsulation.
 	EncapsulationSize = 32

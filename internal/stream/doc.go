@@ -10,5 +10,5 @@
 // The streams of a firewall add to that. BlockSenders and BatchReceiver move batches
 // ahead of their blocks, and a ReleaseSender omits and repeats the bodies of bundles.
 // Cache holds numbered entries, and a Quota bounds memory over all collections.
-// docs/firewall.md has the rules.
+// docs/internals/firewall.md has the rules.
 package stream

@@ -1,6 +1,6 @@
 // Package submission implements the encrypted requests and replies that pass
 // between clients and executors. It does no I/O and starts no goroutine.
-// Orderers and filters must not import it. docs/encryption.md describes the format.
+// Orderers and filters must not import it. docs/internals/encryption.md describes the format.
 //
 // Invariants:
 //   - Every verdict and reply byte is a function of the submission, the block

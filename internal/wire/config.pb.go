@@ -1674,7 +1674,7 @@ func (x *CollectionSecret) GetIsAbandoned() bool {
 	return false
 }
 
-// KeyShare is one executor's part of a collection key. See docs/keys.md.
+// KeyShare is one executor's part of a collection key. See docs/internals/keys.md.
 type KeyShare struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`

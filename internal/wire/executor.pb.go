@@ -251,7 +251,7 @@ func (*ExecutorMessage_PartialValues) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_PartialRequest) isExecutorMessage_Body() {}
 
-// PartialValues holds the sender's partial Diffie-Hellman values. See docs/keys.md.
+// PartialValues holds the sender's partial Diffie-Hellman values. See docs/internals/keys.md.
 type PartialValues struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	KeyEpoch  uint32                 `protobuf:"varint,1,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`

@@ -1,4 +1,4 @@
-// Package promises checks docs/guarantees.md from the outside.
+// Package promises checks docs/internals/guarantees.md from the outside.
 //
 // It records every transaction and query that clients make through the public SDK
 // and the gateway while real processes fail and contracts are upgraded, and compares

@@ -24,7 +24,7 @@ var (
 	longRowKeys = listKeys(strings.Repeat("z", 1000), 8*maxKeyCount)
 )
 
-// sessionBytes is what one encapsulation protects, according to docs/encryption.md.
+// sessionBytes is what one encapsulation protects, according to docs/internals/encryption.md.
 const sessionBytes = 16 << 10
 
 func listKeys(prefix string, count int) (keys []string) {

@@ -31,15 +31,15 @@ func TestEveryCitedTestExists(t *testing.T) {
 		}
 		return err
 	}))
-	page, err := fs.ReadFile(repository, "docs/guarantees.md")
+	page, err := fs.ReadFile(repository, "docs/internals/guarantees.md")
 	require.NoError(t, err)
 	names := citedTestPattern.FindAllString(string(page), -1)
 	if len(names) == 0 {
-		t.Error("docs/guarantees.md names no test")
+		t.Error("docs/internals/guarantees.md names no test")
 	}
 	for _, name := range names {
 		if !isDeclared[name] {
-			t.Errorf("docs/guarantees.md names %s, which does not exist", name)
+			t.Errorf("docs/internals/guarantees.md names %s, which does not exist", name)
 		}
 	}
 }

@@ -2,5 +2,5 @@
 //
 // It does no I/O besides reading the workload file, and all randomness comes
 // from the workload's seed, so the load generator and the simulator draw the
-// same transactions. docs/benchmark.md describes the format.
+// same transactions. docs/internals/benchmark.md describes the format.
 package workload

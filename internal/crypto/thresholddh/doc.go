@@ -1,5 +1,5 @@
 // Package thresholddh evaluates the X25519 function with a private key that is split among 2g+1 holders, of whom any
-// g+1 suffice. All group and scalar arithmetic is that of curve25519-voi. docs/keys.md has the construction and its
+// g+1 suffice. All group and scalar arithmetic is that of curve25519-voi. docs/internals/keys.md has the construction and its
 // security argument, with the notation that the comments here use.
 //
 // Invariants:

@@ -10,7 +10,7 @@ import (
 )
 
 // A proof is a Chaum-Pedersen proof of equal discrete logarithms for a random linear combination of the statements,
-// with the structure of RFC 9497, section 2.2. docs/keys.md lists the differences.
+// with the structure of RFC 9497, section 2.2. docs/internals/keys.md lists the differences.
 
 // The domains of the hashes. None is a prefix of another.
 const (

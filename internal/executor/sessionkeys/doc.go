@@ -1,5 +1,5 @@
 // Package sessionkeys derives the sessions of encapsulations together with the other executors of the cluster, none of
-// which holds a collection's private key. docs/keys.md describes the protocol.
+// which holds a collection's private key. docs/internals/keys.md describes the protocol.
 //
 // An executor sends its partial value of each new encapsulation to its peers, and normally combines all 2g+1 values
 // without a proof. If a committed block still waits after a short time, the executor requests values with proofs, of

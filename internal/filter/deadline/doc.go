@@ -1,4 +1,4 @@
-// Package deadline decides when a filter sends each certified release outward. docs/firewall.md has the rules, and
+// Package deadline decides when a filter sends each certified release outward. docs/internals/firewall.md has the rules, and
 // journal/release-budget.md the alternatives.
 //
 //	policy.go     the interface that the filter and the experiments share

@@ -1,5 +1,5 @@
 // Package records stores an executor's state: every version of each record, the block records, the
-// bundles that may still be needed, and each collection's genesis. docs/storage.md has the formats.
+// bundles that may still be needed, and each collection's genesis. docs/internals/storage.md has the formats.
 //
 // Collections share only caches. Each one consists of:
 //

@@ -1,6 +1,6 @@
 # A later update's escrow secret restores no key of the first update
 
-**Found by** a model, as a lead about the [escrow keys](../../../docs/keys.md#update-keys), and reproduced in Go tests.
+**Found by** a model, as a lead about the [escrow keys](../../../docs/internals/keys.md#update-keys), and reproduced in Go tests.
 
 **How it shows.** One orderer applies the first update after the upgrade, and the executors' updates are lost. After a command has read
 that orderer's secret with `--from`, the other orderers accept a later update. `company update --from` with their configurations does

@@ -8,7 +8,7 @@ refused every later update. Likewise, a new collection's key was lost with that 
 **Cause.** Before that update, an executor has no secret that the directory can encrypt to and that an early copy of the directory lacks.
 The update therefore had the only copy of its shares, and of the secret to which the directory encrypted later ones.
 
-**Fix.** The directory keeps both under the release share and an [escrow key](../../../docs/keys.md#update-keys), whose secret travels with the
+**Fix.** The directory keeps both under the release share and an [escrow key](../../../docs/internals/keys.md#update-keys), whose secret travels with the
 orderers' approvals. Either an orderer has it, and `company update --from` restores the keys, or no orderer approves them, and they can be
 withdrawn. A collection cannot be withdrawn, so `accept` must first see an orderer's escrow secret. Both need a flag: without input from a
 node, the directory can give an executor nothing that it would not also give the early copy.

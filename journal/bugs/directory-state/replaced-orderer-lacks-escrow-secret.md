@@ -5,7 +5,7 @@
 **How it showed.** A replaced orderer's configuration restored no key of an update that the executors had lost. Nothing kept a company from
 replacing every orderer that could.
 
-**Cause.** A replacement's bundle had no [escrow secret](../../../docs/keys.md#update-keys), and the directory stores none.
+**Cause.** A replacement's bundle had no [escrow secret](../../../docs/internals/keys.md#update-keys), and the directory stores none.
 
 **Fix.** The bundle has its own update's secret, and every orderer stores forwarded ones. Neither covers an earlier key by default, so
 `replace-node` refuses to leave no cluster with f+1 orderers that were never replaced, until

@@ -2,7 +2,7 @@
 
 The [signed node state](../../signed-node-state.md) has since closed the open case, and replaced the escrow keys and the tests that this entry names.
 
-**Found by** a model, as a lead about the [escrow keys](../../../docs/keys.md#update-keys), and reproduced in a Go test.
+**Found by** a model, as a lead about the [escrow keys](../../../docs/internals/keys.md#update-keys), and reproduced in a Go test.
 
 **How it shows.** The first update after the upgrade has a key rotation. The orderers' copies and one orderer's `config.json` are lost. The other
 orderers refuse every later update, even if all executors have the keys, and `company recover` withdraws nothing without the lost file.

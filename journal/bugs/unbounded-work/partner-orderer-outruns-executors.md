@@ -34,7 +34,7 @@ large variations. Throughput on an idle machine was not measured.
   leaders. A faulty leader bypasses the pool, and refusing its blocks would let one slow member stop the collection.
 - A fixed rate of reservations. A rate that small executors sustain would throttle honest reads on large ones.
 
-**Fix.** Voters delay each vote in proportion to the block's declared work while a cluster reports a backlog; `docs/protocol.md` has the rules.
+**Fix.** Voters delay each vote in proportion to the block's declared work while a cluster reports a backlog; `docs/internals/protocol.md` has the rules.
 That answers the last two objections. All voters learn of the backlog and extend their timeouts, no block is refused, and nothing is throttled
 without a backlog. It was tested against a model of the executors, and the flood above was not repeated on real processes.
 
