@@ -1,0 +1,2 @@
+// Package manual checks the links in the repository's Markdown files.
+package manual
