@@ -1,8 +1,11 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"pinegate.example/cordon/internal/require"
 )
 
 func getTestTime(milliseconds int) time.Time {
@@ -80,4 +83,20 @@ func TestOnlyLastingQueueingLengthensTheInterval(t *testing.T) {
 			t.Errorf("%s: block interval = %v, expected %v", name, actual, test.expected)
 		}
 	}
+}
+
+// The load is that of one of eight shards whose executors were saturated. See journal/shard-scaling.md.
+func TestKnownBugSaturatedExecutorsDoNotLengthenTheInterval(t *testing.T) {
+	const blockRate, transactionRate = 74, 26_000
+	measureInterval := func(latency time.Duration) time.Duration {
+		p := &Pacer{}
+		deliverLoad(p, blockRate, transactionRate)
+		addSamples(p, latencySampleCount, latency, transactionRate/blockRate)
+		return p.GetBlockInterval(false)
+	}
+	var violation error
+	if unloaded, saturated := measureInterval(20*time.Millisecond), measureInterval(200*time.Millisecond); saturated <= unloaded {
+		violation = fmt.Errorf("the interval is %v at a firewall latency of 200 ms, expected more than the %v at 20 ms", saturated, unloaded)
+	}
+	require.ExpectFailure(t, violation, "expected more than")
 }
