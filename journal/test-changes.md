@@ -439,7 +439,11 @@ Their free space now also falls by the records that a transfer has written, and 
 ## The simulator took a correct refusal for a failure
 
 Seed 379 removed b from `a+b+c+d`, and then added c to `a+b+d`. That would give the second collection a quorum without b, which could read the first, so b's directory refused.
-The simulator already skipped the changes that the first approver refuses. It now also skips an addition for this one error of any approver.
+The simulator already skipped the changes that the first approver refuses.
 
-An independent model-written review confirmed the refusal, but **rejected this change as less strict**. Two gaps are open. A later approver's refusal hides an earlier approver's
-other error, which the first loop should report. A spurious refusal also passes, so the simulator should require that the approver is excluded from a dependency.
+A first change skipped an addition whenever any approver returned `ErrOpenDependent`. An independent model-written review confirmed the refusal, but **rejected that change as less strict**:
+a later approver's refusal hid an earlier approver's other error, and a spurious refusal passed too.
+
+The simulator now asks every approver, and each error is a violation, with one exception: `ErrOpenDependent` from a company that the monitor's own record excludes from
+a dependency of the collection. `TestRefusedAdditionIsViolationUnlessApproverLeftDependency` has the valid refusal and both gaps. The two gaps fail with the rejected change.
+A second independent model-written review accepted this one.

@@ -63,20 +63,24 @@ func (w *World) ApproveAddition(collection *ledger.Collection, company ledger.Co
 	if err = errors.Join(err, secretErr); err != nil {
 		return nil, err
 	}
-	approvedMembers, errs := make([]*provision.Member, len(addition.Approvers)), make([]error, len(addition.Approvers))
+	approvedMembers := make([]*provision.Member, len(addition.Approvers))
+	var approvalErr error
 	for index, approver := range addition.Approvers {
 		o := w.GetOperator(approver)
-		approvedMembers[index], errs[index] = o.Member.ApproveAddition(o.Environment, addition, newcomer.Member.Manifest, secret)
-		// An approver that has left a dependency must refuse. Any other error fails the run below.
-		if errors.Is(errs[index], provision.ErrOpenDependent) {
-			return nil, errs[index]
+		approvedMembers[index], err = o.Member.ApproveAddition(o.Environment, addition, newcomer.Member.Manifest, secret)
+		if err != nil && (!errors.Is(err, provision.ErrOpenDependent) || !w.isExcludedFromDependency(approver, collection.ID)) {
+			w.ReportViolation("company %d refused to add company %d to %s: %w", approver, company, collection.Name, err)
 		}
+		approvalErr = errors.Join(approvalErr, err)
+	}
+	if approvalErr != nil {
+		return nil, approvalErr
 	}
 	c.added = append(c.added, company)
 	var manifests []*wire.Company
 	for index, approver := range addition.Approvers {
 		o := w.GetOperator(approver)
-		o.setMember(approvedMembers[index], errs[index])
+		o.Member = approvedMembers[index]
 		o.UpdateNodes(func(*Node) bool { return true })
 		manifests = append(manifests, o.Member.Manifest)
 	}
@@ -96,6 +100,15 @@ func (w *World) ApproveAddition(collection *ledger.Collection, company ledger.Co
 		newcomer.installCollection(newcomer.Member.Directory.FindCollection(collection.ID), states)
 		return nil
 	}, nil
+}
+
+// isExcludedFromDependency reports whether the monitor has recorded company's removal from a dependency of the collection with id.
+// Only such a company may refuse an addition to that collection, whose other members could then form a quorum without it.
+func (w *World) isExcludedFromDependency(company ledger.CompanyID, id ledger.CollectionID) bool {
+	dependent := w.GetOperator(company).Member.Directory.FindCollection(id)
+	return slices.ContainsFunc(w.monitor.chains, func(c *chain) bool {
+		return dependent.HasSuperset(c.collection.ID) && slices.Contains(c.excluded, company)
+	})
 }
 
 // exportStates returns each shard's records after joinBlock, and requires that all honest executors export the same ones.

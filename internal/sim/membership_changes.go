@@ -45,7 +45,8 @@ func (w *World) RunMembershipChanges(changeCount int) error {
 			return fmt.Errorf("%s in %s, company %d: %w", kind.name, c.collection.Name, company, err)
 		}
 	}
-	return nil
+	// No event follows a skipped change, so nothing else would return its violation.
+	return w.violation
 }
 
 func (w *World) completeMembershipChange(finishChange func() error) error {
@@ -80,6 +81,7 @@ func (w *World) startAddition(c *chain, company ledger.CompanyID) func() error {
 	if c.hasMember(company) || !c.getTip().GetRules().HasMembershipChanges || w.GetOperator(company).Member.GetApprovedFormat() < ledger.Format3 {
 		return nil
 	}
+	// ApproveAddition reports an unexpected refusal as a violation.
 	joinCollection, _ := w.ApproveAddition(c.collection, company)
 	return joinCollection
 }

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+)
+
+func TestRefusedAdditionIsViolationUnlessApproverLeftDependency(t *testing.T) {
+	const a, b, c ledger.CompanyID = 1, 2, 3
+	for name, test := range map[string]struct {
+		alterWorld        func(w *World, dependency, dependent *ledger.Collection)
+		expectedViolation string
+	}{
+		"approver left the dependency": {alterWorld: func(*World, *ledger.Collection, *ledger.Collection) {}},
+		"approver is not excluded": {
+			alterWorld: func(w *World, dependency, _ *ledger.Collection) {
+				w.monitor.findChain(dependency.ID).excluded = []ledger.CompanyID{c}
+			},
+			expectedViolation: "company 2 refused",
+		},
+		"earlier approver has another error": {
+			alterWorld: func(w *World, _, dependent *ledger.Collection) {
+				// Company a gets a key epoch that it has already approved with another key.
+				o := w.GetOperator(a)
+				secret := require.Value(provision.GenerateKeySecret(o.Environment, dependent))
+				o.setMember(o.Member.ApproveKeys(o.Environment, secret))
+				w.monitor.findChain(dependent.ID).owner = 4
+			},
+			expectedViolation: "company 1 refused",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startWorld(t, NewTopology(1, 0, 0, 0, "a+b+c+d", "a+b+d"))
+			dependency, dependent := w.FindCollection("a+b+c+d"), w.FindCollection("a+b+d")
+			chain := w.monitor.findChain(dependency.ID)
+			removal := w.buildMembershipChange(chain, a, false, b)
+			w.ChangeMembership(dependency, removal)
+			w.ChangeMembership(dependency, w.buildMembershipChange(chain, b, true, removal.Approvers...))
+			test.alterWorld(w, dependency, dependent)
+			require.NoError(t, w.violation)
+
+			if _, err := w.ApproveAddition(dependent, c); !errors.Is(err, provision.ErrOpenDependent) {
+				t.Fatalf("ApproveAddition returned %v, expected ErrOpenDependent", err)
+			}
+			if slices.Contains(w.monitor.findChain(dependent.ID).added, c) {
+				t.Error("the monitor recorded the refused addition")
+			}
+			err := w.RunMembershipChanges(0)
+			if test.expectedViolation == "" {
+				require.NoError(t, err)
+			} else if err == nil || !strings.Contains(err.Error(), test.expectedViolation) {
+				t.Errorf("the run returned %v, expected a violation with %q", err, test.expectedViolation)
+			}
+		})
+	}
+}
