@@ -52,6 +52,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Agreement instead of signature checks](agreement.md)
 - [Signing with a share](share-signing.md)
 - [Threshold decryption](threshold-decryption.md)
+- [The cost of key shares](key-share-cost.md)
 - [Added dependencies and key rotation](key-rotation.md)
 - [Replacing an executor: resharing the threshold key](resharing.md). In format 3, it is **superseded** by [A new release key at each replacement of an executor](release-key-replacement.md).
 - [A new release key at each replacement of an executor](release-key-replacement.md)

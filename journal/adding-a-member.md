@@ -3,7 +3,7 @@
 **Problem.** A company that joined late could not enter `all`. The members had to close it and import its records into a new collection, which lost
 its name, contracts, positions, feeds and idempotency keys.
 
-**Decision.** Like a [removal](membership.md), an addition ends an epoch of the same log. [protocol.md](../docs/internals/protocol.md#adding-a-member) has the rules.
+**Decision.** Like a [removal](membership.md), an addition ends an epoch of the same log. [protocol.md](../docs/internals/membership.md#adding-a-member) has the rules.
 
 | Option | Result |
 |---|---|

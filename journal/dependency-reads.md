@@ -12,7 +12,7 @@ That couples each collection to all of its supersets.
 
 ## Decision
 
-Format 3 has two independent parts, which [protocol.md](../docs/internals/protocol.md#dependency-vectors) specifies.
+Format 3 has two independent parts, which [protocol.md](../docs/internals/dependencies.md) specifies.
 
 1. Validity uses only the voter's own log: entries that the block reads are fresh, and the others are minimal.
 2. A gate before ordering uses unsigned announcements. A wrong result of the gate costs a wait or a leader change, and never a wrong read.

@@ -1,6 +1,6 @@
 # Configuration changes and epochs
 
-[docs/internals/protocol.md](../docs/internals/protocol.md#configuration-changes) has the rules. The options below were compared by argument, and
+[docs/internals/protocol.md](../docs/internals/epochs.md#configuration-changes) has the rules. The options below were compared by argument, and
 only the chosen ones were built.
 
 ## Collecting approvals

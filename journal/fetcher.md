@@ -10,7 +10,7 @@ faulty peer. Nine journal entries, from [the first](bugs/timer-guesses/catch-up-
 
 ## Decision
 
-Package `fetch` keeps the queries and responses, and changes how they travel. [The protocol](../docs/internals/protocol.md#fetching) has the rules.
+Package `fetch` keeps the queries and responses, and changes how they travel. [The protocol](../docs/internals/catch-up.md#fetching) has the rules.
 
 | Question | Choice | Rejected |
 |---|---|---|

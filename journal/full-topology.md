@@ -99,3 +99,11 @@ It was tried on one shared, busy machine, with the seat's four orderers pinned t
   run's reset emptied their nodes. Their generators also ran on beside the third runs at 1, 2 and 4 shards and the overload runs.
 - In the first pause, each orderer chose from its own view whether to stop, and two of one cluster did. That exceeds f, so its
   collections stalled for the whole 6 s and 13,230 arrivals were dropped. The rest of that history passed. Later pauses used a fixed list.
+
+## The separation and fault run
+
+Commit 2e2ec15 recorded this run, which predates v0.1.0. The network dropped every packet between non-adjacent tiers.
+Every node started with its checks on, and passed `cordon net verify --checks allowed,non-adjacent`.
+`pinegate.json` (records x0.01) then ran at 5,400 tx/s for 162 s through three faults: one company cut off for 25 s, a
+10 s power loss of one orderer, filter and executor in every cluster, and a power loss of all 352 machines, 256 first. A power loss
+discarded unsynced writes. All 1,038,929 transactions got receipts, and the history passed `cordon bench check`.

@@ -3,7 +3,7 @@
 **Problem.** A partner that had gone for good froze its collections. The survivor could not even read them, because a read is ordered like a write, and its
 orderers never became ready again. Nobody could be expelled, and a new collection lost the contracts, positions and outcomes of the old one.
 
-**Decision.** Both operations end an epoch of the same log, with fewer seats in the next. [protocol.md](../docs/internals/protocol.md#changes-of-membership) has the rules and the safety argument.
+**Decision.** Both operations end an epoch of the same log, with fewer seats in the next. [protocol.md](../docs/internals/membership.md#changes-of-membership) has the rules and the safety argument.
 
 ## In place, or through a successor
 

@@ -39,7 +39,7 @@ rivals its volume. [Other designs](bugs/example-model/direct-calls-double-stock.
 
 ## What is fixed
 
-A copy of files, unlike a snapshot, has other inode numbers and birth times. An orderer now [detects that](../docs/internals/protocol.md#copied-files), and recovers as after a lost disk.
+A copy of files, unlike a snapshot, has other inode numbers and birth times. An orderer now [detects that](../docs/internals/voter-recovery.md#copied-files), and recovers as after a lost disk.
 A store of v0.1.0 counts as a copy, so its owner no longer matters. The earlier claim that distrusting all converted records must halt a cluster was wrong.
 
 | Option | Verdict |

@@ -4,7 +4,7 @@
 year, and its cluster had no spare voter meanwhile.
 
 **Choice.** It starts at an attested block 1,024 heights below the tip, and fetches the earlier blocks before it reports ready.
-[docs/internals/protocol.md](../docs/internals/protocol.md#starting-with-an-empty-disk) has the rules. The alternatives were rejected on paper.
+[docs/internals/protocol.md](../docs/internals/catch-up.md#starting-with-an-empty-disk) has the rules. The alternatives were rejected on paper.
 
 | Decision | Alternative | Reason |
 |---|---|---|

@@ -22,7 +22,7 @@ func newCompanyRestoreCommand() *cobra.Command {
 	var inventoryPath, secretKeyPath string
 	var options company.RestoreOptions
 	var command *cobra.Command
-	const summary = "Write the updates that bring the company back from the backup of its cluster and tiers and stopped nodes"
+	const summary = "Write the updates that bring the company back from its backups and stopped nodes"
 	command = newDirectoryCommand("restore (REPORT | BACKUP | NODE"+nodeKeysSuffix+")...", summary, func(directory *company.Directory) (_ string, err error) {
 		if options.Inventory, err = loadOptionalInventory(inventoryPath); err != nil {
 			return "", err

@@ -7,5 +7,5 @@
 //	go test ./experiments/wholekeys -run '^$' -bench . -benchtime 1x
 //	go test ./experiments/wholekeys -run '^$' -bench . -benchtime 1x -whole-keys
 //
-// It needs Linux. The results are in docs/internals/keys.md.
+// It needs Linux. The results are in journal/key-share-cost.md.
 package wholekeys

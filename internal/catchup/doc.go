@@ -6,7 +6,7 @@
 // its height or stays silent delays nothing. It also holds more sources than may be
 // faulty, so one that understates its height cannot end the wait. Each role supplies
 // its sources and its quorum, and carries the requests and answers itself.
-// docs/internals/protocol.md lists them.
+// docs/internals/catch-up.md lists them.
 //
 // A quorum may omit every holder of the latest checkpoint. HolderTracker covers that case from the holder's side.
 package catchup

@@ -3,7 +3,7 @@ package consensus
 import "math"
 
 // A voter cannot tell whether its disk is an old copy. After every start it therefore signs no
-// notarize vote in a round in which it may have signed one. See docs/internals/protocol.md, "Old disks".
+// notarize vote in a round in which it may have signed one. See docs/internals/voter-recovery.md, "Old disks".
 
 // maxVoteLead is how many heights a forgotten vote can be above the highest notarization that a quorum's
 // answers prove. The vote's parent had a quorum of votes, and each of those voters had synced the grandparent's notarization.

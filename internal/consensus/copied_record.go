@@ -4,7 +4,7 @@ package consensus
 // would halt a cluster for good if all of its orderers' files were moved. If 2f+1 voters of its cluster are no
 // witnesses, the voter therefore becomes one once it has reached the term and the notarization of every other voter of
 // the cluster. Its state then covers every record in the cluster, whichever orderer has which one.
-// See docs/internals/protocol.md, "Copied files".
+// See docs/internals/voter-recovery.md, "Copied files".
 
 // copiedRecord is the state of a recovery that started from VotingRecord.Copied.
 type copiedRecord struct {

@@ -14,7 +14,7 @@ import (
 
 // A replica votes only once every quorum has a witness that has synced its new incarnation. Any other disk of the
 // orderer, and any copy from before the replica's start, has an earlier one, and its voting record counts as lost.
-// See docs/internals/protocol.md, "Superseded disks".
+// See docs/internals/voter-recovery.md, "Superseded disks".
 
 // SupersededWarning is the log message of an orderer that has learned of a later incarnation than its disk's.
 const SupersededWarning = "a run on another disk has superseded this voting record"

@@ -12,7 +12,7 @@ import (
 // A change of membership cannot rely on the members that it omits, so its approvers order it in terms of their own.
 // The high bits of a term's number are its tier. Tier 0 has the ordinary terms, and each higher one belongs to one
 // change, whose approvers are its quorum. The voting rules are the same in all tiers.
-// See docs/internals/protocol.md, "Changes of membership".
+// See docs/internals/membership.md, "Changes of membership".
 
 // tierShift is the number of bits of a term below its tier.
 const tierShift = 29

@@ -12,7 +12,7 @@ import (
 // No recovery batch can commit while the voters with a voting record are no quorum. A recovering voter then takes
 // its state from witnesses: voters with a complete record, of which every quorum has one. It first learns a term
 // above all of its forgotten votes, and then the highest notarization that the witnesses hold in that term.
-// See docs/internals/protocol.md, "The loss of more than f voting records".
+// See docs/internals/voter-recovery.md, "The loss of more than f voting records".
 
 // recoveryClaimLifetime keeps recoveries that followed each other from adding up to a lost quorum.
 const recoveryClaimLifetime = 4 * time.Second

@@ -1,4 +1,4 @@
-// Package fetch transfers the data that a node lacks from its peers. docs/internals/protocol.md describes the protocol.
+// Package fetch transfers the data that a node lacks from its peers. docs/internals/catch-up.md describes the protocol.
 //
 // A node has one Fetcher for all collections. A caller passes it a Request: a query, the peers that may
 // answer it, and a function that verifies the response. The Fetcher selects the peer, and pulls a large response

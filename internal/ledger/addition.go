@@ -11,7 +11,7 @@ import (
 )
 
 // A member is added by an empty block, its join block, which rotates the key and ends the epoch. For the new member,
-// that block is the collection's genesis. See docs/internals/protocol.md, "Adding a member".
+// that block is the collection's genesis. See docs/internals/membership.md, "Adding a member".
 
 // MaxAddedMemberCount bounds the size of a header.
 const MaxAddedMemberCount = 256

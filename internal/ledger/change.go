@@ -14,7 +14,7 @@ import (
 
 const maxChangeBytes = 2 << 10
 
-// Change is a well-formed configuration change. See docs/internals/protocol.md.
+// Change is a well-formed configuration change. See docs/internals/epochs.md.
 type Change struct {
 	wire.Change
 	Encoded    []byte

@@ -10,7 +10,7 @@ import (
 )
 
 // A delegated signature is the orderer's own, followed by a wire.KeyDelegation's certificate, so the
-// descriptor suffices to verify it. See "Delegated keys" in docs/internals/protocol.md.
+// descriptor suffices to verify it. See "Delegated keys" in docs/internals/epochs.md.
 const delegationCertificateBytes = crypto.PublicKeySize + crypto.SignatureSize
 
 func (c *Collection) frameDelegation(orderer NodeID, publicKey []byte) []byte {

@@ -7,7 +7,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// MembershipChange is a well-formed wire.MembershipChange. See docs/internals/protocol.md, "Changes of membership".
+// MembershipChange is a well-formed wire.MembershipChange. See docs/internals/membership.md, "Changes of membership".
 type MembershipChange struct {
 	// Approvers is ascending, and not empty.
 	Approvers []CompanyID

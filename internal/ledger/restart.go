@@ -12,7 +12,7 @@ import (
 )
 
 // A restart continues a private or closed collection from an earlier block after a disaster. The blocks that followed that one are
-// abandoned. Their heights are used again, and their positions never are. See docs/internals/protocol.md, "Restarts".
+// abandoned. Their heights are used again, and their positions never are. See docs/internals/restore.md, "Restarts".
 const (
 	// MaxRestartCount bounds the size of a header.
 	MaxRestartCount = 32

@@ -152,7 +152,7 @@ func (c *conversion) preserveAndReport(problem string, cause error) error {
 	if err != nil {
 		return fmt.Errorf("keep a copy of the store: %s", err.Error())
 	}
-	c.Logger.Error(problem+" from the cluster's other executors. If all of them report this, see docs/upgrade.md",
+	c.Logger.Error(problem+" from the cluster's other executors. If all of them report this, see docs/upgrade-v0.1.0.md",
 		"collection_id", fmt.Sprintf("%016x", c.collection), "cause", cause, "old_store", path)
 	return nil
 }

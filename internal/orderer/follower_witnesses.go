@@ -12,7 +12,7 @@ import (
 )
 
 // The followers of a cluster witness each other's incarnations, in the messages of catchUp.
-// See docs/internals/protocol.md, "Superseded disks".
+// See docs/internals/voter-recovery.md, "Superseded disks".
 
 // minMergeInterval limits the syncs that a faulty peer causes by signing incarnations.
 const minMergeInterval = 100 * time.Millisecond

@@ -22,7 +22,7 @@ const (
 
 // standby fetches a follower's blocks from the other members while its company's seat is disconnected, and a read
 // needs them. Otherwise no collection whose quorum needs this company could read the collection. The follower's own
-// cluster attests those blocks. See docs/internals/protocol.md, "Delivery without the seat".
+// cluster attests those blocks. See docs/internals/delivery.md, "Delivery without the seat".
 type standby struct {
 	log      *collectionLog
 	transfer *fetch.Transfer

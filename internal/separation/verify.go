@@ -18,7 +18,7 @@ import (
 // Check is a class of findings.
 type Check string
 
-// The checks. docs/network.md describes them.
+// The checks. docs/internals/separation.md describes them.
 const (
 	CheckForwarding     Check = "forwarding"
 	CheckReversePath    Check = "reverse-path"

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// SnapshotSchedule is the state of a cluster's snapshots after a checkpoint. See docs/internals/storage.md.
+// SnapshotSchedule is the state of a cluster's snapshots after a checkpoint. See docs/internals/state-transfer.md.
 type SnapshotSchedule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The total cost of the blocks through the checkpoint.

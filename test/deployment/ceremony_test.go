@@ -27,6 +27,11 @@ import (
 
 const rivalCollection = "maker-b+supplier"
 
+// operatorPages are the pages in docs from which runDocumented takes its commands, in the order of its search.
+var operatorPages = []string{
+	"deployment.md", "operations.md", "collections.md", "replacement.md", "recovery.md", "retention.md", "upgrade.md", "audit.md", "import.md",
+}
+
 // operator works in one company's own directory. Only exchange/ is shared.
 type operator struct {
 	t                  *testing.T
@@ -47,14 +52,16 @@ func (o operator) getPath(names ...string) string {
 	return filepath.Join(o.directory, filepath.Join(names...))
 }
 
-// runDocumented runs the manual's first line that starts with prefix, followed by suffix.
+// runDocumented runs the manual's first line that starts with prefix after any indentation and prompt, followed by suffix.
 func (o operator) runDocumented(prefix, suffix string, environment ...string) string {
 	o.t.Helper()
 	var lines []string
-	for _, page := range []string{"docs/deployment.md", "docs/operations.md", "docs/audit.md", "docs/import.md"} {
-		content, err := os.ReadFile(harness.GetRepositoryPath(o.t, page))
+	for _, page := range operatorPages {
+		content, err := os.ReadFile(harness.GetRepositoryPath(o.t, "docs/"+page))
 		require.NoError(o.t, err)
-		lines = append(lines, strings.Split(string(content), "\n")...)
+		for line := range strings.Lines(string(content)) {
+			lines = append(lines, strings.TrimPrefix(strings.TrimSpace(line), "$ "))
+		}
 	}
 	index := slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, prefix) })
 	if index < 0 {
@@ -164,6 +171,18 @@ func TestCompaniesProvisionSeparatelyAndGetReceipts(t *testing.T) {
 	}{{rival, "all", "greeting", "hello"}, {maker, "maker-a+supplier", "order", "seven"}, {maker, "maker-a+supplier", "lot/7", `"Site":"Basel"`}} {
 		if output := harness.RunCommand(t, "get", read.collection, read.key, "--timeout=1m", "--profile", read.reader.getPath("operator.json")); !strings.Contains(output, read.expected) {
 			t.Errorf("%s read %q, expected %q", read.reader.company, output, read.expected)
+		}
+	}
+	for _, step := range []struct{ prefix, expectedOutput string }{
+		{"cordon collection close", "will no longer read all"},
+		{"cordon collection upgrade", "already approved"},
+		{"cordon client revoke", "Wrote revocation.json"},
+		{"cordon collection retain", "Approved"},
+		{"cordon backup create-key", ""},
+		{"cordon company update", "Wrote revision 1"},
+	} {
+		if output := supplier.runDocumented(step.prefix, ""); !strings.Contains(output, step.expectedOutput) {
+			t.Errorf("%s printed %q, expected %q", step.prefix, output, step.expectedOutput)
 		}
 	}
 }

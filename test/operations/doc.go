@@ -1,2 +1,2 @@
-// Package operations performs the procedures of docs/operations.md on real processes under load.
+// Package operations performs the procedures of the operators' guide in docs on real processes under load.
 package operations

@@ -7,7 +7,7 @@
 //
 //	go test ./test/promises -v -timeout 30m -duration 5m -seed 2
 //
-// A longer run also performs the procedures of docs/operations.md.
+// A longer run also performs the procedures of the operators' guide.
 // The seed fixes the faults and each worker's random draws, but not their timing.
 // -companies 4 adds a collection that continues without one of its members.
 // With -discard-unsynced, which needs root on Linux, a power loss also discards unsynced writes.

@@ -17,7 +17,7 @@ import (
 	"pinegate.example/cordon/test/harness"
 )
 
-// operationRounds names the procedures of docs/operations.md.
+// operationRounds names the procedures of the operators' guide.
 var operationRounds = []string{
 	"update-nodes", "create-collection", "revoke-client", "revoke-client-at-executors", "restore-backup", "rotate-keys",
 	"move-seat", "replace-orderer", "replace-filter", "replace-executor",

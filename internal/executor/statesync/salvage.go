@@ -29,7 +29,7 @@ func (r *Replica) restoreSalvagedPage(transfer *recordTransfer, cursor chainCurs
 	}, func() {
 		switch {
 		case !isValid:
-			r.scope.env.Logger().Error("the cluster's only executor lacks a block record; run \"cordon node replay\" as docs/operations.md describes",
+			r.scope.env.Logger().Error("the cluster's only executor lacks a block record; run \"cordon node replay\" as docs/recovery.md describes",
 				"collection", r.scope.collection.Name, "height", cursor.height)
 		case cursor.height > transfer.span.baseHeight:
 			r.restoreSalvagedPage(transfer, cursor)

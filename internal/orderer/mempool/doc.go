@@ -1,5 +1,5 @@
 // Package mempool holds a collection's batches from their origin until they are ordered.
-// docs/internals/protocol.md has its rules and their safety argument.
+// docs/internals/batches.md has its rules and their safety argument.
 //
 // The outbox offers this orderer's batches. At a voter, the pool holds what the
 // leader may order, and watches that it does. A single-shard batch of a private

@@ -1,5 +1,5 @@
 // Package rejoin lets an orderer with an empty disk vote again in a time that does not grow with the history.
-// docs/internals/protocol.md has its rules and their safety argument.
+// docs/internals/catch-up.md has its rules and their safety argument.
 //
 // An AnchorFetcher gets a recent block of each collection, its anchor, from the other orderers of the cluster.
 // The orderer then starts as if it had stopped at those blocks. A Backfill fetches the earlier ones meanwhile.

@@ -1,5 +1,5 @@
 // Package snapshot holds the rules of snapshots on which all executors of a cluster must agree. It does no I/O;
-// package records computes and installs snapshots. docs/internals/storage.md has the design and its safety argument.
+// package records computes and installs snapshots. docs/internals/state-transfer.md has the design and its safety argument.
 //
 //	schedule.go  decides at which checkpoints a snapshot is taken and certified
 //	chunk.go     encodes entries, ends chunks and computes the root

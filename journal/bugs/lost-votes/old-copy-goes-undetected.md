@@ -7,7 +7,7 @@ forgotten finalize vote.
 
 **Cause.** Only a recovery or a new seat signed an incarnation, and a voter that had caught up entered an epoch without asking anyone.
 
-**Fix.** A voter asks a quorum and signs [an incarnation](../../../docs/internals/protocol.md#superseded-disks) after every start and in every epoch.
+**Fix.** A voter asks a quorum and signs [an incarnation](../../../docs/internals/voter-recovery.md#superseded-disks) after every start and in every epoch.
 
 | Undetected disk | Now | Test |
 |---|---|---|

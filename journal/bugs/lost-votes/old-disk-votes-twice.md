@@ -7,7 +7,7 @@ The simulator exempted such terms from its check.
 
 **Cause.** Catching up fetches what a quorum has certified. The last votes have no certificate, and only the lost record had them.
 
-**Fix.** After every start, a voter [abstains](../../../docs/internals/protocol.md#old-disks) in each round in which an earlier run may have voted.
+**Fix.** After every start, a voter [abstains](../../../docs/internals/voter-recovery.md#old-disks) in each round in which an earlier run may have voted.
 The voting record names its voter, so a peer's record counts as none. The vote in a record of v0.1.0, which names nobody, is not repeated.
 The simulator now checks old disks for double votes. A collection's first two rounds had [a later fix](old-copy-goes-undetected.md).
 

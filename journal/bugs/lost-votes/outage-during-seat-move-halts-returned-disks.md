@@ -7,7 +7,7 @@ At their start all three discard their votes, and the private collection stays h
 
 **Cause.** A follower checked no incarnation, and only a new voter that was caught up renewed its own.
 
-**Fix.** Followers [witness each other's incarnations](../../../docs/internals/protocol.md#superseded-disks), so a returned disk recovers before it reports ready.
+**Fix.** Followers [witness each other's incarnations](../../../docs/internals/voter-recovery.md#superseded-disks), so a returned disk recovers before it reports ready.
 Every voter now asks a quorum before it votes in an epoch, which replaces the special case of a new voter that is caught up.
 
 Ignoring the incarnations of earlier epochs was rejected on paper. Two returned disks and an orderer that missed the seat move would be a quorum

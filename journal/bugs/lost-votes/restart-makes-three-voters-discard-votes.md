@@ -8,7 +8,7 @@ restarted, all three began a recovery, and the private collection halted permane
 **Cause.** A follower that had caught up asked no voter when it got the seat. The fourth orderer's request then carried incarnations
 of an earlier epoch, which superseded the only disks with votes of the current one.
 
-**Fix.** Such an orderer signs a [deferred incarnation](../../../docs/internals/protocol.md#superseded-disks) of the new epoch, and votes once the witnesses have synced it.
+**Fix.** Such an orderer signs a [deferred incarnation](../../../docs/internals/voter-recovery.md#superseded-disks) of the new epoch, and votes once the witnesses have synced it.
 Asking a quorum instead was rejected: all three would still have begun a recovery at once.
 It became the rule later, once [followers checked their incarnations](outage-during-seat-move-halts-returned-disks.md).
 

@@ -8,7 +8,7 @@ had returned too, the cluster committed other blocks at those heights, and every
 **Cause.** A recovery makes the orderer's earlier disk an old copy, and nothing recorded that. Two ordinary recoveries in turn had the same effect.
 
 **Fix.** A recovery ends only once every quorum has a witness that has synced the voter's signed
-[incarnation](../../../docs/internals/protocol.md#superseded-disks). An earlier disk learns of it before it has a quorum of answers, and recovers again.
+[incarnation](../../../docs/internals/voter-recovery.md#superseded-disks). An earlier disk learns of it before it has a quorum of answers, and recovers again.
 
 | Option | Verdict |
 |---|---|

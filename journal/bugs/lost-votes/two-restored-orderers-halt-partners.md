@@ -7,7 +7,7 @@
 **Cause.** An orderer without votes waits for its recovery batch to commit, which needed the vote of the other one.
 
 **Fix.** While the voters with a record are no quorum, a recovering voter takes its state from
-[witnesses](../../../docs/internals/protocol.md#the-loss-of-more-than-f-voting-records), of which every quorum has one.
+[witnesses](../../../docs/internals/voter-recovery.md#the-loss-of-more-than-f-voting-records), of which every quorum has one.
 
 | Option | Verdict |
 |---|---|

@@ -8,7 +8,7 @@ reported ready, so no replacement could finish.
 **Cause.** Readiness needed a quorum in every collection, and an accepted collection cannot be withdrawn: smaller collections may have
 adopted it as a dependency.
 
-**Fix.** Readiness [ignores a shared collection](../../../docs/internals/protocol.md#catch-up-and-readiness) that 2f+1 orderers of the seat report as never
+**Fix.** Readiness [ignores a shared collection](../../../docs/internals/catch-up.md#catch-up-and-readiness) that 2f+1 orderers of the seat report as never
 started. `cordon status` still reports it as stalled, and says why.
 
 **Elsewhere.** Its members could never agree on another collection, since a set of companies has only one. Nor could some of them agree on

@@ -9,7 +9,7 @@
 **Fix.** A voter ignores an incarnation without a delegation if its directory has one for the signer.
 
 **Limit.** Partners know no delegation of another company, and accept that incarnation as they accept the key's votes. It affects only
-its own index, and a stolen key [counts against f](../../../docs/internals/protocol.md#epochs) until its replacement has committed.
+its own index, and a stolen key [counts against f](../../../docs/internals/epochs.md#epochs) until its replacement has committed.
 
 **Cost.** None.
 

@@ -14,7 +14,7 @@ minute got a receipt. In the simulator, the lag then grows from 50 to 152 blocks
 the voter then asked the next peer, while the earlier responses still shared the link.
 
 **Fix.** A request has a `byte_limit` that follows the measured rate. Once the link limits a fetch, the voters of a cluster
-[request in turns](../../../docs/internals/protocol.md#liveness) and forward the blocks. Each forwarded response starts the next turn, so no clocks are compared.
+[request in turns](../../../docs/internals/liveness.md) and forward the blocks. Each forwarded response starts the next turn, so no clocks are compared.
 
 | Simulated partition of 10 s, then the time to catch up | Before | After |
 |---|---|---|
