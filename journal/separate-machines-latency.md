@@ -80,3 +80,9 @@ Ordering took 36 ms at the median and 101 at the p99. A filter had a certified r
 
 Two mistakes cost the rest of the trial. We set strict `rp_filter` on every interface, which a virtual network does not need, and it dropped all tunnelled packets for ten minutes.
 Then the second run's start time had passed when its command arrived, and we released the machines without reading that result or collecting the histories.
+
+## Two billion records
+
+**Question.** No run has had the 2 billion records of the targets, and the fix of the collapse at 200,000 tx/s has not run on the full topology.
+With those records, what are the latency from 10,000 to 200,000 tx/s and the cost of losing a leader, a filter and an executor in every cluster, how much do
+three runs on the same machines differ, and do their histories pass? One machine has neither the cores nor the disk for that.
