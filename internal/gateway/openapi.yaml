@@ -321,18 +321,19 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {required: [id], properties: {status: {enum: [refused, applied]}}}}}
     Unknown:
-      description: It may have applied, and may still. After 504, repeat the request to find out. After 422, its key was used under v0.1.0, so query the outcome.
+      description: It may have applied, and may still. After 504, repeat the request to find out. After 422, repeating it does not help.
+        With receipt_pruned, it has executed once, and the retention has deleted its result. Otherwise query the outcome.
         With message_pending, it applied, and repeating the request completes the delivery of its messages.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {properties: {status: {enum: [unknown, applied]}}}}}
     NotSent:
-      description: 400, 401, 403, 404, 413, 429, 500 or 503. Repeat it only after 429 or 503, or after a correction. An earlier attempt with its key may have applied.
+      description: 400, 401, 403, 404, 413, 422, 429, 500 or 503. Repeat it only after 429 or 503, or after a correction. An earlier attempt with its key may have applied.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem", properties: {outcome: {properties: {status: {enum: [not_sent, unknown]}}}}}
     Problem:
-      description: 400, 401, 403, 404, 413, 429, 500 or 503.
+      description: 400, 401, 403, 404, 413, 422, 429, 500 or 503.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Position: {type: integer, format: int64, minimum: 0}
@@ -350,7 +351,7 @@ components:
           type: string
           enum: [invalid_request, not_a_dependency, position_not_reached, position_lost, history_pruned, unauthenticated, browser_request, wrong_host, no_credential,
             unknown_path, unknown_collection, unknown_contract, record_absent, wrong_method, refused, body_too_large, overloaded,
-            unavailable, unknown_outcome, key_used_before_upgrade, message_rejected, message_pending, misconfigured]
+            unavailable, unknown_outcome, key_used_before_upgrade, receipt_pruned, dependency_closed, message_rejected, message_pending, misconfigured]
         detail: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
     Profile:

@@ -35,6 +35,8 @@ var (
 	codeMessageRejected      = problemCode{"message_rejected", http.StatusConflict}
 	codeBodyTooLarge         = problemCode{"body_too_large", http.StatusRequestEntityTooLarge}
 	codeKeyUsedBeforeUpgrade = problemCode{"key_used_before_upgrade", http.StatusUnprocessableEntity}
+	codeReceiptPruned        = problemCode{"receipt_pruned", http.StatusUnprocessableEntity}
+	codeDependencyClosed     = problemCode{"dependency_closed", http.StatusUnprocessableEntity}
 	codeOverloaded           = problemCode{"overloaded", http.StatusTooManyRequests}
 	codeMisconfigured        = problemCode{"misconfigured", http.StatusInternalServerError}
 	codeUnavailable          = problemCode{"unavailable", http.StatusServiceUnavailable}
@@ -87,6 +89,8 @@ var permanentReasonCodes = map[client.Reason]problemCode{
 	client.ReasonUnauthorized:         codeNoCredential,
 	client.ReasonKeyUsedBeforeUpgrade: codeKeyUsedBeforeUpgrade,
 	client.ReasonIdempotencyKeyReused: codeKeyUsedBeforeUpgrade,
+	client.ReasonHistoryPruned:        codeReceiptPruned,
+	client.ReasonDependencyClosed:     codeDependencyClosed,
 	client.ReasonClientTooOld:         codeMisconfigured,
 	client.ReasonMalformed:            codeMisconfigured,
 	client.ReasonMisplaced:            codeMisconfigured,
