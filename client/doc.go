@@ -17,4 +17,33 @@
 // Only a reply that carries the threshold signature of the company's executors
 // becomes a Receipt. Retries and failover are automatic, and a transaction
 // executes at most once.
+//
+// # Retries and failover
+//
+// The client retries until the context ends. A submission expires one minute after it is signed, so the
+// machine's clock must not be further behind the orderers' than that. A later retry is signed again.
+//
+// A process sends a collection's submissions to one orderer of each shard, and spreads them only under
+// heavy load. It moves to the next orderer if a connection breaks, or if the orderer is silent, answers
+// pings later than its peers, rejects a submission or sends an invalid receipt. It gives up early only if
+// f+1 orderers, and so an honest one, report a cause that no retry removes. An idle client sends nothing.
+//
+// If executors report that a transaction did not fit the budgets of its block, the client sends it again
+// in smaller submissions. It repeats a transaction only a few times after "expired", "dependency_pending"
+// or "wrong_key_epoch", because a wrong clock or a missing update needs an operator.
+//
+// # Batching and overload
+//
+// Transactions of one identity that wait together for one shard share a signature, if they need the same
+// credential and read the same dependencies. An idle client sends at once, and a busy one collects
+// transactions for a small fraction of the current latency.
+//
+// Each shard of each collection has its own queue and congestion window, so an overloaded shard delays no
+// other. Transactions of similar size leave oldest first, and small ones pass a backlog of large ones.
+// A transaction is signed only when the window admits it, so that it does not expire in the queue. On a slow
+// link, the client holds back a transaction that would spend most of its timeout behind others. That
+// transaction then ends as not sent, instead of unknown.
+//
+// The constants of these heuristics stand beside their code, in retry.go, selector.go, ping.go, window.go,
+// byte_window.go, queue.go and packing.go.
 package client

@@ -24,6 +24,7 @@ An independent model-written review, by reading, found that one faulty orderer a
 ## Live feeds beside backlogs
 
 A gateway's feeds shared one group of fetch slots for each identity, so a live feed queued behind every reader of a backlog. A feed that has caught up now has a group of its own, until one of its pages is truncated.
+In `BenchmarkLiveFeed`, a change then reached a waiting feed about 11 ms after its receipt, and 47 ms after it while 200 feeds read a backlog (median of three runs, two shards on 12 cores).
 
 ## The delay of a change
 

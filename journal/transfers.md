@@ -83,3 +83,14 @@ Otherwise its read-only copy shows a lot that was refunded, as it may show any w
 
 **A removed signer.** The other end cannot learn of a removal from the remaining signers: a dishonest one could then declare the honest one removed, and invent messages alone.
 The removed signer gains nothing, since every message still needs all signers. A sole signer's word was always enough.
+
+## Speed
+
+`BenchmarkTransfer` ran 66 nodes on 12 cores, with one signer, on a development build before 13784cc. The figures are medians of three runs.
+
+| From shipment to settlement | SDK | Gateway | Command, at most |
+|---|---|---|---|
+| 10 bytes | 164 ms | 161 ms | 315 ms |
+| 100 kB | 277 ms | 264 ms | 716 ms |
+
+With 1,000 concurrent shipments, one client settled 980 a second, and one relay 390.

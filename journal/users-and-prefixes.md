@@ -29,3 +29,7 @@ A feed with the prefix `billing/` would otherwise show the events of a call that
 A scan outside the grants is refused, not filtered. A filtered page would look complete, and its resume key and its work would depend on the hidden keys.
 
 An independent model-written review found no way past a limit. It found that the gateway took an email address as a name without a true `email_verified`.
+
+## Speed
+
+In `BenchmarkUsers` on 8 cores, on a development build before 13784cc, a small write took 12 to 14 ms by token or JWT, about as long as without a user. Creating 1,000 token files took 2 s.

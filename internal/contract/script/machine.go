@@ -8,7 +8,7 @@ import (
 	"go.starlark.net/starlark"
 )
 
-// Limits of a contract and of a call. docs/contracts.md repeats them.
+// Limits of a contract and of a call. docs/contracts.md and docs/internals/contracts.md repeat them.
 const (
 	MaxSourceBytes   = 128 << 10
 	MaxArgumentBytes = 1 << 20
