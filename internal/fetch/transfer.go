@@ -93,7 +93,8 @@ func (t *Transfer) advanceAttempts(now time.Duration) time.Duration {
 	t.updateClaimants(now)
 	deadline := never
 	for _, a := range t.attempts {
-		if !a.isRunning() && a.byteCount > 0 {
+		// A promotion restarts the wait for the other sources. A stalled attempt would get one in every call.
+		if !a.isPromoted && !a.isStalled && a.byteCount > 0 {
 			if promotionTime := t.getPromotionTime(a); promotionTime <= now {
 				t.promoteAttempt(a, now)
 			} else {
