@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"pinegate.example/cordon/internal/deploy/local"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
 )
 
@@ -40,19 +41,20 @@ func isErrorLine(line string) bool {
 	return strings.HasPrefix(line, "cordon:") || strings.Contains(line, "level=ERROR") || strings.Contains(line, "misbehav")
 }
 
-// logDiagnostics prints the logs of the nodes that are not ready or have logged an error, and every node's state.
-// Consecutive nodes in the same state share a line, so that a truncated report still shows the cause.
+// logDiagnostics prints the node that lags most, every node's state, and the logs of the nodes that are not ready or have logged
+// an error. That order, and one line for consecutive nodes in the same state, let a truncated report still show the cause.
 func (d *Deployment) logDiagnostics() {
 	var states, logs strings.Builder
+	statuses := make([]*host.Status, len(d.Nodes))
 	loggedNodeCount, previousState := 0, ""
-	for _, node := range d.Nodes {
+	for index, node := range d.Nodes {
 		log := d.ReadLog(node)
 		isRelevant := slices.ContainsFunc(strings.Split(log, "\n"), func(line string) bool {
 			return isCrashLine(line) || isErrorLine(line)
 		})
 		state := "stopped, paused or not answering"
 		if status, err := d.FetchStatus(node); err == nil {
-			state = formatStatus(status)
+			statuses[index], state = status, formatStatus(status)
 			isRelevant = isRelevant || !status.Ready
 		}
 		if state != previousState {
@@ -65,7 +67,36 @@ func (d *Deployment) logDiagnostics() {
 			fmt.Fprintf(&logs, "\n--- %s\n%s", node.GetLogPath(), selectExcerpt(log))
 		}
 	}
-	d.t.Logf("logs of the nodes:%s\nstate of the nodes:%s", &logs, &states)
+	if index, blockCount := findLargestLag(statuses); blockCount > 0 {
+		node := d.Nodes[index]
+		d.t.Logf("%s lags most, by %d blocks: %s\n%s", node.Name, blockCount, formatStatus(statuses[index]), selectExcerpt(d.ReadLog(node)))
+	}
+	d.t.Logf("state of the nodes:%s\nlogs of the nodes:%s", &states, &logs)
+}
+
+// findLargestLag returns the first of statuses, which may be nil, that is the most blocks behind another one in any collection.
+func findLargestLag(statuses []*host.Status) (laggingIndex int, blockCount uint64) {
+	maxHeights := map[string]uint64{}
+	for _, status := range statuses {
+		for _, c := range listCollections(status) {
+			maxHeights[c.Name] = max(maxHeights[c.Name], c.Height)
+		}
+	}
+	for index, status := range statuses {
+		for _, c := range listCollections(status) {
+			if lag := maxHeights[c.Name] - c.Height; lag > blockCount {
+				laggingIndex, blockCount = index, lag
+			}
+		}
+	}
+	return laggingIndex, blockCount
+}
+
+func listCollections(status *host.Status) []node.CollectionStatus {
+	if status == nil {
+		return nil
+	}
+	return status.Collections
 }
 
 func formatStatus(status *host.Status) string {
