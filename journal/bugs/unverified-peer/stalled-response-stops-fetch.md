@@ -14,7 +14,7 @@ A refactoring had replaced `!a.isPromoted && !a.isStalled` by `!a.isRunning()`, 
 **Fix.** Only an attempt that is neither promoted nor stalled is promoted, as before that refactoring.
 
 **Safety.** The change affects only which source is asked, and when. Every response is verified as before. A stalled attempt that gets a further
-part continues if it is still promoted, and else is promoted by the usual rule. Each further promotion needs a new chunk, so their number is bounded.
+part continues if it is still promoted, and else is promoted by the usual rule. Each further promotion needs a new chunk or a new round, in which every other source is asked too. A model-written review accepted this.
 
 **Wrong guesses.** The position suggested the rounds in which a leader forges content. Three deployments repeated those for 6 minutes each, and 7 whole runs
 passed beside them. The estimate had ignored the positions of the final reads. With them, the stall falls into the rounds in which a node drops or delays messages.
