@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"pinegate.example/cordon/internal/clientjson"
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/strictjson"
 	"pinegate.example/cordon/internal/submission"
@@ -172,6 +173,11 @@ func (n collectionNames) formatName(id ledger.CollectionID) string {
 
 // describeMessage returns every set field of message, so that no kind of operation can go unprinted.
 func (n collectionNames) describeMessage(message protoreflect.Message) map[string]any {
+	if operation, isOperation := message.Interface().(*wire.Operation); isOperation {
+		if purge := contract.DecodePurge(operation.GetDelete()); purge != nil {
+			return map[string]any{"purge": n.describeMessage(purge.ProtoReflect())}
+		}
+	}
 	fields := map[string]any{}
 	for field, value := range message.Range {
 		var described any

@@ -33,8 +33,17 @@ func (t *Transaction) MayDependOnDeclaredKeys(result *wire.Result) bool {
 // IsNormalEncoding reports whether encoded is how a client encodes the Transaction message that it decodes to.
 // Executors take any other bytes for another transaction.
 func IsNormalEncoding(encoded []byte) bool {
-	var body wire.Transaction
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, &body) == nil && bytes.Equal(wire.Encode(&body), encoded)
+	var body, complete wire.Transaction
+	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, &body) != nil || proto.Unmarshal(encoded, &complete) != nil {
+		return false
+	}
+	// The key of a purge is an unknown field of Delete.
+	for index, operation := range complete.Operations {
+		if purge := DecodePurge(operation.GetDelete()); purge != nil {
+			body.Operations[index] = NewPurge(purge.Key)
+		}
+	}
+	return bytes.Equal(wire.Encode(&body), encoded)
 }
 
 // IsDigestOf reports whether digest is that of an encoded transaction, or of its staged form.

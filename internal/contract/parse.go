@@ -235,6 +235,10 @@ func (t *Transaction) declareKey(key Key) error {
 		key.ShardHash = ledger.ComputeShardHash(key.Name)
 		t.Keys = append(t.Keys, key)
 	}
+	if t.Keys[index].IsPurged && key.IsWritten && !key.IsPurged {
+		return errWriteAfterPurge
+	}
+	t.Keys[index].IsPurged = t.Keys[index].IsPurged || key.IsPurged
 	t.Keys[index].IsWritten = t.Keys[index].IsWritten || key.IsWritten
 	t.Keys[index].NeedsData = t.Keys[index].NeedsData || key.NeedsData && !t.Keys[index].IsOverwritten
 	t.references = append(t.references, uint16(index))

@@ -13,17 +13,26 @@ func NewPurge(key []byte) *wire.Operation {
 	return &wire.Operation{Kind: &wire.Operation_Delete{Delete: deletion}}
 }
 
+// DecodePurge returns nil unless deletion, which may be nil, is that of a well-formed purge.
+func DecodePurge(deletion *wire.Delete) *wire.Purge {
+	var purge wire.Purge
+	if deletion == nil || len(deletion.Key) > 0 || purge.UnmarshalVT(deletion.ProtoReflect().GetUnknown()) != nil {
+		return nil
+	}
+	return &purge
+}
+
+// errWriteAfterPurge keeps every purge visible in the feed, which shows only a key's last value in a transaction.
+var errWriteAfterPurge = errors.New("an earlier operation purges a key that this one may write; write it in a later transaction")
+
 func (t *Transaction) declareDeletion(deletion *wire.Delete) error {
 	if len(deletion.GetKey()) > 0 {
 		return t.declareOverwrite(deletion.Key)
 	}
-	var purge wire.Purge
-	if purge.UnmarshalVT(deletion.ProtoReflect().GetUnknown()) != nil {
+	purge := DecodePurge(deletion)
+	if purge == nil {
 		return errors.New("the purge is malformed")
 	}
-	if err := t.declareOverwrite(purge.Key); err != nil {
-		return err
-	}
-	t.HasPurge, t.Keys[t.references[len(t.references)-1]].IsPurged = true, true
-	return nil
+	t.HasPurge = true
+	return t.declareKey(Key{Name: purge.Key, IsWritten: true, IsOverwritten: true, IsPurged: true})
 }

@@ -14,7 +14,7 @@ func (p *pageBuilder) isPurged(key []byte, position uint64, exists bool) bool {
 	}
 	purgePosition, err := p.LoadPurgePosition(key)
 	p.work, p.purgeErr = p.work+rowWork, cmp.Or(p.purgeErr, err)
-	// The transaction that purges a key may also give it a new value.
+	// The purge itself is an absent version.
 	return position < purgePosition || position == purgePosition && position > 0 && !exists
 }
 

@@ -62,7 +62,19 @@ func (s *source) testMirrorAppliesPurges(t *testing.T, driver, purgerPath string
 		t.Fatalf("the tables have the value %d times before the purge", count)
 	}
 
-	harness.RunCommand(t, append([]string{"purge", collection, "--profile", purgerPath}, purgedKeys...)...)
+	// If this applied, the feed would show only a write, and the tables would keep the key's earlier values.
+	_, err := harness.OpenClient(t, purgerPath).Submit(t.Context(), client.Transaction{
+		Collection: collection, Operations: []client.Operation{client.Purge(purgedKeys[1]), client.Put(purgedKeys[1], []byte("new"))},
+	})
+	if !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("a write after a purge has the error %v, and the tables have\n%s", err, runMirror(submit(client.Get("other"))))
+	}
+	receiptPath, keysPath := filepath.Join(t.TempDir(), "receipt.json"), filepath.Join(t.TempDir(), "keys.json")
+	harness.RunCommand(t, append([]string{"purge", collection, "--profile", purgerPath, "--receipt", receiptPath, "--disclose=request,result"}, purgedKeys...)...)
+	require.NoError(t, os.WriteFile(keysPath, []byte(harness.RunCommand(t, "receipt", "keys", "--profile", purgerPath)), 0o600))
+	if output := harness.RunCommand(t, "receipt", "verify", receiptPath, "--keys", keysPath); !strings.Contains(output, `{"purge":{"key":"`+purgedKeys[7]+`"}}`) {
+		t.Errorf("the receipt does not show the purge: %s", output)
+	}
 	lastPosition := writeWithEvent("0", "kept")
 	if rows := runMirror(lastPosition); strings.Contains(rows, secret) || strings.Count(rows, "kept") != 2*3 {
 		t.Errorf("after the purge, the tables have\n%s", rows)

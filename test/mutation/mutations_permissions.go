@@ -15,6 +15,7 @@ func init() {
 		{"Prefixes: a message needs a right to write", permissions, "key.IsMessage && c.hasGrant(0, (*wire.Grant).GetAllowsWrites)", "key.IsMessage"},
 		disable("Prefixes: an outcome omits values", "internal/executor/release/query.go", "slices.ContainsFunc(outcome.ReadCollections, isLimited)"),
 		{"Purge: no user", permissions, "!c.isUser && ", ""},
+		disable("Purge: no later write of the key", "internal/contract/parse.go", "t.Keys[index].IsPurged && key.IsWritten && !key.IsPurged"),
 		disable("Purge: only the role purger", "internal/submission/credential.go", "transaction.HasPurge"),
 		disable("Purge: only an approved company", "internal/executor/apply/transaction.go", "!r.canPurge(t)"),
 	}...)
