@@ -23,6 +23,7 @@ type ceremony struct {
 	*testing.T
 	root, exchange string
 	fingerprints   map[string]string
+	shardCount     int
 }
 
 func (c ceremony) requireNoError(err error) {
@@ -42,6 +43,7 @@ func (c ceremony) requireError(err error, expected string) {
 func (c ceremony) parseSpec(collections string) provision.Spec {
 	spec, err := specfile.Parse("", []byte("companies: [a, b, c]\ncollections: ["+collections+"]"))
 	c.requireNoError(err)
+	spec.ShardCount = max(c.shardCount, spec.ShardCount)
 	return spec
 }
 
@@ -69,8 +71,10 @@ func (c ceremony) getManifestPath(name string) string {
 	return filepath.Join(c.exchange, name+".manifest.json")
 }
 
-func startCeremony(t *testing.T) ceremony {
-	c := ceremony{T: t, root: t.TempDir(), exchange: t.TempDir(), fingerprints: map[string]string{}}
+func startCeremony(t *testing.T) ceremony { return startShardedCeremony(t, 1) }
+
+func startShardedCeremony(t *testing.T, shardCount int) ceremony {
+	c := ceremony{T: t, root: t.TempDir(), exchange: t.TempDir(), fingerprints: map[string]string{}, shardCount: shardCount}
 	for _, name := range []string{"a", "b", "c"} {
 		c.requireNoError(Initialize(filepath.Join(c.root, name), c.parseSpec(allCollections), ComputeConsortiumID("test"), name))
 		c.requireNoError(c.runStep(name, func(d *Directory) (err error) {

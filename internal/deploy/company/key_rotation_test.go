@@ -33,7 +33,10 @@ func (c ceremony) acceptKeys(companies, sender string) error {
 
 func startBundledCeremony(t *testing.T) ceremony {
 	require.SkipIfShort(t)
-	c := startCeremony(t)
+	return startCeremony(t).agreeAndBundle()
+}
+
+func (c ceremony) agreeAndBundle() ceremony {
 	for _, step := range []func(*Directory) error{c.propose, c.sign, c.accept} {
 		c.requireNoError(c.runStep("abc", step))
 	}

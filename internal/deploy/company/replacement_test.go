@@ -90,12 +90,13 @@ func TestRestoredSurvivorRecoversItsNewShares(t *testing.T) {
 
 func TestReplacementRetiresCertificateInPeerConfiguration(t *testing.T) {
 	t.Parallel()
+	require.SkipIfShort(t)
 	for node, peers := range map[string][]string{
-		"a-s0-executor1":    {"a-s0-executor0", "a-s0-row1-filter0"},
+		"a-s0-executor1":    {"a-s0-executor0", "a-s0-row1-filter0", "a-s1-executor0"},
 		"a-s0-row1-filter0": {"a-s0-executor0", "a-s0-row0-filter0"},
 		"a-s0-orderer1":     {"a-s0-orderer0", "a-s0-row0-filter0"},
 	} {
-		c := startBundledCeremony(t)
+		c := startShardedCeremony(t, 2).agreeAndBundle()
 		retired := c.readConfig(node)
 		c.replaceMachine(node, &wiring.Inventory{})
 		identities := []*wire.TlsIdentity{c.readConfig(node).Tls}

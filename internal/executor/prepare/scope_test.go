@@ -19,6 +19,11 @@ import (
 
 // The size of a loaded record would show in the load budget, and that of a prefetched one in the timing.
 func TestKeyOutsideTheScopeIsNeitherLoadedNorPrefetched(t *testing.T) {
+	checkLoadsOfScopedClient(t, ledger.Format2)
+	checkLoadsOfScopedClient(t, ledger.Format3)
+}
+
+func checkLoadsOfScopedClient(t *testing.T, format ledger.Format) {
 	env, options := provisiontest.NewEnvironment(crypto.NewSuite()), provision.Options{GetAddress: provisiontest.GetUnusedAddress}
 	consortium := require.Value(provision.ProvisionConsortium(env, provisiontest.NewPairSpec(2, 1<<30), options))
 	member := consortium.Members[0]
@@ -31,10 +36,11 @@ func TestKeyOutsideTheScopeIsNeitherLoadedNorPrefetched(t *testing.T) {
 	}
 	transaction := require.Value(contract.Parse(wire.Encode(body)))
 	draft := &submission.Draft{Now: env.Now, Expiry: env.Now.Add(time.Minute), Transactions: []*contract.Transaction{transaction}}
+	draft.Minimums = []*wire.MinimumPosition{{Collection: uint64(private.Dependencies[0])}}
 	draft.Cluster.Company = member.GetID()
 	draft.Cluster.Shard, draft.IsCrossShard = transaction.Locate(2)
 	header := &ledger.Header{Dependencies: private.Dependencies}
-	header.FormatVersion, header.TimestampNs = uint32(ledger.Format2), env.Now.UnixNano()
+	header.FormatVersion, header.TimestampNs = uint32(format), env.Now.UnixNano()
 	header.Sections = []*wire.SectionSummary{{}, {}, {TransactionCount: 1}}
 
 	for _, readable := range [][]string{nil, {"all"}} {
@@ -50,7 +56,7 @@ func TestKeyOutsideTheScopeIsNeitherLoadedNorPrefetched(t *testing.T) {
 		(&Stage{Config: Config{Directory: executor.Directory}}).appendPrefetchedKeys(names, header, &entry)
 		loadedCount, prefetchedCount := len(planned.ListCrossLoads(0).Keys), len(slices.Concat(names...))
 		if isReadable := readable != nil; (loadedCount > 0) != isReadable || (prefetchedCount > 0) != isReadable {
-			t.Errorf("with the dependencies %q, %d keys are loaded and %d prefetched", readable, loadedCount, prefetchedCount)
+			t.Errorf("in format %d with the dependencies %q, %d keys are loaded and %d prefetched", format, readable, loadedCount, prefetchedCount)
 		}
 	}
 }
