@@ -43,6 +43,8 @@ Rule 4 uses timestamps for a dependent that cannot read the collection yet, or a
   Small batches were also in Pebble's recycled write-ahead logs, so an orderer now makes no such copies once its company approves purges. That costs a sync, which is not measured.
   The test then still failed in 1 of 5 runs, and we guessed that it had sampled public bytes. The leak was real: the first flush reset the flag that disables the copies.
   The test samples only segments, so it missed the copies in most runs. `TestDisabledCopiesKeepEveryBodyOutOfStore` fails without the fix.
+- An executor stopped if it installed a base while it still fetched the history before an earlier snapshot. It rightly skipped a record below the base, but returned
+  the error of the lookup, `ErrHistoryMissing`. The promise check found it with an old disk. `TestRecordBelowBaseIsSkipped` fails without the fix.
 - After the loss of a base's table, the store still listed the deleted genesis as complete, and the executor could not start.
 - **Open.** The test then failed in 1 of 5 runs on a loaded machine: `000006.log` of two orderers matched a sample, although they should make no copies. Either a body still reaches the database, or the last
   sample, which lies just past the value, covers public bytes of a later batch. Neither is confirmed. The test should first report which sample matched.

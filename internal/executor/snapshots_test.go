@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/executor/statedigest"
 	"pinegate.example/cordon/internal/executor/statesync"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -541,4 +542,26 @@ func TestExecutorsWithSeveralGapsCompleteEachOther(t *testing.T) {
 	}
 	w.isHistoryWithheld = false
 	w.checkAgainstModel()
+}
+
+// A page of the history can arrive, or wait for its job, while the executor installs a base that replaces it.
+func TestRecordBelowBaseIsSkipped(t *testing.T) {
+	w := newRejoinWorld(t, 0)
+	w.commitRandomBlocks(400)
+	w.waitUntilIdle()
+	w.installSnapshot()
+	emptied, id := w.findPipeline(w.emptied, w.all), uint64(w.all.collection.ID)
+	installed := emptied.getHistoryGap().Snapshot
+	encoded, _, err := w.findPipeline(w.firstPeer, w.all).worker.store.GetBlock(id, installed.Height)
+	require.NoError(t, err)
+
+	installed.Base = &wire.BaseOrigin{} // The store now takes the snapshot for a base.
+	defer func() { installed.Base = nil }()
+	parent, err := (&recordSink{worker: emptied.worker}).StoreRecord(encoded, require.Value(statedigest.Compute(encoded)))
+	if err != nil || parent.Height != installed.Height-1 {
+		t.Fatalf("StoreRecord returns the parent %v and the error %v", parent, err)
+	}
+	if _, isStored, _ := emptied.worker.store.GetBlock(id, installed.Height); isStored {
+		t.Error("the store has a record that its base replaces")
+	}
 }

@@ -87,7 +87,11 @@ func (s *recordSink) StoreRecord(encoded []byte, digest ledger.Hash) (parent *wi
 	parent = &wire.ChainPoint{Height: header.Height - 1, Position: header.GetParentPosition(), Digest: bytes.Clone(record.PreviousDigest)}
 	// An earlier transfer may have stored the record, and the value log would keep both copies.
 	_, isStored, err := w.store.GetBlockWithoutWrites(uint64(w.collection.ID), header.Height)
-	if !isStored && header.Height > w.getBase().GetHeight() && (err == nil || errors.Is(err, records.ErrHistoryMissing)) {
+	if errors.Is(err, records.ErrHistoryMissing) {
+		err = nil
+	}
+	// A base may have replaced the record since it was requested.
+	if err == nil && !isStored && header.Height > w.getBase().GetHeight() {
 		err = w.store.Update(uint64(w.collection.ID), func(batch *records.Batch) {
 			w.addVersions(batch, header, records.GetEncodedWrites(encoded))
 			w.addRecord(batch, record)
