@@ -43,7 +43,10 @@ func (p *periodicTicks) noteTick(now time.Time) {
 }
 
 func (p *periodicTicks) scheduleTick(now time.Time) {
-	if p.nextDueAt.IsZero() && now.Before(p.lastDeadlineAt) {
+	if !now.Before(p.lastDeadlineAt) {
+		// A passed deadline would be in the future again if the clock stepped back while no tick is scheduled.
+		p.lastDeadlineAt = time.Time{}
+	} else if p.nextDueAt.IsZero() {
 		p.nextDueAt = deadline.RoundUp(now.Add(1), TickPeriod)
 	}
 	if !p.nextDueAt.IsZero() {

@@ -72,3 +72,22 @@ func TestStallDoesNotExcuseEarlierMiss(t *testing.T) {
 		t.Errorf("a release that was due before a stall counts as %d bits, expected a miss", bitCount)
 	}
 }
+
+func TestPeriodicTicksEndAfterIdleClockStepsBack(t *testing.T) {
+	const blockCount = 60
+	w := newPacedWorld(t, blockCount, map[ledger.NodeID]behavior{
+		testCluster.Executor(1): sendNothing,
+		testCluster.Executor(0): delayReleases(func(uint64) time.Duration { return usualShareDelay }),
+	})
+	for height := 1; height < blockCount; height++ {
+		w.commitBlock(height)
+	}
+	w.RunFor(time.Second)
+	id := testCluster.Filter(1, 0)
+	w.FindHost(id).SetClockOffset(-time.Hour)
+	w.commitBlock(blockCount)
+	w.RunFor(10 * time.Second)
+	if w.getFilter(id).ticker.timer.IsRunning() {
+		t.Error("the filter still runs ticks 10 s after its last block")
+	}
+}
