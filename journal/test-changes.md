@@ -447,3 +447,11 @@ a later approver's refusal hid an earlier approver's other error, and a spurious
 The simulator now asks every approver, and each error is a violation, with one exception: `ErrOpenDependent` from a company that the monitor's own record excludes from
 a dependency of the collection. `TestRefusedAdditionIsViolationUnlessApproverLeftDependency` has the valid refusal and both gaps. The two gaps fail with the rejected change.
 A second independent model-written review accepted this one.
+
+## The simulator's wait for quiescence ended before a timed checkpoint could occur
+
+In seed 95001334 all orderers' clocks were 57 s ahead for one block. That is less than `MinClockStepBack`, so by [design](block-time.md) the log time did not advance until the clocks
+reached that timestamp. A timed checkpoint was scheduled, and the leader proposed an empty block every 11 s until it was due, 66 s after the last receipt. The limit was 60 s.
+
+The limit remains 60 s, except while a checkpoint is scheduled and the last timestamp is ahead of the slowest valid clock. The wait then lasts until 30 s after that clock reaches the timestamp,
+at most 104 s in all, and is computed once. `TestTimedCheckpointFollowsCorrectedClocks` scripts the case, requires the checkpoint, and fails with the old limit.

@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/bench/check"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
@@ -59,11 +60,29 @@ func (w *World) AwaitConvergence() error {
 		if err := w.completeFormatApprovals(); err != nil {
 			return err
 		}
-		if err := w.RunUntil(ConvergenceTimeout, "quiescence", w.Network.IsQuiescent); err != nil {
+		if err := w.awaitQuiescence(); err != nil {
 			return err
 		}
 	}
 	return w.awaitEqualHeights()
+}
+
+// awaitQuiescence waits for ConvergenceTimeout, or until a scheduled timed checkpoint can occur if that is later. After a
+// clock error of less than ledger.MinClockStepBack, the log time does not advance until the leader's clock reaches the last timestamp.
+func (w *World) awaitQuiescence() error {
+	// The monitor learns of a block when an orderer stores it, which can be after its receipts.
+	const commitTimeout = time.Second
+	if w.runEvents(commitTimeout, w.Network.IsQuiescent) {
+		return w.violation
+	}
+	timeout, slowestClock := ConvergenceTimeout-commitTimeout, simnet.StartTime.Add(w.Network.GetElapsed()-maxClockSkew)
+	for _, c := range w.monitor.chains {
+		if tip := c.getTip(); tip.CheckpointDueNs != 0 {
+			// The checkpoint is due within one CheckpointTimeout of log time, and an idle leader proposes a block within two more.
+			timeout = max(timeout, min(tip.GetClockOffset(slowestClock), ledger.MinClockStepBack+maxClockSkew)+3*ledger.CheckpointTimeout)
+		}
+	}
+	return w.RunUntil(timeout, "quiescence", w.Network.IsQuiescent)
 }
 
 func (w *World) awaitEqualHeights() error {

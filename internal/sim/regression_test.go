@@ -167,3 +167,25 @@ func TestReadbackOfLargestDocumentsIsNotRefused(t *testing.T) {
 	}
 	require.NoError(t, w.Finish())
 }
+
+func TestTimedCheckpointFollowsCorrectedClocks(t *testing.T) {
+	topology := NewTopology(1, 1, 0, 0, "a")
+	topology.CheckpointBytes = 1 << 20
+	w := startWorld(t, topology)
+	setOffsets := func(offset time.Duration) {
+		for _, n := range listTiers(w, 0, 0) {
+			n.Host.SetClockOffset(offset)
+		}
+	}
+	setOffsets(ledger.MinClockStepBack - time.Second)
+	w.Clients[0].Submit(&workload.Arrival{
+		Operation: workload.Put, Collection: &w.Workload.Collections[0],
+		Keys: []workload.Key{workload.NewDocumentKey(0)}, Document: make([]byte, ledger.MinPinnedBytes),
+	})
+	require.NoError(t, w.AwaitReceipts())
+	setOffsets(0)
+	require.NoError(t, w.AwaitConvergence())
+	if !w.monitor.chains[0].getTip().IsTimedCheckpoint {
+		t.Error("the last block is no timed checkpoint")
+	}
+}
