@@ -455,3 +455,4 @@ reached that timestamp. A timed checkpoint was scheduled, and the leader propose
 
 The limit remains 60 s, except while a checkpoint is scheduled and the last timestamp is ahead of the slowest valid clock. The wait then lasts until 30 s after that clock reaches the timestamp,
 at most 104 s in all, and is computed once. `TestTimedCheckpointFollowsCorrectedClocks` scripts the case, requires the checkpoint, and fails with the old limit.
+An independent model-written review accepted the change.

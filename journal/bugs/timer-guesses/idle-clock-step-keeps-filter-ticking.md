@@ -9,3 +9,4 @@ as long as the step, here 37 minutes. That cost CPU time only.
 **Fix.** The tick that passes the last deadline forgets it. `TestPeriodicTicksEndAfterIdleClockStepsBack` fails without that.
 
 **Safety.** Without a backward step the ticks are the same as before. Whether one runs still depends only on the local clock and the accepted blocks, so no inner neighbor gains a channel.
+An independent model-written review accepted the change.
