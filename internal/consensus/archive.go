@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
@@ -70,8 +72,14 @@ func (a *Archive) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	case *wire.Message_Status:
 		a.handleStatus(from, body.Status)
 	case *wire.Message_BlockRequest:
-		a.Fetcher.ServeQuery(from, message, fetch.SelectPriority(body.BlockRequest.GetFirstHeight(), a.endHeight), func(respond fetch.Responder) {
-			a.serveBlocks(from, body.BlockRequest, a.endHeight, a.proof.Blocks[1:], respond)
+		request := body.BlockRequest
+		if request.GetOmitBatches() && a.IsFormerMember(from) {
+			// The log answers no request of that peer for the omitted batches.
+			request = proto.CloneOf(request)
+			request.OmitBatches = false
+		}
+		a.Fetcher.ServeQuery(from, message, fetch.SelectPriority(request.GetFirstHeight(), a.endHeight), func(respond fetch.Responder) {
+			a.serveBlocks(from, request, a.endHeight, a.proof.Blocks[1:], respond)
 		})
 	}
 	return nil

@@ -67,7 +67,8 @@ func (l *collectionLog) loadEndedEpochs() error {
 		}
 		epoch := pastEpoch{committee: l.committee, endHeight: end.Height}
 		if l.hasSeatIn(l.committee) {
-			epoch.archive = consensus.NewArchive(l.env, l.buildConsensusConfig(), l.store, end.Height, proof)
+			// An archive answers the former members that isClosureCatchUp admits, so it gets no memberEnv.
+			epoch.archive = consensus.NewArchive(l.Orderer.env, l.buildConsensusConfig(), l.store, end.Height, proof)
 		}
 		l.pastEpochs, l.committee = append(l.pastEpochs, epoch), l.committee.BuildNext(l.directory, l.self.Cluster().Company, end)
 	}

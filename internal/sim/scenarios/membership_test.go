@@ -463,3 +463,46 @@ func TestDependencyStaysReadableAfterItsOwnDependencyCloses(t *testing.T) {
 		s.awaitReceipt(s.submitCopy(1, s.FindCollection("a+b"), dependency))
 	})
 }
+
+// The last approver receives the closure only after all others have committed it, and have ended their exchange with it.
+func TestApproverThatMissedClosureCatchesUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		collection   string
+		closure      *ledger.MembershipChange
+		missesWrites bool
+		isDropped    func(*wire.Message) bool
+	}{
+		"finalization": {"a+b", newClosure(1, 2), false, func(message *wire.Message) bool {
+			return message.GetVotes().GetKind() == wire.VoteKind_VOTE_KIND_FINALIZE || len(message.GetStatus().GetCertificates()) > 0
+		}},
+		"large block": {"a+b+c+d", newClosure(1, 2, 3, 4), true, func(*wire.Message) bool { return true }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMembershipScenario(t, newTopology(1, test.collection), func(s *scenario) {
+				collection, last := s.FindCollection(test.collection), slices.Max(test.closure.Approvers)
+				s.startNodes()
+				isDropped := func(to ledger.NodeID, message *wire.Message) bool {
+					return to.Cluster().Company == last && to.Role() == ledger.RoleOrderer && test.isDropped(message)
+				}
+				if test.missesWrites {
+					s.isDropped = isDropped
+				}
+				put := s.newArrival(workload.Put, collection, workload.NewDocumentKey(0))
+				put.Document = make([]byte, ledger.MaxValueBytes)
+				s.awaitReceipt(s.getClient(1).Submit(put)[0])
+				s.awaitReceipt(s.submitAdd(1, collection, 0))
+				s.runFor(time.Second)
+				s.isDropped = isDropped
+				s.ChangeMembership(collection, test.closure)
+				s.awaitMembershipChange(collection, newClosure(test.closure.Approvers[:last-1]...))
+				s.runFor(time.Second)
+				s.requireTrue(!s.getStatus(ledger.ClusterID{Company: last}.Orderer(0), collection).IsClosed, "company %d has not missed the closure", last)
+
+				s.isDropped = nil
+				s.awaitMembershipChange(collection, test.closure)
+				s.requireTrue(s.readIncrementCount(last, collection) == 1, "company %d lacks the write", last)
+				s.runUntil("quiescence", s.Network.IsQuiescent)
+			})
+		})
+	}
+}

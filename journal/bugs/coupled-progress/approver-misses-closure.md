@@ -1,0 +1,17 @@
+# An approver that missed a closure's finalization never received it
+
+**Found by** simulator seeds 95010096 and 95012031. No release had the bug, and no data was lost.
+
+**Cause.** After a [closure](../../membership.md), every other company is a former member, with which the log exchanges no messages. That included the closure's other approvers.
+If all voters of one of them lacked the finalization when the others committed, nobody sent it again. That company's collection stalled, and its restarted orderers were not ready,
+until it closed the collection alone.
+
+**Fix.** The archives of the epochs through the closure answer its approvers' status and block requests. They send whole blocks, since the log still ignores a former member's requests for batches.
+They announce nothing to former members, because an approver that has closed alone would never acknowledge that. `TestApproverThatMissedClosureCatchesUp` fails without either part.
+
+**Safety.** An archive signs nothing. It sends only certificates and blocks that it could have sent to the same voter before its commit, so every new execution equals an old one with delayed messages.
+Its answers have `Ended` set, and so count neither for a catch-up nor as a witness. It serves no block of a later epoch, and a company that the closure omits still gets nothing.
+
+**Limit.** A voter that has received a block without its batches, and whose last source commits the closure before it has fetched them, is not covered by the test.
+
+An independent model-written review accepted the change, by reading.
