@@ -86,11 +86,15 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 		return len(shards) == 0
 	}
 	if height := reader.storedCheckpointHeight; height > s.checkedHeight && (reader != p || height >= s.certifiedHeight) {
-		target, isClosed, hasPassed := s.target, p.progress.isClosed, false
+		target, lastHeight, hasPassed := s.target, p.progress.height, false
 		s.hasJob, s.checkedHeight = true, height
 		p.runRepeatableJob(func() error {
 			header, err := reader.worker.loadHeaderWithVector(height)
-			hasPassed = err == nil && p.worker.hasPassedBase(header, target, isClosed)
+			if err != nil {
+				return err
+			}
+			last, err := p.worker.loadRecordWithoutWrites(lastHeight)
+			hasPassed = err == nil && p.worker.hasPassedBase(header, last.ParsedHeader, target)
 			return err
 		}, func(uint64) {
 			s.hasJob, s.hasPassed = false, hasPassed
@@ -101,14 +105,16 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 }
 
 // hasPassedBase reports whether no descendant of a reader's header reads this collection below base.
-func (w *worker) hasPassedBase(header *ledger.Header, base *wire.Snapshot, isClosed bool) bool {
+// last is the header of this collection's last stored block.
+func (w *worker) hasPassedBase(header, last *ledger.Header, base *wire.Snapshot) bool {
 	if ledger.CollectionID(header.Collection) == w.collection.ID {
 		return w.getBase().GetHeight() == base.Height || header.GetLogSeconds() >= base.LogSeconds+header.VersionRetention.GetSeconds()/installDelayDivisor
 	}
 	// Vectors never decrease. A dependent that cannot read the collection only has to be at a later time.
 	position, isDependency := header.GetVector().FindPosition(w.collection.ID)
-	// One that has gained a member reads again only from that member's join block in this collection.
-	isUnreadable := !isDependency || isClosed || !w.collection.KnowsMembers(header)
+	// A dependent cannot read while this collection lacks one of its members, whether that was added there or removed here.
+	isNonMember := func(company ledger.CompanyID) bool { return !last.HasMember(company) }
+	isUnreadable := !isDependency || last.IsClosed() || slices.ContainsFunc(header.ListOrderingMembers(w.cluster.Company), isNonMember)
 	return position >= base.Base.Position || isUnreadable && header.TimestampNs > base.Base.TimestampNs+2*int64(ledger.MaxClockError)
 }
 

@@ -21,7 +21,6 @@ type progress struct {
 	digest     ledger.Hash
 	generation uint32
 	format     ledger.Format
-	isClosed   bool
 	logCost    uint64
 	// schedule is read-only. It is that of the record at scheduleHeight, or nil.
 	schedule       *wire.SnapshotSchedule
@@ -57,7 +56,6 @@ func (w *worker) loadProgress(genesisRoot records.GenesisRoot) (progress, error)
 			return progress{}, err
 		}
 		loaded.headerHash, loaded.format = record.ParsedHeader.Hash, record.ParsedHeader.GetFormat()
-		loaded.isClosed = record.ParsedHeader.IsClosed()
 	}
 	if stored.ScheduleHeight > 0 {
 		record, err := w.loadRecordWithoutWrites(stored.ScheduleHeight)
@@ -86,8 +84,7 @@ func (w *worker) getGeneration(header *ledger.Header) uint32 {
 func (w *worker) getProgress(r *release.Record) progress {
 	header := r.ParsedHeader
 	reached := progress{
-		logPoint: getLogPoint(header), isClosed: header.IsClosed(),
-		sequence: r.Sequence, digest: r.Digest, generation: w.getGeneration(header), format: header.GetFormat(),
+		logPoint: getLogPoint(header), sequence: r.Sequence, digest: r.Digest, generation: w.getGeneration(header), format: header.GetFormat(),
 	}
 	if r.Snapshots != nil {
 		reached.logCost, reached.schedule, reached.scheduleHeight = r.Snapshots.LogCost, proto.CloneOf(r.Snapshots), header.Height
