@@ -74,9 +74,6 @@ type collectionLog struct {
 }
 
 func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog, error) {
-	if len(collection.FindApprovedRetention().GetPurgingCompanies()) > 0 {
-		o.disk.DisableBodyCopies()
-	}
 	if !collection.HasMember(o.self.Cluster().Company) {
 		return nil, fmt.Errorf("%s is not a member", o.self)
 	}
@@ -93,6 +90,10 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 	var err error
 	if log.history, err = loadHistory(log.store); err != nil {
 		return nil, err
+	}
+	// An added member has approved no retention, and a company's latest approval may not be in the log yet.
+	if log.allowsPurges() || len(collection.FindApprovedRetention().GetPurgingCompanies()) > 0 {
+		o.disk.DisableBodyCopies()
 	}
 	if err := log.loadEndedEpochs(); err != nil {
 		return nil, err

@@ -1,12 +1,15 @@
 package scenarios
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // advanceUntilErased does what "cordon retention advance" does at company 1, until its first executor has erased the collection's tip.
@@ -86,4 +89,36 @@ func TestAddedMemberInstallsAndFetchesBases(t *testing.T) {
 	s.eraseDisksInTurn(s.Parameters.ListExecutors(added)...)
 	eraseNewWrite()
 	s.requireNoError(s.Finish())
+}
+
+// The new member has approved no retention, and learns from its join block that the collection allows purges.
+func TestAddedMemberKeepsNoBodyInItsDatabase(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 1, 0, 0, "a+b", "c+d"))
+	collection := s.FindCollection("a+b")
+	s.startNodes()
+	for _, company := range collection.ListMembers() {
+		o := s.GetOperator(company)
+		o.ApproveChanges(ledger.NewRetentionChange(collection.ID, &wire.VersionRetention{Revision: 1, Seconds: 3600, PurgingCompanies: []uint32{1}}))
+		o.UpdateNodes(func(*sim.Node) bool { return true })
+		s.runUntil("the updates", o.IsIdle)
+	}
+	s.runUntil("the retention", func() bool { return s.getTip(collection).VersionRetention != nil })
+	s.addMember(collection, 3)
+	var submission []byte
+	s.SendObservers = append(s.SendObservers, func(_, _ ledger.NodeID, message *wire.Message) {
+		if message.GetSubmission() != nil {
+			submission = message.GetSubmission()
+		}
+	})
+	// The first body of a segment never has a copy.
+	for range 3 {
+		s.awaitReceipt(s.submitAdd(1, collection, 0))
+	}
+	for _, n := range s.ListNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleOrderer }) {
+		s.requireNoError(n.Store.Scan(nil, nil, func(entry kv.Entry) bool {
+			s.requireTrue(!bytes.Contains(entry.Value, submission), "%s has a submission under the key %q", n.ID, entry.Key)
+			return true
+		}))
+	}
 }
