@@ -31,7 +31,13 @@ its name, contracts, positions, feeds and idempotency keys.
   of its term. That changes no check of a fetched block.
 
 **Limits.** That pause of a collection of two remains. A seat that votes only after a second change would remove it. The new member's nodes count messages from before their update as misbehavior.
-No test combines an addition with a retention, a restore or a recovered company directory.
+No test combines an addition with a restore or a recovered company directory.
+
+**Review.** An independent model-written review read the changes to consensus and the orderer, and found no fault in the safety argument. It found [two bugs with a retention](version-retention.md#review).
+Its tests let the new member's orderer ask for every earlier block and batch, stop an approver that lacks the join block, and remove a member that never approves.
+That removal takes two changes, since a directory counts an approved newcomer as a member. Fetching only from a term's approvers loses no block: they share an honest voter
+with every ordinary quorum, or else they already exchange nothing with the others.
+By reading, one race remains. If the third of three members releases its approval between those two changes, the collection has four members. The other two are then no majority, and can only close it.
 
 **Tests.** `TestOperationsChangeMembers`, `TestOperationsRehearseAdmission` and `TestRandomMembershipChangesKeepHistoryValid`. A quarter of the random simulator's seeds
 end with up to three additions, removals and closures under load and faults, and compare the exports of all honest executors.

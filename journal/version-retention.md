@@ -49,8 +49,6 @@ Rule 4 uses timestamps for a dependent that cannot read the collection yet, or a
 - **Open.** The test then failed in 1 of 5 runs on a loaded machine: `000006.log` of two orderers matched a sample, although they should make no copies. Either a body still reaches the database, or the last
   sample, which lies just past the value, covers public bytes of a later batch. Neither is confirmed. The test should first report which sample matched.
 
-A model-written review read the change of the headers and queries. The storage and the deletion rule have had no independent review.
-
 ## Measurement
 
 `BenchmarkRetention` ran once for 30 minutes on 4 overloaded shared cores: one shard, 300 tx/s of eight 1,000-byte puts, and both retentions at 60 s. That offers about 4 GiB of values.
@@ -73,7 +71,19 @@ Removing a table's parts when it is closed needs another structure than the cach
 The value log stayed at 180 to 253 MiB, and the base grew by 1.1 MiB a minute. The orderer stayed at 268 MiB of memory. Emptied, the executor was ready after 7.0 s with 288 MiB,
 and the orderer after 5.2 s with 151.
 
-## Not reviewed
+## Review
 
-No independent review has covered the storage of bases, the rule for deleting, their state transfer or the orderers' erasure. No test combines a base with
-`company restore` or with a change of members. By reading, a dependent that still has a removed member may keep `hasPassedBase` false for good.
+One independent model-written review read the change of the headers and queries. A second one read the storage of bases, the rule for deleting, the state transfer
+and the orderers' erasure, and combined them with restores and changes of members.
+
+| Finding | Result | Test |
+|---|---|---|
+| After a removal, a dependent that still had the removed member could never read the collection, so its vector never passed a base. Nothing was deleted, no purge completed, and an emptied executor never became ready | Fixed. Rule 4 now takes the members from the collection's last stored header, and uses timestamps for a dependent with any other member. Voters refuse that dependent's reads. If it reads again, its position is fresh or follows a join block | `TestChangeOfMembersDoesNotBlockErasure` |
+| An added member has approved no retention, so its orderers kept copies of small batches in their database | Fixed. The log's own retention disables the copies too | `TestAddedMemberKeepsNoBodyInItsDatabase` |
+| The refusal of a reused idempotency key writes the earlier outcome again, with its result. If that follows a purge, the executors report the erasure while the copy remains | **Open.** A later base deletes the copy. Omitting the result would cost the first transaction's retries their receipt | `TestKnownBugReusedKeyDelaysErasureOfOutcome` |
+| The earliest position does not move in a closed collection, so a purge shortly before a closure never completes | Documented, by reading | |
+| A restore accepts a checkpoint between the one that scheduled an installed base and the one that certified it. An executor that must then fetch that checkpoint waits for a later one | By reading, not reproduced. It needs an executor's store that is newer than the orderers' by about an eighth of the retention, and an earlier backup avoids it. Nor does a restore check the checkpoints of a base's dependents | |
+| The timestamps of rule 4 assume that a dependent's quorum is less than 60 s behind in the collection. With four or more members, that quorum may omit this company | By reading, not reproduced. A staler read would stop the dependent at this company | |
+
+`TestSiteRestoreAfterErasureOfStagedValuesAndEvents` searches the executors' files for staged values and events, and then restores a site from stores with a base.
+`TestAddedMemberInstallsAndFetchesBases` exports from a base, and empties the new member's executors. Both passed at once. `cordon node replay` refuses a collection with a retention.
