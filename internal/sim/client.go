@@ -238,7 +238,8 @@ func (c *Client) handleAnswer(from ledger.NodeID, answer *wire.Receipts) {
 		}
 		return
 	}
-	if key := receipts[0].Key; key.Epoch > c.sessions[a.collection.ID].Key.Epoch {
+	// A new profile discards the sessions, and a repeated receipt can arrive after that.
+	if key, session := receipts[0].Key, c.sessions[a.collection.ID]; session != nil && key.Epoch > session.Key.Epoch {
 		if c.sessions[a.collection.ID], err = submission.NewSessionWithKey(c.script.Env.Random(), c.directory, c.directory.FindCollection(a.collection.ID), key); err != nil {
 			w.ReportViolation("start a session in key epoch %d: %w", key.Epoch, err)
 			return

@@ -60,3 +60,11 @@ func TestRefusedAdditionIsViolationUnlessApproverLeftDependency(t *testing.T) {
 		})
 	}
 }
+
+func TestClientAcceptsReceiptAfterLosingItsSessions(t *testing.T) {
+	w := startWorld(t, NewTopology(1, 0, 0, 0, "a"))
+	client := w.Clients[0]
+	client.Submit(w.DrawArrival(client))
+	clear(client.sessions)
+	require.NoError(t, w.Finish())
+}
