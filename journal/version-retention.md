@@ -46,7 +46,7 @@ Rule 4 uses timestamps for a dependent that cannot read the collection yet, or a
 - An executor stopped if it installed a base while it still fetched the history before an earlier snapshot. It rightly skipped a record below the base, but returned
   the error of the lookup, `ErrHistoryMissing`. The promise check found it with an old disk. `TestRecordBelowBaseIsSkipped` fails without the fix.
 - After the loss of a base's table, the store still listed the deleted genesis as complete, and the executor could not start.
-- **Open.** The test then failed in 1 of 5 runs on a loaded machine: `000006.log` of two orderers matched a sample, although they should make no copies. Either a body still reaches the database, or the last
+- Our notes from before that leak was found: the test failed in 1 of 5 runs on a loaded machine: `000006.log` of two orderers matched a sample, although they should make no copies. Either a body still reaches the database, or the last
   sample, which lies just past the value, covers public bytes of a later batch. Neither is confirmed. The test should first report which sample matched.
 
 ## Measurement
