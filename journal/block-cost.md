@@ -173,3 +173,7 @@ has selected another. Each filter's first source never defers, and those of a ro
 
 The roofline of 4.5 ms uses the costs of hot loops. A third of v0.2.0's cost would need every node to stay within half again of those, although each runs for 100 µs at a time.
 Removing every handoff reaches 10.5 ms. The rest is the protocol: 65 writes, about 40 verifications and a pairing in each filter of row 0.
+
+## Review of the executor's inline jobs
+
+An independent model-written review read the handover of the event loop, and found no second owner and no lost wake-up. A stale alarm can only cause an early handover, and a job that is still queued at a stop is lost as in a crash.

@@ -17,3 +17,5 @@ A faulty node can confirm falsely, which only restores the earlier risk.
 
 **Tests.** `internal/deploy/company/step_order_test.go`, `TestLaterUpdateAwaitsPeersThatEarlierOneDisconnected`,
 `TestStaleManifestKeepsRecoveredAddress` and `TestOperationsReplaceExecutorAfterLostUpdates`.
+
+An independent model-written review read the steps that `cordon company status` computes after a loss, and found no fault. A tolerated number of faulty nodes cannot make the directory refuse updates. It ran no test.

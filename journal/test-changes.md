@@ -436,6 +436,16 @@ An independent model-written review reproduced the symptom with a removed functi
 
 Their free space now also falls by the records that a transfer has written, and the limit is unchanged. An independent model-written check removed the fix of the estimate, and both tests failed.
 
+## The retention's fault test and the block interval's tests
+
+An independent model-written review checked both changes after they were merged.
+
+| Change | Verdict |
+|---|---|
+| `TestBasesRaceWithOutagesAndStateTransfers` got a retention of 16 s and 7 s of faults, in place of 4 s and 15 s | **Milder, but it hid no bug that we could find.** The harsher version timed out in 4 of 16 seeds, each with retries that ended as `history_pruned`. That is documented behavior, which the simulator's client repeats forever. With a client that accepts it, all 16 passed. Such a run compares the replicas but not the history, whose checker needs every outcome, so the test stays as it is |
+| `TestLeaderMayFollowRequestedIntervalButNotExceedIt` injects a request for 62.5 ms, where a slow firewall had caused one for 80 ms | **As strict for the leader and the voters.** The bounds are unchanged, and the last request outlasts the slow leader's 3 s. It no longer covers the path from a firewall's latency to the request, which only the unit test `TestSlowFirewallIsAnOverload` does |
+| The budget's unit tests were rewritten with its controller | They keep the thresholds of f+1 and 2f+1 requests, their expiry and the refusal of invalid messages. The deleted tests belong to deleted mechanisms. No unit test now bounds what one flooded collection takes from the others |
+
 ## The simulator took a correct refusal for a failure
 
 Seed 379 removed b from `a+b+c+d`, and then added c to `a+b+d`. That would give the second collection a quorum without b, which could read the first, so b's directory refused.

@@ -87,3 +87,7 @@ and the orderers' erasure, and combined them with restores and changes of member
 
 `TestSiteRestoreAfterErasureOfStagedValuesAndEvents` searches the executors' files for staged values and events, and then restores a site from stores with a base.
 `TestAddedMemberInstallsAndFetchesBases` exports from a base, and empties the new member's executors. Both passed at once. `cordon node replay` refuses a collection with a retention.
+
+A modified random simulator, which is not kept, gave every collection a retention of 1 to 6 s, imitated `cordon retention advance`, and ended by waiting for the erasure.
+Of 279 seeds, with 176 changes of members, 271 passed. In seven others the erasure waited for a dependent that the simulator's clients do not advance after a removal or closure;
+we concluded that from their states. The eighth was [the missed closure](bugs/coupled-progress/approver-misses-closure.md), and passes with its fix. The 151 runs with a pruned retry had no check of the history.

@@ -14,3 +14,5 @@ It affects both tiers, the ZIP files of v0.2.0, and the copies that a repair kee
 `backup verify` opens it from the chunks, without disk space. Neither parses the `.cordon` files, which are hard links and have a scrubber on the node.
 
 **Tests.** `TestBackupAfterKilledOpenHasEveryEntry` takes the directory before each file creation of `Open`, and fails with CI's error without the fix. `TestCheckBackupFindsEmptyOrMissingFile` covers the verification.
+
+An independent model-written review read the fix. A flush between the checkpoint and the copy starts another manifest, so it can at worst fail the backup.
