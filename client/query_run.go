@@ -292,7 +292,8 @@ func (r *queryRun) convertOrigin(row *query.Row) (id ID, author Author, blockTim
 		return id, author, blockTime
 	}
 	author.Client, author.Roles = submission.ParseAuthor(string(row.Author.ClientName))
-	// An author's company is a member, and a directory has the members of its collections.
+	// An author's company is a member, and a directory has those in the descriptors of its collections.
+	author.Company = row.Author.CompanyName
 	if company := r.source.directory.FindCompany(ledger.CompanyID(row.Author.Company)); company != nil {
 		author.Company = company.Name
 	}

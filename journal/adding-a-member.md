@@ -41,3 +41,17 @@ By reading, one race remains. If the third of three members releases its approva
 
 **Tests.** `TestOperationsChangeMembers`, `TestOperationsRehearseAdmission` and `TestRandomMembershipChangesKeepHistoryValid`. A quarter of the random simulator's seeds
 end with up to three additions, removals and closures under load and faults, and compare the exports of all honest executors.
+
+## An older profile showed no company for the new member's writes
+
+The promise check found that histories, feeds and mirrors had an empty company for each write of the added member. A page had only the company's number, and a profile from
+before the addition lacks the name unless the two companies share another collection. `TestOperationsChangeMembers` fails without the fix.
+
+| Option | Verdict |
+|---|---|
+| Fail the query, or show the number | Every feed would stop at the addition, or a mirror would keep the number for good |
+| Ask the contract registry, which has the names | Partners would see a query that uses `Via` |
+| **A page names each author's company if that was added** (chosen) | Every other page keeps its bytes, so no released format changes |
+
+The executors of a cluster still build equal pages. One that has a block with such an author has that block's key epoch, and so the update with the addition. A directory keeps
+an added member, also after its removal.

@@ -168,11 +168,11 @@ func (p *pageBuilder) addOrigin(summary *blockSummary, position uint64) (origin,
 		if p.authorNumbers == nil {
 			p.authorNumbers = map[authorKey]uint64{}
 		}
-		name := string(run.clientName)
-		p.page.Authors = append(p.page.Authors, &wire.Author{Company: uint32(run.company), ClientName: []byte(name)})
+		name, companyName := string(run.clientName), p.AddedMemberNames[uint32(run.company)]
+		p.page.Authors = append(p.page.Authors, &wire.Author{Company: uint32(run.company), ClientName: []byte(name), CompanyName: companyName})
 		authorNumber = uint64(len(p.page.Authors))
 		p.authorNumbers[authorKey{run.company, name}] = authorNumber
-		p.work += rowWork + len(name)
+		p.work += rowWork + len(name) + len(companyName)
 	}
 	return origin{summary.blockNumber, authorNumber}, nil
 }

@@ -56,6 +56,8 @@ type Source struct {
 	// LastPurgePosition is that of the shard's last purge through the horizon, or zero. LoadPurgePosition returns that of a key.
 	LastPurgePosition uint64
 	LoadPurgePosition func(key []byte) (uint64, error)
+	// AddedMemberNames has each member of the collection that its descriptor lacks.
+	AddedMemberNames map[uint32]string
 	// HasReverseScans is that of the rules of the query's block.
 	HasReverseScans bool
 	// Restarts are those of the collection through the horizon.

@@ -767,9 +767,11 @@ func (x *BlockStamp) GetVectorDelta() *VectorDelta {
 
 // Author is the company and the client name in a transaction's credential.
 type Author struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Company       uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`
-	ClientName    []byte                 `protobuf:"bytes,2,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Company    uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`
+	ClientName []byte                 `protobuf:"bytes,2,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"`
+	// Set only for an added member, which an older profile may lack.
+	CompanyName   string `protobuf:"bytes,3,opt,name=company_name,json=companyName,proto3" json:"company_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +818,13 @@ func (x *Author) GetClientName() []byte {
 		return x.ClientName
 	}
 	return nil
+}
+
+func (x *Author) GetCompanyName() string {
+	if x != nil {
+		return x.CompanyName
+	}
+	return ""
 }
 
 // BlockSummary is stored, under the block's last position, for each block that
@@ -947,11 +956,12 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	"\ftimestamp_ns\x18\x01 \x01(\x03R\vtimestampNs\x121\n" +
 	"\x14dependency_positions\x18\x02 \x03(\x04R\x13dependencyPositions\x12-\n" +
 	"\x12added_dependencies\x18\x03 \x03(\x06R\x11addedDependencies\x129\n" +
-	"\fvector_delta\x18\x04 \x01(\v2\x16.cordon.v1.VectorDeltaR\vvectorDelta\"C\n" +
+	"\fvector_delta\x18\x04 \x01(\v2\x16.cordon.v1.VectorDeltaR\vvectorDelta\"f\n" +
 	"\x06Author\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1f\n" +
 	"\vclient_name\x18\x02 \x01(\fR\n" +
-	"clientName\"}\n" +
+	"clientName\x12!\n" +
+	"\fcompany_name\x18\x03 \x01(\tR\vcompanyName\"}\n" +
 	"\fBlockSummary\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12\x14\n" +

@@ -78,6 +78,12 @@ func testAddition(t *testing.T) {
 	if sum := applyTransaction(t, hospital, "all", "", client.Add("count", 1)).Values[0].Data; string(sum) != strconv.Itoa(len(increments)+1) {
 		t.Errorf("the hospital's increment returns %s, expected %d", sum, len(increments)+1)
 	}
+	// The supplier's profile predates the addition, and has no other collection with the hospital.
+	for _, via := range []string{"", "supplier"} {
+		if latest := require.Value(supplier.GetHistoryPage(t.Context(), client.Query{Collection: "all", Via: via, Limit: 1}, "count")).Items[0]; latest.Author.Company != "hospital" {
+			t.Errorf("via %q, the hospital's increment has the author %+v", via, latest.Author)
+		}
+	}
 	for _, err := range hospital.Watch(t.Context(), client.Query{Collection: "all", Limit: 1}, "recall", written.ID.Position-1) {
 		if !errors.Is(err, client.ErrHistoryPruned) {
 			t.Errorf("the hospital's feed from before it was added has the error %v, expected %v", err, client.ErrHistoryPruned)

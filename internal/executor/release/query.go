@@ -84,6 +84,12 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 				return err
 			}
 		}
+		for _, later := range storage.collection.LaterMembers {
+			if source.AddedMemberNames == nil {
+				source.AddedMemberNames = map[uint32]string{}
+			}
+			source.AddedMemberNames[later.Company] = b.Directory.FindCompany(ledger.CompanyID(later.Company)).Name
+		}
 		source.ResolveStamp = (&stampResolver{builder: b, collection: storage.collection}).resolveStamp
 		if header.GetRules().HidesUnreadablePositions {
 			source.FilterVector = a.Transaction.Opened.NewVectorFilter(storage.collection).FilterVector
