@@ -32,3 +32,12 @@ With queries, contracts and configuration changes, the 500 fixed seeds took over
 too much for the default 10 minutes of `go test` on two cores. Running 64 seeds per core passed in 239 s, but weakened a fault
 test and skipped its coverage check, so it was reverted. The test command has `-timeout 60m` instead. All 500 seeds have not
 been run to their end on two cores.
+
+## Observing a short demo with `ps`
+
+`TestDemoPassesAndCleansUp` once saw no node within 90 s, at a load average above 300, and did not print the demo's output. The demo runs its nodes for about 2 s, and
+the test looked for them with `ps -A`, which waits for the memory lock of every starved process. That one call missed the whole demo is the likely cause, and
+is not confirmed. A port collision is unlikely, since each deployment has a random loopback address.
+
+The tests of a complete demo now observe no running node. The modification time of the temporary directory shows that the demo used it. The tests of an
+interruption look for the nodes' log files, and print the output if the demo exits first.

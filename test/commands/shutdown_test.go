@@ -1,8 +1,6 @@
 package commands
 
 import (
-	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -20,41 +18,24 @@ func requireNoProcess(t *testing.T, directory string) {
 	}
 }
 
-func waitForFirstNode(t *testing.T, directory string) {
-	t.Helper()
-	harness.WaitUntil(t, func() error {
-		if len(harness.ListProcesses(t, "node --config "+directory)) == 0 {
-			return fmt.Errorf("no node runs in %s", directory)
-		}
-		return nil
-	})
-}
-
-func requireEmptyDirectory(t *testing.T, directory string) {
-	t.Helper()
-	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
-		t.Fatalf("%s holds %v (error: %v), expected nothing", directory, entries, err)
-	}
-}
-
 func TestDemoPassesAndCleansUp(t *testing.T) {
 	directory := harness.ReserveMachine(t)
+	requireCleanup := harness.StartCleanupCheck(t, directory)
 	demo := harness.StartCommand(t, []string{"TMPDIR=" + directory}, "demo")
-	waitForFirstNode(t, directory)
-	demo.WaitForOutput("Every step was verified")
-	demo.WaitForSuccess()
-	requireNoProcess(t, directory)
-	requireEmptyDirectory(t, directory)
+	if output := demo.WaitForSuccess(); !strings.Contains(output, "Every step was verified") {
+		t.Errorf("the output lacks the last line:\n%s", output)
+	}
+	requireCleanup()
 }
 
 func TestInterruptedDemoCleansUp(t *testing.T) {
 	directory := harness.ReserveMachine(t)
+	requireCleanup := harness.StartCleanupCheck(t, directory)
 	demo := harness.StartCommand(t, []string{"TMPDIR=" + directory}, "demo")
-	waitForFirstNode(t, directory)
+	demo.WaitForFirstNode(directory)
 	demo.SignalGroup(syscall.SIGINT)
 	t.Logf("outcome of the demo: %v", demo.WaitForExit())
-	requireNoProcess(t, directory)
-	requireEmptyDirectory(t, directory)
+	requireCleanup()
 }
 
 func TestDevDownStopsPausedNodes(t *testing.T) {
