@@ -49,8 +49,19 @@ func (a *Archive) announceEnd() {
 }
 
 func (a *Archive) sendStatus(status *wire.Status, to ...ledger.NodeID) {
-	status.Ended, status.Certificates = true, []*wire.Votes{a.proof.Blocks[len(a.proof.Blocks)-1].Certificate}
+	status.Ended, status.Certificates = true, []*wire.Votes{a.getFinalization()}
 	a.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, to...)
+}
+
+func (a *Archive) getFinalization() *wire.Votes {
+	return a.proof.Blocks[len(a.proof.Blocks)-1].Certificate
+}
+
+// CanProveEndTo is false if the epoch ended in a term of a change that omits company, which cannot verify that term's certificates.
+func (a *Archive) CanProveEndTo(company ledger.CompanyID) bool {
+	term := a.getFinalization().GetTerm()
+	change := a.committee.findMembershipChange(term)
+	return getTier(term) == 0 || change != nil && change.HasApprover(company)
 }
 
 // HandleLinkUp resumes the announcements to a neighbor.

@@ -28,15 +28,16 @@ func (l *collectionLog) isFormerMember(peer ledger.NodeID) bool {
 // isClosureCatchUp reports whether peer approved the committed closure, and message asks an archive for the log through it.
 // That approver may have missed the closure's finalization, and has no other source of it.
 func (l *collectionLog) isClosureCatchUp(peer ledger.NodeID, message *wire.Message) bool {
-	isQuery := (message.GetStatus() != nil || message.GetBlockRequest() != nil) && l.findArchive(message.Epoch) != nil
+	company, archive := peer.Cluster().Company, l.findArchive(message.Epoch)
+	isQuery := (message.GetStatus() != nil || message.GetBlockRequest() != nil) && archive != nil && archive.CanProveEndTo(company)
 	if peer.Role() != ledger.RoleOrderer || !isQuery && message.GetFetchControl() == nil {
 		return false
 	}
 	next := l.committee
 	for _, epoch := range slices.Backward(l.pastEpochs) {
-		if slices.Contains(epoch.committee.Members, peer.Cluster().Company) {
+		if slices.Contains(epoch.committee.Members, company) {
 			change := next.Genesis.Change.GetMembership()
-			return change != nil && change.Closes && change.HasApprover(peer.Cluster().Company) && message.Epoch < next.Epoch
+			return change != nil && change.Closes && change.HasApprover(company) && message.Epoch < next.Epoch
 		}
 		next = epoch.committee
 	}

@@ -12,6 +12,10 @@ They announce nothing to former members, because an approver that has closed alo
 **Safety.** An archive signs nothing. It sends only certificates and blocks that it could have sent to the same voter before its commit, so every new execution equals an old one with delayed messages.
 Its answers have `Ended` set, and so count neither for a catch-up nor as a witness. It serves no block of a later epoch, and a company that the closure omits still gets nothing.
 
+**A mistake in the first version.** It answered every approver that the closure's block names. But a member that repeats the closure with fewer approvers may finalize that
+block in a term of theirs, whose certificate an omitted approver cannot verify. That approver then reported an honest peer, as `TestClosureIsRepeatedWithoutFailedApprover` showed.
+An archive now answers only the approvers of the term that ended its epoch.
+
 **Limit.** A voter that has received a block without its batches, and whose last source commits the closure before it has fetched them, is not covered by the test.
 
-An independent model-written review accepted the change, by reading.
+An independent model-written review accepted both versions by reading, and had missed that mistake too.
