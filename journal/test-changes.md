@@ -466,3 +466,10 @@ reached that timestamp. A timed checkpoint was scheduled, and the leader propose
 The limit remains 60 s, except while a checkpoint is scheduled and the last timestamp is ahead of the slowest valid clock. The wait then lasts until 30 s after that clock reaches the timestamp,
 at most 104 s in all, and is computed once. `TestTimedCheckpointFollowsCorrectedClocks` scripts the case, requires the checkpoint, and fails with the old limit.
 An independent model-written review accepted the change.
+
+## The simulator invited a company that must refuse
+
+With more frequent changes of members, one run removed c from `a+b+c+d`, and then added c to `a+b+d`. A company that has left a collection [can join no such dependent](../docs/internals/membership.md#leaving-a-collection),
+so c refused the invitation, and the run failed. The simulator now omits an addition if its own record excludes the company from a dependency, and both collections have a quorum without one member.
+It decides that without the product's answer, so every refused invitation still fails a run. `TestAdditionIsSkippedOnlyIfInvitationMustBeRefused` compares the rule with the product's.
+An independent model-written review accepted the change.

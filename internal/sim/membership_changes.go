@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/submission"
@@ -81,9 +82,22 @@ func (w *World) startAddition(c *chain, company ledger.CompanyID) func() error {
 	if c.hasMember(company) || !c.getTip().GetRules().HasMembershipChanges || w.GetOperator(company).Member.GetApprovedFormat() < ledger.Format3 {
 		return nil
 	}
+	if w.mustRefuseInvitation(c, company) {
+		return nil
+	}
 	// ApproveAddition reports an unexpected refusal as a violation.
 	joinCollection, _ := w.ApproveAddition(c.collection, company)
 	return joinCollection
+}
+
+// mustRefuseInvitation reports whether company has left a quorum behind in a dependency of c, and would leave one in c too.
+func (w *World) mustRefuseInvitation(c *chain, company ledger.CompanyID) bool {
+	hasQuorumWithout := func(memberCount int) bool { return consensus.CountQuorumClusters(memberCount) < memberCount }
+	dependent := w.GetOperator(c.owner).Member.Directory.FindCollection(c.collection.ID)
+	return hasQuorumWithout(dependent.CountMembers()+1) && slices.ContainsFunc(w.monitor.chains, func(dependency *chain) bool {
+		return dependent.HasSuperset(dependency.collection.ID) && slices.Contains(dependency.excluded, company) &&
+			hasQuorumWithout(dependency.collection.CountMembers()+len(dependency.added))
+	})
 }
 
 // startRemoval ends with the removed company closing its own log.

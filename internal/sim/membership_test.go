@@ -68,3 +68,20 @@ func TestClientAcceptsReceiptAfterLosingItsSessions(t *testing.T) {
 	clear(client.sessions)
 	require.NoError(t, w.Finish())
 }
+
+func TestAdditionIsSkippedOnlyIfInvitationMustBeRefused(t *testing.T) {
+	const c ledger.CompanyID = 3
+	for name, expectsRefusal := range map[string]bool{"a+b+d": true, "a+b": false} {
+		w := startWorld(t, NewTopology(1, 0, 0, 0, "a+b+c+d", name))
+		dependency, dependent := w.monitor.findChain(w.FindCollection("a+b+c+d").ID), w.monitor.findChain(w.FindCollection(name).ID)
+		if w.mustRefuseInvitation(dependent, c) {
+			t.Errorf("%s: the addition is skipped before the removal", name)
+		}
+		require.NoError(t, w.startRemoval(dependency, c)())
+		isSkipped := w.mustRefuseInvitation(dependent, c)
+		err := require.Value(w.ApproveAddition(dependent.collection, c))()
+		if isSkipped != expectsRefusal || errors.Is(err, provision.ErrOpenDependent) != expectsRefusal || !expectsRefusal && err != nil {
+			t.Errorf("%s: isSkipped is %v and the invitation gives %v, expected a refusal: %v", name, isSkipped, err, expectsRefusal)
+		}
+	}
+}
