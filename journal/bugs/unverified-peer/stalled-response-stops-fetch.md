@@ -18,7 +18,11 @@ part continues if it is still promoted, and else is promoted by the usual rule. 
 
 **Wrong guesses.** The position suggested the rounds in which a leader forges content. Three deployments repeated those for 6 minutes each, and 7 whole runs
 passed beside them. The estimate had ignored the positions of the final reads. With them, the stall falls into the rounds in which a node drops or delays messages.
-That this bug caused that failure is an inference from the symptom and the round.
+Neither did 124 simulated runs of the `drop` variant show it.
+
+**Confirmation.** Repeating only the `drop` round on real processes, without the fix, stopped a voter after about 80 rounds. It had been the faulty node, so its own
+requests were lost. A debugger showed a transfer that awaited a push, with `awaitedSince` equal to the current time, three stalled attempts in its cluster,
+and an unpromoted response from the other member. An honest voter whose messages are lost for a moment could therefore stop too.
 
 **Test.** `TestStalledResponseDoesNotPostponeOtherSources` has both cases. The earlier tests of a faulty source put it in another cluster, with no claim
 or push. `TestTransfersEndUnderRandomFaults` draws those combinations. Without the fix, 47 of its 500 seeds do not end within a minute.
