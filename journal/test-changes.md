@@ -473,3 +473,10 @@ With more frequent changes of members, one run removed c from `a+b+c+d`, and the
 so c refused the invitation, and the run failed. The simulator now omits an addition if its own record excludes the company from a dependency, and both collections have a quorum without one member.
 It decides that without the product's answer, so every refused invitation still fails a run. `TestAdditionIsSkippedOnlyIfInvitationMustBeRefused` compares the rule with the product's.
 An independent model-written review accepted the change.
+
+## A faulty client asked for a change notice in wire version 2
+
+In seed 97000628 a faulty client's mutated message happened to be a `ChangeNotice`. An orderer that stood for v0.2.0 answered it, since the simulator runs today's code for that version too,
+and the check of wire version 2 reported the answer. A real v0.2.0 cannot answer, and the SDK asks only in version 3. The check now permits this one message type to a faulty client.
+`TestOnlyFaultyClientMayGetChangeNoticeInWireVersion2` requires that a notice to an honest client is still a violation.
+An independent model-written review accepted the change.

@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/byzantine"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -74,5 +75,28 @@ func TestMessageUnknownToWireVersion2IsViolation(t *testing.T) {
 		if w.violation == nil || !strings.Contains(w.violation.Error(), "in wire version 2") {
 			t.Errorf("the violation after %v is %v, expected one of the wire version", message, w.violation)
 		}
+	}
+}
+
+func TestOnlyFaultyClientMayGetChangeNoticeInWireVersion2(t *testing.T) {
+	w := startPreviousRelease(t)
+	collection := w.FindCollection("a")
+	notice := &wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_ChangeNotice{ChangeNotice: &wire.ChangeNotice{}}}
+	noticeCount := 0
+	w.SendObservers = append(w.SendObservers, func(from, _ ledger.NodeID, message *wire.Message) {
+		if from.Role() == ledger.RoleOrderer && message.GetChangeNotice() != nil {
+			noticeCount++
+		}
+	})
+	_, send, err := w.NewFaultyClient(1, 1)
+	require.NoError(t, err)
+	send(byzantine.Addressed{Cluster: collection.Committee[0], Message: notice})
+	require.NoError(t, w.RunFor(time.Second))
+	if noticeCount == 0 {
+		t.Error("no orderer answered the faulty client")
+	}
+	w.Nodes[0].Host.GetEnv().Send(notice, w.Clients[0].Host.GetID())
+	if w.violation == nil || !strings.Contains(w.violation.Error(), "in wire version 2") {
+		t.Errorf("the violation after a notice to an honest client is %v, expected one of the wire version", w.violation)
 	}
 }

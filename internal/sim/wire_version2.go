@@ -33,6 +33,10 @@ func (w *World) checkWireVersion(from *simnet.Host, to ledger.NodeID, message *w
 	if !from.UsesVersion2(to) || !w.isHonest(from.GetID()) {
 		return
 	}
+	// A notice answers a request of the same type, which only a faulty client sends on such a connection.
+	if message.GetChangeNotice() != nil && to.Role() == ledger.RoleClient && !w.isHonest(to) {
+		return
+	}
 	err := checkVersion2Fields(message.ProtoReflect())
 	for _, approval := range message.GetApprovals().GetApprovals() {
 		if change, _ := ledger.ParseChange(approval.Change); change == nil || change.GetFormat() > ledger.Format2 {
