@@ -41,3 +41,9 @@ is not confirmed. A port collision is unlikely, since each deployment has a rand
 
 The tests of a complete demo now observe no running node. The modification time of the temporary directory shows that the demo used it. The tests of an
 interruption look for the nodes' log files, and print the output if the demo exits first.
+
+## The state transfer of the Byzantine test on a starved machine
+
+With three deployments on 8 cores that a whole CI run also used, at a load average near 500, `TestConsortiumToleratesEveryVariant` failed once: its emptied executor was not
+ready within 90 s. That was no stall. The log shows a steady 80 chunks per second, past chunk 6,561. The test's checkpoints of 32 KiB make chunks of 512 bytes, and its
+open-loop load had built four times the usual state, since each round took 10 to 15 times as long. In CI, such a round takes 8 to 10 s. Neither the test nor the transfer was changed.

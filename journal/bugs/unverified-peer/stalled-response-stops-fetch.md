@@ -22,7 +22,8 @@ Neither did 124 simulated runs of the `drop` variant show it.
 
 **Confirmation.** Repeating only the `drop` round on real processes, without the fix, stopped a voter after about 80 rounds. It had been the faulty node, so its own
 requests were lost. A debugger showed a transfer that awaited a push, with `awaitedSince` equal to the current time, three stalled attempts in its cluster,
-and an unpromoted response from the other member. An honest voter whose messages are lost for a moment could therefore stop too.
+and an unpromoted response from the other member. An honest voter whose messages are lost for a moment could therefore stop too. With the fix, 57 such rounds
+passed, which is too few to show anything by itself.
 
 **Test.** `TestStalledResponseDoesNotPostponeOtherSources` has both cases. The earlier tests of a faulty source put it in another cluster, with no claim
 or push. `TestTransfersEndUnderRandomFaults` draws those combinations. Without the fix, 47 of its 500 seeds do not end within a minute.
