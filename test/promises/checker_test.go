@@ -34,6 +34,9 @@ const (
 	promiseQueryFailure  = "valid query is answered"
 	promiseFeed          = "complete feed"
 	promiseBlockTime     = "block time"
+	promiseMirror        = "exact mirror"
+	promiseRetention     = "retained history"
+	promiseMembersOnly   = "members only"
 )
 
 type violation struct{ promise, detail string }
@@ -61,6 +64,7 @@ func checkHistory(l layout, h history) []violation {
 	c := &checker{layout: l, logs: map[string][]execution{}, records: newStore(l), observations: collectObservations(calls)}
 	c.keyUses = collectKeyUses(l, calls)
 	c.records.recordTraffic(calls, h.CrossSections, c.observations)
+	c.records.recordMemberChangesAndRetentions(h)
 	byRequest := map[*request][]*call{}
 	for _, each := range calls {
 		c.checkOutcome(each)
@@ -87,7 +91,8 @@ func checkHistory(l layout, h history) []violation {
 	for _, each := range h.Queries {
 		c.checkQuery(each)
 	}
-	c.checkBlockTimes(h.Queries)
+	c.checkBlockTimes(h.Queries, time.Nanosecond)
+	c.checkBlockTimes(h.Queries, mirrorResolution)
 	return c.violations
 }
 
@@ -109,6 +114,8 @@ func (c *checker) checkOutcome(each *call) {
 	if each.hasReceipt() && (each.Position == 0 || !c.hasExactlyReadableEntries(each.Dependencies, r.Collection, r.Credential)) {
 		c.addViolation(promiseCompleteID, "%s", each)
 	}
+	c.checkCallOfMember(each)
+	c.checkPrunedRetry(each)
 	if each.ProofError != "" {
 		c.addViolation(promiseProof, "%s: %s", each, each.ProofError)
 	}
@@ -184,7 +191,7 @@ func selectSentCalls(calls []*call) []*call {
 // checkResolved requires a receipt for a valid request that may have been sent. Its calls are ordered by End.
 func (c *checker) checkResolved(attempts []*call) {
 	r, sent := attempts[0].Request, selectSentCalls(attempts)
-	isValid := r.isSendable(c.layout) && r.isAuthorized() && r.Credential.Revocation == nil
+	isValid := r.isSendable(c.layout) && r.isAuthorized() && r.Credential.Revocation == nil && !c.isSentAfterRemoval(r)
 	if !isValid || len(sent) == 0 || slices.ContainsFunc(sent, (*call).hasReceipt) || c.isProvedUncallable(attempts) {
 		return
 	}

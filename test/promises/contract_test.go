@@ -36,7 +36,7 @@ def move_keys(args):
 
 def move(ctx, args):
     seen, amount = ctx.get_json(args["key"], args["source"]) or 0, args["amount"]
-    ctx.emit("moved", [GENERATION, ctx.company, ctx.client, ctx.collection, ctx.position])
+    ctx.emit("moved", [GENERATION, ctx.company, ctx.client, ctx.collection, ctx.position] + list(ctx.roles))
     if amount % 5 != 0:
         for key in [compute_stock_key(args), args["counter"]]:
             ctx.put_json(key, (ctx.get_json(key) or 0) + amount)
@@ -104,7 +104,7 @@ func (s *collectionState) approveGeneration(c *call, generation int64) client.Re
 	isMissing := func(member string) bool {
 		return s.approvals[member].generation != generation || s.approvals[member].position < writePosition
 	}
-	if slices.ContainsFunc(s.members, isMissing) {
+	if slices.ContainsFunc(s.listMembersAt(c.Position), isMissing) {
 		return ""
 	}
 	if c.IsAwaitingMembers {
@@ -154,7 +154,11 @@ func (t *transaction) executeContract(o operation, seen value) ([]value, client.
 	if generation == 0 || o.Function == optionalFunction && !hasOptionalFunction(generation) {
 		return nil, "not installed"
 	}
-	data := fmt.Appendf(nil, "[%d,%q,%q,%q,%d]", generation, r.Credential.Company, r.Credential.Name, r.Collection, t.call.Position)
+	data := fmt.Appendf(nil, "[%d,%q,%q,%q,%d", generation, r.Credential.Company, r.Credential.Name, r.Collection, t.call.Position)
+	for _, role := range r.Credential.Roles {
+		data = fmt.Appendf(data, ",%q", role)
+	}
+	data = append(data, ']')
 	t.events += formatEvents(client.Event{Contract: contractName, Name: "moved", Data: data})
 	if o.Amount%5 != 0 {
 		for _, key := range []string{computeStockKey(o, generation), o.To[0]} {
@@ -195,13 +199,17 @@ func buildApproval(owner *credential, collection string, generation int64) *requ
 // upgradeContract has members approve one generation per interval, and resolves each approval before the next.
 func (r *recorder) upgradeContract(ctx context.Context, members []*worker, interval time.Duration) {
 	for generation := int64(1); generation <= maxGeneration && ctx.Err() == nil; generation++ {
-		for _, w := range members {
-			a := r.submitRequest(w.primary, buildApproval(w.primary.credential, w.flow.collection, generation), finalTimeout)
-			if a.Status == client.StatusUnknown {
-				r.waitForEndOfLongOutage(w.flow.company) // An approval needs every shard of its company.
-				r.resolveAttempt(a, finalTimeout)
-			}
-		}
+		r.submitApprovals(members, generation)
 		sleepUntilCanceled(ctx, interval)
+	}
+}
+
+func (r *recorder) submitApprovals(members []*worker, generation int64) {
+	for _, w := range members {
+		a := r.submitRequest(w.primary, buildApproval(w.primary.credential, w.flow.collection, generation), finalTimeout)
+		if a.Status == client.StatusUnknown {
+			r.waitForEndOfLongOutage(w.flow.company) // An approval needs every shard of its company.
+			r.resolveAttempt(a, finalTimeout)
+		}
 	}
 }

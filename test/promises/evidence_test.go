@@ -100,14 +100,14 @@ func auditLog(t *testing.T, d *harness.Deployment, collection, company string, f
 }
 
 // auditLogs has each member audit each log, up to the last block that all of them have.
-func (ld *load) auditLogs(t *testing.T, d *harness.Deployment) (violations []violation) {
+func (ld *load) auditLogs(t *testing.T, d *harness.Deployment, membersByCollection map[string][]string) (violations []violation) {
 	started := map[flow]func() auditResult{}
-	for collection, members := range ld.layout.Members {
+	for collection, members := range membersByCollection {
 		for _, member := range members {
 			started[flow{member, collection}] = startAudit(t, d, collection, member)
 		}
 	}
-	for collection, members := range ld.layout.Members {
+	for collection, members := range membersByCollection {
 		var audits []auditResult
 		height := uint64(math.MaxUint64)
 		for index, member := range members {

@@ -40,6 +40,7 @@ type injector struct {
 	random    *rand.Rand
 	adversary *byzantine.Adversary
 	load      *load
+	mirror    *mirror
 	// reportableNodes holds the nodes that were Byzantine or had an old disk, which peers may report.
 	reportableNodes []local.Node
 	// actedVariants holds the role and name of each variant that has deviated from the protocol.
@@ -97,6 +98,7 @@ func (in *injector) runRound(name string) {
 	}
 	in.StartNodes(in.Nodes...)
 	in.waitForProgress("")
+	in.restartMirror()
 	in.t.Logf("%s: %s took %.1f s", in.load.getTime().Round(time.Second), name, time.Since(startTime).Seconds())
 }
 

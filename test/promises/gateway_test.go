@@ -45,30 +45,31 @@ type jsonRecord struct {
 	Text     string `json:"value"`
 	Binary   []byte `json:"value_base64"`
 	Position uint64
+	IsPurged bool `json:"purged"`
 	// Data replaces Text and Binary in the output of "cordon receipt verify".
 	Data json.RawMessage
 }
 
 func (r jsonRecord) convertValue() value {
-	return convertValues([]client.Value{{Exists: r.Exists, Data: append(r.Binary, r.Text...), Position: r.Position}})[0]
+	return convertValues([]client.Value{{Exists: r.Exists, Data: append(r.Binary, r.Text...), Position: r.Position, IsPurged: r.IsPurged}})[0]
 }
 
 // jsonItem has the fields of all items, and of a transaction's outcome.
 type jsonItem struct {
 	jsonRecord
-	ID, Company, Client, Message string
-	Time                         time.Time
-	Writes, Values               []jsonRecord
-	Events                       []client.Event
-	Status                       client.Status
-	Reason                       client.Reason
-	OperationIndex               int `json:"operation_index"`
-	Receipt                      json.RawMessage
+	ID, Company, Client, Roles, Message string
+	Time                                time.Time
+	Writes, Values                      []jsonRecord
+	Events                              []client.Event
+	Status                              client.Status
+	Reason                              client.Reason
+	OperationIndex                      int `json:"operation_index"`
+	Receipt                             json.RawMessage
 }
 
 // convertItem takes the item of a query of the given kind, whose key a history's item omits.
 func (j jsonItem) convertItem(kind, key string) item {
-	converted := item{Author: client.Author{Company: j.Company, Client: j.Client}, Time: j.Time, Dependencies: map[string]uint64{}}
+	converted := item{Author: client.Author{Company: j.Company, Client: j.Client, Roles: j.Roles}, Time: j.Time, Dependencies: map[string]uint64{}}
 	for index, entry := range idEntryPattern.FindAllStringSubmatch(j.ID, -1) {
 		if position, _ := strconv.ParseUint(entry[2], 10, 64); index == 0 {
 			converted.Position = position
@@ -96,7 +97,7 @@ func (s *session) sendRequest(ctx context.Context, method, path string, header h
 		return nil, err
 	}
 	sent.Header = header
-	sent.Header.Set("Authorization", "Bearer "+s.gateway.Token)
+	sent.Header.Set("Authorization", "Bearer "+cmp.Or(s.userToken, s.gateway.Token))
 	return httpClient.Do(sent)
 }
 
@@ -173,6 +174,11 @@ func (s *session) openQuery(ctx context.Context, q *query, parameters url.Values
 		parameters.Set("key", q.Key)
 	case queryScan:
 		parameters.Set("prefix", q.Key)
+		for name, text := range map[string]string{"start": q.StartKey, "end": q.EndKey, "reverse": map[bool]string{true: "true"}[q.IsReversed]} {
+			if text != "" {
+				parameters.Set(name, text)
+			}
+		}
 	case queryFeed:
 		parameters.Set("prefix", q.Key)
 		if endName = "until"; q.IsStream {
@@ -196,9 +202,22 @@ func (s *session) openQuery(ctx context.Context, q *query, parameters url.Values
 	}
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusNoContent {
 		detail, err := io.ReadAll(response.Body)
-		return nil, errors.Join(fmt.Errorf("%s: %s", response.Status, detail), err, response.Body.Close())
+		return nil, errors.Join(convertProblem(detail), err, response.Body.Close())
 	}
 	return response.Body, nil
+}
+
+// convertProblem returns the SDK's error for a problem that classifyFailure knows.
+func convertProblem(body []byte) error {
+	var problem struct{ Code string }
+	_ = json.Unmarshal(body, &problem) // Any other body has no code.
+	switch problem.Code {
+	case "history_pruned":
+		return client.ErrHistoryPruned
+	case "no_credential":
+		return client.ErrNoCredential
+	}
+	return errors.New(string(body))
 }
 
 func (s *session) fetchHTTPPage(ctx context.Context, q *query, limit int, cursor string) (page, error) {
@@ -247,7 +266,7 @@ func (s *session) readHTTPStream(ctx context.Context, q *query) error {
 			case field == "event":
 				eventType = data
 			case field == "data" && eventType == "problem":
-				return errors.New(data)
+				return convertProblem([]byte(data))
 			}
 			if field != "data" || eventType != "" {
 				continue

@@ -17,7 +17,9 @@ var (
 	counterKeys = listKeys("counter", 6)
 	blobKeys    = listKeys("blob", 3)
 	stockKeys   = listKeys("stock", 4)
-	allKeys     = slices.Concat(itemKeys, counterKeys, blobKeys, stockKeys)
+	// secretKeys are purged, and never deleted.
+	secretKeys = listKeys("secret", 3)
+	allKeys    = slices.Concat(itemKeys, counterKeys, blobKeys, stockKeys, secretKeys)
 	// rowKeys are written rarely, so their latest versions lie in different runs of an executor's index.
 	rowKeys = listKeys("row", 2*maxKeyCount)
 	// longRowKeys fill a memtable, which holds keys but no large values, with few transactions.

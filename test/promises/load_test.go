@@ -30,11 +30,12 @@ func listCredentials(l layout, company string) (credentials []*credential) {
 	for index := range unscopedCount {
 		credentials = append(credentials, &credential{Name: fmt.Sprint(company, "/", index), Company: company})
 	}
+	dependencies := l.listDependencies(company)
 	return append(credentials,
 		&credential{Name: "read-only", Company: company, IsReadOnly: true},
 		&credential{Name: "expired", Company: company, IsExpired: true},
 		&credential{Name: "prefixed", Company: company, Prefixes: map[string]bool{"counter/": true, "stock/": true, "item/": false, "item/1": true}},
-		&credential{Name: "scoped", Company: company, Collection: company, ReadableDependencies: l.listDependencies(company)[:1]})
+		&credential{Name: "scoped", Company: company, Collection: company, ReadableDependencies: dependencies[:min(len(dependencies), 1)]})
 }
 
 // load is the workers of all flows.
@@ -45,8 +46,8 @@ type load struct {
 	workers   []*worker
 	followers []*follower
 	// revocable holds, by company, a read-only credential for the round "revoke-client".
-	revocable   map[string]*credential
-	stopWorkers func()
+	revocable map[string]*credential
+	tasks     []task
 }
 
 func newLoad(l layout) *load {
@@ -65,6 +66,20 @@ func (ld *load) openSession(t *testing.T, c *credential, profilePath string) *se
 	return ld.addSession(&session{Client: harness.OpenClient(t, profilePath), credential: c})
 }
 
+// issueSession issues a profile with the name and the roles of c, and opens it.
+func (ld *load) issueSession(t *testing.T, d *harness.Deployment, c *credential, flags ...string) *session {
+	return ld.openSession(t, c, issueProfile(t, d, c, flags...))
+}
+
+func issueProfile(t *testing.T, d *harness.Deployment, c *credential, flags ...string) (path string) {
+	path = getScratchPath(d, c.Company+"-"+c.Name+".json")
+	for _, role := range c.Roles {
+		flags = append(flags, "--role", role)
+	}
+	harness.RunCommand(t, append([]string{"client", "issue", "--dir", d.GetCompanyDirectory(c.Company), "--name", c.Name, "--output", path}, flags...)...)
+	return path
+}
+
 func (ld *load) startGateway(t *testing.T, c *credential, profilePath, tokenPath string) *session {
 	process := gateway.StartProcess(t, profilePath, tokenPath, "--timeout", finalTimeout.String())
 	return ld.addSession(&session{gateway: process, credential: c})
@@ -79,6 +94,7 @@ func (ld *load) addCompany(t *testing.T, d *harness.Deployment, company string, 
 	for index := unscopedCount; index < len(credentials); index++ {
 		restricted = append(restricted, ld.openSession(t, credentials[index], d.GetClientProfilePath(company, index)))
 	}
+	users, purger := ld.openUsers(t, d, company), ld.issueSession(t, d, &credential{Name: "officer", Company: company, Roles: []string{purgerRole}})
 	for index, c := range credentials[:unscopedCount] {
 		path := d.GetClientProfilePath(company, index)
 		secondaryPath := path
@@ -96,6 +112,7 @@ func (ld *load) addCompany(t *testing.T, d *harness.Deployment, company string, 
 			if slices.Contains(ld.layout.Members[collection], company) {
 				w := ld.addWorker(flow{company, collection}, seed)
 				w.primary, w.secondary, w.gateway, w.restricted = primary, secondary, third, restricted
+				w.users, w.purger = users, purger
 				if w.flow == bulkFlow && index == 1 {
 					w.rowKeys = longRowKeys
 					w.bulkWriteCount = bulkWriteCount
@@ -116,26 +133,61 @@ func startLoad(t *testing.T, d *harness.Deployment, l layout, seed uint64) *load
 	for _, company := range d.Spec.Companies {
 		ld.addCompany(t, d, company, seed)
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	for _, w := range ld.workers {
-		group.Go(func() { w.runSteps(ctx) })
+	ld.startWorkersAndFollowers(t, seed)
+	for collection := range l.Members {
+		ld.startUpgrades(t, collection)
 	}
-	for index, collection := range slices.Sorted(maps.Keys(l.Members)) {
-		members := ld.listFirstWorkers(collection)
-		f := &follower{Rand: rand.New(rand.NewPCG(seed, uint64(1000+index))), recorder: &ld.recorder, members: members}
-		ld.followers = append(ld.followers, f)
-		group.Go(func() { f.followFeed(ctx) })
-		group.Go(func() {
-			ld.upgradeContract(ctx, members, max(upgradePauseFactor*members[0].maxPause, *minDuration/maxGeneration))
-		})
-	}
-	ld.stopWorkers = func() {
-		cancel()
-		group.Wait()
-	}
-	t.Cleanup(ld.stopWorkers)
 	return ld
+}
+
+func (ld *load) startWorkersAndFollowers(t *testing.T, seed uint64) {
+	for _, w := range ld.workers {
+		ld.startTask(t, w.runSteps)
+	}
+	for index, collection := range slices.Sorted(maps.Keys(ld.layout.Members)) {
+		f := &follower{Rand: rand.New(rand.NewPCG(seed, uint64(1000+index))), recorder: &ld.recorder, members: ld.listFirstWorkers(collection)}
+		ld.followers = append(ld.followers, f)
+		ld.startTask(t, f.followFeed)
+	}
+}
+
+func (ld *load) startUpgrades(t *testing.T, collection string) {
+	members := ld.listFirstWorkers(collection)
+	ld.startTask(t, func(ctx context.Context) {
+		ld.upgradeContract(ctx, members, max(upgradePauseFactor*members[0].maxPause, *minDuration/maxGeneration))
+	})
+}
+
+// task is a goroutine of the load.
+type task struct {
+	cancel context.CancelFunc
+	ended  chan struct{}
+}
+
+func (each task) stopAndWait() {
+	each.cancel()
+	<-each.ended
+}
+
+func (ld *load) startTask(t *testing.T, run func(context.Context)) task {
+	ctx, cancel := context.WithCancel(t.Context())
+	started := task{cancel, make(chan struct{})}
+	go func() {
+		defer close(started.ended)
+		run(ctx)
+	}()
+	ld.tasks = append(ld.tasks, started)
+	t.Cleanup(started.stopAndWait)
+	return started
+}
+
+func (ld *load) stopWorkers() {
+	for _, each := range ld.tasks {
+		each.cancel()
+	}
+	for _, each := range ld.tasks {
+		<-each.ended
+	}
 }
 
 func sleepUntilCanceled(ctx context.Context, duration time.Duration) {

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"slices"
 	"sort"
+	"time"
 
 	"pinegate.example/cordon/client"
 )
@@ -17,6 +18,12 @@ type collectionState struct {
 	// outcomes holds the recorded executions of each idempotency key.
 	outcomes map[outcomeKey][]*call
 	contractState
+	// purgers is from layout.Purgers, and purges holds the applied purges of each key.
+	purgers []string
+	purges  map[string][]*call
+	// memberChanges and retention are from history.
+	memberChanges []memberChange
+	retention     time.Duration
 }
 
 type outcomeKey struct {
@@ -33,6 +40,7 @@ func newStore(l layout) store {
 		s[name] = &collectionState{
 			versions: map[string][]value{}, outcomes: map[outcomeKey][]*call{},
 			contractState: contractState{members: members, approvals: map[string]approval{}},
+			purgers:       l.Purgers[name], purges: map[string][]*call{},
 		}
 	}
 	return s
@@ -49,6 +57,9 @@ func (s store) readAt(collection, key string, position uint64) value {
 // executeCall returns the result that the manual specifies at c's ID, and stores the writes.
 func (s store) executeCall(c *call) result {
 	t := &transaction{store: s, state: s[c.Request.Collection], call: c, writes: map[string]value{}}
+	if t.state.isPurgeRefused(c) {
+		return result{Status: client.StatusRefused, Reason: client.ReasonPurgeNotApproved}
+	}
 	applied, returnedBytes := result{Status: client.StatusApplied}, 0
 	for index, o := range c.Request.Operations {
 		values, reason := t.executeOperation(o)
@@ -68,6 +79,7 @@ func (s store) executeCall(c *call) result {
 		applied.Values = append(applied.Values, values...)
 	}
 	applied.Events = t.events
+	t.state.recordPurges(c)
 	change := item{Position: c.Position, Dependencies: c.Dependencies, Author: c.Request.Credential.getAuthor(), result: result{Events: t.events}}
 	for _, key := range slices.Sorted(maps.Keys(t.writes)) {
 		t.state.versions[key] = append(t.state.versions[key], t.writes[key])
@@ -115,7 +127,7 @@ func (t *transaction) executeOperation(o operation) (values []value, reason clie
 		return []value{current}, ""
 	case "put":
 		t.writeRecord(o.Key, newValue(o.Data, 0))
-	case "delete":
+	case "delete", "purge":
 		t.writeRecord(o.Key, value{})
 	case "add":
 		reason = t.addAmount(o.Key, big.NewInt(o.Amount), o.Minimum, o.Maximum, client.ReasonOutOfBounds)

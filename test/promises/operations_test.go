@@ -39,11 +39,7 @@ func (in *injector) runOperation(name string) {
 		name = "update-nodes"
 	}
 	// A stopped node loads its update when it starts.
-	for _, leader := range in.FindClusterLeaders() {
-		if cluster := leader.ID.Cluster(); leader.Company != company || isRevocation {
-			in.KillNodes(leader, in.GetNode(cluster.Executor(in.random.IntN(3))), in.GetNode(cluster.Filter(in.random.IntN(2), in.random.IntN(2))))
-		}
-	}
+	in.killNodeOfEachTier(func(other string) bool { return other != company || isRevocation })
 	cluster := drawElement(in.random, in.ListCompanyNodes(company)...).ID.Cluster()
 	switch name {
 	case "update-nodes":
@@ -66,6 +62,15 @@ func (in *injector) runOperation(name string) {
 		in.restoreBackups(directory, in.GetNode(cluster.Orderer(in.random.IntN(4))), in.GetNode(cluster.Executor(in.random.IntN(3))))
 	}
 	in.waitForProgress("")
+}
+
+// killNodeOfEachTier kills a leader, an executor and a filter in each cluster of the selected companies.
+func (in *injector) killNodeOfEachTier(isSelected func(company string) bool) {
+	for _, leader := range in.FindClusterLeaders() {
+		if cluster := leader.ID.Cluster(); isSelected(leader.Company) {
+			in.KillNodes(leader, in.GetNode(cluster.Executor(in.random.IntN(3))), in.GetNode(cluster.Filter(in.random.IntN(2), in.random.IntN(2))))
+		}
+	}
 }
 
 // runAs runs a command, whose words are separated by spaces, on a company's directory.

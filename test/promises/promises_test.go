@@ -42,6 +42,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	companies := []string{"a", "b", "c", "d"}[:*companyCount]
 	l := layout{ShardCount: 2, Members: map[string][]string{"a+b": {"a", "b"}, "a+c": {"a", "c"}, "all": companies}}
+	l.Purgers = map[string][]string{purgeFlow.collection: {purgeFlow.company}}
 	for _, company := range companies {
 		l.Members[company] = []string{company}
 	}
@@ -51,22 +52,17 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		discardUnsyncedWrites = mountFileSystem(t, directory)
 	}
 	d := prepareDeployment(t, filepath.Join(directory, "deployment"), l, companies)
-	in := &injector{
-		Deployment: d, t: t, random: rand.New(rand.NewPCG(*seed, 0)), discardUnsyncedWrites: discardUnsyncedWrites,
-		adversary: byzantine.NewAdversary(t, d, d.SelectNodes(isOrderer)...), actedVariants: map[string]bool{}, undrawn: map[string][]string{},
-	}
+	in := newInjector(t, d)
+	in.discardUnsyncedWrites = discardUnsyncedWrites
+	in.approvePurgers(l)
 	exportReceiptKeys(t, d)
 	in.syncTree(directory)
 	d.StartNodes(d.Nodes...)
 	finishTransfers := startTransfers(t, d, l, *seed)
 	in.load = startLoad(t, d, l, *seed)
-	t.Cleanup(func() {
-		if t.Failed() {
-			in.load.stopWorkers()
-			saveHistory(t, filepath.Join(d.Directory, "history.json"), in.load.history)
-		}
-	})
+	in.saveHistoryOnFailure()
 	in.waitForProgress("")
+	in.startMirror(purgeFlow.collection, "c")
 	for _, name := range firstRounds {
 		in.runRound(name)
 	}
@@ -82,11 +78,25 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		in.runRound(name)
 	}
 	in.load.finishLoad(t)
+	in.load.recordFinalPurge(t)
+	in.finishMirror()
 	violations := finishTransfers()
 	d.WaitForConvergence()
+	in.checkRecord(append(violations, in.load.auditLogs(t, d, l.Members)...))
+}
 
+func newInjector(t *testing.T, d *harness.Deployment) *injector {
+	return &injector{
+		Deployment: d, t: t, random: rand.New(rand.NewPCG(*seed, 0)),
+		adversary: byzantine.NewAdversary(t, d, d.SelectNodes(isOrderer)...), actedVariants: map[string]bool{}, undrawn: map[string][]string{},
+	}
+}
+
+// checkRecord reports the violations of the finished load, and the given ones.
+func (in *injector) checkRecord(violations []violation) {
+	t, d := in.t, in.Deployment
 	in.load.CrossSections = in.load.fetchCrossSections(t, d)
-	violations = slices.Concat(violations, checkHistory(l, in.load.history), in.load.verifyReceiptFiles(t, d), in.load.auditLogs(t, d))
+	violations = slices.Concat(violations, checkHistory(in.load.layout, in.load.history), in.load.verifyReceiptFiles(t, d))
 	for _, each := range violations[:min(len(violations), maxPrintedViolations)] {
 		t.Errorf("%s: %.2000s", each.promise, each.detail)
 	}
@@ -140,6 +150,12 @@ func checkCoverage(t *testing.T, h history) {
 		if each.Status == client.StatusApplied && !each.Request.isReadOnly() {
 			counts[each.Request.describeKey()]++
 		}
+		if each.Request.Credential.isUser() {
+			counts["user "+string(each.Status)]++
+		}
+		if each.Request.hasOperation("purge") {
+			counts["purge "+string(each.Status)]++
+		}
 		if hadReceipt, isRetry := hasReceipt[each.Request]; each.hasReceipt() && isRetry {
 			counts[map[bool]string{true: "receipt again", false: "receipt after none"}[hadReceipt]]++
 		}
@@ -147,6 +163,12 @@ func checkCoverage(t *testing.T, h history) {
 	}
 	for _, each := range h.Queries {
 		counts[cmp.Or(each.Failure, "answered")+" "+each.Kind]++
+		if each.IsReversed && len(each.Items) > 1 {
+			counts["reversed records"]++
+		}
+		if slices.ContainsFunc(each.Items, hasPurgedWrite) {
+			counts["purged in "+each.Kind]++
+		}
 	}
 	t.Logf("outcomes: %v", counts)
 	for _, outcome := range []string{
@@ -155,6 +177,7 @@ func checkCoverage(t *testing.T, h history) {
 		"refused source_absent", "refused idempotency_key_reused", "refused key_protected", "refused contract_refused",
 		"generated key", "tagged key", "untagged key",
 		"answered get", "answered scan", "answered history", "answered feed", "answered outcome",
+		"answered mirror", "user applied", "purge applied", "purged in history", "purged in mirror", "reversed records",
 	} {
 		if counts[outcome] == 0 {
 			t.Errorf("no call had the outcome %q", outcome)
@@ -173,9 +196,12 @@ func (r *request) describeKey() string {
 	}
 }
 
-// saveHistory writes the record into the deployment's directory, which -keep retains.
-func saveHistory(t *testing.T, path string, h history) {
-	content, err := json.Marshal(h)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path, content, 0o600))
+// saveHistoryOnFailure has a failed test write the record into the deployment's directory, which -keep retains.
+func (in *injector) saveHistoryOnFailure() {
+	in.t.Cleanup(func() {
+		if in.t.Failed() {
+			in.load.stopWorkers()
+			require.NoError(in.t, os.WriteFile(filepath.Join(in.Directory, "history.json"), require.Value(json.Marshal(in.load.history)), 0o600))
+		}
+	})
 }

@@ -24,11 +24,16 @@ func (c *checker) checkQuery(q *query) {
 		c.addViolation(promiseRevocation, "%s", q)
 	case q.Failure == failureUnauthorized && !q.Credential.mayBeRevokedAt(q.End):
 		c.addViolation(promiseAuthorization, "%s", q)
+	case q.Failure == failurePruned:
+		c.checkPrunedQuery(q)
 	case !slices.Contains([]string{"", failureUnauthorized, failureUnavailable}, q.Failure):
 		c.addViolation(promiseQueryFailure, "%s", q)
 	}
+	if isAnswered {
+		c.checkQueryOfMember(q)
+	}
 	for _, each := range q.Items {
-		if q.Kind != queryGet && q.Kind != queryScan && !c.hasExactlyReadableEntries(each.Dependencies, q.Collection, q.Credential) {
+		if q.Kind != queryGet && q.Kind != queryScan && q.Kind != queryMirror && !c.hasExactlyReadableEntries(each.Dependencies, q.Collection, q.Credential) {
 			c.addViolation(promiseCompleteID, "%s has the ID %d%v", q, each.Position, each.Dependencies)
 		}
 	}
@@ -46,10 +51,13 @@ func (c *checker) checkQuery(q *query) {
 	if bound := c.observations.findPosition(seer, q.Start); q.At == nil && q.Kind != queryFeed && position < bound {
 		c.addViolation(promiseQueryFresh, "%s began after a receipt with position %d", q, bound)
 	}
-	actual, expected, promise := formatItems(q.Items), formatItems(c.records.answerQuery(q, position)), promiseQueryContent
-	if q.Kind == queryFeed {
+	actual, expected, promise := formatItems(q.Items), formatItems(c.hidePurgedVersions(q, position, c.records.answerQuery(q, position))), promiseQueryContent
+	switch {
+	case q.Kind == queryFeed:
 		promise = promiseFeed
-	} else if !isComplete {
+	case q.ClientIndex == mirrorIndex:
+		promise = promiseMirror
+	case !isComplete:
 		expected = expected[:min(len(actual), len(expected))]
 	}
 	index := 0
@@ -82,9 +90,18 @@ func (s store) answerQuery(q *query, position uint64) (items []item) {
 		}
 	case queryScan:
 		for _, key := range slices.Sorted(maps.Keys(state.versions)) {
-			if current := s.readAt(q.Collection, key, position); current.Exists && strings.HasPrefix(key, q.Key) {
+			isInRange := strings.HasPrefix(key, q.Key) && key >= q.StartKey && (q.EndKey == "" || key < q.EndKey)
+			if current := s.readAt(q.Collection, key, position); current.Exists && isInRange {
 				items = append(items, item{Writes: []record{{key, current}}})
 			}
+		}
+		if q.IsReversed {
+			slices.Reverse(items)
+		}
+	case queryMirror:
+		for _, change := range state.changes[:countChanges(position)] {
+			change.Dependencies = nil
+			items = append(items, change)
 		}
 	case queryHistory:
 		for _, version := range slices.Backward(state.versions[q.Key]) {
@@ -96,7 +113,7 @@ func (s store) answerQuery(q *query, position uint64) (items []item) {
 	case queryFeed:
 		for _, change := range state.changes[countChanges(min(q.After, position)):countChanges(position)] {
 			change.Writes = slices.DeleteFunc(slices.Clone(change.Writes), func(write record) bool { return !strings.HasPrefix(write.Key, q.Key) })
-			if q.Credential.Prefixes != nil {
+			if !q.Credential.coversKeys(false, "") {
 				change.Events = ""
 			}
 			if q.Key == "" || len(change.Writes) > 0 {
@@ -105,8 +122,12 @@ func (s store) answerQuery(q *query, position uint64) (items []item) {
 		}
 	case queryOutcome:
 		for _, each := range state.outcomes[outcomeKey{q.Credential.getAuthor(), q.Key}] {
+			shown := item{Position: each.Position, Dependencies: each.Dependencies, result: each.result}
+			if !q.Credential.coversKeys(false, "") {
+				shown.Values, shown.Message, shown.Events = nil, "", ""
+			}
 			if each.Position <= position {
-				items = append(items, item{Position: each.Position, Dependencies: each.Dependencies, result: each.result})
+				items = append(items, shown)
 			}
 		}
 	}
@@ -118,7 +139,7 @@ func (s store) answerQuery(q *query, position uint64) (items []item) {
 }
 
 // checkBlockTimes requires that all answers give a transaction one time, which does not decrease with the position.
-func (c *checker) checkBlockTimes(queries []*query) {
+func (c *checker) checkBlockTimes(queries []*query, resolution time.Duration) {
 	type timestamp struct {
 		position uint64
 		time     time.Time
@@ -126,8 +147,8 @@ func (c *checker) checkBlockTimes(queries []*query) {
 	timestamps := map[string][]timestamp{}
 	for _, q := range queries {
 		for _, each := range q.Items {
-			if q.Kind == queryHistory || q.Kind == queryFeed {
-				timestamps[q.Collection] = append(timestamps[q.Collection], timestamp{each.Position, each.Time})
+			if q.Kind == queryHistory || q.Kind == queryFeed || q.Kind == queryMirror && resolution >= mirrorResolution {
+				timestamps[q.Collection] = append(timestamps[q.Collection], timestamp{each.Position, each.Time.Truncate(resolution)})
 			}
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // maxFeedDuration bounds one connection to a feed.
 const maxFeedDuration = 2 * time.Second
 
-var prefixes = []string{"", "", "item/", "counter/", "stock/1", "blob", "row/1", "row/37", "absent"}
+var prefixes = []string{"", "", "item/", "counter/", "stock/1", "blob", "row/1", "row/37", "absent", "secret/"}
 
 // page is a client.Page of any kind.
 type page struct {
@@ -24,8 +24,8 @@ type page struct {
 }
 
 // runRandomQuery queries the worker's collection, or a dependency directly or through it.
-func (w *worker) runRandomQuery() {
-	s, source := w.drawSession(), drawElement(w.Rand, w.sources...)
+func (w *worker) runRandomQuery(s *session) {
+	source := drawElement(w.Rand, w.sources...)
 	q := &query{Kind: drawElement(w.Rand, queryGet, queryScan, queryHistory, queryFeed, queryOutcome), Collection: w.flow.collection}
 	if source != "" && q.Kind != queryOutcome {
 		q.Collection, q.Via = source, drawElement(w.Rand, "", w.flow.collection, w.flow.collection)
@@ -44,6 +44,12 @@ func (w *worker) runRandomQuery() {
 		if q.Key = drawElement(w.Rand, prefixes...); q.Key == "" || q.Key == "row/1" {
 			limit *= 15
 		}
+		// A bound may be outside the prefix, or no key.
+		bounds := []string{w.drawAnyKey(), q.Key + drawElement(w.Rand, "1", "2", "37", "5")}
+		if slices.Sort(bounds); w.drawOneIn(2) {
+			q.StartKey, q.EndKey = drawElement(w.Rand, "", bounds[0]), drawElement(w.Rand, "", bounds[1])
+		}
+		q.IsReversed = w.drawOneIn(2)
 	case queryHistory:
 		q.Key, limit = w.drawAnyKey(), 20*limit
 	case queryFeed:
@@ -51,6 +57,9 @@ func (w *worker) runRandomQuery() {
 	case queryOutcome:
 		if q.Key = "absent"; len(w.sent) > 0 {
 			q.Key = w.drawSentRequest().IdempotencyKey
+		}
+		if w.lastUserRequest != nil && slices.Contains(w.users, s) {
+			q.Key = w.lastUserRequest.IdempotencyKey
 		}
 	}
 	// A cursor works with any client.
@@ -72,6 +81,10 @@ func (r *recorder) recordQuery(first, continuing *session, q *query, limit int, 
 	} else {
 		err = readPages(ctx, first, continuing, q, limit)
 	}
+	r.addQuery(q, err)
+}
+
+func (r *recorder) addQuery(q *query, err error) {
 	q.End, q.Failure, q.Items = r.getTime(), classifyFailure(err), slices.DeleteFunc(q.Items, isTransferItem)
 	for index, each := range q.Items {
 		q.Items[index].Dependencies = q.Credential.selectCheckedEntries(each.Dependencies)
@@ -88,6 +101,8 @@ func classifyFailure(err error) string {
 		return ""
 	case errors.Is(err, client.ErrNoCredential) || isQueryError && failure.Reason == client.ReasonUnauthorized:
 		return failureUnauthorized
+	case errors.Is(err, client.ErrHistoryPruned):
+		return failurePruned
 	case errors.Is(err, context.DeadlineExceeded):
 		return failureUnavailable
 	}
@@ -110,11 +125,16 @@ func readPages(ctx context.Context, s, continuing *session, q *query, limit int)
 	}
 }
 
+func (q *query) buildSelection() client.Query {
+	return client.Query{Collection: q.Collection, Via: q.Via, At: q.At, Start: q.StartKey, End: q.EndKey, IsReversed: q.IsReversed}
+}
+
 func (s *session) fetchPage(ctx context.Context, q *query, limit int, cursor string) (fetched page, err error) {
 	if s.gateway != nil {
 		return s.fetchHTTPPage(ctx, q, limit, cursor)
 	}
-	selection := client.Query{Collection: q.Collection, Via: q.Via, At: q.At, Limit: limit, Cursor: cursor}
+	selection := q.buildSelection()
+	selection.Limit, selection.Cursor = limit, cursor
 	switch q.Kind {
 	case queryScan:
 		records, err := s.GetScanPage(ctx, selection, q.Key)
@@ -149,7 +169,7 @@ func (s *session) fetchPage(ctx context.Context, q *query, limit int, cursor str
 
 // readStream needs q.At, unless q is a feed.
 func (s *session) readStream(ctx context.Context, q *query) (err error) {
-	switch selection := (client.Query{Collection: q.Collection, Via: q.Via, At: q.At}); {
+	switch selection := q.buildSelection(); {
 	case s.gateway != nil:
 		err = s.readHTTPStream(ctx, q)
 	case q.Kind == queryScan:

@@ -22,6 +22,8 @@ type layout struct {
 	ShardCount int
 	// Members holds the companies of each collection.
 	Members map[string][]string
+	// Purgers holds the companies that may purge in each collection.
+	Purgers map[string][]string
 }
 
 func (l layout) listDependencies(collection string) (dependencies []string) {
@@ -37,8 +39,9 @@ func (l layout) listDependencies(collection string) (dependencies []string) {
 
 // credential is one signing identity and what it may do.
 type credential struct {
-	// Name is unique within Company.
+	// Name is unique within Company. That of a user is PROFILE:USER.
 	Name, Company         string
+	Roles                 []string
 	IsReadOnly, IsExpired bool
 	// Collection is empty for an unscoped credential.
 	Collection           string
@@ -80,7 +83,7 @@ func (c *credential) coversKeys(isWrite bool, keys ...string) bool {
 }
 
 func (c *credential) getAuthor() client.Author {
-	return client.Author{Company: c.Company, Client: c.Name}
+	return client.Author{Company: c.Company, Client: c.Name, Roles: strings.Join(c.Roles, ",")}
 }
 
 // value is a record. Text is a digest if the record is longer than any integer.
@@ -89,6 +92,7 @@ type value struct {
 	Text     string
 	Size     int
 	Position uint64
+	IsPurged bool `json:",omitempty"`
 }
 
 func newValue(data []byte, position uint64) value {
@@ -151,6 +155,9 @@ func (r *request) hasOperation(kind string) bool {
 
 // isSendable reports whether the SDK may send r.
 func (r *request) isSendable(l layout) bool {
+	if r.writesAfterPurge() {
+		return false
+	}
 	return (r.Credential.Collection == "" || r.Credential.Collection == r.Collection) && !slices.ContainsFunc(r.Operations, func(o operation) bool {
 		return len(o.Data) > maxValueBytes || o.From != "" && !slices.Contains(l.listDependencies(r.Collection), o.From)
 	})
@@ -159,6 +166,9 @@ func (r *request) isSendable(l layout) bool {
 // isAuthorized reports whether the executors may execute a sendable r.
 func (r *request) isAuthorized() bool {
 	c := r.Credential
+	if r.hasOperation("purge") && !c.canPurge() {
+		return false
+	}
 	return !c.IsExpired && (!c.IsReadOnly || r.isReadOnly()) && !slices.ContainsFunc(r.Operations, func(o operation) bool {
 		return !c.canRead(o.From) || !c.coversKeys(false, o.Key) || !c.coversKeys(true, o.listWrittenKeys()...)
 	})
@@ -227,6 +237,8 @@ const (
 	queryHistory = "history"
 	queryFeed    = "feed"
 	queryOutcome = "outcome"
+	// queryMirror is the history, transactions and events in a mirror's tables. Its records are a queryScan.
+	queryMirror = "mirror"
 )
 
 // record is a key and its value.
@@ -255,6 +267,9 @@ type query struct {
 	Keys  []string
 	At    *uint64
 	After uint64
+	// StartKey, EndKey and IsReversed are for a scan.
+	StartKey, EndKey string
+	IsReversed       bool
 	// IsStream is true for an iterator, JSON lines or server-sent events, and false for pages.
 	IsStream   bool
 	Start, End time.Duration
@@ -270,6 +285,7 @@ type query struct {
 const (
 	failureUnauthorized = "unauthorized"
 	failureUnavailable  = "unavailable"
+	failurePruned       = "pruned"
 )
 
 func (q *query) isAuthorized() bool {
@@ -284,8 +300,8 @@ func (q *query) isAuthorized() bool {
 }
 
 func (q *query) String() string {
-	return fmt.Sprintf("%s %q of %s via %q after %d, by %s at client %d (%s to %s, stream %t, positions %v, failure %q)",
-		q.Kind, q.Key, q.Collection, q.Via, q.After, q.Credential.getAuthor(), q.ClientIndex, q.Start, q.End, q.IsStream, q.Positions, q.Failure)
+	return fmt.Sprintf("%s %q (from %q, below %q, reversed %t) of %s via %q after %d, by %s at client %d (%s to %s, stream %t, positions %v, failure %q)",
+		q.Kind, q.Key, q.StartKey, q.EndKey, q.IsReversed, q.Collection, q.Via, q.After, q.Credential.getAuthor(), q.ClientIndex, q.Start, q.End, q.IsStream, q.Positions, q.Failure)
 }
 
 // history is everything that the clients sent and received.
@@ -294,6 +310,10 @@ type history struct {
 	Queries []*query
 	// CrossSections holds, by collection, the cross-shard sections of its blocks in order.
 	CrossSections map[string][]positionRange
+	// MemberChanges is in the order of time. layout.Members has each company that was a member at any time.
+	MemberChanges []memberChange
+	// Retentions holds the retention of versions of each collection that has one.
+	Retentions map[string]time.Duration
 }
 
 // positionRange includes first, and excludes end.

@@ -21,7 +21,9 @@ const proofPeriod = 16
 // session is one SDK Client, or one gateway. Exactly one of the two is set.
 type session struct {
 	*client.Client
-	gateway    *gateway.Process
+	gateway *gateway.Process
+	// userToken replaces the gateway's own token if it is set.
+	userToken  string
 	index      int
 	credential *credential
 }
@@ -195,7 +197,7 @@ func (c *call) hasProvableRequest() bool {
 func convertValues(returned []client.Value) (values []value) {
 	for _, each := range returned {
 		converted := newValue(each.Data, each.Position)
-		converted.Exists = each.Exists
+		converted.Exists, converted.IsPurged = each.Exists, each.IsPurged
 		values = append(values, converted)
 	}
 	return values
@@ -212,6 +214,7 @@ func buildTransaction(r *request) client.Transaction {
 			"get":                     client.Get(o.Key),
 			"put":                     client.Put(o.Key, o.Data),
 			"delete":                  client.Delete(o.Key),
+			"purge":                   client.Purge(o.Key),
 			"add":                     client.Add(o.Key, o.Amount),
 			"transfer":                client.Transfer(o.Key, o.Amount, o.To...),
 			"copy":                    client.Copy("", o.Key, o.To...),

@@ -35,6 +35,11 @@ type worker struct {
 	// gateway has that credential too, or is secondary.
 	gateway    *session
 	restricted []*session
+	// users act through one profile. purger has the role purger.
+	users  []*session
+	purger *session
+	// resolvesAtOnce is set if a retention could pass an outcome that stays unknown.
+	resolvesAtOnce bool
 	// foreignCollection is a collection of the company that the flow's cannot read, or "".
 	foreignCollection string
 	maxPause          time.Duration
@@ -45,8 +50,9 @@ type worker struct {
 
 	requestCount int
 	// sent holds the requests of primary's credential that were sent.
-	sent       []*request
-	unresolved []attempt
+	sent            []*request
+	unresolved      []attempt
+	lastUserRequest *request
 }
 
 func (w *worker) runSteps(ctx context.Context) {
@@ -73,11 +79,23 @@ func (w *worker) runSteps(ctx context.Context) {
 		case draw < 32:
 			w.readAtObservedPosition()
 		case draw < 44:
-			w.runRandomQuery()
+			w.runRandomQuery(w.drawSession())
 		case draw < 46:
 			w.submitBurst()
 		default:
 			w.submitNewRequest()
+		}
+		switch draw := w.IntN(100); {
+		case draw < 8:
+			w.submitUserRequest()
+		case draw < 12:
+			w.runRandomQuery(drawElement(w.Rand, w.users...))
+		case draw < 14 || draw < 50 && w.flow.collection == purgeFlow.collection:
+			w.submitSecretRequest()
+		}
+		if w.resolvesAtOnce {
+			w.resolveAll()
+			w.unresolved = nil
 		}
 		time.Sleep(time.Duration(w.Int64N(int64(w.maxPause))))
 	}
