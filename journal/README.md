@@ -152,6 +152,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Deterministic simulation](simulation.md)
 - [Byzantine testing](byzantine-testing.md)
 - [The promise check](promise-check.md)
+- [The reproducers, and the checks of the release](release-checks.md)
 - [Mutation tests and fuzzing](mutation-tests.md)
 - [The process tests on 2 cores](test-suite.md)
 - [Review of changed tests](test-changes.md)

@@ -226,3 +226,29 @@ The log does not name their companies, so it does not prove that one was a membe
 `-discard-unsynced`.
 
 Concurrently, `taskset -c 30,31 go test -short -timeout 7m ./...` passed on 2 cores in about 4.5 minutes, including compilation.
+
+## Format 3
+
+A fourth independent, model-written check compared the requirements and the manual with the record. Its author wrote none of the features.
+
+| Promise | Before | Now |
+|---|---|---|
+| The required ones: saved writes survive, one order, exact dependency reads, all or nothing | Checked | Unchanged |
+| The required ones: contents stay with the members, and the tiers are separate | Clients cannot observe them | Still only `test/confidentiality` and `test/isolation` |
+| At most once, true outcomes, authorization, revocation, proofs, contracts, queries and the feed | Checked | Also for users and purges |
+| A transfer takes effect once, and a rejection is refunded | Three totals at each end | The contract counts each step of each message. The counts must match the sender's outcomes and verdicts. Half of the payments are repeated, beside two relays |
+| A user has only its own roles, prefixes and idempotency keys, and at most its profile's rights | Only a profile with prefixes | Two users of the SDK at each company, and one of a gateway. They reuse each other's keys, and one claims more than the profile has. Events and histories show the roles |
+| A scan has exactly its range, in either direction | No | Half of the scans are reversed, and half draw bounds |
+| A purge hides earlier versions and their events | No | In one shared collection, also read through its dependents. A completed purge must hide, a later one must not, and a concurrent one may. Purges without the right must fail |
+| A mirror holds one position, and resumes without gap or duplicate | No | One mirror runs through all faults, and is killed after each round. Its records then, and all tables at the end, must equal the model |
+| An added member gets the state and no history. A removed one gets and writes nothing. The others lose nothing | No | `-member-changes`. Each company updates while every other cluster has three nodes down. Contracts need exactly the current members |
+| A retention passes nothing younger than itself, and a late retry does not execute | No | The same run, with 30 s. Disks from before the addition and the retention return |
+| Fair budgets, bounded work, the erasure of bytes, and closures | No | Still only their own tests |
+
+The checker rejects 43 more planted violations. The run with `-member-changes` takes about ten minutes on a busy machine, so CI runs only its planted violations.
+
+| Finding | Entry |
+|---|---|
+| A purge followed by a write in one transaction left the purged values in a mirror. Writing the model showed it, and a test of the mirror confirmed it | [purge-operation.md](purge-operation.md) |
+| No receipt of a purge showed its request | The same |
+| An executor with an old disk exited when it installed a base | [version-retention.md](version-retention.md) |

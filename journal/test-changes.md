@@ -407,9 +407,7 @@ An independent model-written review read the four changes, and found each as str
 | A withdrawn proposal is read by its digest | The same | The unchanged verdict fails with v0.1.0, and passes with this version |
 | Writes share a gateway with reads that wait for a dependency, in a partitioned cluster | The idempotency keys have their records' `{tag}`, since an untagged key may wait for the partitioned shard | The unchanged verdict fails with v0.1.0, and passes with this version |
 
-| 64 contracts are retired, and another is installed | `cordon contract retire` replaces the approval of an empty source | The same verdict passes |
-| A withdrawn proposal is read by its digest | The same | The same verdict passes |
-| Writes share a gateway with reads that wait for a dependency, in a partitioned cluster | The idempotency keys have their records' `{tag}`, since an untagged key may wait for the partitioned shard | The same verdict passes |
+[release-checks.md](release-checks.md) has the later ports.
 
 ## The source of a state transfer
 

@@ -9,6 +9,7 @@
 //
 // A longer run also performs the procedures of the operators' guide.
 // The seed fixes the faults and each worker's random draws, but not their timing.
+// -member-changes adds a run in which a collection gains a member, loses one and passes a retention.
 // -companies 4 adds a collection that continues without one of its members.
 // With -discard-unsynced, which needs root on Linux, a power loss also discards unsynced writes.
 package promises

@@ -1,0 +1,38 @@
+# The reproducers, and the checks of the release
+
+The reproducers are 116 model-written scripts outside this repository. Each once showed a bug of v0.1.0 or v0.2.0 on real processes.
+A model that wrote none of the fixes ran them, and made the checks below.
+
+## Ported reproducers
+
+At c67f6f7b, 108 passed unchanged. Seven stopped before their verdicts or needed a new command, and were ported. None of those showed a bug.
+
+| Scenario | Why it stopped | Port |
+|---|---|---|
+| 64 contracts are retired, and another is installed | An empty source no longer retires | `cordon contract retire` |
+| A withdrawn proposal is read by its digest | The same | The same |
+| Writes share a gateway with reads that wait for a dependency, in a partitioned cluster | An untagged idempotency key may wait for the partitioned shard | The keys have their records' `{tag}` |
+| Three members upgrade from v0.1.0 after the fourth has left | `company update` now refuses | All three refusals must name the collection and the member, and write nothing. Every collection must still commit, also after a return to the directories' backups, an update and a restart with v0.1.0 |
+| A profile reads a collection that was created after it | The SDK no longer lets a narrow profile lend its connections to a wider one | A current profile lends them, and must itself read the record. The executors must refuse the earlier one as `unauthorized` |
+| A cluster without the seat is restored from older backups, and a cross-shard read stops the other shard | The remedy is a new command | After the same steps, `cordon company restore` must ask for consent to the loss. Both shards must then have exactly the values of the recovered position, and commit together |
+| During an executor's replacement, both survivors return to their earlier configurations | A write between those steps timed out | That write may time out, and the one after the last step must now succeed. Neither survivor may refuse its update, as before |
+
+The last row is a cost of [the new release key](release-key-replacement.md). v0.2.0 kept signing with the old shares. Now only one executor has a share of the new key until the
+replacement's last update, and `cordon status` exits with 1 meanwhile. Two old configurations exceed g=1. With one, the unchanged script passes.
+
+## Reproducers that no longer run
+
+Ten scripts depend on files, messages or signatures of v0.1.0. Each was read beside the tests that replace it.
+
+| Scenario | Tests | Why they are as strict |
+|---|---|---|
+| After a rotation, a client with an older profile writes, and the retired secret decrypts an orderer's files | `TestDefaultClientSendsNothingToRetiredKey`, `TestOldProfileSendsNothingToRetiredKey`, `TestRetiredKeyOpensNothingNew` | They inspect every submission, not only the stored ones, also with a lying and a lagging orderer. The last tries the retired secret |
+| A delayed copy of an approval executes after its confirmed withdrawal | `TestDelayedApprovalChangesNothingAfterALaterOne`, `TestApprovalNamesThePositionAtWhichItBegan` | The delay is certain, where the script needed up to six trials. The manifest must not change at all, in six orders |
+| A damaged store writes into the directory that replaces it | `TestCorruptStoreCreatesNoFileInItsSuccessor` | A real process creates a file in that interval. It must restart with one quarantine, and without the file |
+| A replaced executor returns, and another shard sends it a later record | `TestReplacementRetiresCertificateInPeerConfiguration` | Its certificate must fail the handshake's check under each peer's stored configuration, without any earlier link, and after a routine update. **It lacked another shard's executor, which was added.** It fails if that one gets no update |
+| A client learns the length of a value outside its scope from the load budget | `TestKeyOutsideTheScopeIsNeitherLoadedNorPrefetched` | No such key is loaded, so none is charged. **It covered only format 2, and now also format 3** |
+| A case of 100 packs can be packed, but neither shipped nor unpacked | `TestStepsConserveStock` | 81 are refused, the same 80 then reach the distributor, and an unshipped case returns to stock |
+| A case ships twice, without being packed, or with packs that never existed | `TestStepsConserveStock` | Each of the three must be refused, on real processes |
+| A lot is made from an order, or a case unpacked from a shipment, in a collection that does not protect it | `test_unprotected_order_is_not_trusted` and `test_unprotected_shipment_is_not_trusted` in `TestContracts` | The same two forged records, and the refusal's text |
+| A maker's client without the role `quality` retracts a recall from a partner's trace | `TestTraceTakesRecallsFromTheContract` | Such a client retracts every event of the lot and of the pack, and both companies' traces must show the recall |
+| A reservation is repeated after a timeout | `test_repeated_reservation_counts_once` in `TestContracts` | Each repetition executes, and the totals must be exact. `ReserveDoses` only passes its arguments to that function |
