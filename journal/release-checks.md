@@ -5,7 +5,8 @@ A model that wrote none of the fixes ran them, and made the checks below.
 
 ## Ported reproducers
 
-At c67f6f7b, 108 passed unchanged. Seven stopped before their verdicts or needed a new command, and were ported. None of those showed a bug.
+At c67f6f7b, 108 passed unchanged. Seven stopped before their verdicts or needed a new command, and were ported. Two independent model-written reviews
+read the ports, and found the first five as strict as their originals, or stricter.
 
 | Scenario | Why it stopped | Port |
 |---|---|---|
@@ -17,8 +18,12 @@ At c67f6f7b, 108 passed unchanged. Seven stopped before their verdicts or needed
 | A cluster without the seat is restored from older backups, and a cross-shard read stops the other shard | The remedy is a new command | After the same steps, `cordon company restore` must ask for consent to the loss. Both shards must then have exactly the values of the recovered position, and commit together |
 | During an executor's replacement, both survivors return to their earlier configurations | A write between those steps timed out | That write may time out, and the one after the last step must now succeed. Neither survivor may refuse its update, as before |
 
-The last row is a cost of [the new release key](release-key-replacement.md). v0.2.0 kept signing with the old shares. Now only one executor has a share of the new key until the
-replacement's last update, and `cordon status` exits with 1 meanwhile. Two old configurations exceed g=1. With one, the unchanged script passes.
+**The last two are not as strict.**
+
+- The restored cluster's port is a replacement. The original requires that the other shard answers without any further step, and it still fails. The port checks only the documented
+  remedy, which also loses that shard's later writes.
+- The survivors' port is weaker by one write, which is a cost of [the new release key](release-key-replacement.md). v0.2.0 kept signing with the old shares. Now only one executor has a
+  share of the new key until the replacement's last update, and `cordon status` exits with 1 meanwhile. Two old configurations exceed g=1. With one, the unchanged script passes.
 
 ## Reproducers that no longer run
 
