@@ -245,6 +245,9 @@ A fourth independent, model-written check compared the requirements and the manu
 | A retention passes nothing younger than itself, and a late retry does not execute | No | The same run, with 30 s. Disks from before the addition and the retention return |
 | Fair budgets, bounded work, the erasure of bytes, and closures | No | Still only their own tests |
 
+An independent model-written review accepted the changes to the existing checks, and named one loss of coverage. With purges, the orderers of a and c copy no batch into their vote logs,
+and `a+c` takes no ordinary snapshots. Only the other companies and collections still take those paths through the faults.
+
 The checker rejects 43 more planted violations. The run with `-member-changes` takes about ten minutes on a busy machine, so CI runs only its planted violations.
 
 | Finding | Entry |
