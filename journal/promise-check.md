@@ -248,10 +248,12 @@ A fourth independent, model-written check compared the requirements and the manu
 An independent model-written review accepted the changes to the existing checks, and named one loss of coverage. With purges, the orderers of a and c copy no batch into their vote logs,
 and `a+c` takes no ordinary snapshots. Only the other companies and collections still take those paths through the faults.
 
-The checker rejects 43 more planted violations. The run with `-member-changes` takes about ten minutes on a busy machine, so CI runs only its planted violations.
+The checker rejects 44 more planted violations. The run with `-member-changes` takes about ten minutes on a busy machine, so CI runs only its planted violations.
 
 | Finding | Entry |
 |---|---|
 | A purge followed by a write in one transaction left the purged values in a mirror. Writing the model showed it, and a test of the mirror confirmed it | [purge-operation.md](purge-operation.md) |
 | No receipt of a purge showed its request | The same |
+| With a profile from before an addition, the new member's writes had no company | [adding-a-member.md](adding-a-member.md) |
+| An added member's history of a key that was deleted before it joined ends without `history_pruned`. It has only that key's digest | The manual now says so |
 | An executor with an old disk exited when it installed a base | [version-retention.md](version-retention.md) |

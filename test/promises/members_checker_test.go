@@ -72,6 +72,17 @@ func (c *checker) checkQueryOfMember(q *query) {
 	}
 }
 
+// endsAtDeletionBeforeAddition reports whether q is an added member's history that omits only what ends with a deletion
+// from before the addition. That member has no such key, so its history is complete without history_pruned.
+func (c *checker) endsAtDeletionBeforeAddition(q *query, position uint64) bool {
+	addition := c.records[q.Collection].findMemberChange(q.Credential.Company, false)
+	if q.Kind != queryHistory || addition == nil {
+		return false
+	}
+	versions := c.records.answerQuery(q, position)
+	return len(q.Items) < len(versions) && !versions[len(q.Items)].Writes[0].Exists && versions[len(q.Items)].Position <= addition.PositionAfter
+}
+
 // findRetainedPosition returns a position from which company must have the history of collection at the given time.
 func (c *checker) findRetainedPosition(collection, company string, at time.Duration) (position uint64) {
 	state := c.records[collection]

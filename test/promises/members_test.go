@@ -94,7 +94,7 @@ func TestPromisesHoldAcrossMemberChangesAndRetention(t *testing.T) {
 	d.WaitForConvergence()
 	final := maps.Clone(l.Members)
 	final[changedCollection] = remaining
-	in.checkRecord(ld.auditLogs(t, d, final))
+	in.checkRecord(ld.auditLogs(t, d, final), "pruned get", "pruned scan", "pruned history", "pruned feed")
 }
 
 // addMemberWorker returns a worker of company in changedCollection, with a new profile.

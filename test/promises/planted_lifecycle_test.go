@@ -147,6 +147,7 @@ func TestCheckerDetectsPlantedViolationsOfLifecycle(t *testing.T) {
 			e.queries["joiner"].Credential, e.queries["joiner"].Positions[0] = e.calls["leaver"].Request.Credential, 6
 		}},
 		{"no receipt before the removal", promiseResolved, func(e example) { e.MemberChanges[1].End = time.Hour }},
+		{"added member's history ends silently", promiseQueryContent, func(e example) { e.queries["joiner"].Kind, e.queries["joiner"].Key = queryHistory, "x" }},
 		{"no state at the addition", promiseRetention, func(e example) { *e.queries["before join"].At = 4 }},
 
 		{"pruning without a retention", promiseRetention, func(e example) { e.Retentions, e.calls["retry"].Reason = nil, client.ReasonNoReply }},

@@ -82,7 +82,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	in.finishMirror()
 	violations := finishTransfers()
 	d.WaitForConvergence()
-	in.checkRecord(append(violations, in.load.auditLogs(t, d, l.Members)...))
+	in.checkRecord(append(violations, in.load.auditLogs(t, d, l.Members)...), "purge applied", "purged in history", "purged in mirror")
 }
 
 func newInjector(t *testing.T, d *harness.Deployment) *injector {
@@ -92,8 +92,8 @@ func newInjector(t *testing.T, d *harness.Deployment) *injector {
 	}
 }
 
-// checkRecord reports the violations of the finished load, and the given ones.
-func (in *injector) checkRecord(violations []violation) {
+// checkRecord reports the violations of the finished load, and the given ones. checkCoverage takes furtherOutcomes.
+func (in *injector) checkRecord(violations []violation, furtherOutcomes ...string) {
 	t, d := in.t, in.Deployment
 	in.load.CrossSections = in.load.fetchCrossSections(t, d)
 	violations = slices.Concat(violations, checkHistory(in.load.layout, in.load.history), in.load.verifyReceiptFiles(t, d))
@@ -103,7 +103,7 @@ func (in *injector) checkRecord(violations []violation) {
 	t.Logf("seed %d: %d calls, %d queries, %d violations, %d invalid receipts discarded",
 		*seed, len(in.load.Calls), len(in.load.Queries), len(violations), in.load.countInvalidReceipts())
 	t.Logf("%d variants acted: %v", len(in.actedVariants), slices.Sorted(maps.Keys(in.actedVariants)))
-	checkCoverage(t, in.load.history)
+	checkCoverage(t, in.load.history, furtherOutcomes)
 	d.CheckLogs(in.reportableNodes...)
 }
 
@@ -143,7 +143,7 @@ func getScratchPath(d *harness.Deployment, name string) string {
 }
 
 // checkCoverage fails if the record lacks an outcome that the load produces many times.
-func checkCoverage(t *testing.T, h history) {
+func checkCoverage(t *testing.T, h history, furtherOutcomes []string) {
 	counts, hasReceipt := map[string]int{}, map[*request]bool{}
 	for _, each := range h.Calls {
 		counts[strings.TrimSpace(string(each.Status)+" "+string(each.Reason))]++
@@ -171,14 +171,14 @@ func checkCoverage(t *testing.T, h history) {
 		}
 	}
 	t.Logf("outcomes: %v", counts)
-	for _, outcome := range []string{
+	for _, outcome := range append([]string{
 		"applied", "not_sent", "unknown no_reply", "unknown unauthorized", "receipt again", "receipt after none",
 		"refused condition_failed", "refused out_of_bounds", "refused insufficient_balance", "refused not_an_integer",
 		"refused source_absent", "refused idempotency_key_reused", "refused key_protected", "refused contract_refused",
 		"generated key", "tagged key", "untagged key",
 		"answered get", "answered scan", "answered history", "answered feed", "answered outcome",
-		"answered mirror", "user applied", "purge applied", "purged in history", "purged in mirror", "reversed records",
-	} {
+		"answered mirror", "user applied", "reversed records",
+	}, furtherOutcomes...) {
 		if counts[outcome] == 0 {
 			t.Errorf("no call had the outcome %q", outcome)
 		}

@@ -57,7 +57,7 @@ func (c *checker) checkQuery(q *query) {
 		promise = promiseFeed
 	case q.ClientIndex == mirrorIndex:
 		promise = promiseMirror
-	case !isComplete:
+	case !isComplete || c.endsAtDeletionBeforeAddition(q, position):
 		expected = expected[:min(len(actual), len(expected))]
 	}
 	index := 0

@@ -95,7 +95,6 @@ func (w *worker) runSteps(ctx context.Context) {
 		}
 		if w.resolvesAtOnce {
 			w.resolveAll()
-			w.unresolved = nil
 		}
 		time.Sleep(time.Duration(w.Int64N(int64(w.maxPause))))
 	}
@@ -223,13 +222,21 @@ func (w *worker) readAtObservedPosition() {
 	}
 }
 
-// resolveAll calls Resolve once for each unknown outcome. The checker reports any that remains.
+// resolveAll calls Resolve once for each unknown outcome, and keeps those that it could not send. The checker reports any that remains.
 func (w *worker) resolveAll() {
 	var group sync.WaitGroup
-	for _, pending := range w.unresolved {
-		group.Go(func() { w.recorder.resolveAttempt(pending, finalTimeout) })
+	statuses := make([]client.Status, len(w.unresolved))
+	for index, pending := range w.unresolved {
+		group.Go(func() { statuses[index] = w.recorder.resolveAttempt(pending, finalTimeout).Status })
 	}
 	group.Wait()
+	var unsent []attempt
+	for index, status := range statuses {
+		if status == client.StatusNotSent {
+			unsent = append(unsent, w.unresolved[index])
+		}
+	}
+	w.unresolved = unsent
 }
 
 // readAllKeys reads each contended key from its own shard, and then the rows. It returns false if one read has no receipt.
