@@ -248,7 +248,7 @@ A fourth independent, model-written check compared the requirements and the manu
 An independent model-written review accepted the changes to the existing checks, and named one loss of coverage. With purges, the orderers of a and c copy no batch into their vote logs,
 and `a+c` takes no ordinary snapshots. Only the other companies and collections still take those paths through the faults.
 
-The checker rejects 44 more planted violations. The run with `-member-changes` takes about ten minutes on a busy machine, so CI runs only its planted violations.
+The checker rejects 45 more planted violations. The run with `-member-changes` takes about ten minutes on a busy machine, so CI runs only its planted violations.
 
 | Finding | Entry |
 |---|---|

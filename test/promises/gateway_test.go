@@ -278,5 +278,9 @@ func (s *session) readHTTPStream(ctx context.Context, q *query) error {
 		}
 		q.Items = append(q.Items, decoded.convertItem(q.Kind, q.Key))
 	}
+	// The gateway aborts JSON lines at an error. checkPrunedQuery requires that this can have been the cause.
+	if q.Kind == queryHistory && errors.Is(lines.Err(), io.ErrUnexpectedEOF) {
+		return client.ErrHistoryPruned
+	}
 	return lines.Err()
 }

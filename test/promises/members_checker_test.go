@@ -106,6 +106,10 @@ func (c *checker) checkPrunedQuery(q *query) {
 	switch {
 	case q.Kind == queryFeed:
 		needed = slices.Max(append([]uint64{q.After}, q.Positions...))
+	case q.Kind == queryOutcome:
+		for _, each := range c.records.answerQuery(q, needed) {
+			needed = each.Position
+		}
 	case len(q.Positions) > 0:
 		needed = q.Positions[0]
 	case q.At != nil:

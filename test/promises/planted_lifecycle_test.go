@@ -152,6 +152,9 @@ func TestCheckerDetectsPlantedViolationsOfLifecycle(t *testing.T) {
 
 		{"pruning without a retention", promiseRetention, func(e example) { e.Retentions, e.calls["retry"].Reason = nil, client.ReasonNoReply }},
 		{"version pruned early", promiseRetention, func(e example) { e.queries["expired"].End = time.Hour - 1 }},
+		{"outcome pruned early", promiseRetention, func(e example) {
+			e.queries["expired"].Kind, e.queries["expired"].Key, e.queries["expired"].Positions = queryOutcome, "never used", nil
+		}},
 		{"receipt pruned early", promiseRetention, func(e example) { e.calls["retry"].End = time.Hour }},
 	} {
 		e := buildLifecycleExample()
