@@ -148,6 +148,7 @@ func TestOperationsCloseCollection(t *testing.T) {
 	if !regexp.MustCompile(`\nmaker +totals +2\n`).MatchString(output) {
 		t.Errorf("the output does not name line 2 of the contract: %s", output)
 	}
+	c.runAfterKills("supplier", "collection close --collection all --without rival")
 	c.KillNodes(c.ListCompanyNodes("rival")...)
 
 	for _, company := range []string{"maker", "supplier", "maker"} {
