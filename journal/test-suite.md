@@ -47,3 +47,6 @@ interruption look for the nodes' log files, and print the output if the demo exi
 With three deployments on 8 cores that a whole CI run also used, at a load average near 500, `TestConsortiumToleratesEveryVariant` failed once: its emptied executor was not
 ready within 90 s. That was no stall. The log shows a steady 80 chunks per second, past chunk 6,561. The test's checkpoints of 32 KiB make chunks of 512 bytes, and its
 open-loop load had built four times the usual state, since each round took 10 to 15 times as long. In CI, such a round takes 8 to 10 s. Neither the test nor the transfer was changed.
+
+`TestOperationsReplaceOrdererAndFilter` failed in the same minutes, on the same cores. Its emptied executor had reached 74 to 79% of the positions after 90 s, under the running load. Both
+tests therefore depend on a catch-up having CPU time. That starvation was the only cause follows from the logs, and was not measured separately.
