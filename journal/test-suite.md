@@ -48,5 +48,5 @@ With three deployments on 8 cores that a whole CI run also used, at a load avera
 ready within 90 s. That was no stall. The log shows a steady 80 chunks per second, past chunk 6,561. The test's checkpoints of 32 KiB make chunks of 512 bytes, and its
 open-loop load had built four times the usual state, since each round took 10 to 15 times as long. In CI, such a round takes 8 to 10 s. Neither the test nor the transfer was changed.
 
-`TestOperationsReplaceOrdererAndFilter` failed in the same minutes, on the same cores. Its emptied executor had reached 74 to 79% of the positions after 90 s, under the running load. Both
+`TestOperationsReplaceOrdererAndFilter` failed in the same minutes, on the same cores. Its emptied executor had reached 73 to 79% of the positions after 90 s, under the running load. Both
 tests therefore depend on a catch-up having CPU time. That starvation was the only cause follows from the logs, and was not measured separately.
