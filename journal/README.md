@@ -138,6 +138,8 @@ An entry describes the program at the time of its writing. [The manual](../READM
 
 ## Measurements
 
+- [The release runs](release-runs.md)
+- [Runs of earlier commits](earlier-runs.md)
 - [The first version](first-version.md)
 - [Every run of v0.1.0](v0.1.0-runs.md)
 - [v0.2.0 against v0.1.0](v0.2.0-runs.md)

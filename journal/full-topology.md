@@ -2,7 +2,7 @@
 
 Commit 45a33cc, on 352 two-core VMs with 8 GiB each and six 8-core load generators. In single runs, 40,000 tx/s had a local
 p50 / p99 of 67 / 431 ms and a cross-cluster one of 66 / 234, and 240,000 offered completed 124,000. The first four sections are
-about those runs. The others are about commit d5b4515, whose figures are in `docs/performance.md`.
+about those runs. The others are about commit d5b4515, whose figures are in [earlier-runs.md](earlier-runs.md).
 
 ## The largest company's executors set every limit
 

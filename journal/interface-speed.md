@@ -1,7 +1,7 @@
 # The second data path, timed against the first
 
 The rebuilt data path had been timed only with one private collection under the load generator. These runs add the interfaces and
-shared collections. All ran on a 32-core AMD EPYC virtual machine. [performance.md](../docs/performance.md) has the three-run tables.
+shared collections. All ran on a 32-core AMD EPYC virtual machine. [earlier-runs.md](earlier-runs.md) has the three-run tables.
 
 ## Interfaces
 

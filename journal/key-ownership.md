@@ -58,7 +58,7 @@ each call in the 36 hours after an upgrade, but only after it has found an outco
 
 ## Cost
 
-[The manual](../docs/performance.md#idempotency-keys) has the comparison with the search. A chosen key still takes two round trips, unless it has a tag or
+[The earlier runs](earlier-runs.md#idempotency-keys) have the comparison with the search. A chosen key still takes two round trips, unless it has a tag or
 happens to hash to a checked shard. One round trip would need the first option above.
 
 The worst gap of the first version was in the 25 hours after the format change, where it searched, claimed and sent in sequence. In simulated

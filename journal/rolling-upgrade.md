@@ -70,4 +70,4 @@ and in format 1 also `HasOutcomeCopies` and `PlansOnlyAdmitted`. In an earlier r
 `contract_not_found`, and it replayed without a difference. The recorder therefore prints a count of each reason and message.
 
 Before the fetcher, declared reads and the block budget, the longest gaps were 396, 584 and 524 ms, and the slowest transactions took 1,050, 1,096 and 788 ms.
-The figures in [the manual](../docs/performance.md) are of 1931243, on a contended host. Its slowest transactions took longer, and the two commits were not alternated.
+The figures in [the earlier runs](earlier-runs.md#operations) are of 1931243, on a contended host. Its slowest transactions took longer, and the two commits were not alternated.

@@ -1,7 +1,7 @@
 # The second data path on separate machines
 
 These are the intermediate runs of `one-company` on 44 two-core VMs. Each is a single run with a passing history, and the machines
-differ between rows. `docs/performance.md` has the final figures. A pair is the local p50 / p99 in ms.
+differ between rows. [earlier-runs.md](earlier-runs.md) has the final figures. A pair is the local p50 / p99 in ms.
 
 | Commit | What it added | 20,000 tx/s | 50,000 | 80,000 | 110,000 |
 |---|---|---|---|---|---|

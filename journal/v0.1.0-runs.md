@@ -51,7 +51,7 @@ of three runs of the `pinegate` mix in steps of 5 or 7 s. The first steps also p
 | Local p99 | 156-393 | 257-851 | 330-507 | 406-752 | 7,657 or dropped | Dropped |
 | Cross-cluster p99 | 156-262 | 232-648 | 311-402 | 358-649 | 3,199 or dropped | Dropped |
 
-![Latency against throughput](../docs/plots/latency-throughput.svg)
+![Latency against throughput](plots/latency-throughput.svg)
 
 ### Roofline
 
@@ -86,7 +86,7 @@ records. The figure is the highest step of 5 s with p99 <= 250 ms.
 |---|---|---|---|---|
 | Thousands of tx/s, three runs | 14, 16, 16 | 32, 24, 28 | 48, 56, 40 | 56, none, none |
 
-![Throughput against shards](../docs/plots/shard-scaling.svg)
+![Throughput against shards](plots/shard-scaling.svg)
 
 At 8 shards the seat's four orderers receive all data and send it to seven other clusters, while executors use a third of their
 cores. **Past that limit, throughput falls to 31,000-39,000 tx/s**, because overdue batches and blocks are sent again and leaders
@@ -215,9 +215,9 @@ Without cross-shard load the baselines run the same code. [results.csv](../exper
 
 Zipf 0.99 is the only distribution in which Cordon has the highest rate throughout.
 
-![Highest rate of the three protocols with uniform keys](../docs/plots/protocols-rate-uniform.svg)
-![Highest rate of the three protocols at Zipf 0.99](../docs/plots/protocols-rate.svg)
-![Cross-cluster latency of the three protocols](../docs/plots/protocols-latency.svg)
+![Highest rate of the three protocols with uniform keys](plots/protocols-rate-uniform.svg)
+![Highest rate of the three protocols at Zipf 0.99](plots/protocols-rate.svg)
+![Cross-cluster latency of the three protocols](plots/protocols-latency.svg)
 
 **Waits and aborts.** No protocol aborts. At 10,000 tx/s, a batch of cross-shard transactions is undecided, and holds back its
 shards' later blocks, for a median of 20 to 64 ms under the coordinator and 11 to 27 ms in the flattened protocol; at a round trip
