@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"time"
 
@@ -76,7 +77,9 @@ func (s *itemSource[T]) readPage(ctx context.Context) (*Page[T], error) {
 			break
 		}
 		var err error
-		if rows, err = s.readRound(ctx, s.reader); err != nil {
+		if rows, err = s.readRound(ctx, s.reader); errors.Is(err, ErrHistoryPruned) && len(page.Items) > 0 {
+			break // The retained items come first, and the cursor leads to the error.
+		} else if err != nil {
 			return nil, err
 		}
 		previousBytes := byteCount

@@ -256,4 +256,5 @@ The checker rejects 45 more planted violations. The run with `-member-changes` t
 | No receipt of a purge showed its request | The same |
 | With a profile from before an addition, the new member's writes had no company | [adding-a-member.md](adding-a-member.md) |
 | An added member's history of a key that was deleted before it joined ends without `history_pruned`. It has only that key's digest | The manual now says so |
+| A page of a history that reached a retention or an addition was only `history_pruned`. The gateway's default page thus never showed the retained versions of an old key | The SDK now returns them with a cursor, which leads to the error. `TestOperationsChangeMembers` fails without the fix |
 | An executor with an old disk exited when it installed a base | [version-retention.md](version-retention.md) |

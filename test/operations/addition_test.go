@@ -84,6 +84,13 @@ func testAddition(t *testing.T) {
 			t.Errorf("via %q, the hospital's increment has the author %+v", via, latest.Author)
 		}
 	}
+	// One page holds the versions since the addition, and only its cursor leads to the error.
+	rewritten := applyTransaction(t, hospital, "all", "", client.Put("recall", []byte("lot-9")))
+	if page, err := hospital.GetHistoryPage(t.Context(), client.Query{Collection: "all"}, "recall"); err != nil || len(page.Items) != 1 || page.Items[0].Position != rewritten.ID.Position {
+		t.Errorf("the hospital's history has the page %+v and the error %v, expected only %s", page, err, rewritten.ID)
+	} else if _, err := hospital.GetHistoryPage(t.Context(), client.Query{Collection: "all", Cursor: page.Cursor}, "recall"); !errors.Is(err, client.ErrHistoryPruned) {
+		t.Errorf("the next page has the error %v, expected %v", err, client.ErrHistoryPruned)
+	}
 	for _, err := range hospital.Watch(t.Context(), client.Query{Collection: "all", Limit: 1}, "recall", written.ID.Position-1) {
 		if !errors.Is(err, client.ErrHistoryPruned) {
 			t.Errorf("the hospital's feed from before it was added has the error %v, expected %v", err, client.ErrHistoryPruned)

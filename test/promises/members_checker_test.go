@@ -115,12 +115,14 @@ func (c *checker) checkPrunedQuery(q *query) {
 	case q.At != nil:
 		needed = *q.At
 	}
-	if q.Kind == queryHistory && len(q.Positions) > 0 {
+	if q.Kind == queryHistory {
+		if needed == math.MaxUint64 {
+			// The failure does not show the position that was read, so this is a lower bound.
+			needed = c.observations.findPosition(observer{q.ClientIndex, q.Collection}, q.Start)
+		}
 		// The retained versions come first.
 		remaining := c.records.answerQuery(q, needed)
 		needed = append(remaining[min(len(q.Items), len(remaining)):], item{})[0].Position
-	} else if q.Kind == queryHistory {
-		needed = 0 // The failure does not show the position that was read.
 	}
 	if retained := c.findRetainedPosition(q.Collection, q.Credential.Company, q.End); needed >= retained {
 		c.addViolation(promiseRetention, "%s needed position %d, and those from %d are retained", q, needed, retained)
