@@ -1,0 +1,42 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
+)
+
+// A reply needs two of three executors, so the orderers do not notice that the third falls behind.
+// See journal/separate-machines-latency.md#open-problems.
+func TestKnownBugLaggingExecutorDelaysReceiptsAfterPeerCrash(t *testing.T) {
+	t.Parallel()
+	const eventCost, maxLatency = 3 * time.Millisecond, 2 * time.Second
+	measureLatencyAfterCrash := func(loadDuration time.Duration) time.Duration {
+		topology := newTopology(1, "a")
+		topology.CheckpointBytes = ledger.DefaultCheckpointBytes
+		s := newScenario(t, 0, topology)
+		collection := s.FindCollection("a")
+		s.startNodes()
+		s.GetNode(firstCluster.Executor(0)).Host.SetEventCost(eventCost)
+		for _, transaction := range s.runDenseLoad(collection, loadDuration) {
+			s.awaitReceipt(transaction)
+		}
+		s.GetNode(firstCluster.Executor(1)).Crash(sim.KillProcess)
+		transaction := s.submitAdd(1, collection, 0)
+		s.requireNoError(s.RunUntil(5*time.Minute, "a receipt", func() bool { return transaction.Receipt != nil }))
+		return s.awaitReceipt(transaction)
+	}
+	// Without a backlog, the slow executor answers in time.
+	if latency := measureLatencyAfterCrash(0); latency > maxLatency/2 {
+		t.Fatalf("the latency without an earlier load is %v, expected at most %v", latency, maxLatency/2)
+	}
+	var violation error
+	if latency := measureLatencyAfterCrash(10 * time.Second); latency > maxLatency {
+		violation = fmt.Errorf("the receipt took %v after the crash, expected at most %v", latency, maxLatency)
+	}
+	require.ExpectFailure(t, violation, "the receipt took")
+}
