@@ -1,0 +1,33 @@
+# A shard with a constant lag starves dependency reads
+
+**Open.** Found while looking for the cause of [the collapse under `dependency-reads`](../../separate-machines-latency.md#open-problems), by a model-written review and in the simulator.
+
+**Symptom.** A shard gets every block of a dependency, but late. Its reads then wait until the writes to that dependency end. One run of each delay, with a write every 100 ms for 10 s after the read:
+
+| Delay | 300 ms | 450 ms | 600 ms | 800 ms |
+|---|---|---|---|---|
+| Latency of the read | 0.2 s | 0.4 s | 1.3 s | 11.4 s |
+
+**Cause.** A read needs a height that is executable at the shard and no older than `requiredAge`, 500 ms, at the voters. Both bounds advance with the dependency, so
+they never meet. With up to three members a quorum needs every member, so one lagging cluster stops the reads of all.
+
+**Blocked reads then add load.** Each origin's probe asks every orderer of every member for an announcement every 150 ms, and each answer evaluates all probes again. The simulator ran 4 companies
+with 8 shards and 10 collections for 3.5 s, at 3,000 tx/s. Other companies' messages reached one seat of the common collection 900 ms late. One run of each:
+
+| | Only writes | 60% reads of the common collection |
+|---|---|---|
+| Announcements and their requests at one lagging voter, in and out | 0 | 26,868 |
+| All other messages there | 16,996 | 16,815 |
+| CPU time in all orderers' `HandleMessage`, with the simulator's cheap cryptography | 11.7 s | 34.9 s |
+| Of that, in `ReadGate.handleProgress` | 0 | 15.3 s |
+
+Without the delay, reads made no measurable difference in 1 s: 5.3 s against 5.2 s.
+
+**Relation to the collapse.** In run 3's phases from 80,000 tx/s on, the median orderer sent 1,078 to 1,500 announcements and requests per second, against 254 to 533 in runs 1 and 2.
+One voter of `all` sent 630 to 791 requests per second, near the 847 of a probe that asks 127 orderers. That fits reads that stayed blocked. It does not show what first saturated that voter:
+in `dependency-reads`, it used 0.8 to 1.0 cores in all three runs, with few announcements. That needs a profile.
+
+**Not tried.** Evaluating a probe at most every 25 ms would remove a part of the added CPU time, and backing off the requests of a long stall a part of the messages. Neither ends the starvation.
+That needs the dependency's blocks to be paced by its slowest needed cluster, or a weaker freshness rule.
+
+**Test.** `TestKnownBugConstantLagOfShardStarvesReads`.
