@@ -25,7 +25,24 @@ Without the delay, reads made no measurable difference in 1 s: 5.3 s against 5.2
 
 **Relation to the collapse.** In run 3's phases from 80,000 tx/s on, the median orderer sent 1,078 to 1,500 announcements and requests per second, against 254 to 533 in runs 1 and 2.
 One voter of `all` sent 630 to 791 requests per second, near the 847 of a probe that asks 127 orderers. That fits reads that stayed blocked. It does not show what first saturated that voter:
-in `dependency-reads`, it used 0.8 to 1.0 cores in all three runs, with few announcements. That needs a profile.
+in `dependency-reads`, it used 0.8 to 1.0 cores in all three runs, with few announcements. That needs a profile at full load.
+
+**A small profile.** `dependency-reads` ran once on real processes, with its 8 companies and 60 collections, 2 shards and 1,500 tx/s, on 8 cores of a busy machine. Two of the maker's voters
+of `all` gave 339 samples in 25 s. Neither was saturated, so these shares are only hints.
+
+| Work | Share of the CPU time |
+|---|---|
+| Client signatures, off the event loop | 16% |
+| Vote signatures, on the event loop | 14% |
+| System calls | 17% |
+| Handling offered batches | 6% |
+| `Share.GetToleratedInterval`, which overlaps the previous row | 5% |
+| Handling announcements | 1% |
+
+**The best suspect for the saturation** is quadratic, and starts only under overload. Each urgent batch runs `pool.watchLeader`, which scans the whole queue. Its `verifyPostponed` calls `canPostpone` for each
+postponed entry, and that computes the leader timeout and the block interval again. The rechecks of reads also compute the timeout for each entry. Once orderers request a block interval,
+each such computation scans the requests of every cluster of every member: 2.4 to 3.3 µs with 128 requests, in three runs of a microbenchmark. As an estimate, 600 urgent batches per second over 300 postponed entries
+would take half a core. Computing the timeout once for each scan would change no behavior. That is neither done nor measured.
 
 **Not tried.** Evaluating a probe at most every 25 ms would remove a part of the added CPU time, and backing off the requests of a long stall a part of the messages. Neither ends the starvation.
 That needs the dependency's blocks to be paced by its slowest needed cluster, or a weaker freshness rule.
