@@ -27,6 +27,7 @@ var regressionSeeds = []uint64{
 	93620905, // After a restart, a forged batch deleted its origin's certified batches.
 	93121043, // An emptied orderer was ready without the stable checkpoint.
 	94550641, // A replaced orderer was ready before its key change was durable; see journal/epochs.md.
+	98009707, // A Byzantine variant panicked at an added member that lacked a dependency.
 }
 
 func TestRegressionSeeds(t *testing.T) {

@@ -162,7 +162,8 @@ func installNonClosedDependencies(n *Node) {
 		}
 		first := firstHeaders[collection.ID]
 		for index, id := range collection.Dependencies {
-			if len(n.Directory.FindCollection(id).Dependencies) == 0 {
+			// An added member may lack a dependency.
+			if dependency := n.Directory.FindCollection(id); dependency == nil || len(dependency.Dependencies) == 0 {
 				header.DependencyHeights[index], header.DependencyPositions[index] = first.DependencyHeights[index], first.DependencyPositions[index]
 			}
 		}
