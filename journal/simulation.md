@@ -142,3 +142,27 @@ seeds 50000 to 54480 passed after the last fix.
 
 All five failing seeds pass since 37b4d24. A failure appeared about once in 40,000 seeds, so the smaller runs show little. Ordinary seeds are too
 short for an emptied orderer to start at an anchor, which the shorter lifetime changes. A seed takes about 1.4 CPU seconds, and 100,000 take about five minutes on 63 eight-core VMs.
+
+## Fresh seeds with changes of members
+
+Before the release run, 6,761 fresh seeds from 95000000, 95010000 and 97000000 ran on commits from c67f6f7b on, and 7 failed. Another 3,215 seeds from 96000000 ran on a temporary build that skipped
+topologies of one company, and ended every other run with changes of members, weighted toward removals and closures. Of those, 3 failed. No failure was a safety violation.
+
+| Seeds | Cause | In |
+|---|---|---|
+| 95010096, 95012031 | [An approver that missed a closure stalled](bugs/coupled-progress/approver-misses-closure.md) | The product |
+| 95001004 | [A filter's ticks continued after a clock step](bugs/timer-guesses/idle-clock-step-keeps-filter-ticking.md) | The product |
+| 95001334 | The wait for quiescence ended before a timed checkpoint | [A check](test-changes.md) |
+| 95001782, 97000628 | A faulty client asked for a change notice in wire version 2 | [A check](test-changes.md) |
+| 96000965, 96002034 | A company had to refuse its invitation | [The scenario](test-changes.md) |
+| 95002258, 96000406 | A simulated client panicked at a repeated receipt after it got a new profile | The simulator |
+
+**The release run** had seeds 98000000 to 98009999 at commit cb1083e7, divided into processes of 25 seeds. It equals:
+
+    go run ./internal/sim/cmd/simulate --first-seed 98000000 --seeds 10000
+
+**9,999 passed, and one failed.** In 98009707 the simulator's own Byzantine leader panicked, because its company was an added member and lacked a dependency. That seed passes with the fix, which changes
+only the path that panicked. The range was not run again. A seed took 2.3 CPU seconds. The runs had 2,124,631 receipts during faults, 720 additions, 450 removals and 1,289 closures. In 12 of them
+the faults were stopped before 200 receipts had arrived. The runs of the previous section had about one failure in 40,000 seeds, which a run of this size would usually miss.
+
+The counter `event/leader change` gave 2.1 × 10¹² for this run, so it is not usable. It probably counts the high bits of the terms in which members change.
