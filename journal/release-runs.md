@@ -93,3 +93,70 @@ At c67f6f7b, `pinegate` ran as 352 processes with `--record-scale 0.01 --duratio
 | `steady` | 606 | 49 / 722 | 54 / 804 | 21.8 |
 | `burst` | 1,074 | 95 / 353 | 123 / 377 | 26.4 |
 | `after` | 637 | 59 / 362 | 65 / 311 | 22.8 |
+
+## The final commit against v0.2.0 and the first version
+
+5d1173ff alternated with 315a6fc on one machine, and with e310716 on another. Each run had `smoke`, then `smoke --rate-scale 0.01 --duration-scale 0.6`, then `one-shard`.
+Every history passed, those of e310716's `one-shard` with `--allow-dropped`. 315a6fc counts no blocks, so its cost per block is from a further run of half the length with the generator of 5d1173ff.
+
+| Version | Wait, s | `smoke`: local | Cross-cluster | Cores | ms per block | 10 tx/s: local | Cross-cluster |
+|---|---|---|---|---|---|---|---|
+| 315a6fc | 98 | 105 / 160 | 106 / 146 | 17.8 | 18.2 | 17.0 / 21 | 19.3 / 26 |
+| 5d1173ff | 18 | 27 / 44 | 39 / 59 | 17.2 | 14.1 | 13.6 / 16 | 16.2 / 26 |
+| 315a6fc | 8 | 59 / 88 | 66 / 91 | 17.9 | 16.4 | 16.6 / 22 | 19.6 / 25 |
+| 5d1173ff | 12 | 26 / 44 | 39 / 62 | 17.3 | 13.9 | 13.8 / 16 | 15.8 / 21 |
+| 315a6fc | 30 | 64 / 106 | 70 / 102 | 17.4 | 17.0 | 16.3 / 23 | 19.2 / 24 |
+| 5d1173ff | 15 | 28 / 45 | 41 / 62 | 17.5 | 14.0 | 13.4 / 17 | 15.7 / 21 |
+| e310716 | 16 | 30 / 56 | 35 / 63 | 19.9 | | 12.0 / 18 | 14.4 / 19 |
+| 5d1173ff | 19 | 35 / 57 | 48 / 74 | 17.7 | 14.7 | 12.8 / 16 | 15.2 / 20 |
+| e310716 | 27 | 28 / 55 | 33 / 63 | 18.8 | | 11.6 / 15 | 13.7 / 18 |
+| 5d1173ff | 6 | 28 / 45 | 41 / 62 | 17.4 | 14.1 | 13.2 / 19 | 16.0 / 23 |
+| e310716 | 12 | 24 / 40 | 27 / 46 | 19.3 | | 11.3 / 15 | 13.5 / 17 |
+| 5d1173ff | 18 | 30 / 49 | 43 / 66 | 17.4 | 14.0 | 13.4 / 18 | 16.7 / 46 |
+
+| Version | 25 tx/s | 5,000 | 40,000 | 80,000 | 120,000 | 160,000 | 200,000 | Cores of the nodes + generator at 160,000 |
+|---|---|---|---|---|---|---|---|---|
+| 315a6fc | 19 / 25 | 32 / 38 | 116 / 157 | 311 / 666 | 101,876 | 105,942 | 94,604 | 8.3 + 3.4 |
+| 5d1173ff | 14 / 17 | 27 / 32 | 74 / 107 | 105 / 156 | 124 / 175 | 174 / 318 | 146,006 | 17.7 + 5.3 |
+| 315a6fc | 17 / 20 | 29 / 34 | 117 / 159 | 266 / 700 | 94,656 | 101,042 | 91,120 | 8.1 + 3.3 |
+| 5d1173ff | 13 / 15 | 25 / 31 | 68 / 105 | 102 / 151 | 119 / 167 | 142 / 196 | 168,701 | 17.1 + 5.1 |
+| 315a6fc | 17 / 23 | 31 / 37 | 116 / 167 | 260 / 497 | 96,317 | 99,790 | 90,741 | 7.6 + 3.2 |
+| 5d1173ff | 14 / 17 | 27 / 33 | 70 / 107 | 100 / 147 | 119 / 160 | 142 / 188 | 168,873 | 17.1 + 5.1 |
+| e310716 | 12 / 20 | 51 / 84 | 5,999 | 1,873 | 1,108 | 1,698 | 1,067 | 1.1 + 2.3 |
+| 5d1173ff | 14 / 16 | 27 / 33 | 72 / 105 | 100 / 151 | 121 / 171 | 153 / 210 | 149,494 | 17.4 + 5.2 |
+| e310716 | 11 / 20 | 40 / 67 | 8,749 | 4,526 | 2,604 | 1,296 | 732 | 1.2 + 2.4 |
+| 5d1173ff | 14 / 17 | 29 / 34 | 74 / 106 | 100 / 147 | 121 / 174 | 139 / 194 | 184,319 | 16.6 + 5.0 |
+| e310716 | 12 / 20 | 59 / 95 | 7,920 | 3,375 | 1,266 | 1,295 | 423 | 1.3 + 2.5 |
+| 5d1173ff | 15 / 18 | 28 / 34 | 74 / 108 | 104 / 158 | 122 / 169 | 145 / 202 | 156,713 | 17.1 + 5.1 |
+
+The first version has no step between 5,000 and 40,000 tx/s, and collapses under overload, so its true maximum may be higher than 8,749.
+In the last step of 5d1173ff, the nodes used 13.4 to 15.0 cores and the generator 7.0 to 8.8.
+
+5d1173ff then ran `many-collections` and `pallets` alone. Every history passed, the second of `pallets` with `--allow-dropped`.
+
+| Wait, s | `spread`: private | Two busy shared | Small | Highest p99 of `warmup`, and of `after` | `new leader` lines |
+|---|---|---|---|---|---|
+| 139 | 316 / 641 | 362 / 853 | 424 / 1,080 | 643, 268 | 12 |
+| 521 | 492 / 1,279 | 490 / 1,240 | 567 / 1,538 | 1,366, 304 | 4 |
+| 7 | 367 / 824 | 344 / 862 | 331 / 829 | 571, 259 | 4 |
+
+| `steady`: tx/s | Local | Cross-cluster | `peak`: tx/s | Local | Cross-cluster | Dropped | `new leader` lines |
+|---|---|---|---|---|---|---|---|
+| 1,871 | 220 / 926 | 256 / 3,276 | 3,176 | 778 / 1,922 | 3,759 / 52,552 | 0 | 84 |
+| 1,807 | 336 / 833 | 596 / 79,352 | 2,577 | 1,204 / inf | 6,229 / inf | 5,681 | 136 |
+| 1,968 | 178 / 272 | 208 / 571 | 3,142 | 843 / 3,663 | 3,211 / 39,610 | 0 | 84 |
+
+**Open.** c67f6f7b completed the step of 200,000 tx/s in two of three runs, and 5d1173ff in none of six. `many-collections` was also slower, even in the run with little wait.
+The two commits ran on different machines and were never alternated, so a slowdown is neither shown nor excluded.
+In `pallets`, some cross-cluster transactions wait for over half a minute while the nodes use only 13 to 22 cores. The cause was not examined.
+
+## Memory on an idle machine
+
+`go test ./test/measure -run '^$' -bench Memory/killed -benchtime 1x` ran once at 5d1173ff, for its default 8 minutes, and **passed**. That is the case that
+[had failed on a busy machine](bugs/unbounded-work/memory-benchmark-fails.md). The cases `control` and `paused` did not run. The limit of each ratio is 1.1.
+
+| Role | Heap ratio | Resident ratio | Peak ratio | Resident peak in each minute, MiB |
+|---|---|---|---|---|
+| Orderer | 1.01 | 1.01 | 1.08 | 119, 125, 133, 133, 138, 140, 147, 150 |
+| Filter | 1.02 | 1.03 | 1.01 | 131, 76, 78, 78, 77, 77, 77, 77 |
+| Executor | 1.02 | 0.88 | | 197, 199, 201, 202, 203, 206, 214, 218 |

@@ -82,5 +82,5 @@ Every other figure passed. The profiles show two causes in an orderer, and both 
   repair of damage were not measured.
 
 **Open.** Both causes remain. The executors were not profiled: with killed nodes, their resident floor rose from 168 to 179 MiB and their heap
-floor from 75.5 to 77.2. Without a fault, that resident floor varied between 150 and 179 MiB after the first minute. The benchmark has not run
-on an idle machine, which it requires.
+floor from 75.5 to 77.2. Without a fault, that resident floor varied between 150 and 179 MiB after the first minute. The benchmark had not run
+on an idle machine, which it requires, when this was written. Its case with killed nodes [has since passed on one](../../release-runs.md#memory-on-an-idle-machine).
