@@ -47,4 +47,5 @@ would take half a core. Computing the timeout once for each scan would change no
 **Not tried.** Evaluating a probe at most every 25 ms would remove a part of the added CPU time, and backing off the requests of a long stall a part of the messages. Neither ends the starvation.
 That needs the dependency's blocks to be paced by its slowest needed cluster, or a weaker freshness rule.
 
-**Test.** `TestKnownBugConstantLagOfShardStarvesReads`.
+**Tests.** `TestKnownBugConstantLagOfShardStarvesReads`. `TestKnownBugUrgentBatchRecomputesTimeoutForEachPostponedEntry` confirms the quadratic count: an urgent batch computes the timeout
+205 times with 200 postponed entries, and 6 times with one. Computing it once for each scan ends that expected failure, although the scan itself remains. Neither test shows that this saturated the voter.

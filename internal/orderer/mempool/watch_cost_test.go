@@ -1,0 +1,55 @@
+package mempool_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// timeoutCounter is a mempool.Replica that counts the calls of GetLeaderTimeout.
+type timeoutCounter struct {
+	*testVoter
+	callCount int
+}
+
+func (c *timeoutCounter) GetLeaderTimeout() time.Duration {
+	c.callCount++
+	return c.testVoter.GetLeaderTimeout()
+}
+
+// Each urgent batch makes a voter compute the leader's timeout again for every entry whose verification it has postponed.
+// See journal/bugs/coupled-progress/lagging-shard-starves-reads.md.
+func TestKnownBugUrgentBatchRecomputesTimeoutForEachPostponedEntry(t *testing.T) {
+	const urgentCount, postponedCount = 20, 200
+	countCallsPerUrgentBatch := func(postponedCount int) int {
+		v := newTestVoter("maker")
+		v.leader = v.Self.Cluster().Orderer(2)
+		for _, peer := range v.Directory.ListOrderers(v.Self.Cluster())[1:] {
+			v.network.AddHost(peer, new(simnet.Script).Build)
+		}
+		counter := &timeoutCounter{testVoter: v}
+		v.SetReplica(counter)
+		postponed := make([]*ledger.Batch, postponedCount)
+		for index := range postponed {
+			postponed[index] = v.findBatchFor(v.Self, true, false)
+		}
+		v.receiveBatches(t, postponed[0].Origin, wire.Fanout_FANOUT_TO_ALL, postponed...)
+		counter.callCount = 0
+		for range urgentCount {
+			// A batch that its origin sends only to a voter that does not lead is urgent.
+			batch := v.findBatchFor(v.Self, false, false)
+			v.receiveBatches(t, batch.Origin, wire.Fanout_FANOUT_UNSPECIFIED, batch)
+		}
+		return counter.callCount / urgentCount
+	}
+	var violation error
+	if shortCount, longCount := countCallsPerUrgentBatch(1), countCallsPerUrgentBatch(postponedCount); longCount > 2*shortCount {
+		violation = fmt.Errorf("an urgent batch computes the timeout %d times with %d postponed entries, and %d times with one", longCount, postponedCount, shortCount)
+	}
+	require.ExpectFailure(t, violation, "computes the timeout")
+}
