@@ -222,21 +222,20 @@ func (w *worker) readAtObservedPosition() {
 	}
 }
 
-// resolveAll calls Resolve once for each unknown outcome, and keeps those that it could not send. The checker reports any that remains.
+// resolveAll calls Resolve once for each unknown outcome, and keeps those that another call may resolve. The checker reports any that remains.
 func (w *worker) resolveAll() {
 	var group sync.WaitGroup
-	statuses := make([]client.Status, len(w.unresolved))
-	for index, pending := range w.unresolved {
-		group.Go(func() { statuses[index] = w.recorder.resolveAttempt(pending, finalTimeout).Status })
+	pending, results := w.unresolved, make([]attempt, len(w.unresolved))
+	for index := range pending {
+		group.Go(func() { results[index] = w.recorder.resolveAttempt(pending[index], finalTimeout) })
 	}
 	group.Wait()
-	var unsent []attempt
-	for index, status := range statuses {
-		if status == client.StatusNotSent {
-			unsent = append(unsent, w.unresolved[index])
+	w.unresolved = nil
+	for index, a := range results {
+		if !a.hasReceipt() && a.Reason != client.ReasonHistoryPruned {
+			w.unresolved = append(w.unresolved, pending[index])
 		}
 	}
-	w.unresolved = unsent
 }
 
 // readAllKeys reads each contended key from its own shard, and then the rows. It returns false if one read has no receipt.
