@@ -3,7 +3,7 @@
 //
 // By default it offers the phases as they are, and its last line is a JSON object with each
 // protocol's completed_per_s and cross_p99_ms in the last phase. With --search it prints a
-// CSV row per phase and protocol, each from a fresh deployment. See docs/performance.md.
+// CSV row per phase and protocol, each from a fresh deployment. See journal/earlier-runs.md.
 //
 // The command is also its own node executable.
 package main
