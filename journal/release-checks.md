@@ -60,7 +60,12 @@ After a76d0d23, the nodes changed only in d76e4f6a, and the SDK only in 2ef654e6
 | `go test ./test/promises -seed N`, for N from 1 to 5 | a76d0d23 with the extended check | No violation |
 | `go test ./test/promises -run UnderFaults -all-rounds` | Before the fix in a76d0d23 | No violation in 90,057 calls and 19,183 queries, while 62 Byzantine variants acted |
 | The same with `-seed 37` | aedb1621 | **Timed out** in minute 16, in the round `orderer-disks`, so its record was not checked. After 90 s an emptied orderer still lacked 2,159 of 14,605 blocks. It was ready seconds later |
-| `go test ./test/promises -run MemberChanges -member-changes` | Five runs, the last at 2ef654e6 | **None passed.** See below |
+| The same again | e8da88a9 | Stopped for lack of time after 31 of 32 rounds, `orderer-disks` among them, so its record was not checked |
+| `-all-rounds` with the default seed, in `.ci/run` | e8da88a9 | Passed in 567 s. Another model ran it |
+| `go test ./test/promises -run MemberChanges -member-changes` | Six runs, the last with the code of f2d22a6c | **None passed**, although the last had no violation in 32,367 calls and 6,887 queries. See below |
 
 The first four runs with `-member-changes` found three of the [bugs](promise-check.md#format-3), and gaps in the model. The fourth had one violation in 27,545 calls, which 2ef654e6 fixes.
 In the fifth, a power loss took 102 s. A worker gave up an unknown write after 60 s, and the replay diverged by exactly that write's amount. Workers now keep resolving.
+
+**Open, in the test.** In the sixth, the feed's follower fell behind the retention of 30 s. The checker accepted each `history_pruned` as due, but the last step requires that the feed completes,
+and so the later changes were never read through it. The follower should resume at the earliest position that the error names. The run has not been tried on a quiet machine.
