@@ -25,7 +25,7 @@ read the ports, and found the first five as strict as their originals, or strict
 - The survivors' port is weaker by one write, which is a cost of [the new release key](release-key-replacement.md). v0.2.0 kept signing with the old shares. Now only one executor has a
   share of the new key until the replacement's last update, and `cordon status` exits with 1 meanwhile. Two old configurations exceed g=1. With one, the unchanged script passes.
 
-**One more has a loosened limit.** It sends ten events of 2 MB to 250 feeds, and waits 150 s for all of them. It timed out in all three runs, at load averages of 250 to 500 on 32 cores, and was not run on a quiet machine.
+**One more has a loosened limit.** It sends ten events of 2 MB to 250 feeds, and waits 150 s for all of them. It timed out in all three runs, at load averages of 250 to 500 on 32 cores.
 Its port instead waits until 60 s after the last event. No feed closed, and the last ended after 317 s. A model-written review found it as strict about closed feeds, but not about time.
 
 ## Reproducers that no longer run
@@ -68,4 +68,14 @@ The first four runs with `-member-changes` found three of the [bugs](promise-che
 In the fifth, a power loss took 102 s. A worker gave up an unknown write after 60 s, and the replay diverged by exactly that write's amount. Workers now keep resolving.
 
 **Open, in the test.** In the sixth, the feed's follower fell behind the retention of 30 s. The checker accepted each `history_pruned` as due, but the last step requires that the feed completes,
-and so the later changes were never read through it. The follower should resume at the earliest position that the error names. The run has not been tried on a quiet machine.
+and so the later changes were never read through it. The follower should resume at the earliest position that the error names.
+
+## On a quiet machine
+
+These ran once each on 32 cores, with the code of 6407823d. The last two ran at the same time.
+
+| Check | Result |
+|---|---|
+| `CI=true bash .ci/run`, uncached in a fresh clone; other jobs ran during its first 10 minutes | Passed in 20 minutes, as it had in 22 at e8da88a9 |
+| `go test ./test/promises -run MemberChanges -member-changes` | Passed, with no violation in 25,778 calls and 3,759 queries. The gap in its follower remains |
+| The unchanged reproducer with 250 feeds | Passed |
