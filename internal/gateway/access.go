@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -11,14 +12,20 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"reflect"
 	"regexp"
 	"strings"
 	"sync"
+	"time"
 
 	"pinegate.example/cordon/internal/storage/durable"
 )
 
-const maxTokenFileBytes = 1 << 10
+const (
+	maxTokenFileBytes = 1 << 10
+	// expiryGracePeriod lets a request finish that started just before the expiry of its JWT.
+	expiryGracePeriod = time.Second
+)
 
 // getTokenPattern returns the syntax of RFC 6750, at least as long as the 128 bits of rand.Text.
 // It is compiled on use, since its repetition would add a millisecond to the start of every command.
@@ -79,16 +86,48 @@ func (g *gateway) authenticateCaller(request *http.Request) (*caller, *problem) 
 	if request.TLS == nil && !isLoopbackHost(request.Host) {
 		return nil, newProblem(codeWrongHost, "without TLS, the Host header must be localhost or a loopback address; in nginx, add: proxy_set_header Host localhost")
 	}
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	return g.authenticateToken(request.Context(), request.Header.Get("Authorization"))
+}
+
+func (g *gateway) authenticateToken(ctx context.Context, authorization string) (*caller, *problem) {
+	scheme, token, _ := strings.Cut(authorization, " ")
 	identities, token := g.identities.Load(), strings.TrimSpace(token)
 	switch digest := sha256.Sum256([]byte(token)); {
 	case !strings.EqualFold(scheme, "Bearer"):
 	case identities.callers[digest] != nil:
 		return identities.callers[digest], nil
 	case identities.oidc != nil && strings.Count(token, ".") == 2:
-		return identities.oidc.verifyToken(request.Context(), token, digest)
+		return identities.oidc.verifyToken(ctx, token, digest)
 	}
 	return nil, newProblem(codeUnauthenticated, `expected the header "Authorization: Bearer TOKEN", with the content of a token file of the gateway`)
+}
+
+// watchAccess returns a problem once authorization no longer gives the rights of from, or nil at the end of ctx.
+// A reload that only replaces the caller, as for a renewed profile, ends nothing. Neither does the shutdown.
+func (g *gateway) watchAccess(ctx context.Context, from *caller, authorization string) *problem {
+	var expired <-chan time.Time
+	if !from.expiry.IsZero() {
+		expired = time.After(time.Until(from.expiry) + expiryGracePeriod)
+	}
+	for current := from; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-expired:
+			return newProblem(codeUnauthenticated, "the JWT has expired during the request")
+		case <-current.revoked.Done():
+		}
+		if g.stopping.Err() != nil {
+			return nil
+		}
+		var denial *problem
+		if current, denial = g.authenticateToken(ctx, authorization); denial != nil {
+			return denial
+		}
+		if !reflect.DeepEqual(current.user, from.user) {
+			return newProblem(codeUnavailable, "the caller's rights have changed during the request; repeat it")
+		}
+	}
 }
 
 func isLoopbackHost(hostAndPort string) bool {

@@ -29,7 +29,7 @@ type caller struct {
 	ledger *client.Client
 	// user has no name for the profile's own client.
 	user client.User
-	// revoked ends when a reload removes or changes the caller, and at the shutdown. So do the caller's streams.
+	// revoked ends when a reload removes or changes the caller, when its JWT's key is withdrawn, and at the shutdown. So do the caller's streams.
 	revoked context.Context
 	revoke  context.CancelFunc
 	// expiry is zero except for a JWT.
@@ -59,11 +59,12 @@ func (g *gateway) loadIdentities(options *Options, watch func(string) string) er
 		return err
 	}
 	if err := g.addCallers(next, previous, file, users); err != nil {
-		g.retireIdentities(next, previous)
+		retireIdentities(next, previous, 0)
 		return fmt.Errorf("--users %s: %w", options.UsersPath, err)
 	}
 	g.identities.Store(next)
-	g.retireIdentities(previous, next)
+	// By then, every request that has the previous client has ended its wait for the ledger.
+	retireIdentities(previous, next, requestTimeout+2*g.timeout)
 	return nil
 }
 
@@ -139,8 +140,8 @@ func (g *gateway) addCallers(next, previous *identitySet, file *usersFile, users
 	return nil
 }
 
-// retireIdentities ends what retired has and kept has not.
-func (g *gateway) retireIdentities(retired, kept *identitySet) {
+// retireIdentities ends what retired has and kept has not. It closes a client after closeDelay.
+func retireIdentities(retired, kept *identitySet, closeDelay time.Duration) {
 	for digest, c := range retired.callers {
 		if kept.callers[digest] != c {
 			c.revoke()
@@ -150,8 +151,7 @@ func (g *gateway) retireIdentities(retired, kept *identitySet) {
 		retired.oidc.owner.revoke()
 	}
 	if retired.openedProfile != nil && retired.openedProfile != kept.openedProfile {
-		// By then, every request that has this client has ended its wait for the ledger.
-		time.AfterFunc(requestTimeout+2*g.timeout, func() { _ = retired.ledger.Close() })
+		time.AfterFunc(closeDelay, func() { _ = retired.ledger.Close() })
 	}
 }
 

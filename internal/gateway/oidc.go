@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -15,10 +14,11 @@ import (
 
 const (
 	maxCachedTokens = 16384
-	providerTimeout = 5 * time.Second
-	// discoveryRetryInterval is how long a failed discovery of the provider answers for all requests.
-	discoveryRetryInterval = time.Second
+	// maxClockSkew is how far the provider's clock may be ahead. The library alone would allow five minutes.
+	maxClockSkew = 30 * time.Second
 )
+
+var errUnknownSigningKey = errors.New("no key of the identity provider has signed it")
 
 type oidcSettings struct{ issuer, audience, nameClaim, rolesClaim string }
 
@@ -26,58 +26,49 @@ type oidcSettings struct{ issuer, audience, nameClaim, rolesClaim string }
 type oidcVerifier struct {
 	file *usersFile
 	// owner has the profile's client. Its revocation is that of all of these callers.
-	owner   *caller
-	callers *lru.Cache[tokenDigest, *caller]
-
-	// The provider is discovered on first use, so that the gateway starts during its outage.
-	mutex        sync.Mutex
-	verifier     *oidc.IDTokenVerifier
-	discoveredAt time.Time
-	discoveryErr error
+	owner    *caller
+	callers  *lru.Cache[tokenDigest, *caller]
+	provider *providerKeys
 }
 
 func newOIDCVerifier(file *usersFile, owner *caller) *oidcVerifier {
 	callers, _ := lru.New[tokenDigest, *caller](maxCachedTokens) // New fails only for a size below 1.
-	return &oidcVerifier{file: file, owner: owner, callers: callers}
-}
-
-func (v *oidcVerifier) discoverProvider() (*oidc.IDTokenVerifier, error) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.verifier == nil && time.Since(v.discoveredAt) > discoveryRetryInterval {
-		var provider *oidc.Provider
-		ctx := oidc.ClientContext(context.Background(), &http.Client{Timeout: providerTimeout})
-		if provider, v.discoveryErr = oidc.NewProvider(ctx, v.file.oidc.issuer); v.discoveryErr == nil {
-			v.verifier = provider.Verifier(&oidc.Config{ClientID: v.file.oidc.audience})
-		}
-		v.discoveredAt = time.Now()
-	}
-	return v.verifier, v.discoveryErr
+	return &oidcVerifier{file: file, owner: owner, callers: callers, provider: startProviderKeys(owner.revoked, file.oidc)}
 }
 
 // verifyToken checks the signature, the issuer, the audience and the validity period of token, which has digest.
 func (v *oidcVerifier) verifyToken(ctx context.Context, token string, digest tokenDigest) (*caller, *problem) {
-	if cached, isCached := v.callers.Get(digest); isCached && time.Now().Before(cached.expiry) {
+	if cached, isCached := v.callers.Get(digest); isCached && time.Now().Before(cached.expiry) && cached.revoked.Err() == nil {
 		return cached, nil
 	}
-	verifier, err := v.discoverProvider()
-	if err != nil {
-		return nil, newProblem(codeUnavailable, "the discovery of the identity provider has failed: %.200v", err)
-	}
-	verified, err := verifier.Verify(ctx, token)
-	// The library has no type for this error.
-	if err != nil && strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys") {
-		return nil, newProblem(codeUnavailable, "the identity provider's keys are unavailable: %.200v", err)
-	}
-	found := *v.owner
-	if err == nil {
-		err = v.setUser(&found, verified)
+	found, err := v.verifyWithKnownKeys(ctx, token)
+	if errors.Is(err, errUnknownSigningKey) {
+		if err := v.provider.refreshKeys(); err != nil {
+			return nil, newProblem(codeUnavailable, "%.250v", err)
+		}
+		found, err = v.verifyWithKnownKeys(ctx, token)
 	}
 	if err != nil {
 		return nil, newProblem(codeUnauthenticated, "the JWT is invalid: %.200v", err)
 	}
-	v.callers.Add(digest, &found)
-	return &found, nil
+	v.callers.Add(digest, found)
+	return found, nil
+}
+
+func (v *oidcVerifier) verifyWithKnownKeys(ctx context.Context, token string) (*caller, error) {
+	for _, key := range *v.provider.keys.Load() {
+		verified, err := key.verifier.Verify(ctx, token)
+		switch {
+		case err == nil:
+			found := *v.owner
+			found.revoked = key.revoked
+			return &found, v.setUser(&found, verified)
+		// The library has no type for this error.
+		case !strings.HasPrefix(err.Error(), "failed to verify signature"):
+			return nil, err
+		}
+	}
+	return nil, errUnknownSigningKey
 }
 
 func (v *oidcVerifier) setUser(c *caller, token *oidc.IDToken) (err error) {
@@ -86,7 +77,10 @@ func (v *oidcVerifier) setUser(c *caller, token *oidc.IDToken) (err error) {
 		return err
 	}
 	name, _ := findClaim(claims, v.file.oidc.nameClaim).(string)
+	notBefore, _ := strconv.ParseFloat(fmt.Sprint(claims["nbf"]), 64) // An absent claim is zero.
 	switch {
+	case notBefore > float64(time.Now().Add(maxClockSkew).Unix()):
+		return errors.New("the time in its claim nbf has not come")
 	case name == "":
 		return fmt.Errorf("it has no string in the claim %q", v.file.oidc.nameClaim)
 	case v.file.oidc.nameClaim == "email" && fmt.Sprint(claims["email_verified"]) != "true":

@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// reloadCheckInterval is how often the gateway looks for changes of its files.
-const reloadCheckInterval = time.Second
+// reloadCheckInterval is how often the gateway looks for changes of its files. A change takes effect within a second.
+const reloadCheckInterval = 500 * time.Millisecond
 
 // reloader loads some settings again whenever one of their files changes.
 type reloader struct {
@@ -45,6 +45,7 @@ func (r *reloader) hasChangedFile() bool {
 }
 
 // watchFiles reloads what has changed, and everything at each of signals, until ctx ends.
+// It repeats a failed reload, whose cause may be outside the watched files.
 func (g *gateway) watchFiles(ctx context.Context, signals <-chan os.Signal, logger *log.Logger) {
 	for ticks := time.Tick(reloadCheckInterval); ; {
 		isForced := false
@@ -56,13 +57,14 @@ func (g *gateway) watchFiles(ctx context.Context, signals <-chan os.Signal, logg
 			isForced = true
 		}
 		for _, r := range g.reloaders {
-			if !isForced && !r.hasChangedFile() {
+			isRequested := isForced || r.hasChangedFile()
+			if !isRequested && !r.hasFailed.Load() {
 				continue
 			}
-			if err := r.reload(); err != nil {
-				logger.Printf("keeping the earlier %s: %v", r.subject, err)
-			} else {
+			if err := r.reload(); err == nil {
 				logger.Print("reloaded the ", r.subject)
+			} else if isRequested {
+				logger.Printf("keeping the earlier %s: %v", r.subject, err)
 			}
 		}
 	}

@@ -117,6 +117,11 @@ func (g *gateway) dispatchMethod(candidates []route, writer http.ResponseWriter,
 		g.metrics.runningRequests.Dec()
 		g.metrics.requestSeconds.WithLabelValues(request.Method, candidates[index].path).Observe(time.Since(e.startedAt).Seconds())
 	}()
+	go func(ctx context.Context, authorization string) {
+		if denial := g.watchAccess(ctx, e.caller, authorization); denial != nil {
+			e.cancel(denial)
+		}
+	}(e.ctx, request.Header.Get("Authorization"))
 	if err := e.runRoute(&candidates[index]); err != nil {
 		failure := convertError(err)
 		if !isReadRequest(request) && failure.Outcome == nil {

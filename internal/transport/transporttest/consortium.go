@@ -88,7 +88,13 @@ func (c *Consortium) BuildNodeConfig(t testing.TB, id ledger.NodeID) *wire.NodeC
 // BuildClientProfile returns the profile of a new client of company.
 func (c *Consortium) BuildClientProfile(t testing.TB, company ledger.CompanyID) *wire.ClientProfile {
 	t.Helper()
-	profile, err := c.GetMember(company).BuildClientProfile(c.environment, provision.ClientSpec{Name: "test"}, c.GetAddress)
+	return c.BuildProfileOfClient(t, company, provision.ClientSpec{Name: "test"})
+}
+
+// BuildProfileOfClient is BuildClientProfile for the client that spec describes.
+func (c *Consortium) BuildProfileOfClient(t testing.TB, company ledger.CompanyID, spec provision.ClientSpec) *wire.ClientProfile {
+	t.Helper()
+	profile, err := c.GetMember(company).BuildClientProfile(c.environment, spec, c.GetAddress)
 	RequireNoError(t, err)
 	return profile
 }

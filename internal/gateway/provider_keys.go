@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+)
+
+const (
+	providerTimeout = 5 * time.Second
+	// fetchRetryInterval is how long a failed fetch answers for all requests.
+	fetchRetryInterval = time.Second
+	keyRefreshInterval = 10 * time.Second
+	// maxKeyAge is how long a fetch confirms its keys. With keyRefreshInterval and providerTimeout,
+	// it bounds the use of a withdrawn key to a minute, even if the provider cannot be reached.
+	maxKeyAge      = 45 * time.Second
+	maxKeySetBytes = 1 << 20
+)
+
+// providerKey is one signing key of an identity provider.
+type providerKey struct {
+	verifier *oidc.IDTokenVerifier
+	// revoked ends when the key leaves its providerKeys.
+	revoked context.Context
+	revoke  context.CancelFunc
+}
+
+// providerKeys follows the keys that an OpenID Connect provider publishes. The library's own key set never expires.
+// The first fetch waits for the first JWT, so that the gateway starts during the provider's outage.
+type providerKeys struct {
+	ctx      context.Context
+	settings *oidcSettings
+	// keys is indexed by each key's JSON. The map is immutable.
+	keys atomic.Pointer[map[string]*providerKey]
+
+	mutex    sync.Mutex
+	metadata providerMetadata
+	// fetchCount counts the started fetches.
+	fetchCount            atomic.Uint64
+	confirmedAt, failedAt time.Time
+	fetchErr              error
+}
+
+type providerMetadata struct {
+	KeysURL    string   `json:"jwks_uri"`
+	Algorithms []string `json:"id_token_signing_alg_values_supported"`
+}
+
+// startProviderKeys refreshes the keys until ctx ends.
+func startProviderKeys(ctx context.Context, settings *oidcSettings) *providerKeys {
+	p := &providerKeys{ctx: ctx, settings: settings}
+	p.keys.Store(&map[string]*providerKey{})
+	go func() {
+		for ticks := time.Tick(keyRefreshInterval); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+			if len(*p.keys.Load()) > 0 {
+				_ = p.refreshKeys() // A request that finds no key reports the error.
+			}
+		}
+	}()
+	return p
+}
+
+// refreshKeys returns the result of a fetch that started after the call, or of one that has just failed.
+func (p *providerKeys) refreshKeys() error {
+	earlierCount := p.fetchCount.Load()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.fetchCount.Load() > earlierCount || time.Since(p.failedAt) < fetchRetryInterval {
+		return p.fetchErr
+	}
+	p.fetchCount.Add(1)
+	startedAt := time.Now()
+	var published []crypto.PublicKey
+	if published, p.fetchErr = p.fetchKeys(); p.fetchErr == nil {
+		p.confirmedAt = startedAt
+	} else if p.failedAt = time.Now(); time.Since(p.confirmedAt) < maxKeyAge {
+		return p.fetchErr
+	}
+	p.replaceKeys(published)
+	return p.fetchErr
+}
+
+func (p *providerKeys) fetchKeys() (keys []crypto.PublicKey, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), providerTimeout)
+	defer cancel()
+	if p.metadata.KeysURL == "" {
+		provider, err := oidc.NewProvider(ctx, p.settings.issuer)
+		if err == nil {
+			err = provider.Claims(&p.metadata)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the discovery of the identity provider has failed: %w", err)
+		}
+	}
+	var keySet struct{ Keys []json.RawMessage }
+	if err := fetchJSON(ctx, p.metadata.KeysURL, &keySet); err != nil {
+		return nil, fmt.Errorf("the identity provider's keys are unavailable: %w", err)
+	}
+	for _, encoded := range keySet.Keys {
+		// RFC 7517 says to ignore a key of an unknown type.
+		if key := new(jose.JSONWebKey); key.UnmarshalJSON(encoded) == nil && key.IsPublic() && key.Use != "enc" {
+			keys = append(keys, key.Key)
+		}
+	}
+	return keys, nil
+}
+
+func fetchJSON(ctx context.Context, url string, target any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Cache-Control", "no-cache")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("the status is %s", response.Status)
+	}
+	return json.NewDecoder(io.LimitReader(response.Body, maxKeySetBytes)).Decode(target)
+}
+
+// replaceKeys keeps each providerKey that is still published, so that its callers' streams continue.
+func (p *providerKeys) replaceKeys(published []crypto.PublicKey) {
+	previous, next := *p.keys.Load(), map[string]*providerKey{}
+	config := &oidc.Config{ClientID: p.settings.audience, SupportedSigningAlgs: p.metadata.Algorithms}
+	for _, publicKey := range published {
+		encoded, _ := jose.JSONWebKey{Key: publicKey}.MarshalJSON() // The library encodes every key that it has decoded.
+		key := cmp.Or(next[string(encoded)], previous[string(encoded)])
+		if key == nil {
+			key = &providerKey{verifier: oidc.NewVerifier(p.settings.issuer, &oidc.StaticKeySet{PublicKeys: []crypto.PublicKey{publicKey}}, config)}
+			key.revoked, key.revoke = context.WithCancel(p.ctx)
+		}
+		next[string(encoded)] = key
+	}
+	p.keys.Store(&next)
+	for encoded, key := range previous {
+		if next[encoded] == nil {
+			key.revoke()
+		}
+	}
+}
