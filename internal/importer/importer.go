@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -54,6 +53,8 @@ type Files struct {
 	ReadBytes atomic.Int64
 	// skipReports maps the path of each CSV file that has been read to its *skipReport.
 	skipReports sync.Map
+	// keyLogs maps the path of each pipe that has been read to its *keyLog.
+	keyLogs sync.Map
 }
 
 // DescribeSkippedRows returns one line for each file that had empty rows, titles or other skipped rows. Reading must have ended.
@@ -69,28 +70,8 @@ func (f *Files) DescribeSkippedRows() (lines []string) {
 // GetSource returns the files' records. The files are read concurrently.
 func (f *Files) GetSource() genesis.Source {
 	return genesis.Source{PartCount: len(f.Paths), ReadPart: func(part int, add func(key, value []byte) error) error {
-		return f.readFile(f.Paths[part], func(_ int, key, value []byte) error { return add(key, value) })
+		return f.readRecords(f.Paths[part], add)
 	}}
-}
-
-// LocateDuplicate returns an error that names the first two rows with duplicateKey.
-func (f *Files) LocateDuplicate(duplicateKey []byte) error {
-	var first string
-	for _, path := range f.Paths {
-		err := f.readFile(path, func(line int, key, _ []byte) error {
-			if !bytes.Equal(key, duplicateKey) {
-				return nil
-			} else if first != "" {
-				return fmt.Errorf("it has the same key as %s; remove one, or add a --key column", first)
-			}
-			first = fmt.Sprintf("line %d of %s", line, path)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return errors.New("two rows have the same key")
 }
 
 func (f *Files) isJSONLines(path string) bool {

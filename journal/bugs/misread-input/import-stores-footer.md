@@ -1,0 +1,16 @@
+# The import stored a footer as a record
+
+**Found by** a model-run test of the import.
+
+**How it showed.** Below the keys `L-7`, `L-8` and `L-9`, the line `Approved by,Ann` became a fourth record.
+
+**Cause.** [The rules by shape](../../import-row-shape.md) looked only at the number of cells and at sums.
+
+**Fix.** A last row whose key has no digit is ambiguous if the keys of all rows above it have one, and there are at least two of those.
+
+**Limit.** `Approved by,Ann` below `New York,Bob` differs from a record only in the meaning of its words. Two files with the same bytes can then mean different things,
+so the only rule that never imports it asks about every file. `TestFooterWithShapeOfRecordsIsRecord` has that boundary.
+
+**Cost.** A table whose only keys without a digit are its last ones needs `--record-lines`.
+
+**Test.** `TestLastKeyWithoutDigitBelowNumberedKeysIsAmbiguous`.
