@@ -38,11 +38,9 @@ func (q *QueryCommand) RunMirror(ctx context.Context, location, prefix, from str
 			fmt.Fprintf(q.stderr, "following %s after position %d\n", q.query.Collection, position)
 		})
 		switch {
-		case q.query.At != nil:
-			return err
-		case ctx.Err() != nil:
+		case ctx.Err() != nil && q.query.At == nil:
 			return nil
-		case !errors.Is(err, context.DeadlineExceeded):
+		case ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded):
 			return err
 		}
 		fmt.Fprintln(q.stderr, "waiting for the ledger:", err)

@@ -2,9 +2,11 @@ package mirror
 
 import (
 	"context"
+	"crypto/sha256"
 	"database/sql"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -17,8 +19,11 @@ import (
 // timeLayout has a fixed length, so that SQLite's text sorts by time.
 const timeLayout = "2006-01-02T15:04:05.000000Z"
 
-// purgedVersions ends a subquery of the versions that rows of a collection, a key and a position purge.
-const purgedVersions = " FROM (VALUES %s) AS purged CROSS JOIN cordon_history WHERE collection = column1 AND key = column2 AND position <= CAST(column3 AS BIGINT))"
+// buildPurgeCondition matches columns with those rows of table that rows of a collection, a key and a position purge.
+func buildPurgeCondition(columns, table string) string {
+	return "(" + columns + ") IN (SELECT " + columns + " FROM (VALUES %s) AS purged CROSS JOIN " + table +
+		" WHERE collection = column1 AND key = column2 AND position <= CAST(column3 AS BIGINT))"
+}
 
 var errProgressChanged = errors.New("another mirror is writing this collection to the database, or its row of cordon_progress was changed")
 
@@ -31,16 +36,16 @@ type progress struct {
 
 // batch is the content of one SQL transaction. Its lists hold the columns of each row in turn.
 type batch struct {
-	collection                    string
-	records                       map[string]client.Value
-	history, transactions, events []any
+	collection, prefix                       string
+	records                                  map[string]client.Value
+	history, transactions, events, eventKeys []any
 	// purges has the position through which each key is purged.
 	purges    map[string]uint64
 	byteCount int
 }
 
-func newBatch(collection string) *batch {
-	return &batch{collection: collection, records: map[string]client.Value{}, purges: map[string]uint64{}}
+func newBatch(source Source) *batch {
+	return &batch{collection: source.Query.Collection, prefix: source.Prefix, records: map[string]client.Value{}, purges: map[string]uint64{}}
 }
 
 func isText(data string) bool { return utf8.ValidString(data) && !strings.Contains(data, "\x00") }
@@ -68,41 +73,73 @@ func (b *batch) addRecord(record client.Record) {
 	key := encodeName(record.Key)
 	b.records[key], b.history = record.Value, b.appendVersion(b.history, key, record.Value)
 	b.byteCount += rowChargeBytes + len(key) + len(record.Data)
-	if record.IsPurged {
-		b.purges[key] = record.Position
-	}
 }
 
+// encodeEventKey hides a key outside the prefix behind its digest, which no result of encodeName equals.
+func (b *batch) encodeEventKey(key string) string {
+	if strings.HasPrefix(key, b.prefix) {
+		return encodeName(key)
+	}
+	return fmt.Sprintf(`\x:%x`, sha256.Sum256([]byte(key)))
+}
+
+// addChange takes a change with all of its writes, since a purge outside the prefix can erase events that the tables have.
 func (b *batch) addChange(change client.Change) {
-	position, author := int64(change.ID.Position), change.Author
-	if len(change.Writes)+len(change.Events) > 0 {
-		b.transactions = append(b.transactions, b.collection, position, change.Time.Format(timeLayout), author.Company, encodeName(author.Client), encodeName(author.Roles))
-	}
+	position, author, isSelected := int64(change.ID.Position), change.Author, b.prefix == "" && len(change.Events) > 0
+	b.byteCount += rowChargeBytes
 	for _, record := range change.Writes {
-		b.addRecord(record)
+		if record.IsPurged {
+			b.purges[b.encodeEventKey(record.Key)] = record.Position
+			b.byteCount += rowChargeBytes
+		}
+		if strings.HasPrefix(record.Key, b.prefix) {
+			b.addRecord(record)
+			isSelected = true
+		}
 	}
+	if !isSelected {
+		return
+	}
+	b.transactions = append(b.transactions, b.collection, position, change.Time.Format(timeLayout), author.Company, encodeName(author.Client), encodeName(author.Roles))
 	for index, event := range change.Events {
 		b.events = append(b.events, b.collection, position, int64(index), event.Contract, encodeName(event.Name), string(event.Data))
 		b.byteCount += rowChargeBytes + len(event.Data)
+	}
+	for index := 0; len(change.Events) > 0 && index < len(change.Writes); index++ {
+		b.eventKeys = append(b.eventKeys, b.collection, b.encodeEventKey(change.Writes[index].Key), position)
+		b.byteCount += rowChargeBytes
 	}
 }
 
 // commitBatch applies b, and replaces the collection's progress, which must be previous.
 func (d *Database) commitBatch(ctx context.Context, b *batch, previous, next progress) error {
-	transaction, err := d.connections.BeginTx(ctx, nil)
+	statements, err := d.prepareBatch(ctx, b)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = transaction.Rollback() }() // It fails after Commit.
-	result, err := transaction.ExecContext(ctx,
-		"UPDATE cordon_progress SET position = $1, snapshot_cursor = $2 WHERE collection = $3 AND position = $4 AND snapshot_cursor IS NOT DISTINCT FROM $5",
-		next.position, next.snapshotCursor, b.collection, previous.position, previous.snapshotCursor)
-	if err != nil {
+	return d.runTransaction(ctx, func(transaction *sql.Tx) error {
+		result, err := transaction.ExecContext(ctx,
+			"UPDATE cordon_progress SET position = $1, snapshot_cursor = $2 WHERE collection = $3 AND position = $4 AND snapshot_cursor IS NOT DISTINCT FROM $5",
+			next.position, next.snapshotCursor, b.collection, previous.position, previous.snapshotCursor)
+		if err != nil {
+			return err
+		}
+		if rowCount, err := result.RowsAffected(); rowCount != 1 {
+			return errors.Join(errProgressChanged, err)
+		}
+		for _, statement := range statements {
+			if _, err := transaction.StmtContext(ctx, statement.Stmt).ExecContext(ctx, statement.arguments...); err != nil {
+				return err
+			}
+		}
+		if len(b.purges) > 0 && d.eraser != nil {
+			_, err = transaction.ExecContext(ctx, requestErasure)
+		}
 		return err
-	}
-	if rowCount, err := result.RowsAffected(); rowCount != 1 {
-		return errors.Join(errProgressChanged, err)
-	}
+	})
+}
+
+func (d *Database) prepareBatch(ctx context.Context, b *batch) (statements []boundStatement, _ error) {
 	var written, deleted, purged []any
 	for key, position := range b.purges {
 		// PostgreSQL takes a parameter in VALUES for text.
@@ -126,18 +163,16 @@ func (d *Database) commitBatch(ctx context.Context, b *batch, previous, next pro
 		{"INSERT INTO cordon_history VALUES %s", 5, b.history},
 		{"INSERT INTO cordon_transactions VALUES %s", 6, b.transactions},
 		{"INSERT INTO cordon_events VALUES %s", 6, b.events},
-		{"DELETE FROM cordon_events WHERE (collection, position) IN (SELECT collection, position" + purgedVersions, 3, purged},
-		{"UPDATE cordon_history SET value = NULL, binary_value = NULL WHERE (collection, key, position) IN (SELECT collection, key, position" + purgedVersions, 3, purged},
+		{"INSERT INTO cordon_event_keys VALUES %s ON CONFLICT DO NOTHING", 3, b.eventKeys},
+		{"DELETE FROM cordon_events WHERE " + buildPurgeCondition("collection, position", "cordon_event_keys"), 3, purged},
+		{"DELETE FROM cordon_event_keys WHERE " + buildPurgeCondition("collection, key, position", "cordon_event_keys"), 3, purged},
+		{"UPDATE cordon_history SET value = NULL, binary_value = NULL WHERE " + buildPurgeCondition("collection, key, position", "cordon_history"), 3, purged},
 	} {
-		if err := d.executeForRows(ctx, transaction, statement.template, statement.columnCount, statement.arguments); err != nil {
-			return err
+		bound, err := d.prepareForRows(ctx, statement.template, statement.columnCount, statement.arguments)
+		if err != nil {
+			return nil, err
 		}
+		statements = append(statements, bound...)
 	}
-	if err := transaction.Commit(); err != nil {
-		return err
-	}
-	if len(purged) > 0 || !d.isLogClean {
-		return d.truncateLog(ctx)
-	}
-	return nil
+	return statements, nil
 }

@@ -11,11 +11,13 @@ import (
 	"slices"
 	"strings"
 
-	_ "github.com/jackc/pgx/v5/stdlib" // The driver pgx.
-	_ "modernc.org/sqlite"             // The driver sqlite.
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
+	_ "modernc.org/sqlite" // The driver sqlite.
 )
 
-// The tables that only grow have no foreign keys, so that their owner can delete old rows.
+// The tables that only grow have no foreign keys, so that their owner can delete old rows. cordon_event_keys has the keys that
+// each transaction with events wrote, by which a purge finds those events.
 const schema = `
 CREATE TABLE IF NOT EXISTS cordon_progress (collection TEXT PRIMARY KEY, source TEXT NOT NULL, position BIGINT NOT NULL, snapshot_cursor TEXT);
 CREATE TABLE IF NOT EXISTS cordon_records (collection TEXT NOT NULL, key TEXT NOT NULL, position BIGINT NOT NULL, value TEXT, binary_value BYTEA,
@@ -25,20 +27,25 @@ CREATE TABLE IF NOT EXISTS cordon_history (collection TEXT NOT NULL, key TEXT NO
 CREATE TABLE IF NOT EXISTS cordon_transactions (collection TEXT NOT NULL, position BIGINT NOT NULL, time TIMESTAMPTZ NOT NULL,
 	company TEXT NOT NULL, client TEXT NOT NULL, roles TEXT NOT NULL, PRIMARY KEY (collection, position));
 CREATE TABLE IF NOT EXISTS cordon_events (collection TEXT NOT NULL, position BIGINT NOT NULL, event_index INTEGER NOT NULL,
-	contract TEXT NOT NULL, name TEXT NOT NULL, data JSON NOT NULL, PRIMARY KEY (collection, position, event_index))`
+	contract TEXT NOT NULL, name TEXT NOT NULL, data JSON NOT NULL, PRIMARY KEY (collection, position, event_index));
+CREATE TABLE IF NOT EXISTS cordon_event_keys (collection TEXT NOT NULL, key TEXT NOT NULL, position BIGINT NOT NULL, PRIMARY KEY (collection, key, position));
+INSERT INTO cordon_event_keys SELECT collection, key, position FROM (SELECT collection, key, position FROM cordon_history UNION ALL
+	SELECT collection, key, position FROM cordon_records) AS versions
+	WHERE (collection, position) IN (SELECT collection, position FROM cordon_events) ON CONFLICT DO NOTHING`
+
+// selectFromEachTable fails unless schema has been applied. The tables of v0.3.0 lack cordon_event_keys.
+const selectFromEachTable = "SELECT 1 FROM cordon_progress, cordon_records, cordon_history, cordon_transactions, cordon_events, cordon_event_keys LIMIT 0"
 
 // maxStatementRows keeps a statement far below either system's limit of parameters.
 const maxStatementRows = 256
 
 // Database is an open SQLite or PostgreSQL database with the mirror's tables. One goroutine uses it at a time.
 type Database struct {
+	// connections has one connection. A second could wait for a lock behind a statement that waits for the first.
 	connections *sql.DB
-	// checkpointer is nil for PostgreSQL. It waits only briefly for readers, so that a long report cannot stall the mirror.
-	checkpointer *sql.DB
-	isPostgreSQL bool
-	statements   map[statementKey]*sql.Stmt
-	// isLogClean is false while SQLite's files may hold a purged value, as they may after a kill.
-	isLogClean bool
+	// eraser is nil for PostgreSQL.
+	eraser     *sqliteEraser
+	statements map[statementKey]*sql.Stmt
 }
 
 type statementKey struct {
@@ -49,26 +56,54 @@ type statementKey struct {
 // OpenDatabase takes a postgres:// URL or the path of an SQLite file, and creates what is absent.
 func OpenDatabase(ctx context.Context, location string) (d *Database, err error) {
 	d = &Database{statements: map[statementKey]*sql.Stmt{}}
-	// SQLite would convert a JSON number in a column of an unknown type.
-	definitions := strings.NewReplacer("BYTEA", "BLOB", "TIMESTAMPTZ", "TEXT", "JSON", "TEXT").Replace(schema)
+	var definitions string
 	switch scheme, _, isURL := strings.Cut(location, "://"); {
 	case scheme == "postgres" && isURL, scheme == "postgresql" && isURL:
 		// Keys sort as in the ledger. The lock, which lasts for these statements, lets two mirrors start at once.
 		definitions = "SELECT pg_advisory_xact_lock(hashtext('cordon_progress'));" + strings.ReplaceAll(schema, "TEXT NOT NULL", `TEXT COLLATE "C" NOT NULL`)
-		d.connections, err = sql.Open("pgx", location)
-		d.isPostgreSQL = true
+		err = d.openPostgreSQL(ctx, location)
 	case isURL:
 		err = fmt.Errorf("the scheme %.16q is unknown, expected a postgres:// URL or the path of an SQLite file", scheme)
 	default:
+		// SQLite would convert a JSON number in a column of an unknown type. The purges of v0.3.0 may have left values behind.
+		definitions = strings.NewReplacer("BYTEA", "BLOB", "TIMESTAMPTZ", "TEXT", "JSON", "TEXT").Replace(schema) + ";" +
+			erasureSchema + ";" + requestErasure + " WHERE EXISTS (SELECT 1 FROM cordon_progress)"
 		err = d.openSQLite(location)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if _, err := d.connections.ExecContext(ctx, definitions); err != nil {
+	d.connections.SetMaxOpenConns(1)
+	if _, err := d.connections.ExecContext(ctx, selectFromEachTable); err == nil {
+		return d, nil
+	}
+	err = d.runTransaction(ctx, func(transaction *sql.Tx) error {
+		_, err := transaction.ExecContext(ctx, definitions)
+		return err
+	})
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create the tables: %w", err), d.Close())
 	}
 	return d, nil
+}
+
+func (d *Database) openPostgreSQL(ctx context.Context, location string) error {
+	config, err := pgx.ParseConfig(location)
+	if err != nil {
+		return err
+	}
+	// The driver sends UTF-8, but leaves the session in the encoding that the server chooses.
+	config.RuntimeParams["client_encoding"] = "UTF8"
+	d.connections = stdlib.OpenDB(*config)
+	var encoding string
+	// SQL_ASCII stores the bytes unchanged.
+	if err = d.connections.QueryRowContext(ctx, "SHOW server_encoding").Scan(&encoding); err == nil && encoding != "UTF8" && encoding != "SQL_ASCII" {
+		err = fmt.Errorf("its encoding is %s, which cannot store all text; use one made by CREATE DATABASE name TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C'", encoding)
+	}
+	if err != nil {
+		return errors.Join(err, d.Close())
+	}
+	return nil
 }
 
 func (d *Database) openSQLite(path string) error {
@@ -82,35 +117,43 @@ func (d *Database) openSQLite(path string) error {
 		return fmt.Errorf("open %s: %w", file.Name(), err)
 	}
 	// A power loss can then undo the last SQL transactions, with their progress.
-	const settings = "_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)&_pragma=synchronous(NORMAL)&_pragma=cache_size(-65536)" +
-		"&_pragma=secure_delete(ON)&_txlock=immediate"
+	const settings = "_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)&_pragma=synchronous(NORMAL)&_pragma=cache_size(-65536)&_txlock=immediate"
 	if d.connections, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: settings}).String()); err == nil {
-		d.checkpointer, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: "_pragma=busy_timeout(100)"}).String())
+		d.eraser = &sqliteEraser{connections: d.connections}
+		d.eraser.checkpointer, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: "_pragma=busy_timeout(100)"}).String())
 	}
-	return err
-}
-
-// truncateLog removes purged values from SQLite's files. If a long read prevents that, the next batch tries again.
-func (d *Database) truncateLog(ctx context.Context) error {
-	if d.checkpointer == nil {
-		return nil
-	}
-	var isBusy bool
-	err := d.checkpointer.QueryRowContext(ctx, "PRAGMA wal_checkpoint(TRUNCATE)").Scan(&isBusy, new(int), new(int))
-	d.isLogClean = err == nil && !isBusy
 	return err
 }
 
 // Close closes the connections.
 func (d *Database) Close() (err error) {
-	if d.checkpointer != nil {
-		err = d.checkpointer.Close()
+	if d.eraser != nil {
+		err = d.eraser.checkpointer.Close()
 	}
 	return errors.Join(err, d.connections.Close())
 }
 
-// executeForRows executes template, whose %s stands for a list of rows, with arguments that have columnCount for each row.
-func (d *Database) executeForRows(ctx context.Context, transaction *sql.Tx, template string, columnCount int, arguments []any) error {
+func (d *Database) runTransaction(ctx context.Context, run func(*sql.Tx) error) error {
+	transaction, err := d.connections.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = transaction.Rollback() }() // It fails after Commit.
+	if err := run(transaction); err != nil {
+		return err
+	}
+	return transaction.Commit()
+}
+
+// boundStatement is a prepared statement with its arguments.
+type boundStatement struct {
+	*sql.Stmt
+	arguments []any
+}
+
+// prepareForRows prepares template, whose %s stands for a list of rows, for arguments that have columnCount for each row.
+// It needs the connection, so no SQL transaction may be open.
+func (d *Database) prepareForRows(ctx context.Context, template string, columnCount int, arguments []any) (bound []boundStatement, _ error) {
 	// Powers of two bound the number of prepared statements.
 	for rowCount := maxStatementRows; len(arguments) > 0; {
 		if rowCount*columnCount > len(arguments) {
@@ -118,22 +161,19 @@ func (d *Database) executeForRows(ctx context.Context, transaction *sql.Tx, temp
 			continue
 		}
 		statement, err := d.prepareStatement(ctx, statementKey{template, rowCount}, columnCount)
-		if err == nil {
-			_, err = transaction.StmtContext(ctx, statement).ExecContext(ctx, arguments[:rowCount*columnCount]...)
-		}
 		if err != nil {
-			return err
+			return nil, err
 		}
-		arguments = arguments[rowCount*columnCount:]
+		bound, arguments = append(bound, boundStatement{statement, arguments[:rowCount*columnCount]}), arguments[rowCount*columnCount:]
 	}
-	return nil
+	return bound, nil
 }
 
 func (d *Database) prepareStatement(ctx context.Context, key statementKey, columnCount int) (_ *sql.Stmt, err error) {
 	if d.statements[key] == nil {
 		var rows []string
 		placeholders := slices.Repeat([]string{"?"}, key.rowCount*columnCount)
-		for index := 0; d.isPostgreSQL && index < len(placeholders); index++ {
+		for index := 0; d.eraser == nil && index < len(placeholders); index++ {
 			placeholders[index] = fmt.Sprint("$", index+1)
 		}
 		for row := range slices.Chunk(placeholders, columnCount) {

@@ -41,7 +41,7 @@ type Source struct {
 func (d *Database) Run(ctx context.Context, source Source, onFollowing func(position uint64)) error {
 	err := d.copyAndFollow(ctx, source, onFollowing)
 	if errors.Is(err, client.ErrHistoryPruned) || errors.Is(err, client.ErrPositionLost) {
-		return fmt.Errorf("%w; the mirror cannot continue from there, and may have missed purges, so delete the collection's rows from its five tables", err)
+		return fmt.Errorf("%w; the mirror cannot continue from there, and may have missed purges, so delete the collection's rows from its tables", err)
 	}
 	return err
 }
@@ -80,12 +80,29 @@ func (d *Database) loadProgress(ctx context.Context, source Source) (current pro
 		query.Limit = 1
 		page, err := source.Ledger.GetScanPage(ctx, query, source.Prefix)
 		if err == nil {
-			_, err = d.connections.ExecContext(ctx, "INSERT INTO cordon_progress VALUES ($1, $2, $3, '') ON CONFLICT DO NOTHING", query.Collection, identity, page.Position)
+			err = d.runTransaction(ctx, func(transaction *sql.Tx) error {
+				return d.startCollection(ctx, transaction, query.Collection, identity, page.Position)
+			})
 		}
 		if err != nil {
 			return current, err
 		}
 	}
+}
+
+// startCollection adds a row to cordon_progress, unless another mirror has. It also removes what an earlier mirror has left.
+func (d *Database) startCollection(ctx context.Context, transaction *sql.Tx, collection, identity string, position uint64) error {
+	result, err := transaction.ExecContext(ctx, "INSERT INTO cordon_progress VALUES ($1, $2, $3, '') ON CONFLICT DO NOTHING", collection, identity, position)
+	if err != nil {
+		return err
+	}
+	if rowCount, err := result.RowsAffected(); rowCount == 0 {
+		return err
+	}
+	if _, err = transaction.ExecContext(ctx, "DELETE FROM cordon_event_keys WHERE collection = $1", collection); err == nil && d.eraser != nil {
+		_, err = transaction.ExecContext(ctx, requestErasure)
+	}
+	return err
 }
 
 func (d *Database) copySnapshotPage(ctx context.Context, source Source, current progress) (progress, error) {
@@ -95,7 +112,7 @@ func (d *Database) copySnapshotPage(ctx context.Context, source Source, current 
 	if err != nil {
 		return current, err
 	}
-	b, next := newBatch(query.Collection), progress{current.position, sql.NullString{String: page.Cursor, Valid: page.Cursor != ""}}
+	b, next := newBatch(source), progress{current.position, sql.NullString{String: page.Cursor, Valid: page.Cursor != ""}}
 	for _, record := range page.Items {
 		b.addRecord(record)
 	}
@@ -103,9 +120,13 @@ func (d *Database) copySnapshotPage(ctx context.Context, source Source, current 
 }
 
 func (d *Database) followFeed(ctx context.Context, source Source, current progress) error {
+	feedPrefix, err := d.selectFeedPrefix(ctx, source)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	source.Query.ProgressInterval = progressInterval
-	changes, feed := make(chan client.Change, maxQueuedChanges), source.Ledger.Watch(ctx, source.Query, source.Prefix, current.position)
+	changes, feed := make(chan client.Change, maxQueuedChanges), source.Ledger.Watch(ctx, source.Query, feedPrefix, current.position)
 	group.Go(func() error {
 		for change, err := range feed {
 			if err != nil {
@@ -121,10 +142,16 @@ func (d *Database) followFeed(ctx context.Context, source Source, current progre
 		return nil
 	})
 	group.Go(func() error {
-		for isComplete := false; !isComplete; {
-			b, next := newBatch(source.Query.Collection), progress{}
-			if next.position, isComplete = b.collectChanges(ctx, changes); isComplete {
+		for isComplete := false; ; {
+			erasureDue, err := d.eraser.erasePurgedValues(ctx, !isComplete)
+			if err != nil || isComplete {
+				return err
+			}
+			b, next := newBatch(source), progress{}
+			if next.position, isComplete = b.collectChanges(ctx, changes, erasureDue); isComplete {
 				next.position = *source.Query.At
+			} else if b.byteCount == 0 && ctx.Err() == nil {
+				continue
 			}
 			// After the end of ctx, this fails before it writes anything.
 			if err := d.commitBatch(ctx, b, current, next); err != nil {
@@ -132,13 +159,31 @@ func (d *Database) followFeed(ctx context.Context, source Source, current progre
 			}
 			current = next
 		}
-		return nil
 	})
 	return group.Wait()
 }
 
+// selectFeedPrefix returns the empty prefix, whose feed has every purge. A client that may not read it gets no events either.
+func (d *Database) selectFeedPrefix(ctx context.Context, source Source) (string, error) {
+	if source.Prefix == "" {
+		return "", nil
+	}
+	probe := source.Query
+	probe.At, probe.Limit = nil, 1
+	_, err := source.Ledger.GetScanPage(ctx, probe, "")
+	if failure, _ := errors.AsType[*client.QueryError](err); failure == nil || failure.Reason != client.ReasonUnauthorized || errors.Is(err, context.DeadlineExceeded) {
+		return "", err
+	}
+	var hasEvents bool
+	if err = d.connections.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM cordon_events WHERE collection = $1)", probe.Collection).Scan(&hasEvents); hasEvents {
+		err = errors.New("this profile cannot see all purges that erase the stored events; use one that reads every key, or delete the collection's rows from cordon_events")
+	}
+	return source.Prefix, err
+}
+
 // collectChanges waits for a change, and adds it and those that follow at once. It returns the last one's position.
-func (b *batch) collectChanges(ctx context.Context, changes <-chan client.Change) (position uint64, isClosed bool) {
+// The wait also ends at deadline, which may be nil.
+func (b *batch) collectChanges(ctx context.Context, changes <-chan client.Change, deadline <-chan time.Time) (position uint64, isClosed bool) {
 	pause := time.NewTimer(batchDelay)
 	for pause.Stop(); b.byteCount < maxBatchBytes; pause.Reset(batchDelay) {
 		select {
@@ -149,6 +194,8 @@ func (b *batch) collectChanges(ctx context.Context, changes <-chan client.Change
 			b.addChange(change)
 			position = change.ID.Position
 		case <-pause.C:
+			return position, false
+		case <-deadline:
 			return position, false
 		case <-ctx.Done():
 			return position, false

@@ -1,0 +1,15 @@
+# The mirror kept a purged record's events once old history was deleted
+
+**Found by** a model-run test of the connectors.
+
+**How it showed.** The database's owner deleted old rows of `cordon_history`, as the manual allows. A later purge left the record's events in place.
+
+**Cause.** A purge found its events only through `cordon_history`.
+
+**Fix.** `cordon_event_keys` has the keys that each transaction with events wrote. The first start fills it from the history and the records that exist.
+
+**Limit.** Events whose history was deleted under v0.3.0 have no keys there. The changelog says to delete them.
+
+**Cost.** One row for each write of a transaction with events.
+
+**Test.** `TestMirrorErasesEveryCopy`, with a deleted history and with the tables of v0.3.0.

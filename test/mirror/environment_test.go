@@ -1,0 +1,58 @@
+package mirror
+
+import (
+	"database/sql"
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/test/harness"
+)
+
+func TestMirrorInUnusualEnvironments(t *testing.T) {
+	s := startSource(t, 0)
+	position := s.submitOperations(t, s.ledger, client.Put("Zürich", []byte("Müller")))
+	startServer := func(t *testing.T, statements ...string) string {
+		location, database := startDatabase(t, "pgx")
+		for _, statement := range statements {
+			require.Value(database.Exec(statement))
+		}
+		return strings.TrimSuffix(location, "postgres") + "reports"
+	}
+	t.Run("LATIN1 database", func(t *testing.T) {
+		mirror := s.startMirror(t, startServer(t, "CREATE DATABASE reports TEMPLATE template0 ENCODING 'LATIN1'"), "--until", position)
+		if err := mirror.WaitForExit(); err == nil || !strings.Contains(mirror.GetStandardError(), "its encoding is LATIN1") {
+			t.Errorf("the mirror ended with %v: %s", err, mirror.GetStandardError())
+		}
+	})
+	t.Run("LATIN1 sessions", func(t *testing.T) {
+		location := startServer(t, "CREATE DATABASE reports", "ALTER DATABASE reports SET client_encoding = 'LATIN1'")
+		s.startMirror(t, location, "--until", position).WaitForSuccess()
+		database := require.Value(sql.Open("pgx", location+"?client_encoding=UTF8"))
+		defer database.Close()
+		if rows := readRows(t, database, "SELECT position, key, value, binary_value FROM cordon_records WHERE key = 'Zürich' AND value = 'Müller'"); len(rows) != 1 {
+			t.Errorf("%d rows have the exact text, expected 1", len(rows))
+		}
+	})
+	// A second connection can wait behind a VACUUM FULL that waits for the first. PostgreSQL does not detect that deadlock.
+	t.Run("one connection", func(t *testing.T) {
+		location := startServer(t, "CREATE ROLE limited LOGIN CONNECTION LIMIT 1", "CREATE DATABASE reports OWNER limited")
+		s.startMirror(t, strings.Replace(location, "mirror@", "limited@", 1), "--until", position).WaitForSuccess()
+	})
+	t.Run("outage", func(t *testing.T) {
+		s.PauseNodes(s.Nodes...)
+		mirror := harness.StartCommand(t, nil, "mirror", collection, filepath.Join(t.TempDir(), "mirror.db"),
+			"--profile", s.GetClientProfilePath(collection, 0), "--until", position, "--timeout", "2s")
+		harness.WaitUntil(t, func() error {
+			if !mirror.HasExited() && !strings.Contains(mirror.GetStandardError(), "waiting for the ledger") {
+				return errors.New("the mirror has not timed out")
+			}
+			return nil
+		})
+		s.ResumeNodes(s.Nodes...)
+		mirror.WaitForSuccess()
+	})
+}
