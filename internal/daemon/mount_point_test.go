@@ -56,7 +56,7 @@ func TestCorruptStoreStaysInsideDirectoryWithReadOnlyParent(t *testing.T) {
 	if os.Getuid() == 0 {
 		owner := strconv.Itoa(unprivilegedUserID)
 		if err := exec.CommandContext(t.Context(), "chown", "-R", owner, filepath.Dir(n.directory)).Run(); err != nil {
-			t.Skipf("user %s is unavailable: %v", owner, err)
+			require.SkipUnlessCI(t, "user %s is unavailable: %v", owner, err)
 		}
 	}
 	requireNoError(t, os.Chmod(parent, 0o500))

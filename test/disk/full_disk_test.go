@@ -51,7 +51,7 @@ func TestFullDiskStopsNodeWithoutLoss(t *testing.T) {
 
 func skipWithoutTmpfs(t *testing.T) {
 	if output, err := exec.Command("unshare", "-Urm", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {
-		t.Skipf("cannot mount a tmpfs in a user namespace: %v: %s", err, output)
+		require.SkipUnlessCI(t, "cannot mount a tmpfs in a user namespace: %v: %s", err, output)
 	}
 }
 

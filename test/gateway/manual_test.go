@@ -51,7 +51,7 @@ func (c *consortium) testManual(t *testing.T) {
 	script := strings.Join(blocks[:len(blocks)-1], "")
 	shell := c.buildShell(t, script)
 	if shell == nil {
-		t.Skip("the manual's commands need bash, curl and jq")
+		require.SkipUnlessCI(t, "the manual's commands need bash, curl and jq")
 	}
 	output, err := shell.CombinedOutput()
 	if err != nil {

@@ -117,7 +117,7 @@ http {
 func (c *consortium) testBehindNginx(t *testing.T) {
 	executable, err := exec.LookPath("nginx")
 	if err != nil {
-		t.Skip("nginx is not installed")
+		require.SkipUnlessCI(t, "nginx is not installed")
 	}
 	directory, listener := t.TempDir(), require.Value(net.Listen("tcp", "127.0.0.1:0"))
 	require.NoError(t, listener.Close())

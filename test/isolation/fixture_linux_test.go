@@ -45,7 +45,7 @@ func startRehearsal(t *testing.T) *rehearsal {
 	r := &rehearsal{Deployment: harness.Prepare(t, harness.NewWorkload(topology)), t: t}
 	err := r.StartIsolation(t.Context(), r.StartOptions)
 	if errors.Is(err, namespaces.ErrUnavailable) {
-		t.Skip(err)
+		require.SkipUnlessCI(t, "%v", err)
 	}
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.StopIsolation()) })

@@ -80,7 +80,7 @@ func TestCommandsWorkWithoutRootAndLeaveNothingBehind(t *testing.T) {
 	t.Cleanup(func() { _, _ = runCommandLine("dev down") })
 	output, err := runCommandLine("dev up --isolate")
 	if strings.Contains(output, namespaces.ErrUnavailable.Error()) {
-		t.Skip(output)
+		require.SkipUnlessCI(t, "%v", output)
 	}
 	require.NoError(t, err)
 	if actual := describeInterfaces(t); actual != hostInterfaces {

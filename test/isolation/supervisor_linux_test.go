@@ -32,7 +32,7 @@ func TestStoppedSupervisorHoldsNoPort(t *testing.T) {
 	for range 20 {
 		err := namespaces.StartSupervisor(t.Context(), options)
 		if errors.Is(err, namespaces.ErrUnavailable) {
-			t.Skip(err)
+			require.SkipUnlessCI(t, "%v", err)
 		}
 		require.NoError(t, err)
 		require.NoError(t, namespaces.StopSupervisor(t.Context(), options.SocketPath))

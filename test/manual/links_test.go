@@ -75,7 +75,7 @@ func TestRelativeLinksResolve(t *testing.T) {
 	// Only tracked files count, because a checkout may also hold caches and release archives.
 	output, err := exec.CommandContext(t.Context(), "git", "-C", repositoryPath, "ls-files", "*.md").Output()
 	if err != nil || len(output) == 0 {
-		t.Skipf("listing the Markdown files needs a git checkout: %v", err)
+		require.SkipUnlessCI(t, "listing the Markdown files needs a git checkout: %v", err)
 	}
 	for line := range strings.Lines(string(output)) {
 		pagePath := strings.TrimSpace(line)

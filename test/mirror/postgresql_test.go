@@ -39,7 +39,7 @@ func startDatabase(t testing.TB, driver string) (string, *sql.DB) {
 func startPostgreSQL(t testing.TB) (url string) {
 	server, err := exec.LookPath("postgres")
 	if err != nil {
-		t.Skip("postgres is not on the PATH")
+		require.SkipUnlessCI(t, "postgres is not on the PATH")
 	}
 	binaryDirectory, directory := filepath.Dir(require.Value(filepath.EvalSymlinks(server))), require.Value(os.MkdirTemp("/tmp", "cordon-postgresql"))
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })

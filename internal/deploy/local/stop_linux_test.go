@@ -15,7 +15,7 @@ func TestStopWaitsForExitAfterLockIsReleased(t *testing.T) {
 	require.NoError(t, command.Start())
 	defer func() { require.NoError(t, command.Wait()) }()
 	if err := command.Process.WithHandle(func(uintptr) {}); err != nil {
-		t.Skipf("the kernel has no pidfd: %v", err)
+		require.SkipUnlessCI(t, "the kernel has no pidfd: %v", err)
 	}
 	require.NoError(t, stopProcesses([]runningProcess{{process: command.Process, hasExited: func() bool { return true }}}, 0))
 	var info unix.Siginfo

@@ -12,7 +12,7 @@ import (
 func TestIncompleteFileHasNoName(t *testing.T) {
 	probe, err := createUnnamedFile(t.TempDir())
 	if err != nil {
-		t.Skipf("the file system lacks O_TMPFILE: %v", err)
+		require.SkipUnlessCI(t, "the file system lacks O_TMPFILE: %v", err)
 	}
 	require.NoError(t, probe.Close())
 	for _, writeFile := range []func(string, func(*os.File) error) error{CreateFileWith, ReplaceOpenFile} {
