@@ -124,7 +124,7 @@ func (c *checker) checkPrunedQuery(q *query) {
 		remaining := c.records.answerQuery(q, needed)
 		needed = append(remaining[min(len(q.Items), len(remaining)):], item{})[0].Position
 	}
-	if retained := c.findRetainedPosition(q.Collection, q.Credential.Company, q.End); needed >= retained {
+	if retained := c.findRetainedPosition(q.Collection, q.Credential.Company, q.End); needed >= retained || q.EarliestPosition > retained {
 		c.addViolation(promiseRetention, "%s needed position %d, and those from %d are retained", q, needed, retained)
 	}
 }

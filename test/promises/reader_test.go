@@ -86,6 +86,9 @@ func (r *recorder) recordQuery(first, continuing *session, q *query, limit int, 
 
 func (r *recorder) addQuery(q *query, err error) {
 	q.End, q.Failure, q.Items = r.getTime(), classifyFailure(err), slices.DeleteFunc(q.Items, isTransferItem)
+	if pruned, isPruned := errors.AsType[*client.PrunedError](err); isPruned {
+		q.EarliestPosition = pruned.EarliestPosition
+	}
 	for index, each := range q.Items {
 		q.Items[index].Dependencies = q.Credential.selectCheckedEntries(each.Dependencies)
 	}
@@ -245,20 +248,29 @@ func (f *follower) followFeed(ctx context.Context) {
 		if w.foreignCollection != "" {
 			q.Via = drawElement(f.Rand, "", w.foreignCollection)
 		}
-		if f.recorder.recordQuery(s, s, q, 0, time.Duration(f.Int64N(int64(maxFeedDuration)))); len(q.Positions) > 0 {
-			f.after = q.Positions[0]
-		}
+		f.readFeed(s, q, time.Duration(f.Int64N(int64(maxFeedDuration))))
 		sleepUntilCanceled(ctx, w.feedPause)
 	}
+}
+
+// readFeed runs q, and continues after its last change or, if the retention has passed that, after the earliest position.
+// checkPrunedQuery requires that the retention was due.
+func (f *follower) readFeed(s *session, q *query, timeout time.Duration) {
+	f.recorder.recordQuery(s, s, q, 0, timeout)
+	f.after = slices.Max(append([]uint64{f.after, q.EarliestPosition}, q.Positions...))
 }
 
 // finishFeed reads the feed up to the latest position, and returns the last query.
 func (f *follower) finishFeed() *query {
 	w := f.members[0]
 	q := &query{Kind: queryGet, Collection: w.flow.collection}
-	if f.recorder.recordQuery(w.primary, w.primary, q, 0, finalTimeout); q.Failure == "" {
-		q = &query{Kind: queryFeed, Collection: q.Collection, After: f.after, At: &q.Positions[0], IsStream: true}
-		f.recorder.recordQuery(w.primary, w.primary, q, 0, finalTimeout)
+	if f.recorder.recordQuery(w.primary, w.primary, q, 0, finalTimeout); q.Failure != "" {
+		return q
 	}
-	return q
+	for end := q.Positions[0]; ; {
+		q = &query{Kind: queryFeed, Collection: q.Collection, After: f.after, At: &end, IsStream: true}
+		if f.readFeed(w.primary, q, finalTimeout); q.EarliestPosition <= q.After {
+			return q
+		}
+	}
 }

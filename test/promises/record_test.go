@@ -279,6 +279,8 @@ type query struct {
 	Items     []item
 	// Failure is empty if the answer is complete.
 	Failure string
+	// EarliestPosition is the one that the SDK's history_pruned names, or zero.
+	EarliestPosition uint64
 }
 
 // The failures of a query that are no violation by themselves.
