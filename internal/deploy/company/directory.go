@@ -120,6 +120,8 @@ type collectionState struct {
 	DelegationSeed []byte `json:"delegation_seed,omitempty"`
 	// UnstartedGeneration is the company's key generation at the update that introduced the collection, until a state shows its start.
 	UnstartedGeneration *uint32 `json:"unstarted_generation,omitempty"`
+	// IssuedRetention is the log retention of the last update, or nil.
+	IssuedRetention *issuedRetention `json:"issued_retention,omitempty"`
 	// ReservedKeyEpoch is the highest key epoch in which executors may have a key that RecoverState has abandoned.
 	ReservedKeyEpoch uint32 `json:"reserved_key_epoch,omitempty"`
 }

@@ -2,12 +2,15 @@ package company
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -56,6 +59,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	}
 	// The revision bounds the number of earlier recoveries, each of which has skipped key epochs too.
 	recoveryCount := min(source.Revision/skippedRevisionCount+1, maxRecoveryCount)
+	backup, backupRevision := d.state.Collections, d.state.Revision
 	if err := d.adoptCollections(directory, source.Directory, uint32(recoveryCount)*skippedKeyEpochCount); err != nil {
 		return 0, err
 	}
@@ -68,6 +72,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	d.state.NodeStates, d.state.ShareSwitch, d.state.RefusedKeyCount = nil, nil, 0
 	d.state.LaterRevisions = nil
 	d.refuseKeys(directory.FindCompany(d.company.GetID()).GetRefusedKeyCount())
+	d.recordIssuedRetentions(1 + slices.MaxFunc(files, func(a, b configFile) int { return cmp.Compare(a.Revision, b.Revision) }).Revision)
 	if _, err := d.join(); err != nil {
 		return 0, err
 	}
@@ -75,11 +80,53 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 		return 0, err
 	}
 	d.state.BackupMessageSecret = backupMessageSecret
-	// The backup's imported records were issued, or were replaced before the collection was signed.
-	if err := d.removeIssuedRecords(); err != nil {
+	if err := d.keepUnissuedContent(backup, backupRevision+1); err != nil {
 		return 0, err
 	}
 	return source.Revision, d.saveState()
+}
+
+// keepUnissuedContent keeps the keys and imported records of backup that belong to the recovered collections, since the
+// lost updates may have reached only some executors. It stores the keys as the update with lostRevision would have.
+func (d *Directory) keepUnissuedContent(backup map[string]*collectionState, lostRevision uint64) error {
+	defer d.eraseCollectionSecrets()
+	for name, c := range d.state.Collections {
+		earlier := backup[name]
+		if !earlier.hasDescriptor(c.Agreement.Descriptor) {
+			// These records were replaced before the collection was signed.
+			if err := os.RemoveAll(d.getRecordsPath(name)); err != nil {
+				return err
+			}
+			continue
+		}
+		c.Agreement.Secret = earlier.Agreement.Secret
+		// An executor ignores a key that differs from its approval.
+		for _, rotated := range c.Agreement.RotatedSecrets {
+			rotated.Secret = keyring.FindSecret(earlier.Agreement.RotatedSecrets, rotated.Collection, rotated.KeyEpoch).GetSecret()
+		}
+	}
+	member, err := d.join()
+	if err != nil {
+		return err
+	}
+	for _, node := range member.Parameters.ListCompanyNodes(member.GetID()) {
+		if node.Role() != ledger.RoleExecutor {
+			continue
+		}
+		secrets, err := member.DealCollectionKeys(node)
+		if err == nil {
+			err = d.saveIssuedKeys(&wire.NodeConfig{Node: uint32(node), Revision: lostRevision, CollectionSecrets: secrets})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasDescriptor reports whether the company has signed descriptor for c, which may be nil.
+func (c *collectionState) hasDescriptor(descriptor *wire.SignedDescriptor) bool {
+	return c.isSigned() && bytes.Equal(c.Agreement.Descriptor.EncodedDescriptor, descriptor.EncodedDescriptor)
 }
 
 // knowsAllKeys reports whether issued has no further collection or key rotation, whose key the message key could decrypt.
@@ -152,7 +199,7 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 		agreement.Delegations, agreement.Restarts, agreement.LogRetention = recovered.Delegations, recovered.Restarts, recovered.LogRetention
 		adopted := &collectionState{Agreement: agreement, IsAccepted: true}
 		lastKeyEpoch := adopted.getLastKeyEpoch()
-		if c := earlier[descriptor.Name]; c.isSigned() && bytes.Equal(c.Agreement.Descriptor.EncodedDescriptor, signed.EncodedDescriptor) {
+		if c := earlier[descriptor.Name]; c.hasDescriptor(signed) {
 			adopted.Offer.GenesisRoots, lastKeyEpoch = c.Offer.GenesisRoots, max(lastKeyEpoch, c.getLastKeyEpoch())
 		}
 		adopted.ReservedKeyEpoch = lastKeyEpoch + keyEpochGap

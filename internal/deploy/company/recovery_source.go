@@ -45,6 +45,7 @@ func (d *Directory) selectRecoverySource(files []configFile) (*wire.NodeConfig, 
 		return nil, err
 	}
 	d.adoptExecutorManifest(source, selectRole(files, ledger.RoleExecutor))
+	d.adoptRefusedKey(source, files)
 	directory := source.Directory
 	for _, file := range files {
 		for _, point := range file.Directory.JoinPoints {
@@ -133,8 +134,11 @@ func selectLatestAgreedConfig(orderers []configFile, faultBound int) (*wire.Node
 func (d *Directory) selectAgreedSource(files []configFile) (*wire.NodeConfig, error) {
 	filters := selectRole(files, ledger.RoleFilter)
 	source, err := selectLatestAgreedConfig(selectRole(files, ledger.RoleOrderer), d.company.Parameters.OrdererFaults)
-	if err != nil || len(filters) == 0 {
-		return source, err
+	if err != nil {
+		return nil, err
+	}
+	if d.adoptRetentions(source, files); len(filters) == 0 {
+		return source, nil
 	}
 	filter, err := selectAgreedConfig(filters, "filters", d.company.Parameters.FilterFaults)
 	if err != nil || filter.Revision <= source.Revision {

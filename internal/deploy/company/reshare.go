@@ -217,7 +217,7 @@ func (d *Directory) writeReshareUpdates(
 			update.RecoverySalt = d.state.ExecutorKeys[uint32(node)].RecoverySalt
 		}
 		for _, parent := range []string{parentDirectory, filepath.Join(d.path, reshareUpdatesName)} {
-			if err := config.SaveNodeUpdate(filepath.Join(parent, node.FormatName(d.getName())), update); err != nil {
+			if err := d.saveUpdate(filepath.Join(parent, node.FormatName(d.getName())), update); err != nil {
 				return err
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -19,6 +20,36 @@ type Retention struct {
 	Purgers []string
 	// Revision must be equal at all members. Zero means the one after the company's last.
 	Revision uint32
+}
+
+// issuedRetention lets a node tell a new log retention from that of an old copy of the directory.
+type issuedRetention struct {
+	Seconds uint64 `json:"seconds"`
+	// Revision is that of the first update with it. A node that has reached that revision accepts no change to it.
+	Revision uint64 `json:"revision"`
+}
+
+// recordIssuedRetentions assigns revision to each log retention that differs from that of the last update.
+func (d *Directory) recordIssuedRetentions(revision uint64) {
+	for _, c := range d.state.Collections {
+		if retention := c.Agreement.LogRetention; retention != nil && (c.IssuedRetention == nil || c.IssuedRetention.Seconds != retention.Seconds) {
+			c.IssuedRetention = &issuedRetention{retention.Seconds, revision}
+		}
+	}
+}
+
+// saveUpdate writes update and its RetentionRevisions to the directory path.
+func (d *Directory) saveUpdate(path string, update *wire.NodeUpdate) error {
+	revisions := config.RetentionRevisions{}
+	for name, c := range d.state.Collections {
+		if c.IssuedRetention != nil {
+			revisions[name] = c.IssuedRetention.Revision
+		}
+	}
+	if err := config.SaveNodeUpdate(path, update); err != nil {
+		return err
+	}
+	return revisions.Save(path)
 }
 
 // Retain approves retention for the named collection, and returns the company's last revision of the version retention.

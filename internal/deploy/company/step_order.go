@@ -82,7 +82,7 @@ func (d *Directory) rewriteReshareUpdates(outputDirectory string) error {
 			if errors.Is(err, fs.ErrNotExist) {
 				continue
 			} else if err == nil {
-				err = config.SaveNodeUpdate(filepath.Join(stagingDirectory, name), update)
+				err = d.saveUpdate(filepath.Join(stagingDirectory, name), update)
 			}
 			if err != nil {
 				return err

@@ -131,7 +131,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			}
 			if err == nil {
 				getGenesisPath := func(id ledger.CollectionID) string { return config.GetUpdateGenesisPath(path, uint64(id)) }
-				err = errors.Join(config.SaveNodeUpdate(path, update), d.copyArtifacts(member, node, getGenesisPath))
+				err = errors.Join(d.saveUpdate(path, update), d.copyArtifacts(member, node, getGenesisPath))
 			}
 			if err != nil {
 				return err
@@ -144,6 +144,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 
 func (d *Directory) advanceRevision() {
 	d.state.Revision, d.state.RevisionGap, d.state.LaterRevisions = d.state.Revision+d.state.RevisionGap+1, 0, nil
+	d.recordIssuedRetentions(d.state.Revision)
 }
 
 func (d *Directory) hasKey(node ledger.NodeID) bool {

@@ -79,7 +79,11 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		if !hasChecksum {
 			adoptPublicValues(stored, update.Config)
 		}
-		if merged, err = mergeConfig(stored, update, approvals); err == nil {
+		retentionRevisions, err := config.LoadRetentionRevisions(updateDirectory)
+		if err != nil {
+			return "", err
+		}
+		if merged, err = mergeConfig(stored, update, approvals, retentionRevisions); err == nil {
 			err = checkApprovedKeys(merged, approvals)
 		}
 		if err == nil && !hasChecksum {
@@ -159,7 +163,7 @@ func findGeneration(nodeConfig *wire.NodeConfig, node ledger.NodeID) uint32 {
 func removeUpdate(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), config.UpdateGenesisPrefix) {
+		if strings.HasPrefix(entry.Name(), config.UpdateGenesisPrefix) || entry.Name() == config.RetentionRevisionsName {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
 		}
 	}

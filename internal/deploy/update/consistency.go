@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
@@ -17,7 +18,7 @@ import (
 // checkConsistency returns an error if changes, whose directory is later, omits or contradicts something that the node
 // holds. A company directory only ever gains collections, approvals and generations of keys, so such an update comes
 // from an old copy of it. The revision does not show that, because the copy counts on from its own.
-func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory) error {
+func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory, retentionRevisions config.RetentionRevisions) error {
 	earlier, err := ledger.NewDirectory(current.Directory, crypto.NewSuite())
 	if err != nil {
 		return err
@@ -29,6 +30,7 @@ func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory
 		checkCollectionsKept(earlier, later),
 		CheckCompaniesKept(current.Directory.Companies, changes.Directory.Companies),
 		checkSecretsKept(current, changes, earlier),
+		checkSettingsKept(current, earlier, later, retentionRevisions),
 	} {
 		if err != nil && ledger.NodeID(current.Node).Role() == ledger.RoleOrderer {
 			return fmt.Errorf("%w, with a --from for this orderer's config.json too", explainOldCopy(err))
@@ -65,6 +67,22 @@ func checkCollectionsKept(earlier, later *ledger.Directory) error {
 				return fmt.Errorf("it lacks the node's approval of %s in collection %q", describeChange(approval.Change), held.Name)
 			}
 		}
+	}
+	return nil
+}
+
+// checkSettingsKept allows another log retention only if the company directory set it after the node's revision.
+func checkSettingsKept(current *wire.NodeConfig, earlier, later *ledger.Directory, retentionRevisions config.RetentionRevisions) error {
+	for _, updated := range later.Collections {
+		revision, hasRevision := retentionRevisions[updated.Name]
+		if held := earlier.FindCollection(updated.ID); held != nil && hasRevision && revision <= current.Revision &&
+			held.LogRetention.GetSeconds() != updated.LogRetention.GetSeconds() {
+			return fmt.Errorf("it has another retention of collection %q, from revision %d, and the node is at revision %d", held.Name, revision, current.Revision)
+		}
+	}
+	company := ledger.NodeID(current.Node).Cluster().Company
+	if later.FindCompany(company).GetRefusedKeyCount() < earlier.FindCompany(company).GetRefusedKeyCount() {
+		return errors.New("it trusts a retired orderer key that the node refuses")
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/keyring"
@@ -19,7 +20,7 @@ import (
 )
 
 // mergeConfig returns current with the changes of update. approvals is the result of extractExecutorApprovals.
-func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []*wire.ChangeApproval) (*wire.NodeConfig, error) {
+func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []*wire.ChangeApproval, retentionRevisions config.RetentionRevisions) (*wire.NodeConfig, error) {
 	changes := update.Config
 	directory, err := ledger.NewDirectory(changes.GetDirectory(), crypto.NewSuite())
 	if err != nil {
@@ -43,7 +44,7 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 	changes = addIssuedKeys(changes, update.IssuedKeys, merged, func(secret *wire.CollectionSecret) bool {
 		return isAgreedKey(secret, directory, approvals)
 	})
-	if err := checkConsistency(current, changes, directory); err != nil {
+	if err := checkConsistency(current, changes, directory, retentionRevisions); err != nil {
 		return nil, err
 	}
 	isEqual := func(a, b *wire.Restart) bool { return proto.Equal(a, b) }

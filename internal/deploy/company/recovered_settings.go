@@ -1,0 +1,56 @@
+package company
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/wire"
+)
+
+// An unfinished update may have changed a setting at too few nodes to outvote a faulty one. A recovery then takes the
+// value that neither deletes data nor extends trust.
+
+// adoptRefusedKey gives source the last refused key among files.
+func (d *Directory) adoptRefusedKey(source *wire.NodeConfig, files []configFile) {
+	retiredKeys := d.copyOwnManifest(source).RetiredKeys
+	findRetiredKey := func(key []byte) int {
+		return slices.IndexFunc(retiredKeys, func(retired *wire.RetiredKey) bool { return bytes.Equal(retired.Key, key) })
+	}
+	for _, file := range files {
+		if key := file.Directory.LastRefusedKey; findRetiredKey(key) > findRetiredKey(source.Directory.LastRefusedKey) {
+			source.Directory.LastRefusedKey = key
+		}
+	}
+}
+
+// adoptRetentions gives source the longest log retention of each collection among itself and the files with a later revision.
+func (d *Directory) adoptRetentions(source *wire.NodeConfig, files []configFile) {
+	isChanged := false
+	for _, file := range files {
+		for _, later := range file.Directory.LogRetentions {
+			if file.Revision <= source.Revision {
+				break
+			}
+			retentions := &source.Directory.LogRetentions
+			index := slices.IndexFunc(*retentions, func(held *wire.LogRetention) bool { return held.Collection == later.GetCollection() })
+			if index < 0 {
+				index, *retentions = len(*retentions), append(*retentions, &wire.LogRetention{Collection: later.GetCollection()})
+			}
+			held := (*retentions)[index]
+			// Zero means for ever in both fields.
+			if held.Seconds > 0 && later.GetSeconds() > 0 {
+				held.Seconds = max(held.Seconds, later.Seconds)
+			} else {
+				held.Seconds = 0
+			}
+			held.ShortestSeconds = min(cmp.Or(held.ShortestSeconds, later.GetShortestSeconds()), cmp.Or(later.GetShortestSeconds(), held.ShortestSeconds))
+			isChanged = isChanged || held.Seconds != later.GetSeconds()
+		}
+	}
+	if isChanged {
+		d.warnings = append(d.warnings, fmt.Sprintf("an update after revision %d has a shorter log retention, which the orderers "+
+			`never agreed on; to keep it, repeat "cordon collection retain --log"`, source.Revision))
+	}
+}
