@@ -121,7 +121,7 @@ func newLogHandler(log io.Writer, options Options) slog.Handler {
 	return slog.NewTextHandler(log, handlerOptions)
 }
 
-// runWithRecovery runs the node, and starts it again whenever its store turns out to be corrupt.
+// runWithRecovery runs the node, and starts it again whenever its store turns out to be corrupt or superseded.
 func (d *daemon) runWithRecovery(ctx context.Context) error {
 	// On a full disk, the store needs this space to open. The executor reserves it again.
 	d.releaseReserves(records.HistoryReserveName)
@@ -131,7 +131,7 @@ func (d *daemon) runWithRecovery(ctx context.Context) error {
 	for {
 		d.shrinkKeptStores()
 		err := d.runWithStore(ctx)
-		if !errors.Is(err, kv.ErrCorrupt) {
+		if !errors.Is(err, kv.ErrCorrupt) && !errors.Is(err, kv.ErrSuperseded) {
 			return err
 		}
 		if err := d.repairStore(err); err != nil || ctx.Err() != nil {

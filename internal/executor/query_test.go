@@ -168,7 +168,7 @@ func TestPageThatDiffersIsNeitherSentNorFatal(t *testing.T) {
 	}
 }
 
-// A page from an incomplete dependency could also end in ErrCorrupt, which discards the store.
+// A page from an incomplete dependency could also end in kv.ErrInconsistent.
 func TestOmittedPageWaitsForItsDependency(t *testing.T) {
 	w := newWorld(t, getCheckpointFixture(), 1, maker)
 	w.commitBlock(w.all, w.all.newRequest(newAdd(formatBalanceKey(w.findIndexes(0, 1)[0]), 1)))

@@ -40,7 +40,7 @@ func (w *worker) loadProgress(genesisRoot records.GenesisRoot) (progress, error)
 	genesis := ledger.NewGenesisHeader(w.collection)
 	var stored wire.ExecutorProgress
 	if found && (stored.UnmarshalVT(encoded) != nil || len(stored.Digest) != len(ledger.Hash{})) {
-		return progress{}, fmt.Errorf("%w: progress record", kv.ErrCorrupt)
+		return progress{}, fmt.Errorf("%w: progress record", kv.ErrInconsistent)
 	}
 	// A base covers the progress after a crash in its state transfer.
 	if base := w.getBase(); err != nil || !found || base != nil && stored.Height <= base.Height {

@@ -61,7 +61,7 @@ func ApplyRestorePlan(backend kv.Store, directory *ledger.Directory, plan *wire.
 	return records.DiscardBlocksAfter(backend, plan.Collection, keptHeight)
 }
 
-// checkKeptBlock returns kv.ErrCorrupt if the block at height follows a restart that the plan supersedes, so that the store is quarantined.
+// checkKeptBlock returns kv.ErrSuperseded if the block at height follows a restart that the plan supersedes, so that the store is quarantined.
 func checkKeptBlock(store *records.Store, directory *ledger.Directory, collection *ledger.Collection, height uint64) error {
 	encoded, found, err := store.GetBlockWithoutWrites(uint64(collection.ID), height)
 	if errors.Is(err, records.ErrHistoryMissing) {
@@ -74,7 +74,7 @@ func checkKeptBlock(store *records.Store, directory *ledger.Directory, collectio
 		_, err = directory.ParseHeader(collection, record.Header)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
+		return fmt.Errorf("%w: %w", kv.ErrSuperseded, err)
 	}
 	return nil
 }

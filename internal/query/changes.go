@@ -103,7 +103,7 @@ func (s *blockSummary) decode(data []byte) error {
 		s.runs = append(s.runs, authorRun{position: position, company: d.readInteger(), clientName: d.readBytes(d.readInteger())})
 	}
 	if err != nil || d.hasFailed || len(s.runs) == 0 {
-		return fmt.Errorf("%w: block summary of %d bytes", kv.ErrCorrupt, len(data))
+		return fmt.Errorf("%w: block summary of %d bytes", kv.ErrInconsistent, len(data))
 	}
 	return nil
 }
@@ -143,12 +143,12 @@ type authorKey struct {
 func (p *pageBuilder) addOrigin(summary *blockSummary, position uint64) (origin, error) {
 	index := summary.findRun(position)
 	if index < 0 {
-		return origin{}, fmt.Errorf("%w: block summary has no author for position %d", kv.ErrCorrupt, position)
+		return origin{}, fmt.Errorf("%w: block summary has no author for position %d", kv.ErrInconsistent, position)
 	}
 	if summary.blockNumber == 0 {
 		stamp := &wire.BlockStamp{}
 		if stamp.UnmarshalVT(summary.stamp) != nil {
-			return origin{}, fmt.Errorf("%w: stamp of block %d", kv.ErrCorrupt, summary.height)
+			return origin{}, fmt.Errorf("%w: stamp of block %d", kv.ErrInconsistent, summary.height)
 		}
 		if stamp.VectorDelta != nil {
 			if err := p.ResolveStamp(stamp); err != nil {

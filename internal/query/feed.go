@@ -46,7 +46,7 @@ func (p *pageBuilder) readBlocks(summaries Iterator, prefix []byte, after uint64
 			p.allowance += p.work
 		}
 		if rows, err = p.selectChanges(rows[:0], changes, prefix, after, p.position); err != nil {
-			return fmt.Errorf("%w: events of block %d", kv.ErrCorrupt, summary.height)
+			return fmt.Errorf("%w: events of block %d", kv.ErrInconsistent, summary.height)
 		}
 		if err := p.addChanges(&summary, rows, len(prefix) > 0); err != nil || p.page.IsTruncated {
 			return err

@@ -31,7 +31,7 @@ func (p *pageBuilder) readVersions(key []byte, versions, summaries Iterator) err
 			var err error
 			if summary.height == 0 || position < summary.firstPosition {
 				if !p.seekSummary(summaries, position) {
-					return fmt.Errorf("%w: no block summary for position %d", kv.ErrCorrupt, position)
+					return fmt.Errorf("%w: no block summary for position %d", kv.ErrInconsistent, position)
 				}
 				if err = p.loadSummary(summaries, &summary); err != nil {
 					return err

@@ -2,7 +2,11 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
 )
 
 // loggedEvents maps the messages of log records to counters, for events that no network message shows.
@@ -25,9 +29,13 @@ func (m logMonitor) Handle(ctx context.Context, record slog.Record) error {
 	if name, found := loggedEvents[record.Message]; found {
 		m.world.Counters[name]++
 	}
-	if record.Message == "cannot serve a snapshot" {
-		m.world.ReportViolation("an executor's index no longer gives the chunks of its snapshot")
-	}
+	// A node survives these errors in a peer's request, but no request may cause one.
+	record.Attrs(func(attribute slog.Attr) bool {
+		if cause, _ := attribute.Value.Any().(error); errors.Is(cause, records.ErrChunkChanged) || errors.Is(cause, kv.ErrInconsistent) {
+			m.world.ReportViolation("a node logged %q: %v", record.Message, cause)
+		}
+		return true
+	})
 	if !m.next.Enabled(ctx, record.Level) {
 		return nil
 	}

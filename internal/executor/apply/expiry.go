@@ -122,7 +122,7 @@ func (l Loader) loadExpiringVersion(name []byte, position, readPosition uint64) 
 			return &wire.Value{Exists: true, Data: bytes.Clone(write.Data), Position: position}, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: no block record has the expiring record of position %d", kv.ErrCorrupt, position)
+	return nil, fmt.Errorf("%w: no block record has the expiring record of position %d", kv.ErrInconsistent, position)
 }
 
 // loadWritesOfPosition returns the writes of the block with position, by a binary search of the stored block records.
@@ -144,7 +144,7 @@ func (l Loader) loadWritesOfPosition(position uint64) ([]*wire.RecordWrite, erro
 	encoded, _, err := l.Store.GetBlock(uint64(l.Collection), low)
 	var record wire.BlockRecord
 	if err == nil && record.UnmarshalVTUnsafe(encoded) != nil {
-		err = fmt.Errorf("%w: record of block %d", kv.ErrCorrupt, low)
+		err = fmt.Errorf("%w: record of block %d", kv.ErrInconsistent, low)
 	}
 	return record.Writes, err
 }
@@ -158,7 +158,7 @@ func (l Loader) loadHeader(height uint64) (header *ledger.Header, found bool, er
 	var record wire.BlockRecord
 	header = &ledger.Header{}
 	if record.UnmarshalVTUnsafe(encoded) != nil || header.UnmarshalVTUnsafe(record.Header) != nil {
-		return nil, false, fmt.Errorf("%w: header of block %d", kv.ErrCorrupt, height)
+		return nil, false, fmt.Errorf("%w: header of block %d", kv.ErrInconsistent, height)
 	}
 	return header, true, nil
 }

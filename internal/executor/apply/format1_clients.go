@@ -88,7 +88,7 @@ func (l Loader) loadBlockWrites(height uint64, unstored []*Run) (_ []*wire.Recor
 	var header wire.Header
 	encoded, found, err := l.Store.GetBlock(uint64(l.Collection), height)
 	if err == nil && (!found || record.UnmarshalVTUnsafe(encoded) != nil || header.UnmarshalVTUnsafe(record.Header) != nil) {
-		err = fmt.Errorf("%w: record of block %d", kv.ErrCorrupt, height)
+		err = fmt.Errorf("%w: record of block %d", kv.ErrInconsistent, height)
 	}
 	return record.Writes, header.TimestampNs, err
 }
@@ -139,7 +139,7 @@ func (l Loader) loadSiblingOutcome(lookup plan.SiblingLookup, indexPosition, pos
 		return records.Value{}, err
 	}
 	if len(ids.Data)%contract.ClientIDSize != 0 {
-		return records.Value{}, fmt.Errorf("%w: client index record of %d bytes", kv.ErrCorrupt, len(ids.Data))
+		return records.Value{}, fmt.Errorf("%w: client index record of %d bytes", kv.ErrInconsistent, len(ids.Data))
 	}
 	var selected records.Value
 	for id := range slices.Chunk(ids.Data, contract.ClientIDSize) {

@@ -21,7 +21,7 @@ func (l Loader) LoadHorizon(position uint64) (*wire.VersionHorizon, error) {
 	horizon := &wire.VersionHorizon{}
 	stored, err := l.loadSystemRecord(horizonKey, position)
 	if err == nil && horizon.UnmarshalVT(stored.Data) != nil {
-		err = fmt.Errorf("%w: version horizon of position %d", kv.ErrCorrupt, stored.Position)
+		err = fmt.Errorf("%w: version horizon of position %d", kv.ErrInconsistent, stored.Position)
 	}
 	return horizon, err
 }

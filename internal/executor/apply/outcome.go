@@ -182,7 +182,7 @@ func decodeRecord(data []byte, position uint64, isFormat1 bool) (*wire.Outcome, 
 	}
 	outcome := &wire.Outcome{Position: position}
 	if outcome.UnmarshalVTUnsafe(data) != nil || len(outcome.TransactionDigest) == 0 {
-		return nil, fmt.Errorf("%w: outcome record of position %d", kv.ErrCorrupt, position)
+		return nil, fmt.Errorf("%w: outcome record of position %d", kv.ErrInconsistent, position)
 	}
 	return outcome, nil
 }

@@ -109,7 +109,7 @@ func (s *revocationSet) loadExported(loader Loader, position uint64) (addErr err
 func (s *revocationSet) addStored(stored records.Value) error {
 	var revocation wire.Revocation
 	if revocation.UnmarshalVTUnsafe(stored.Data) != nil || len(revocation.ClientIds)%contract.ClientIDSize != 0 || stored.Position == 0 {
-		return fmt.Errorf("%w: revocation of position %d", kv.ErrCorrupt, stored.Position)
+		return fmt.Errorf("%w: revocation of position %d", kv.ErrInconsistent, stored.Position)
 	}
 	s.addClients(&revocation)
 	return nil

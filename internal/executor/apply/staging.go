@@ -50,7 +50,7 @@ func (r *Run) fillStagedValues(s *sectionRun, t *plan.Transaction, writes []cont
 			value, length := protowire.ConsumeBytes(rest)
 			index, found := slices.BinarySearchFunc(writes, keyIndex, func(write contract.Write, keyIndex int) int { return write.KeyIndex - keyIndex })
 			if length < 0 || !found {
-				return fmt.Errorf("%w: staged values of position %d", kv.ErrCorrupt, record.Position)
+				return fmt.Errorf("%w: staged values of position %d", kv.ErrInconsistent, record.Position)
 			}
 			writes[index].Value.Data, rest = slices.Clip(value), rest[length:]
 		}

@@ -58,7 +58,7 @@ func (r *Run) executeWithinRate(s *sectionRun, t *plan.Transaction) (contract.Ef
 	var leaderDebt time.Duration
 	if debt.Exists {
 		if len(debt.Data) != debtValueBytes && len(debt.Data) != 2*debtValueBytes {
-			return contract.Effect{}, fmt.Errorf("%w: step debt of %d bytes", kv.ErrCorrupt, len(debt.Data))
+			return contract.Effect{}, fmt.Errorf("%w: step debt of %d bytes", kv.ErrInconsistent, len(debt.Data))
 		}
 		repaidAtNs = max(nowNs, int64(binary.BigEndian.Uint64(debt.Data)))
 		leaderDebt = min(r.computeLeaderDebt(debt.Data), time.Duration(repaidAtNs-nowNs))

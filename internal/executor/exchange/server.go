@@ -9,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node/requesterror"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -151,8 +152,10 @@ func (e *Exchange) startLoading(peer ledger.NodeID, queue *requestQueue, request
 		case errors.Is(failure, records.ErrHistoryMissing):
 			// The sibling repeats its request until enough executors have answered.
 		case failure != nil:
-			e.env.Fail(fmt.Errorf("load the values of block %d of %q: %w", request.Height, e.collection.Name, failure))
-			return
+			if requesterror.Handle(e.env, peer, fmt.Errorf("load the values of block %d of %q: %w", request.Height, e.collection.Name, failure)) {
+				return
+			}
+			answer = nil
 		case invalid != nil:
 			e.env.ReportMisbehavior(peer, invalid)
 		case answer != nil:

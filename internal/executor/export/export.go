@@ -76,7 +76,7 @@ func loadHeader(store *records.Store, directory *ledger.Directory, collection *l
 	var record wire.BlockRecord
 	encoded, found, err := store.GetBlockWithoutWrites(uint64(collection.ID), height)
 	if err == nil && !found {
-		err = kv.ErrCorrupt
+		err = kv.ErrInconsistent
 	}
 	if err = cmp.Or(err, record.UnmarshalVTUnsafe(encoded)); err != nil {
 		return nil, fmt.Errorf("read block %d of collection %q: %w", height, collection.Name, err)
@@ -114,7 +114,7 @@ func VisitRecords(store *records.Store, collection *ledger.Collection, joinBlock
 				record.Value, _ = records.PruneExpiring(record.Key, record.Value)
 			}
 			if record.Value, err = removeResult(record.Value); err != nil {
-				return fmt.Errorf("%w: outcome record of position %d", kv.ErrCorrupt, record.Position)
+				return fmt.Errorf("%w: outcome record of position %d", kv.ErrInconsistent, record.Position)
 			}
 		}
 		return visit(record)

@@ -9,6 +9,8 @@ import (
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/node/requesterror"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/stream"
 	"pinegate.example/cordon/internal/wire"
@@ -20,7 +22,7 @@ const (
 	maxReloadedBytes    = 2 << 20
 )
 
-// The delays before another attempt at a bundle after ErrDependencyBehind or errBundleDropped, and after errPagesDiffer.
+// The delays before another attempt at a bundle after ErrDependencyBehind or errBundleDropped, and after any other error.
 const dependencyRetryDelay, pagesRetryDelay = 100 * time.Millisecond, 10 * time.Second
 
 // sessionTimeout ends a wait for the sessions of stored queries. Peers that have passed a checkpoint no longer help to
@@ -216,16 +218,13 @@ func (o *Outbox) startReload(link *filterLink, sequence, firstBodyHeight uint64)
 	var err error
 	o.env.RunAsync(func() { messages, err = o.builder.LoadReleases(sequence, end, firstBodyHeight, ends, sessions) }, func() {
 		isBehind := errors.Is(err, ErrDependencyBehind) || errors.Is(err, records.ErrHistoryMissing)
-		arePagesDifferent := errors.Is(err, errPagesDiffer)
 		missing, lacksSessions := errors.AsType[*MissingSessionsError](err)
 		isDropped := errors.Is(err, errBundleDropped)
 		switch {
 		case isDropped && len(messages) == 0:
 			link.dropped = reloadRequest{sequence, firstBodyHeight}
 			link.retryTimer.Reset(dependencyRetryDelay)
-		case err != nil && !isDropped && !isBehind && !arePagesDifferent && !lacksSessions:
-			o.env.Fail(fmt.Errorf("load releases of %q: %w", o.builder.Collection.Name, err))
-		case len(messages) > 0:
+		case len(messages) > 0 && !errors.Is(err, kv.ErrCorrupt):
 			link.reloaded.DropBefore(link.reloaded.GetEnd(), o.refundRelease)
 			link.reloaded = stream.NewCache[*wire.Message](sequence)
 			o.cacheReleases(&link.reloaded, messages)
@@ -236,10 +235,10 @@ func (o *Outbox) startReload(link *filterLink, sequence, firstBodyHeight uint64)
 				link.sessions = StoredSessions{missing.Header.Height, open}
 				o.finishReload(link)
 			})
-		case arePagesDifferent:
-			o.env.Logger().Error("cannot send a release again",
-				"collection", o.builder.Collection.Name, "sequence", sequence, "cause", err)
-			link.retryTimer.Reset(pagesRetryDelay)
+		case err != nil && !isBehind:
+			if !requesterror.Handle(o.env, link.filter, fmt.Errorf("load release %d of %q: %w", sequence, o.builder.Collection.Name, err)) {
+				link.retryTimer.Reset(pagesRetryDelay)
+			}
 		default:
 			link.retryTimer.Reset(dependencyRetryDelay)
 		}

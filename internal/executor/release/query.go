@@ -161,7 +161,7 @@ func (s *queryStorage) LoadChanges(height uint64) (query.BlockChanges, error) {
 	encoded, found, err := s.blocks.GetBlock(height)
 	var record wire.BlockRecord
 	if err == nil && (!found || record.UnmarshalVTUnsafe(encoded) != nil) {
-		err = fmt.Errorf("%w: record of block %d of %q", kv.ErrCorrupt, height, s.collection.Name)
+		err = fmt.Errorf("%w: record of block %d of %q", kv.ErrInconsistent, height, s.collection.Name)
 	}
 	writes := slices.DeleteFunc(
 		record.Writes,

@@ -80,7 +80,7 @@ func (b *Builder) restoreBundleBody(record *Record, ends StoredEnds, sessions St
 	}
 	var bundle wire.Bundle
 	if bundle.UnmarshalVTUnsafe(record.BundleBody) != nil {
-		return nil, fmt.Errorf("%w: the stored bundle of block %d", kv.ErrCorrupt, record.ParsedHeader.Height)
+		return nil, fmt.Errorf("%w: the stored bundle of block %d", kv.ErrInconsistent, record.ParsedHeader.Height)
 	}
 	open, err := b.findStoredOpenFunc(record, sessions)
 	if err != nil {

@@ -56,7 +56,7 @@ func (b *Builder) ParseRecord(encoded []byte, digest ledger.Hash) (*Record, erro
 		record.ParsedHeader, err = b.Directory.ParseHeader(b.Collection, record.Header)
 	}
 	if err != nil || len(record.PreviousDigest) != len(digest) {
-		return nil, fmt.Errorf("%w: block record of %d bytes", kv.ErrCorrupt, len(encoded))
+		return nil, fmt.Errorf("%w: block record of %d bytes", kv.ErrInconsistent, len(encoded))
 	}
 	return record, nil
 }
@@ -64,7 +64,7 @@ func (b *Builder) ParseRecord(encoded []byte, digest ledger.Hash) (*Record, erro
 func (b *Builder) parseStoredRecord(encoded []byte) (*Record, error) {
 	digest, err := statedigest.Compute(encoded)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: %w", kv.ErrInconsistent, err)
 	}
 	return b.ParseRecord(encoded, digest)
 }

@@ -57,7 +57,7 @@ func (b *Builder) LoadReleases(first, end, firstBodyHeight uint64, ends StoredEn
 		}
 		messages := b.signStoredReleases(record, body)
 		if record.Sequence-sequence >= uint64(len(messages)) {
-			return nil, fmt.Errorf("%w: block %d does not hold release %d", kv.ErrCorrupt, height, sequence)
+			return nil, fmt.Errorf("%w: block %d does not hold release %d", kv.ErrInconsistent, height, sequence)
 		}
 		loaded = append(loaded, messages[len(messages)-1-int(record.Sequence-sequence):]...)
 		sequence, byteCount = record.Sequence+1, byteCount+len(body)

@@ -181,7 +181,7 @@ func (b *Builder) loadDependencyPositions(position uint64, header *ledger.Header
 	}
 	positions := stamp.GetDependencyPositions()
 	if err == nil && (len(positions) < len(b.Collection.Dependencies) || len(positions) > len(header.Dependencies)) {
-		return nil, fmt.Errorf("%w: dependency vector of position %d", kv.ErrCorrupt, position)
+		return nil, fmt.Errorf("%w: dependency vector of position %d", kv.ErrInconsistent, position)
 	}
 	return positions, err
 }

@@ -36,7 +36,7 @@ func (b *Builder) loadBundle(record *Record) error {
 	case !found:
 		return errBundleDropped
 	case record.UnmarshalVTUnsafe(encoded) != nil:
-		return fmt.Errorf("%w: bundle of block %d", kv.ErrCorrupt, record.ParsedHeader.Height)
+		return fmt.Errorf("%w: bundle of block %d", kv.ErrInconsistent, record.ParsedHeader.Height)
 	}
 	return nil
 }

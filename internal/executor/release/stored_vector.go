@@ -28,7 +28,7 @@ func (r *stampResolver) resolveStamp(stamp *wire.BlockStamp) (err error) {
 	}
 	stamp.AddedDependencies, stamp.VectorDelta = r.lastBase.AddedDependencies, nil
 	if stamp.DependencyPositions, err = ledger.ApplyVectorEntries(r.lastBase.DependencyPositions, delta.Indexes, delta.Positions); err != nil {
-		return fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
+		return fmt.Errorf("%w: %w", kv.ErrInconsistent, err)
 	}
 	return nil
 }
@@ -44,5 +44,5 @@ func (r *stampResolver) loadHeader(height uint64) (*ledger.Header, error) {
 			return header, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: record of block %d", kv.ErrCorrupt, height)
+	return nil, fmt.Errorf("%w: record of block %d", kv.ErrInconsistent, height)
 }

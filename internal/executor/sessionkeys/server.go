@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node/requesterror"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -61,8 +62,7 @@ func (x *Exchange) serveNextRequest(to *peer) {
 	var err error
 	startedAt, unstored := x.env.Now(), next.sharing.key.ListUnstoredEncapsulations(next.height)
 	x.env.RunAsync(func() { answer, err = next.buildAnswer(known, unknown, unstored) }, func() {
-		if err != nil {
-			x.env.Fail(fmt.Errorf("load the encapsulations of block %d: %w", next.height, err))
+		if err != nil && requesterror.Handle(x.env, to.id, fmt.Errorf("load the encapsulations of block %d: %w", next.height, err)) {
 			return
 		}
 		if answer != nil {

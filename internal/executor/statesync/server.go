@@ -3,11 +3,13 @@ package statesync
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/node/requesterror"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -107,16 +109,10 @@ func (s *server) answerNext() {
 	var costBytes int
 	var answerError error
 	start := s.env.Now()
-	job.reader.runJob(func() error {
-		answer, costBytes, answerError = job.buildAnswer()
-		if errors.Is(answerError, errUnfinished) || errors.Is(answerError, records.ErrChunkChanged) {
-			return nil
-		}
-		return answerError
-	}, func() {
-		if errors.Is(answerError, records.ErrChunkChanged) {
-			// Stopping would let one peer's request stop every executor of the cluster.
-			s.env.Logger().Error("cannot serve a snapshot", "collection", job.reader.collection.Name, "cause", answerError)
+	s.env.RunAsync(func() { answer, costBytes, answerError = job.buildAnswer() }, func() {
+		if answerError != nil && !errors.Is(answerError, errUnfinished) &&
+			requesterror.Handle(s.env, job.reader.peer, fmt.Errorf("serve the state of collection %q: %w", job.reader.collection.Name, answerError)) {
+			return
 		}
 		if s.jobs = s.jobs[1:]; errors.Is(answerError, errUnfinished) {
 			s.jobs = append(s.jobs, job)

@@ -13,8 +13,14 @@ import (
 const LatestVersion uint64 = math.MaxUint64
 
 var (
-	// ErrCorrupt marks stored data that fails a checksum or cannot be decoded.
+	// ErrCorrupt marks disk damage: a failed checksum, or a short or missing file. A node discards the damaged data,
+	// so only the packages that verify files may return it.
 	ErrCorrupt = files.ErrCorrupt
+	// ErrInconsistent marks a record that is absent or invalid although the files are intact. The other nodes of the
+	// cluster may have the same records, so a node keeps its store.
+	ErrInconsistent = errors.New("the stored records are inconsistent")
+	// ErrSuperseded marks an intact store for whose content the node has verified a replacement. The node moves it aside.
+	ErrSuperseded = errors.New("the store is superseded")
 	// ErrForeignStore marks an intact store that another node, cluster or ledger wrote.
 	ErrForeignStore = errors.New("the store belongs to another node, cluster or ledger")
 	// ErrClosed is returned by every method of a closed store.
