@@ -95,14 +95,19 @@ func isResharing(node Node) bool {
 func (d *Deployment) applyByTier(ctx context.Context, updateDirectory string) (updateCount int, _ error) {
 	nodesByRole := map[ledger.Role][]Node{}
 	for _, node := range d.Nodes {
-		if update.IsUnfinished(filepath.Join(updateDirectory, node.Name)) {
+		// The state is the last result of an update.
+		if path := filepath.Join(updateDirectory, node.Name); update.IsUnfinished(path) || !durable.IsAbsent(path) && durable.IsAbsent(filepath.Join(path, nodestate.FileName)) {
 			nodesByRole[node.ID.Role()] = append(nodesByRole[node.ID.Role()], node)
 			updateCount++
 		}
 	}
 	for _, role := range []ledger.Role{ledger.RoleExecutor, ledger.RoleFilter, ledger.RoleOrderer} {
 		if err := runByCluster(nodesByRole[role], func(node Node) error {
-			_, err := update.Apply(ctx, node.GetConfigPath(), filepath.Join(updateDirectory, node.Name))
+			path := filepath.Join(updateDirectory, node.Name)
+			if !update.IsUnfinished(path) {
+				return nodestate.WriteCurrent(ctx, node.GetConfigPath(), filepath.Join(path, nodestate.FileName))
+			}
+			_, err := update.Apply(ctx, node.GetConfigPath(), path)
 			return err
 		}); err != nil {
 			return 0, err

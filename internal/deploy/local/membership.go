@@ -16,6 +16,8 @@ import (
 	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/executor/export"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/node/host"
 )
 
 // ChangeMembers runs every operator's steps of options on the running deployment, and returns the
@@ -62,7 +64,32 @@ func (d *Deployment) ChangeMembers(ctx context.Context, options company.Membersh
 	if err := updateMember(ctx, last); err != nil {
 		return nil, err
 	}
+	if err := d.waitForRemoval(ctx, options, members); err != nil {
+		return nil, err
+	}
 	return members, os.RemoveAll(workDirectory)
+}
+
+// waitForRemoval returns once an orderer of one of members reports that the log has removed the omitted members of change.
+func (d *Deployment) waitForRemoval(ctx context.Context, change company.MembershipOptions, members []string) error {
+	hasRemoval := func(status node.CollectionStatus) bool {
+		return status.Name == change.Collection &&
+			!slices.ContainsFunc(change.OmittedMembers, func(name string) bool { return !slices.Contains(status.RemovedMembers, name) })
+	}
+	for ; len(change.OmittedMembers) > 0; time.Sleep(readinessPollInterval) {
+		for _, orderer := range d.Nodes {
+			if orderer.ID.Role() != ledger.RoleOrderer || !slices.Contains(members, orderer.Company) {
+				continue
+			}
+			if status, err := host.FetchStatus(ctx, orderer.GetAdminSocketPath()); err == nil && slices.ContainsFunc(status.Collections, hasRemoval) {
+				return nil
+			}
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("%s has not ordered the removal yet; see \"cordon status\", and repeat this command: %w", change.Collection, ctx.Err())
+		}
+	}
+	return nil
 }
 
 // exchangeManifests makes all companies peers of each other.
