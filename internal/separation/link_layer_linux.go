@@ -30,6 +30,12 @@ const (
 func (m *machine) checkLinkLayer(ctx context.Context, result *Result, timeout time.Duration) error {
 	// Linux answers on any interface for all of its addresses, so a neighbor's answer proves nothing.
 	targets := slices.DeleteFunc(slices.Concat(m.nonAdjacent, m.otherForbidden), func(t target) bool { return t.isNeighbor || !t.address.Addr().Is4() })
+	// A probe reaches the machine's own addresses only if its two switches are joined.
+	for _, planned := range m.interfaces {
+		if planned.address.Is4() {
+			targets = append(targets, target{name: "this machine's " + planned.name, address: netip.AddrPortFrom(planned.address, 0)})
+		}
+	}
 	if m.isVirtual || len(targets) == 0 {
 		return nil
 	}

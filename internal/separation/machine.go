@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,7 +30,7 @@ type plannedInterface struct {
 	subnet        netip.Prefix
 }
 
-// target is a listening address of another node.
+// target is a listening address of another node, or one of this machine with port 0.
 type target struct {
 	name    string
 	address netip.AddrPort
@@ -38,7 +39,9 @@ type target struct {
 	isOwnCluster bool
 }
 
-func (t target) String() string { return t.name + " at " + t.address.String() }
+func (t target) String() string {
+	return t.name + " at " + strings.TrimSuffix(t.address.String(), ":0")
+}
 
 func parseMachine(config *wire.NodeConfig, directory *ledger.Directory) (*machine, error) {
 	wiring, self := config.GetWiring(), ledger.NodeID(config.GetNode())

@@ -55,10 +55,13 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(&text, "Node %s on machine %s\n", r.Node, r.Machine)
 	for _, result := range r.Results {
 		verdict := "ok"
-		if len(result.Findings) > 0 {
+		switch {
+		case len(result.Findings) > 0:
 			verdict = "FAIL"
-		} else if len(result.Warnings) > 0 {
+		case len(result.Warnings) > 0:
 			verdict = "WARN"
+		case result.ItemCount == 0:
+			verdict = "skip"
 		}
 		fmt.Fprintf(&text, "%-4s  %-15s  %d examined\n", verdict, result.Check, result.ItemCount)
 		for _, finding := range slices.Concat(result.Findings, result.Warnings) {

@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+
+	"pinegate.example/cordon/internal/deploy/wiring"
 )
 
 const settingsRoot = "/proc/sys/"
@@ -55,7 +57,14 @@ func checkForwarding(result *Result) error {
 func (m *machine) checkReversePath(result *Result) error {
 	const strictMode = 1
 	for _, planned := range m.interfaces {
-		if m.isVirtual || !planned.address.Is4() {
+		// Any orderer may send anything to the consortium segment anyway.
+		if m.isVirtual || !planned.address.Is4() && planned.segment == wiring.ConsortiumSegment {
+			continue
+		}
+		if !planned.address.Is4() {
+			result.ItemCount++
+			result.addFinding("%s has an IPv6 address, and Linux validates only IPv4 source addresses, so replies can carry data to the other segment; "+
+				"give segment %s an IPv4 subnet in the inventory, and update the nodes", planned.name, planned.segment)
 			continue
 		}
 		const globalName = "net/ipv4/conf/all/rp_filter"

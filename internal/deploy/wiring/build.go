@@ -185,6 +185,11 @@ func (b *builder) overrideSegments() error {
 		if !segment.Subnet.IsValid() {
 			return b.newError(lines[index], "segment %s is beyond the default subnets; set its subnet", segment.Name)
 		}
+		// Linux validates source addresses only for IPv4.
+		if !segment.Subnet.Addr().Is4() && segment.Name != ConsortiumSegment {
+			return b.newError(lines[index], "segment %s has the IPv6 subnet %s, on which an honest filter's kernel would pass forged packets on; "+
+				"only the segment %s may use IPv6", segment.Name, segment.Subnet, ConsortiumSegment)
+		}
 		for otherIndex, other := range segments[:index] {
 			line := max(lines[index], lines[otherIndex])
 			if strings.EqualFold(segment.Switch, other.Switch) {

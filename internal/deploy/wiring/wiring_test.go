@@ -92,6 +92,7 @@ func TestMistakesHaveLineAndCause(t *testing.T) {
 		"segments:\n a-s0-link0: {subnet: 10.0.3.0/24}":                      "line 2: subnet 10.0.3.0/24 of segment a-s0-link0 overlaps",
 		"segments:\n a-s0-link0: {subnet: 10.9.3.1/24}":                      "line 2: subnet is",
 		"segments:\n a-s0-link0: {subnet: 10.9.3.0/31}":                      "has no default address",
+		"segments:\n a-s0-link0: {subnet: 'fd00::/64'}":                      "line 2: segment a-s0-link0 has the IPv6 subnet",
 		"segments:\n a-s0-link2: {switch: s}":                                "line 2: unknown segment",
 		"nodes:\n b-s0-orderer0: m":                                          "line 2: unknown node",
 		"nodes:\n a-s0-orderer0: m\n a-s0-orderer0: n":                       "line 3: node \"a-s0-orderer0\" is already set",
