@@ -1,32 +1,34 @@
 package client
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"pinegate.example/cordon/internal/ledger"
 )
 
-// collectionFormat records whether a collection has changed to ledger.CurrentFormat. Until the client knows that,
-// it builds submissions for the previous format, because a node of the previous release may still get them.
-type collectionFormat struct{ isCurrent atomic.Bool }
+// collectionFormat records the highest format that a collection is known to have reached.
+// The client builds no submission for a later one, because a node of an earlier release may still get it.
+type collectionFormat struct{ observed atomic.Uint32 }
 
-// observeReports trusts more than faultBound orderers. That saves the round trip of a reply with ReasonClientTooOld.
-func (f *collectionFormat) observeReports(reports []keyReport, faultBound int) {
-	reportCount := 0
-	for _, report := range reports {
-		if report.format >= ledger.CurrentFormat {
-			reportCount++
-		}
-	}
-	if reportCount > faultBound {
-		f.isCurrent.Store(true)
+func (f *collectionFormat) observeFormat(format ledger.Format) {
+	next := uint32(min(format, ledger.CurrentFormat))
+	for current := f.observed.Load(); current < next && !f.observed.CompareAndSwap(current, next); {
+		current = f.observed.Load()
 	}
 }
 
-// getFormat returns the format to build submissions for. No submission executes in a block of a later format.
-func (c *collectionState) getFormat() ledger.Format {
-	if c.format.isCurrent.Load() {
-		return ledger.CurrentFormat
+// observeReports trusts more than faultBound orderers. That saves the round trip of a reply with ReasonClientTooOld.
+func (f *collectionFormat) observeReports(reports []keyReport, faultBound int) {
+	formats := make([]ledger.Format, len(reports))
+	for index, report := range reports {
+		formats[index] = report.format
 	}
-	return max(c.Format, ledger.CurrentFormat-1)
+	slices.Sort(formats)
+	f.observeFormat(formats[len(formats)-1-faultBound])
+}
+
+// getFormat returns the format to build submissions for. No submission executes in a block of format 1.
+func (c *collectionState) getFormat() ledger.Format {
+	return max(c.Format, ledger.Format(c.format.observed.Load()), ledger.Format2)
 }

@@ -11,11 +11,14 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-func TestClientNamesFormat3OnlyAfterReportsOrReplyShowIt(t *testing.T) {
+func TestClientNamesFormatOnlyAfterReportsOrReplyShowIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		reported ledger.Format
 		expected []ledger.Format
-	}{"reply": {ledger.Format2, []ledger.Format{2, 3, 3}}, "reports": {ledger.Format3, []ledger.Format{3, 3}}} {
+	}{
+		"reply": {ledger.Format2, []ledger.Format{2, 3, 3}}, "reports": {ledger.Format3, []ledger.Format{3, 3}},
+		"reports of format 4": {ledger.Format4, []ledger.Format{4, 4}}, "reports of an unknown format": {99, []ledger.Format{4, 4}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
 				cluster.client.engine.collections["maker"].Format, cluster.ReportedFormat = ledger.Format2, test.reported

@@ -94,6 +94,7 @@ func runInEachOwnershipState(t *testing.T, test func(*testing.T, *simulatedLedge
 
 func runWithOwnedKeys(t *testing.T, test func(*testing.T, *simulatedLedger)) {
 	t.Run("format 3", func(t *testing.T) { runLedger(t, ledger.Format3, test) })
+	t.Run("format 4", func(t *testing.T) { runLedger(t, ledger.Format4, test) })
 	t.Run("after the format change", func(t *testing.T) {
 		runLedger(t, ledger.Format2, func(t *testing.T, l *simulatedLedger) {
 			l.changeFormat()

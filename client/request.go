@@ -183,7 +183,7 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 		}
 		needsOnlyNewSubmission := result.Reason == wire.Reason_REASON_RESERVATION_EXCEEDED || result.Reason == wire.Reason_REASON_REPLAYED
 		if result.Reason == wire.Reason_REASON_CLIENT_TOO_OLD {
-			r.route.target.format.isCurrent.Store(true)
+			r.route.target.format.observeFormat(r.format + 1)
 			needsOnlyNewSubmission = r.format < ledger.CurrentFormat
 		}
 		if result.Reason == wire.Reason_REASON_VALUES_NOT_STAGED {

@@ -93,13 +93,16 @@ func (l *simulatedLedger) advanceLogTime(duration time.Duration) {
 	l.startClock()
 }
 
-// changeFormat returns once the collection has format 3.
-func (l *simulatedLedger) changeFormat() {
-	l.runLocked(l.world.GetOperator(1).ApproveFormat)
+// changeFormat returns once the collection has ledger.CurrentFormat.
+func (l *simulatedLedger) changeFormat() { l.changeFormatTo(ledger.CurrentFormat) }
+
+// changeFormatTo returns once the collection has format.
+func (l *simulatedLedger) changeFormatTo(format ledger.Format) {
+	l.runLocked(func() { l.world.GetOperator(1).ApproveFormatsThrough(format) })
 	for isChanged := false; !isChanged; time.Sleep(10 * time.Millisecond) {
 		l.runLocked(func() {
 			headers := l.world.ListHeaders(l.world.Collections[0])
-			isChanged = l.world.GetOperator(1).IsIdle() && headers[len(headers)-1].GetFormat() == ledger.Format3
+			isChanged = l.world.GetOperator(1).IsIdle() && headers[len(headers)-1].GetFormat() == format
 		})
 	}
 }

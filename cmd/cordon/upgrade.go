@@ -12,9 +12,9 @@ import (
 )
 
 const upgradeConsequences = `The approval cannot be undone:
-  - v0.2.0 can no longer use the company directory, or run a node that has applied a later update.
+  - Earlier versions can no longer use the company directory, or run a node that has applied a later update.
   - A collection switches once all of its members have updated their nodes, so a private one switches at once.
-  - It then refuses clients and gateways of v0.2.0, and only the new program or SDK verifies its new receipts.
+  - It then refuses clients and gateways of v0.2.0, which cannot verify its new receipts either. Those of v0.3.0 keep working.
 `
 
 func newUpgradeCommand() *cobra.Command {

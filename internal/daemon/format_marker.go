@@ -8,15 +8,16 @@ import (
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 )
 
-// markApprovedFormat excludes v0.2.0 from store once the company has approved format 3 in any collection.
-// Until then, the node can return to that program. Afterwards an orderer also uses the log tail.
+// markApprovedFormat excludes from store the programs that do not know a format that the company has approved in any
+// collection. Until then, the node can return to such a program. From format 3 on, an orderer also uses the log tail.
 func (d *daemon) markApprovedFormat(store kv.Store) error {
 	diskStore, isOnDisk := store.(*pebblekv.Store)
-	if !isOnDisk || d.directory.GetApprovedFormat() < ledger.Format3 {
+	format := d.directory.GetApprovedFormat()
+	if !isOnDisk || format < ledger.Format3 {
 		return nil
 	}
-	if err := diskStore.MarkFormat3(); err != nil {
-		return fmt.Errorf("mark %s with format 3: %w", d.config.DataDirectory, err)
+	if err := diskStore.MarkApprovedFormat(uint32(format)); err != nil {
+		return fmt.Errorf("mark %s with format %d: %w", d.config.DataDirectory, format, err)
 	}
 	// An executor syncs only at checkpoints.
 	if ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer {

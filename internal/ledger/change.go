@@ -49,6 +49,10 @@ func ParseChange(encoded []byte) (*Change, error) {
 	if change.FormatVersion != 0 && !isRotation && change.GetFormat() <= Format2 {
 		return nil, errors.New("change to format 2 is not a key rotation")
 	}
+	// A removal or a closure raises the format to the one that it names, without the approval of every member.
+	if change.GetFormat() > Format3 && !change.IsFormatChange() {
+		return nil, fmt.Errorf("only a format change may name format %d", change.GetFormat())
+	}
 	return change, nil
 }
 

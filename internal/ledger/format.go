@@ -16,7 +16,8 @@ const (
 	Format1       Format = 1
 	Format2       Format = 2
 	Format3       Format = 3
-	CurrentFormat        = Format3
+	Format4       Format = 4
+	CurrentFormat        = Format4
 )
 
 // Encode returns the value of a format_version field. Format 1 predates that field, so its value is zero.
@@ -39,10 +40,7 @@ func checkFormatVersion(version uint32) error {
 
 // GetWireVersion returns the first supported wire version whose programs know the format.
 func (f Format) GetWireVersion() wire.ProtocolVersion {
-	if f >= Format3 {
-		return wire.Version3
-	}
-	return wire.Version2
+	return wire.ProtocolVersion(min(max(f, Format2), CurrentFormat))
 }
 
 // GetFormat returns the format of the block.
@@ -55,8 +53,9 @@ func (h *Header) HasEarlierOutcomes() bool {
 }
 
 // deriveFormatStart returns the FormatStartLogSeconds of a child of parent. change may be nil.
+// Only the change to format 3 sets it, because later formats store their outcomes in the same way.
 func deriveFormatStart(fields *wire.Header, parent *Header, change *Change) uint64 {
-	if change != nil && change.GetFormat() > max(parent.GetFormat(), Format2) {
+	if change != nil && change.GetFormat() == Format3 && parent.GetFormat() < Format3 {
 		return uint64((fields.TimestampNs + fields.LogTimeOffsetNs) / int64(time.Second))
 	}
 	return parent.FormatStartLogSeconds
@@ -75,9 +74,12 @@ func (c *Change) IsFormatChange() bool {
 // GetFormat returns the format that the collection has at least, once its log has the change.
 func (c *Change) GetFormat() Format { return DecodeFormat(c.FormatVersion) }
 
-// GetApprovedFormat returns the descriptor's format, or the highest one that the directory's company has approved.
+// GetApprovedFormat returns the format in which the directory's company started the collection, or the highest one that it has approved.
 func (c *Collection) GetApprovedFormat() Format {
 	format := c.Format
+	if c.JoinBlock != nil {
+		format = c.JoinBlock.GetFormat()
+	}
 	for _, approval := range c.Approvals {
 		format = max(format, approval.GetFormat())
 	}

@@ -30,7 +30,7 @@ func TestOnlyKeyRotationEndsFormat1(t *testing.T) {
 	checkError(t, f.CheckExtends(f.buildEmptyChild(child, 0, signRotation(3, 0)), child), "does not apply")
 	child.FormatVersion = 0
 	checkError(t, f.CheckExtends(child, upgraded), "format does not follow")
-	for _, version := range []uint32{1, 4} {
+	for _, version := range []uint32{1, uint32(ledger.CurrentFormat) + 1} {
 		child.FormatVersion = version
 		_, err := f.ParseHeader(f.shared, wire.Encode(&child.Header))
 		checkError(t, err, "unknown to this program")

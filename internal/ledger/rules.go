@@ -50,8 +50,8 @@ type Rules struct {
 	HasPermissions bool
 	// MarksFeedQueries: a submission with the mark of a feed query executes nothing else.
 	MarksFeedQueries bool
-	// RequiresClientFormat: a submission executes only if its envelope names the format of its block, or a later one.
-	RequiresClientFormat bool
+	// MinClientFormat: a submission executes only if its envelope names this format, or a later one. Zero admits every submission.
+	MinClientFormat Format
 
 	// Outcomes and retries.
 
@@ -134,11 +134,13 @@ type Rules struct {
 	HidesUnreadablePositions bool
 }
 
-var rulesByFormat = [...]*Rules{Format1: new(buildFormat1Rules()), Format2: new(buildFormat2Rules()), Format3: new(buildFormat3Rules())}
+var rulesByFormat = [CurrentFormat + 1]*Rules{
+	Format1: new(buildFormat1Rules()), Format2: new(buildFormat2Rules()), Format3: new(buildFormat3Rules()), Format4: new(buildFormat4Rules()),
+}
 
 // GetRules returns the rules of the format. Parsers reject an unknown format. So that an unchecked field cannot cause a
 // panic, it has the rules of the nearest known one.
-func (f Format) GetRules() *Rules { return rulesByFormat[min(max(f, Format1), Format3)] }
+func (f Format) GetRules() *Rules { return rulesByFormat[min(max(f, Format1), CurrentFormat)] }
 
 // GetRules returns the rules of the block.
 func (h *Header) GetRules() *Rules { return h.GetFormat().GetRules() }

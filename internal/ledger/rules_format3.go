@@ -1,6 +1,6 @@
 package ledger
 
-// buildFormat3Rules returns the rules of the unreleased format, in the order of the fields of Rules.
+// buildFormat3Rules returns the rules of v0.3.0. They are released, and must not change.
 func buildFormat3Rules() Rules {
 	rules := buildFormat2Rules()
 
@@ -20,7 +20,7 @@ func buildFormat3Rules() Rules {
 	// Decryption and authentication.
 	rules.HasPermissions = true
 	rules.MarksFeedQueries = true
-	rules.RequiresClientFormat = true
+	rules.MinClientFormat = Format3
 
 	// Outcomes and retries.
 	rules.ReportsFormat1Mismatch = true

@@ -76,7 +76,7 @@ func (s *Submission) IsFeedQuery() bool {
 // EncodeEnvelope returns the encoding of envelope in a submission for format.
 func EncodeEnvelope(envelope *wire.Envelope, format Format, extraSteps int) ([]byte, error) {
 	var extension wire.EnvelopeExtension
-	if format.GetRules().RequiresClientFormat {
+	if format.GetRules().MinClientFormat != 0 {
 		extension.FormatVersion = format.Encode()
 	}
 	if format.GetRules().DeclaresSteps {

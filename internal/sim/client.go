@@ -271,7 +271,7 @@ func (c *Client) handleReceipt(r *request, t *Transaction, receipt *submission.R
 		r.sealed = nil
 		c.clockEras[r.collection.ID] = max(c.clockEras[r.collection.ID], receipt.Result.ClockEra)
 		if receipt.Result.Reason == wire.Reason_REASON_CLIENT_TOO_OLD {
-			c.formats[r.collection.ID] = ledger.CurrentFormat
+			c.formats[r.collection.ID] = ledger.CurrentFormat.GetRules().MinClientFormat
 		}
 	case t.Receipt == nil && t.onReceipt != nil:
 		t.Receipt = receipt

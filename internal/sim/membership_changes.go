@@ -138,7 +138,7 @@ func (w *World) startClosure(c *chain, _ ledger.CompanyID) func() error {
 
 // buildMembershipChange returns nil if the operator of approver would be refused.
 func (w *World) buildMembershipChange(c *chain, approver ledger.CompanyID, closes bool, omitted ...ledger.CompanyID) *ledger.MembershipChange {
-	if slices.ContainsFunc(w.Nodes, func(n *Node) bool { return n.wireVersion < wire.CurrentVersion }) {
+	if slices.ContainsFunc(w.Nodes, func(n *Node) bool { return n.wireVersion < wire.Version3 }) {
 		return nil
 	}
 	member := w.GetOperator(approver).Member

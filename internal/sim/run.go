@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -28,7 +27,7 @@ func RunSeed(seed uint64, options Options) (result Result) {
 		result.Topology.LateCollections = result.Topology.drawLateCollections()
 	}
 	if HasUpgrade(seed) {
-		result.Topology.Format = ledger.Format2
+		result.Topology.Format = DrawFirstFormat(seed)
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -46,7 +45,7 @@ func RunSeed(seed uint64, options Options) (result Result) {
 	w.hasChanges, w.hasCollectionChanges = HasChanges(seed), HasCollectionChanges(seed)
 	if w.hasUpgrade = HasUpgrade(seed); w.hasUpgrade {
 		for _, n := range w.Nodes {
-			n.SetWireVersion(drawElement(w.Random, []wire.ProtocolVersion{wire.Version2, wire.CurrentVersion}))
+			n.SetWireVersion(drawElement(w.Random, []wire.ProtocolVersion{result.Topology.Format.GetWireVersion(), wire.CurrentVersion}))
 		}
 	}
 	result.Err = w.runRandomScenario(HasOutcomeExpiry(seed))

@@ -8,8 +8,21 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// HasUpgrade reports whether RunSeed starts in format 2 and wire version 2, as it does for a third of the seeds.
-func HasUpgrade(seed uint64) bool { return rand.New(rand.NewPCG(seed, 30)).IntN(3) == 0 }
+// DrawFirstFormat returns the format in which RunSeed starts: format 2 for a third of the seeds, and format 3 for a sixth.
+// Half of the nodes then start with the wire version of that format.
+func DrawFirstFormat(seed uint64) ledger.Format {
+	switch random := rand.New(rand.NewPCG(seed, 30)); {
+	case random.IntN(3) == 0:
+		return ledger.Format2
+	case random.IntN(4) == 0:
+		return ledger.Format3
+	default:
+		return ledger.CurrentFormat
+	}
+}
+
+// HasUpgrade reports whether RunSeed starts in an earlier format.
+func HasUpgrade(seed uint64) bool { return DrawFirstFormat(seed) < ledger.CurrentFormat }
 
 // SetWireVersion installs a program whose newest wire version is version. It restarts a running node.
 func (n *Node) SetWireVersion(version wire.ProtocolVersion) {
@@ -27,7 +40,7 @@ func (o *Operator) UpgradeNodes() {
 	for _, index := range w.Random.Perm(len(w.Nodes)) {
 		if n := w.Nodes[index]; n.ID.Cluster().Company == o.Member.GetID() && n.wireVersion != wire.CurrentVersion {
 			if addInstallation(n, wire.CurrentVersion); w.Random.IntN(8) == 0 {
-				addInstallation(n, wire.Version2)
+				addInstallation(n, n.wireVersion)
 				repeated = append(repeated, n)
 			}
 		}
@@ -38,11 +51,12 @@ func (o *Operator) UpgradeNodes() {
 }
 
 // ApproveFormat approves ledger.CurrentFormat in each of the company's collections, and starts to update its nodes.
-func (o *Operator) ApproveFormat() {
-	o.world.Tracef("company %d approves format %d", o.Member.GetID(), ledger.CurrentFormat)
-	for _, collection := range o.Member.Directory.Collections {
-		o.ApproveChanges(ledger.NewFormatChange(collection.ID, ledger.CurrentFormat))
-	}
+func (o *Operator) ApproveFormat() { o.ApproveFormatsThrough(ledger.CurrentFormat) }
+
+// ApproveFormatsThrough is ApproveFormat for the changes up to format.
+func (o *Operator) ApproveFormatsThrough(format ledger.Format) {
+	o.world.Tracef("company %d approves format %d", o.Member.GetID(), format)
+	o.ApproveChanges(o.Member.ListFormatChanges(format)...)
 	o.UpdateNodes(func(*Node) bool { return true })
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,13 +14,13 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-func startPreviousRelease(t *testing.T) *World {
+func startPreviousRelease(t *testing.T, format ledger.Format) *World {
 	t.Helper()
 	topology := NewTopology(2, 1, 1, 1, "a+b", "a", "b")
-	topology.Format = ledger.Format2
+	topology.Format = format
 	w := require.Value(NewWorld(1, topology, Options{}))
 	for _, n := range w.Nodes {
-		n.SetWireVersion(wire.Version2)
+		n.SetWireVersion(format.GetWireVersion())
 	}
 	w.Start()
 	require.NoError(t, w.runLoad(20))
@@ -27,7 +28,13 @@ func startPreviousRelease(t *testing.T) *World {
 }
 
 func TestCollectionChangesFormatOnceEveryMemberHasApproved(t *testing.T) {
-	w := startPreviousRelease(t)
+	for _, format := range []ledger.Format{ledger.Format2, ledger.Format3} {
+		t.Run(fmt.Sprintf("from format %d", format), func(t *testing.T) { upgradeEachCompany(t, format) })
+	}
+}
+
+func upgradeEachCompany(t *testing.T, firstFormat ledger.Format) {
+	w := startPreviousRelease(t, firstFormat)
 	upgradeCompany := func(company ledger.CompanyID, missingByCollection map[string][]string) {
 		t.Helper()
 		o, stopLoad := w.GetOperator(company), w.StartLoad(200*time.Millisecond)
@@ -39,7 +46,7 @@ func TestCollectionChangesFormatOnceEveryMemberHasApproved(t *testing.T) {
 		require.NoError(t, w.RunFor(30*time.Second))
 		for _, n := range w.ListNodes(func(n *Node) bool { return n.ID.Role() != ledger.RoleFilter && n.wireVersion == wire.CurrentVersion }) {
 			for _, status := range n.GetStatus().Collections {
-				checkFormatStatus(t, n.ID, status, missingByCollection[status.Name])
+				checkFormatStatus(t, n.ID, status, firstFormat, missingByCollection[status.Name])
 			}
 		}
 	}
@@ -49,11 +56,11 @@ func TestCollectionChangesFormatOnceEveryMemberHasApproved(t *testing.T) {
 	require.NoError(t, w.Finish())
 }
 
-func checkFormatStatus(t *testing.T, id ledger.NodeID, status node.CollectionStatus, missing []string) {
+func checkFormatStatus(t *testing.T, id ledger.NodeID, status node.CollectionStatus, firstFormat ledger.Format, missing []string) {
 	t.Helper()
-	expected := ledger.Format3
+	expected := ledger.CurrentFormat
 	if len(missing) > 0 {
-		expected = ledger.Format2
+		expected = firstFormat
 	}
 	isVoter := status.Leader != ""
 	if status.Format != expected || status.PendingChangeCount != 0 || isVoter && !slices.Equal(status.MissingFormatApprovals, missing) {
@@ -69,7 +76,7 @@ func TestMessageUnknownToWireVersion2IsViolation(t *testing.T) {
 			Approvals: []*wire.ChangeApproval{{Change: wire.Encode(ledger.NewFormatChange(1, ledger.Format3))}},
 		}}},
 	} {
-		w := startPreviousRelease(t)
+		w := startPreviousRelease(t, ledger.Format2)
 		message.Collection = uint64(w.Collections[0].ID)
 		w.Nodes[0].Host.GetEnv().Send(message, w.Nodes[1].ID)
 		if w.violation == nil || !strings.Contains(w.violation.Error(), "in wire version 2") {
@@ -79,7 +86,7 @@ func TestMessageUnknownToWireVersion2IsViolation(t *testing.T) {
 }
 
 func TestOnlyFaultyClientMayGetChangeNoticeInWireVersion2(t *testing.T) {
-	w := startPreviousRelease(t)
+	w := startPreviousRelease(t, ledger.Format2)
 	collection := w.FindCollection("a")
 	notice := &wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_ChangeNotice{ChangeNotice: &wire.ChangeNotice{}}}
 	noticeCount := 0
@@ -98,5 +105,14 @@ func TestOnlyFaultyClientMayGetChangeNoticeInWireVersion2(t *testing.T) {
 	w.Nodes[0].Host.GetEnv().Send(notice, w.Clients[0].Host.GetID())
 	if w.violation == nil || !strings.Contains(w.violation.Error(), "in wire version 2") {
 		t.Errorf("the violation after a notice to an honest client is %v, expected one of the wire version", w.violation)
+	}
+}
+
+func TestOfferOfFormat4InWireVersion3IsViolation(t *testing.T) {
+	w := startPreviousRelease(t, ledger.Format3)
+	offer := &wire.ChangeApprovals{Approvals: []*wire.ChangeApproval{{Change: wire.Encode(ledger.NewFormatChange(1, ledger.Format4))}}}
+	w.Nodes[0].Host.GetEnv().Send(&wire.Message{Collection: uint64(w.Collections[0].ID), Body: &wire.Message_Approvals{Approvals: offer}}, w.Nodes[1].ID)
+	if w.violation == nil || !strings.Contains(w.violation.Error(), "in wire version 3") {
+		t.Errorf("the violation is %v, expected one of the wire version", w.violation)
 	}
 }

@@ -168,7 +168,7 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 		return wire.Reason_REASON_WRONG_KEY_EPOCH
 	case o.hasInvalidCertification(), o.certification != nil && o.credential.hasPermissions() && !header.GetRules().HasPermissions:
 		return wire.Reason_REASON_UNAUTHORIZED
-	case header.GetRules().RequiresClientFormat && o.clientFormat < header.GetFormat():
+	case o.clientFormat < header.GetRules().MinClientFormat:
 		return wire.Reason_REASON_CLIENT_TOO_OLD
 	case transaction == nil, transaction.Claim != nil && !header.GetRules().OwnsIdempotencyKeys,
 		transaction.UsesMessages && !header.GetRules().HasMessages, transaction.HasPurge && !header.GetRules().HasVersionRetention,

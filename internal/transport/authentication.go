@@ -47,7 +47,7 @@ func newAuthenticator(directory *ledger.Directory, self ledger.NodeID, identity 
 func (a *authenticator) buildTLSConfig(checkPeer func(ledger.NodeID) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		NextProtos:   []string{version3ProtocolName, version2ProtocolName},
+		NextProtos:   protocolNames,
 		Certificates: []tls.Certificate{a.certificate},
 		ClientAuth:   tls.RequireAnyClientCert,
 		// VerifyConnection replaces the verification by host name and root pool.
@@ -56,7 +56,7 @@ func (a *authenticator) buildTLSConfig(checkPeer func(ledger.NodeID) error) *tls
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if state.NegotiatedProtocol == "" {
-				return fmt.Errorf("peer does not speak protocol %s or %s", version3ProtocolName, version2ProtocolName)
+				return fmt.Errorf("peer does not speak protocol %s or an earlier one", protocolNames[0])
 			}
 			if len(state.PeerCertificates) != 1 {
 				return fmt.Errorf("peer sent %d certificates, expected 1", len(state.PeerCertificates))

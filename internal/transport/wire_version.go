@@ -5,16 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// The ALPN names of the wire versions. An acceptor selects the first of its own that the dialer offers.
-const (
-	version3ProtocolName = "cordon/3"
-	version2ProtocolName = "cordon/2"
-)
+// protocolNames has the ALPN names of the wire versions, descending from wire.CurrentVersion.
+// An acceptor selects the first of its own that the dialer offers.
+var protocolNames = []string{"cordon/4", "cordon/3", "cordon/2"}
 
 // alertNoApplicationProtocol is the TLS alert of an acceptor that supports none of the offered names.
 const alertNoApplicationProtocol tls.AlertError = 120
@@ -24,14 +23,14 @@ func (s *session) getWireVersion() wire.ProtocolVersion {
 }
 
 func decodeWireVersion(protocolName string) wire.ProtocolVersion {
-	if protocolName == version3ProtocolName {
-		return wire.Version3
+	if index := slices.Index(protocolNames, protocolName); index >= 0 {
+		return wire.CurrentVersion - wire.ProtocolVersion(index)
 	}
 	return wire.Version2
 }
 
 // checkWireVersion refuses a node of the own company whose program does not know the format that the company has approved.
-// An executor of v0.2.0 would fetch records of that format, and then discard its store as corrupt.
+// Such an executor would fetch records of that format, and then discard its store as corrupt.
 func (a *authenticator) checkWireVersion(peer ledger.NodeID, version wire.ProtocolVersion) error {
 	if a.self.Role() == ledger.RoleClient || peer.Role() == ledger.RoleClient || peer.Cluster().Company != a.self.Cluster().Company {
 		return nil
@@ -46,7 +45,7 @@ func (a *authenticator) checkWireVersion(peer ledger.NodeID, version wire.Protoc
 func explainVersionError(err error) error {
 	// Package tls does not export the type of a received alert.
 	if remote, found := errors.AsType[*net.OpError](err); found && remote.Err.Error() == alertNoApplicationProtocol.Error() {
-		return fmt.Errorf("%w: the peer still runs v0.1.0, or is two releases ahead of this program; see docs/upgrade.md", err)
+		return fmt.Errorf("%w: the peer still runs v0.1.0, or a release that no longer supports this program; see docs/upgrade.md", err)
 	}
 	return err
 }

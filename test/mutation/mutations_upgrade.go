@@ -9,7 +9,7 @@ func init() {
 		disable("Format: the block of the change is empty", "internal/ledger/change.go", "header.CountBytes()+header.CountTransactions() > 0"),
 		{"Format: earlier headers have no extension", "internal/ledger/header.go", "header.GetRules().HasHeaderExtension", "true"},
 		{"Format: no offer in wire version 2", "internal/orderer/approval_offer.go", "o.log.env.GetWireVersion(peer)", "wire.CurrentVersion"},
-		disable("Format: an old client is not executed", "internal/submission/opened.go", "o.clientFormat < header.GetFormat()"),
+		disable("Format: an old client is not executed", "internal/submission/opened.go", "o.clientFormat < header.GetRules().MinClientFormat"),
 		{"Upgrade: current manifests", "internal/deploy/local/format_change.go", "directory.PublishManifest(exchangeDirectory)", "nil"},
 		disable("Upgrade: a reissue verifies the credential", "internal/submission/credential.go", "c.buildVerifier(directory) == nil"),
 		disable("Upgrade: orderers reject profiles of format 1", "internal/deploy/company/revocation.go", "client.IsCertificateRetired"),

@@ -122,7 +122,7 @@ func (u *upgrade) waitForFormats(missingApprovals map[string][]string, companies
 	for _, node := range u.SelectNodes(func(node local.Node) bool { return slices.Contains(companies, node.Company) }) {
 		harness.WaitUntil(u.t, func() error {
 			for name, status := range u.GetCollectionStatuses(node) {
-				expected, isVoter := ledger.Format3, status.Leader != ""
+				expected, isVoter := ledger.CurrentFormat, status.Leader != ""
 				if missingApprovals[name] != nil {
 					expected = ledger.Format2
 				}

@@ -62,13 +62,15 @@ func (h *Host) SetClockOffset(offset time.Duration) { h.clockOffset = offset }
 // SetWireVersion sets the highest version of the host's later connections. The default is wire.CurrentVersion.
 func (h *Host) SetWireVersion(version wire.ProtocolVersion) { h.wireVersion = version }
 
-// UsesVersion2 reports whether a message that the running host now sends to peer can travel on a connection of wire.Version2.
-func (h *Host) UsesVersion2(peer ledger.NodeID) bool {
+// PredictWireVersion returns the version of the connection on which a message that the running host now sends to peer can travel.
+func (h *Host) PredictWireVersion(peer ledger.NodeID) wire.ProtocolVersion {
 	if version, isNegotiated := h.env.wireVersions[peer]; isNegotiated {
-		return version == wire.Version2
+		return version
 	}
-	target := h.network.FindHost(peer)
-	return h.wireVersion == wire.Version2 || target != nil && target.wireVersion == wire.Version2
+	if target := h.network.FindHost(peer); target != nil {
+		return min(h.wireVersion, target.wireVersion)
+	}
+	return h.wireVersion
 }
 
 // Pause defers the host's events until Resume. Its links stay up.

@@ -37,8 +37,12 @@ func (s *Store) WriteBackup(directory string) error {
 		// The store itself is intact, so the result must not match kv.ErrCorrupt.
 		return errors.New("the store's copy cannot be opened: " + err.Error())
 	}
-	if s.hasFormat3Marker.Load() {
-		if err := os.WriteFile(filepath.Join(directory, format3Marker), nil, 0o600); err != nil {
+	markers, err := s.listApprovalMarkers()
+	if err != nil {
+		return err
+	}
+	for _, marker := range markers {
+		if err := os.WriteFile(filepath.Join(directory, marker), nil, 0o600); err != nil {
 			return err
 		}
 	}

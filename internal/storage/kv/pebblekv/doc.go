@@ -23,5 +23,5 @@
 //   - An idle store runs no timer.
 //
 // Besides Pebble's files, the directory holds those of GetFiles, SYNCED-PREFIXES, and
-// an empty file CORDON-FORMAT-<n> that names the format version. Store.MarkFormat3 adds a second one.
+// an empty file CORDON-FORMAT-<n> that names the format version. Store.MarkApprovedFormat adds others.
 package pebblekv

@@ -88,10 +88,10 @@ type logTail struct {
 	nextIndex int
 }
 
-// EnableLogTail makes Sync cheaper, until Close. It calls MarkFormat3, because v0.2.0 would ignore the writes in LOG-TAIL.
+// EnableLogTail makes Sync cheaper, until Close. It calls MarkApprovedFormat, because v0.2.0 would ignore the writes in LOG-TAIL.
 // If the file cannot be written, as on a full disk, it returns the cause, and the store remains usable.
 func (s *Store) EnableLogTail() error {
-	if err := s.MarkFormat3(); err != nil {
+	if err := s.MarkApprovedFormat(logTailFormat); err != nil {
 		return err
 	}
 	s.tail.mutex.Lock()

@@ -56,7 +56,6 @@ func (s *Store) openDirectory(directory string, options Options) (err error) {
 		return err
 	}
 	s.directory = directory
-	s.hasFormat3Marker.Store(slices.Contains(names, format3Marker))
 	if options.IsReadOnly && marker != formatMarker {
 		return fmt.Errorf("%w: the file %s is missing", ErrUnknownFormat, formatMarker)
 	}
@@ -134,8 +133,8 @@ func findFormatMarker(names []string) (marker string, err error) {
 			if marker != format1Marker {
 				marker = name
 			}
-		} else if isMarker && name != format3Marker {
-			return "", fmt.Errorf("%w: found version %q, this program reads versions up to %q", ErrUnknownFormat, version, formatVersion)
+		} else if isMarker && !isApprovalMarker(name) {
+			return "", fmt.Errorf("%w: found version %q, this program reads versions up to \"%d\"", ErrUnknownFormat, version, slices.Max(approvedFormats))
 		}
 	}
 	return marker, nil

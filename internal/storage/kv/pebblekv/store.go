@@ -34,8 +34,6 @@ type Store struct {
 	// for writing and keeps it, so later calls fail instead of panicking in Pebble.
 	closeLock sync.RWMutex
 	closed    atomic.Bool
-
-	hasFormat3Marker atomic.Bool
 }
 
 var _ kv.Store = (*Store)(nil)

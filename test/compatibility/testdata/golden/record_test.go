@@ -67,7 +67,8 @@ type randomClient struct {
 func startRandomClient(owner *Client, name string) *randomClient {
 	w := owner.world
 	o := w.GetOperator(owner.Company)
-	profile := require.Value(o.Member.BuildClientProfile(o.Environment, provision.ClientSpec{Name: name, AdministersContracts: name == "admin"}, getUnusedAddress))
+	spec := provision.ClientSpec{Name: name, AdministersContracts: name == "admin", Roles: []string{"purger"}}
+	profile := require.Value(o.Member.BuildClientProfile(o.Environment, spec, getUnusedAddress))
 	c := &randomClient{Client: owner, sent: map[ledger.SubmissionID]*submission.Sealed{}, publicKey: require.Value(crypto.DerivePublicKey(profile.SigningSeed))}
 	c.identity = require.Value(submission.NewIdentity(o.Environment.Suite, profile.SigningSeed, profile.Credentials))
 	c.script.OnMessage = func(_ ledger.NodeID, message *wire.Message) {
@@ -89,17 +90,47 @@ func (c *randomClient) send(collection *ledger.Collection, text string) {
 	if err := (prototext.UnmarshalOptions{DiscardUnknown: true}).Unmarshal([]byte(text), body); err != nil {
 		panic(err)
 	}
+	for index, operation := range body.Operations {
+		if key, isPurge := strings.CutPrefix(string(operation.GetDelete().GetKey()), "purge:"); isPurge {
+			body.Operations[index] = contract.NewPurge([]byte(key))
+		}
+	}
 	transaction, err := contract.Parse(wire.Encode(body))
 	if err != nil {
 		w.Counters["golden/not sent: "+err.Error()]++
 		return
 	}
+	if !transaction.IsReadOnly() && w.Random.IntN(3) == 0 {
+		homeShard, _ := transaction.Locate(w.Parameters.ShardCount)
+		claim := &wire.KeyClaim{IdempotencyKey: transaction.IdempotencyKey, Digest: transaction.GetClaimDigest(), HomeShard: uint32(homeShard)}
+		c.sendParsed(collection, require.Value(contract.Parse(wire.Encode(claim))))
+	}
+	staged := transaction.Stage()
+	if staged == nil {
+		c.sendParsed(collection, transaction)
+		return
+	}
+	for _, values := range staged.BuildStagedValues(w.Parameters.ShardCount) {
+		c.sendParsed(collection, values)
+	}
+	w.Network.Schedule(time.Second, func() { c.sendParsed(collection, staged) })
+}
+
+func (c *randomClient) sendParsed(collection *ledger.Collection, transaction *contract.Transaction) {
+	w := c.world
 	shard, isCross := transaction.Locate(w.Parameters.ShardCount)
 	draft := &submission.Draft{
 		Cluster: ledger.ClusterID{Company: c.Company, Shard: shard}, IsCrossShard: isCross, IsExpensive: w.Random.IntN(4) == 0,
 		Now: w.Network.Now(), Expiry: w.Network.Now().Add(time.Minute), Transactions: []*contract.Transaction{transaction},
 	}
-	if body.Approval == nil && w.Random.IntN(25) == 0 {
+	draft.IsKeyClaimed = w.Random.IntN(10) > 0
+	if transaction.IsMetered() && w.Random.IntN(4) > 0 {
+		draft.ExtraSteps = 1_000_000
+	}
+	if collection != w.Collections[0] && w.Random.IntN(2) == 0 {
+		draft.Minimums = []*wire.MinimumPosition{{Collection: uint64(w.Collections[0].ID)}}
+	}
+	if transaction.Approval == nil && !transaction.UsesStaging() && w.Random.IntN(25) == 0 {
 		draft.Transactions = slices.Repeat(draft.Transactions, 12)
 	}
 	if field := findField(draft, "ResultBytes"); field.IsValid() && w.Random.IntN(8) == 0 && len(draft.Transactions) == 1 {
@@ -134,7 +165,7 @@ func (c *randomClient) drawTransaction(version int) string {
 			fmt.Sprintf(`add{key:%q amount:%d}`, drawKey(), 1<<63-1), fmt.Sprintf(`transfer{source:%q destinations:["h/1","h/2"] amount:3}`, drawKey()),
 			fmt.Sprintf(`require{collection:%d key:%q condition:%d}`, source, drawKey(), 1+draw(4)),
 			fmt.Sprintf(`copy{collection:%d source:%q destinations:["h/0","h/3"]}`, source, drawKey()),
-			drawCall(), drawCall(), drawCall(), drawCall(), drawCall(), drawCall(),
+			fmt.Sprintf(`delete{key:"purge:%s"}`, drawKey()), drawCall(), drawCall(), drawCall(), drawCall(), drawCall(), drawCall(),
 		}) + "}"
 	}
 	text := fmt.Sprintf(`idempotency_key:"k%d"`, draw(1500))
@@ -149,6 +180,11 @@ func (c *randomClient) drawTransaction(version int) string {
 		text += fmt.Sprintf(` query{collection:%d shard:%d %s}`, source, draw(2), drawElement(w.Random, []string{
 			`scan{prefix:"g/"}`, fmt.Sprintf(`history{key:%q}`, drawKey()), `feed{} row_limit:5`, fmt.Sprintf(`outcome{idempotency_key:"k%d"}`, draw(1500)),
 		}))
+	case 4:
+		valueBytes := []int{12_000, 10}[min(draw(8), 1)] // The large values are staged.
+		for index := range 3 {
+			text += fmt.Sprintf(` operations{put{key:"staged/%d" value:%q}}`, 3*draw(3)+index, strings.Repeat("s", valueBytes))
+		}
 	case 2, 3:
 		text += drawOperation() + drawOperation()
 	default:
@@ -274,7 +310,15 @@ func TestRecordGoldenLog(t *testing.T) {
 		clients[0].send(collection, prototext.Format(&wire.Transaction{IdempotencyKey: []byte("revocation"), Revocation: revocation}))
 	}
 	runRandomBlocks(2, 8, 16, 500*time.Millisecond)
-	// The log time passes the expiry of the first outcomes.
+	for _, o := range w.operators {
+		for _, collection := range o.Member.Directory.Collections {
+			o.ApproveChanges(ledger.NewRetentionChange(collection.ID, &wire.VersionRetention{Revision: 1, Seconds: 6 * 3600, PurgingCompanies: []uint32{1}}))
+		}
+		o.UpdateNodes(func(n *Node) bool { return n.ID.Role() == ledger.RoleOrderer })
+	}
+	w.Network.RunFor(time.Minute)
+	runRandomBlocks(2, 40, 16, 500*time.Millisecond)
+	// The log time passes the retention, and the expiry of the first outcomes.
 	runRandomBlocks(2, 310, 1, 295*time.Second)
 	runRandomBlocks(2, 8, 16, 500*time.Millisecond)
 	stopRotations := w.startCollectionChanges()
@@ -283,6 +327,8 @@ func TestRecordGoldenLog(t *testing.T) {
 	w.violation = nil // The simulator's models do not know the random clients.
 	require.NoError(t, w.runLoad(20))
 	w.Network.RunFor(time.Minute)
+	w.ChangeMembership(w.Collections[0], w.buildMembershipChange(w.monitor.findChain(w.Collections[0].ID), 1, true))
+	runRandomBlocks(2, 60, 2, 295*time.Second)
 
 	var configs [][]byte
 	for _, n := range w.ListNodes(func(n *Node) bool { return n.ID.Role() == ledger.RoleExecutor && n.ID.Cluster().Company == 1 }) {

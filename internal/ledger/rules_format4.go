@@ -1,0 +1,21 @@
+package ledger
+
+// buildFormat4Rules returns the rules of the unreleased format, in the order of the fields of Rules.
+// MinClientFormat stays at Format3, so that clients of v0.3.0 keep working.
+func buildFormat4Rules() Rules {
+	rules := buildFormat3Rules()
+
+	// Ordering.
+
+	// Decryption and authentication.
+
+	// Outcomes and retries.
+
+	// Budgets.
+
+	// Contracts.
+
+	// Block records and replies.
+
+	return rules
+}
