@@ -107,22 +107,26 @@ type installedEnd struct {
 
 // findEnd returns an end in target for which isSelected is true. It fetches the contracts unless the cached ones have such an end.
 func (c *Client) findEnd(ctx context.Context, target *collectionState, isSelected func(*channel.End) bool) (installedEnd, error) {
+	return c.findEndInVersions(ctx, target, 1, isSelected)
+}
+
+// findEndInVersions is findEnd for the last versionCount versions of each contract that the manifest lists.
+func (c *Client) findEndInVersions(ctx context.Context, target *collectionState, versionCount int, isSelected func(*channel.End) bool) (installedEnd, error) {
 	for _, notBefore := range [...]time.Time{{}, time.Now()} {
 		snapshot, err := c.loadContracts(ctx, target, notBefore)
 		if err != nil {
 			return installedEnd{}, err
 		}
 		for _, entry := range snapshot.manifest.Contracts {
-			version := snapshot.findVersion(entry.Name, latestPosition)
-			if version == nil {
-				continue
-			}
-			if err := c.loadProgram(ctx, target, entry.Name, version); err != nil {
-				return installedEnd{}, err
-			}
-			ends := version.program.Load().Channels
-			if index := slices.IndexFunc(ends, isSelected); index >= 0 {
-				return installedEnd{ends[index], target, entry.Name}, nil
+			versions := snapshot.versions[entry.Name]
+			for _, version := range slices.Backward(versions[max(len(versions)-versionCount, 0):]) {
+				if err := c.loadProgram(ctx, target, entry.Name, version); err != nil {
+					return installedEnd{}, err
+				}
+				ends := version.program.Load().Channels
+				if index := slices.IndexFunc(ends, isSelected); index >= 0 {
+					return installedEnd{ends[index], target, entry.Name}, nil
+				}
 			}
 		}
 	}

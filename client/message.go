@@ -10,18 +10,10 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"time"
 
-	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/contract/script"
-	"pinegate.example/cordon/internal/wire"
+	"pinegate.example/cordon/internal/ledger"
 )
-
-// The interval between two checks of a message that waits for another signer doubles from the first to the second.
-const minMessagePollInterval, maxMessagePollInterval = 25 * time.Millisecond, time.Second
-
-// redeliveryInterval is how often a waiting message is delivered again, so that a destination that has closed meanwhile rejects it.
-const redeliveryInterval = time.Minute
 
 // MessageStatus is how far a message between two collections has got.
 type MessageStatus string
@@ -31,6 +23,9 @@ const (
 	// MessageAccepted and MessageRejected are final: the destination has decided, and the source has applied that verdict.
 	MessageAccepted MessageStatus = "accepted"
 	MessageRejected MessageStatus = "rejected"
+	// MessageSettled is final too: the source has applied a verdict, which the client can no longer find.
+	// That happens 48 hours after the channel's line was deleted at the source, at the earliest.
+	MessageSettled MessageStatus = "settled"
 	// MessagePending means that the delivery is incomplete. Another attempt or a relay completes it.
 	MessagePending MessageStatus = "pending"
 	// MessageSent means that only a relay can deliver the message, since the profile has no access to its destination.
@@ -58,15 +53,25 @@ type Message struct {
 // IsSentMessage reports whether ctx.send has emitted e.
 func (e Event) IsSentMessage() bool { return e.parseSentMessage().Address != "" }
 
-func (e Event) parseSentMessage() (sent script.SentEvent) {
-	if e.Name == script.SentEventName {
-		_ = json.Unmarshal(e.Data, &sent) // A contract without channels can emit any data under that name.
+// parseSentMessage returns the zero value unless e has the exact form of an event of ctx.send. ctx.emit accepts the same name.
+func (e Event) parseSentMessage() script.SentEvent {
+	var sent script.SentEvent
+	if e.Name != script.SentEventName || json.Unmarshal(e.Data, &sent) != nil || !isHexadecimalHash(sent.ID) || !isHexadecimalHash(sent.Address) {
+		return script.SentEvent{}
+	}
+	if encoded, _ := json.Marshal(sent); !bytes.Equal(encoded, e.Data) { // sent has only strings.
+		return script.SentEvent{}
 	}
 	return sent
 }
 
-// DeliveryError reports a message that is still pending. Nothing is lost: DeliverMessages, a
-// repetition of the transaction with its idempotency key, or a relay completes the delivery.
+func isHexadecimalHash(text string) bool {
+	decoded, err := hex.DecodeString(text)
+	return err == nil && len(decoded) == len(ledger.Hash{})
+}
+
+// DeliveryError reports a message that is still pending. Unless NeedsOperator is true, DeliverMessages,
+// a repetition of the transaction with its idempotency key, or a relay completes the delivery.
 type DeliveryError struct {
 	Message Message
 	Cause   error
@@ -82,6 +87,11 @@ func (e *DeliveryError) Error() string {
 
 // Unwrap returns Cause.
 func (e *DeliveryError) Unwrap() error { return e.Cause }
+
+// NeedsOperator reports whether a closure blocks the message, so that repeating the delivery does not complete it.
+func (e *DeliveryError) NeedsOperator() bool {
+	return errors.Is(e.Cause, ErrMinorityClosure) || errors.Is(e.Cause, ErrRefundNeedsUpgrade)
+}
 
 // SubmitAndDeliver is Submit followed by DeliverMessages. It returns the receipt with a *DeliveryError too.
 func (c *Client) SubmitAndDeliver(ctx context.Context, transaction Transaction) (*Receipt, []Message, error) {
@@ -126,104 +136,4 @@ func (c *Client) DeliverMessage(ctx context.Context, message Message) (Message, 
 		t.Reason = "" // It can quote any record of the destination.
 	}
 	return t.Message, nil
-}
-
-// transfer is one client's progress with one message. All of it can be derived from the two collections again.
-type transfer struct {
-	Message
-	owner       *Client
-	destination *collectionState
-	// deliveredAt is when the destination last got this company's attestation.
-	deliveredAt time.Time
-}
-
-func (t *transfer) complete(ctx context.Context) error {
-	for interval := minMessagePollInterval; ; interval = min(2*interval, maxMessagePollInterval) {
-		if err := t.advance(ctx); err != nil || t.Status != MessagePending {
-			return err
-		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// advance takes every step that needs no other signer.
-func (t *transfer) advance(ctx context.Context) error {
-	c := t.owner
-	source, destination, err := t.findEnds(ctx)
-	if err != nil || t.Status == MessageSent {
-		return err
-	}
-	id, _ := hex.DecodeString(t.ID) // An invalid ID is that of no record.
-	sent, err := c.readMessageRecord(ctx, source.target, source.BuildOutboxKey(t.Name))
-	if err != nil {
-		return err
-	}
-	isOpen := bytes.Equal(sent.record.Id, id)
-	delivery := &wire.MessageDelivery{Address: destination.GetAddress(), Nonce: sent.record.Nonce, Data: sent.record.Data, Attestation: sent.attestation}
-	if isOpen && time.Since(t.deliveredAt) > redeliveryInterval {
-		if _, err := c.submitDelivery(ctx, destination, delivery); err != nil {
-			return err
-		}
-		t.deliveredAt = time.Now()
-	}
-	received, err := c.readMessageRecord(ctx, destination.target, channel.BuildInboxKey(id))
-	switch {
-	case err != nil:
-		return err
-	case received.attestation == nil && !isOpen:
-		return errors.New("neither collection has the message")
-	case received.attestation == nil:
-		t.WaitingFor = destination.ListMissingSigners(received.record.Signers)
-		return nil
-	}
-	verdict := received.record.Verdict
-	if isOpen && *channel.SelectVerdictSigners(sent.record, verdict)&source.GetSignerBit(c.GetCompany()) == 0 {
-		delivery.Address, delivery.Name, delivery.Verdict, delivery.Attestation = source.GetAddress(), t.Name, verdict, received.attestation
-		sent.record, err = c.submitDelivery(ctx, source, delivery)
-		if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Receipt.Reason == ReasonCollectionClosed &&
-			verdict == wire.MessageVerdict_MESSAGE_VERDICT_ACCEPTED {
-			sent.record = &wire.MessageRecord{} // The source can never record the verdict, and has nothing to refund.
-		} else if err != nil {
-			t.WaitingFor = nil
-			return err
-		}
-	}
-	switch {
-	case bytes.Equal(sent.record.Id, id):
-		t.WaitingFor = source.ListMissingSigners(*channel.SelectVerdictSigners(sent.record, verdict))
-	case verdict == wire.MessageVerdict_MESSAGE_VERDICT_ACCEPTED:
-		t.Status, t.WaitingFor = MessageAccepted, nil
-	default:
-		t.Status, t.WaitingFor, t.Reason = MessageRejected, nil, received.record.RejectionReason
-	}
-	return nil
-}
-
-// findSource returns the sending end, and sets t.Channel.
-func (t *transfer) findSource(ctx context.Context) (source installedEnd, err error) {
-	target, err := t.owner.findTarget(t.Collection)
-	if err == nil {
-		source, err = t.owner.findEnd(ctx, target, func(end *channel.End) bool { return hex.EncodeToString(end.GetAddress()) == t.address })
-	}
-	if err == nil {
-		t.Channel = source.Name
-	}
-	return source, err
-}
-
-// findEnds sets the status to MessageSent if the client cannot deliver the message.
-func (t *transfer) findEnds(ctx context.Context) (source, destination installedEnd, err error) {
-	if source, err = t.findSource(ctx); err != nil {
-		return source, destination, err
-	}
-	if t.destination = t.owner.findPeerCollection(source.target, source.End); t.destination == nil {
-		t.Status = MessageSent
-		return source, destination, nil
-	}
-	destination, err = t.owner.findEnd(ctx, t.destination, source.IsPeerOf)
-	return source, destination, err
 }

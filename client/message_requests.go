@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -20,12 +22,14 @@ const maxMessageBatchSize = 32
 type messageBatchers struct {
 	reads      batcher[messageBatchKey, []byte, attestedRecord]
 	deliveries batcher[messageBatchKey, Operation, deliveryResult]
+	// closureChecks has no request data, since one transaction answers all requests of a batch.
+	closureChecks batcher[messageBatchKey, struct{}, struct{}]
 }
 
 // messageBatchKey separates the requests that an outage or a contract could delay independently.
 type messageBatchKey struct {
 	target *collectionState
-	// shard is the attesting one. address is empty for a read.
+	// shard is the attesting one, or zero for a closure check. address is empty for a read.
 	shard   uint32
 	address string
 }
@@ -49,6 +53,51 @@ func (c *Client) readMessageRecord(ctx context.Context, target *collectionState,
 		}
 		return records, nil
 	})
+}
+
+// scanMessageRecord is readMessageRecord without an attestation, so a copy that a minority has closed answers it too.
+func (c *Client) scanMessageRecord(ctx context.Context, target *collectionState, key []byte) (*wire.MessageRecord, error) {
+	record := &wire.MessageRecord{}
+	for row, err := range c.Scan(ctx, Query{Collection: target.Name, End: string(key) + "\x00", readsMessages: true}, string(key)) {
+		if err != nil {
+			return nil, fmt.Errorf("read collection %q: %w", target.Name, err)
+		}
+		if record.UnmarshalVTUnsafe(row.Data) != nil {
+			return nil, errUnexpectedResult
+		}
+	}
+	return record, nil
+}
+
+// checkClosure returns ErrMinorityClosure if a minority had closed the company's copy of end's collection before the call.
+// Executors of format 3 attest the records of such a copy, so the check must follow the attestation and precede its use.
+// It submits a delivery without an attestation: such a copy refuses that as closed, and any other as invalid.
+func (c *Client) checkClosure(ctx context.Context, end installedEnd) error {
+	if len(end.target.Committee) == 1 {
+		return nil
+	}
+	key := messageBatchKey{target: end.target, address: string(end.GetAddress())}
+	_, err := c.messages.closureChecks.do(ctx, key, struct{}{}, func(ctx context.Context, requests []struct{}) ([]struct{}, error) {
+		var results [1]deliveryResult
+		operation := buildDeliveryCall(end, &wire.MessageDelivery{Address: end.GetAddress()}, &wire.DeliveryOptions{OmitsHandlerKeys: true})
+		c.submitDeliveries(ctx, end.target, []Operation{operation}, results[:])
+		return requests, results[0].err
+	})
+	switch getRefusalReason(err) {
+	case ReasonContractFailed:
+		return nil
+	case ReasonCollectionClosed:
+		err = ErrMinorityClosure
+	}
+	return fmt.Errorf("collection %q: %w", end.target.Name, cmp.Or(err, errUnexpectedResult))
+}
+
+// getRefusalReason returns the reason of the *RefusedError in err, or an empty one.
+func getRefusalReason(err error) Reason {
+	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		return refusal.Receipt.Reason
+	}
+	return ""
 }
 
 // readMessagePage returns the records of the first keys. The work of a page or the leaves of a block may end before the others.
@@ -99,7 +148,7 @@ func (c *Client) announceReleaseKeys(ctx context.Context, end installedEnd, anno
 		}
 		if certificate := string(answer.Receipts.KeyCertificate); certificate != "" && !announced[certificate] {
 			delivery := &wire.MessageDelivery{Address: end.GetAddress(), Attestation: c.buildAttestation(shard, answer.Receipts, nil)}
-			if _, err := c.submitDelivery(ctx, end, delivery); err != nil {
+			if _, err := c.submitDelivery(ctx, end, delivery, nil); err != nil {
 				return err
 			}
 			announced[certificate] = true
@@ -113,10 +162,15 @@ type deliveryResult struct {
 	err           error
 }
 
-// submitDelivery returns the message's record after delivery, without its data.
-func (c *Client) submitDelivery(ctx context.Context, end installedEnd, delivery *wire.MessageDelivery) (*wire.MessageRecord, error) {
+func buildDeliveryCall(end installedEnd, delivery *wire.MessageDelivery, options *wire.DeliveryOptions) Operation {
+	// Concatenated encodings decode as one message.
+	return Call(end.contract, contract.DeliveryFunction, wire.AppendEncoded(wire.Encode(delivery), options))
+}
+
+// submitDelivery returns the message's record after delivery, without its data. options may be nil.
+func (c *Client) submitDelivery(ctx context.Context, end installedEnd, delivery *wire.MessageDelivery, options *wire.DeliveryOptions) (*wire.MessageRecord, error) {
 	key := messageBatchKey{end.target, delivery.GetAttestation().GetShard(), string(delivery.Address)}
-	result, err := c.messages.deliveries.do(ctx, key, Call(end.contract, contract.DeliveryFunction, wire.Encode(delivery)),
+	result, err := c.messages.deliveries.do(ctx, key, buildDeliveryCall(end, delivery, options),
 		func(ctx context.Context, operations []Operation) ([]deliveryResult, error) {
 			results := make([]deliveryResult, len(operations))
 			c.submitDeliveries(ctx, end.target, operations, results)

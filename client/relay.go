@@ -20,6 +20,8 @@ const (
 	relayAttemptTimeout = 15 * time.Second
 	// maxRelayRetryInterval bounds the interval between two attempts at a message.
 	maxRelayRetryInterval = 10 * time.Second
+	// blockedRetryInterval is the interval between two attempts at a message whose error needs an operator.
+	blockedRetryInterval = 10 * time.Minute
 	// maxRelayAttemptCount bounds the concurrent attempts of one channel, so that its outage delays no other.
 	maxRelayAttemptCount = 256
 )
@@ -124,7 +126,8 @@ func (r *relay) followReleaseKeys(ctx context.Context, target *collectionState) 
 		if err == nil {
 			err = r.owner.announceReleaseKeys(interval, end, announced)
 		}
-		if err != nil && ctx.Err() == nil {
+		// A copy that refuses deliveries needs no keys.
+		if err != nil && ctx.Err() == nil && getRefusalReason(err) != ReasonCollectionClosed {
 			r.reportError(target, fmt.Errorf("announce the release keys in %q: %w", target.Name, err))
 		}
 		<-interval.Done()
@@ -208,8 +211,11 @@ func (r *relay) attemptTransfer(queue *relayQueue, t relayedTransfer) {
 	case r.ctx.Err() != nil:
 	case t.Status == MessagePending:
 		if err != nil {
-			r.report(t.Message, &DeliveryError{t.Message, err})
-			t.retryInterval = max(t.retryInterval, maxMessagePollInterval)
+			failure := &DeliveryError{t.Message, err}
+			r.report(t.Message, failure)
+			if t.retryInterval = max(t.retryInterval, maxMessagePollInterval); failure.NeedsOperator() {
+				t.retryInterval = blockedRetryInterval
+			}
 		}
 		time.AfterFunc(t.retryInterval, func() {
 			r.mutex.Lock()

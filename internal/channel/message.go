@@ -31,8 +31,11 @@ func IsRecordKey(key []byte) bool { return bytes.HasPrefix(key, []byte(KeyPrefix
 
 // BuildOutboxKey returns the key of an open message. Only name can contain a {tag}.
 func (e *End) BuildOutboxKey(name string) []byte {
-	return append(hex.AppendEncode([]byte(OutboxPrefix), e.key.Address), name...)
+	return FormatOutboxKey(hex.EncodeToString(e.key.Address), name)
 }
+
+// FormatOutboxKey is BuildOutboxKey for the end with the hexadecimal address.
+func FormatOutboxKey(address, name string) []byte { return []byte(OutboxPrefix + address + name) }
 
 // HasOutboxKey reports whether one of keys is that of a message from e.
 func (e *End) HasOutboxKey(keys [][]byte) bool {

@@ -104,8 +104,11 @@ func describeRelayError(err error) string {
 // explainMessages returns nil unless one of the messages of an applied transaction is pending or rejected.
 func explainMessages(receipt *client.Receipt, messages []client.Message, deliveryErr error) error {
 	if deliveryErr != nil {
-		return &OutcomeError{ExitUnknown, fmt.Sprintf("applied %s, but %s\nNothing is lost. \"cordon relay\" completes the delivery, as does repeating the command with --idempotency-key %q",
-			receipt.ID, clientjson.EscapeUnprintable([]byte(deliveryErr.Error())), receipt.GetIdempotencyKey())}
+		explanation := fmt.Sprintf("applied %s, but %s", receipt.ID, clientjson.EscapeUnprintable([]byte(deliveryErr.Error())))
+		if failure, found := errors.AsType[*client.DeliveryError](deliveryErr); !found || !failure.NeedsOperator() {
+			explanation += fmt.Sprintf("\nNothing is lost. \"cordon relay\" completes the delivery, as does repeating the command with --idempotency-key %q", receipt.GetIdempotencyKey())
+		}
+		return &OutcomeError{ExitUnknown, explanation}
 	}
 	if index := slices.IndexFunc(messages, clientjson.IsRejected); index >= 0 {
 		return &OutcomeError{ExitRejected, fmt.Sprintf("applied %s, but %s", receipt.ID, clientjson.ExplainRejection(messages[index]))}

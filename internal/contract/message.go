@@ -48,13 +48,15 @@ type delivery struct {
 	end       *channel.End
 	messageID []byte
 	recordKey []byte
+	// encoded is the MessageDelivery, and its DeliveryOptions.
+	encoded []byte
 	// input has the handler and its argument.
 	input script.Call
 }
 
 func parseDelivery(call *wire.Call, program *script.Program) (*delivery, error) {
-	d := &delivery{}
 	encoded, err := base64.StdEncoding.AppendDecode(nil, bytes.Trim(call.Arguments, `"`))
+	d := &delivery{encoded: encoded}
 	if err != nil || wire.ExceedsFieldLimit(&d.MessageDelivery, encoded, maxDeliveryFieldCount) || d.UnmarshalVTUnsafe(encoded) != nil ||
 		len(d.Data) > channel.MaxDataBytes || d.Verdict < undecided || d.Verdict > rejected {
 		return nil, errors.New("the delivery is malformed")
@@ -89,6 +91,10 @@ func declareDeliveryKeys(call *wire.Call, program *script.Program, collection st
 	d, err := parseDelivery(call, program)
 	if err != nil {
 		return err
+	}
+	var options wire.DeliveryOptions
+	if options.UnmarshalVTUnsafe(d.encoded) == nil && options.OmitsHandlerKeys {
+		return setCallKeys(call, program, nil, d.listRecordKeys(), resolve)
 	}
 	// If the key function fails here, it fails at the executors too, which then reject the message.
 	d.input.Collection = collection

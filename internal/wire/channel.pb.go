@@ -336,6 +336,52 @@ func (x *MessageDelivery) GetAttestation() *MessageAttestation {
 	return nil
 }
 
+// DeliveryOptions decodes from the same bytes as MessageDelivery. Only the client that declares the call's keys reads it.
+type DeliveryOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call declares only the message's records. A closed destination, which runs no handler, needs no other key.
+	OmitsHandlerKeys bool `protobuf:"varint,15,opt,name=omits_handler_keys,json=omitsHandlerKeys,proto3" json:"omits_handler_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DeliveryOptions) Reset() {
+	*x = DeliveryOptions{}
+	mi := &file_cordon_v1_channel_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliveryOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliveryOptions) ProtoMessage() {}
+
+func (x *DeliveryOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_channel_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliveryOptions.ProtoReflect.Descriptor instead.
+func (*DeliveryOptions) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_channel_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DeliveryOptions) GetOmitsHandlerKeys() bool {
+	if x != nil {
+		return x.OmitsHandlerKeys
+	}
+	return false
+}
+
 // MessageAttestation shows that a cluster of the submitting client's company has released a message or a verdict.
 type MessageAttestation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +402,7 @@ type MessageAttestation struct {
 
 func (x *MessageAttestation) Reset() {
 	*x = MessageAttestation{}
-	mi := &file_cordon_v1_channel_proto_msgTypes[3]
+	mi := &file_cordon_v1_channel_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +414,7 @@ func (x *MessageAttestation) String() string {
 func (*MessageAttestation) ProtoMessage() {}
 
 func (x *MessageAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_channel_proto_msgTypes[3]
+	mi := &file_cordon_v1_channel_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +427,7 @@ func (x *MessageAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageAttestation.ProtoReflect.Descriptor instead.
 func (*MessageAttestation) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_channel_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_channel_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MessageAttestation) GetCompany() uint32 {
@@ -459,7 +505,9 @@ const file_cordon_v1_channel_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x123\n" +
 	"\averdict\x18\x05 \x01(\x0e2\x19.cordon.v1.MessageVerdictR\averdict\x12?\n" +
-	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"\xf8\x01\n" +
+	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"?\n" +
+	"\x0fDeliveryOptions\x12,\n" +
+	"\x12omits_handler_keys\x18\x0f \x01(\bR\x10omitsHandlerKeys\"\xf8\x01\n" +
 	"\x12MessageAttestation\x12\x18\n" +
 	"\acompany\x18\a \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
@@ -486,18 +534,19 @@ func file_cordon_v1_channel_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_channel_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_channel_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cordon_v1_channel_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_cordon_v1_channel_proto_goTypes = []any{
 	(MessageVerdict)(0),        // 0: cordon.v1.MessageVerdict
 	(*ChannelKey)(nil),         // 1: cordon.v1.ChannelKey
 	(*MessageRecord)(nil),      // 2: cordon.v1.MessageRecord
 	(*MessageDelivery)(nil),    // 3: cordon.v1.MessageDelivery
-	(*MessageAttestation)(nil), // 4: cordon.v1.MessageAttestation
+	(*DeliveryOptions)(nil),    // 4: cordon.v1.DeliveryOptions
+	(*MessageAttestation)(nil), // 5: cordon.v1.MessageAttestation
 }
 var file_cordon_v1_channel_proto_depIdxs = []int32{
 	0, // 0: cordon.v1.MessageRecord.verdict:type_name -> cordon.v1.MessageVerdict
 	0, // 1: cordon.v1.MessageDelivery.verdict:type_name -> cordon.v1.MessageVerdict
-	4, // 2: cordon.v1.MessageDelivery.attestation:type_name -> cordon.v1.MessageAttestation
+	5, // 2: cordon.v1.MessageDelivery.attestation:type_name -> cordon.v1.MessageAttestation
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -516,7 +565,7 @@ func file_cordon_v1_channel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_channel_proto_rawDesc), len(file_cordon_v1_channel_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

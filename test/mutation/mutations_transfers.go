@@ -18,5 +18,6 @@ func init() {
 		disable("Transfer: no message record in format 2", "internal/submission/opened.go", "!header.GetRules().HasMessages"),
 		disable("Transfer: a restart stops messages", "internal/contract/message.go", "installed.position < e.Restarts.GetPosition()"),
 		disable("Transfer: a removed signer closes its channels", "internal/contract/message.go", "end.HasOutboxKey(declaredKeys)"),
+		{"Transfer: a client uses no attestation of a minority's copy", "client/message_requests.go", "len(end.target.Committee) == 1", "true"},
 	}...)
 }
