@@ -72,7 +72,9 @@ func (c *call) start() {
 		c.abandon(ErrQueueFull)
 	default:
 		c.setDependencies()
-		if !isCrossShard || !c.stageValues() {
+		if err := c.target.CheckReadCount(len(c.dependencies)); err != nil {
+			c.abandon(err)
+		} else if !isCrossShard || !c.stageValues() {
 			c.route.addCall(c, c.buildBatchKey(isCrossShard))
 		}
 	}

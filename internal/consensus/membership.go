@@ -98,7 +98,7 @@ func (r *Replica) isReportQuorum(term uint64, reporters VoterSet) bool {
 	isMissing := func(voter ledger.NodeID) bool {
 		seat, _ := r.committee.FindSeat(voter)
 		company := r.Directory.FindCompany(voter.Cluster().Company)
-		return r.committee.findMembershipChange(term).HasApprover(company.ID) && !reporters.contains(seat, voter.Index()) &&
+		return r.committee.findMembershipChange(term).HasApprover(voter.Cluster().Company) && !reporters.contains(seat, voter.Index()) &&
 			company.GetKeyGeneration(voter) <= r.committee.seats[seat].Generation
 	}
 	return r.committee.isQuorumIn(term, reporters) && (!r.committee.needsEveryReport(term) || !slices.ContainsFunc(r.committee.Voters, isMissing))

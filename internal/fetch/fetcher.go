@@ -87,6 +87,8 @@ type Config struct {
 	FaultBound int
 	// IsCongested, if set, reports that the node cannot store more data now. No query is sent meanwhile.
 	IsCongested func() bool
+	// IsExcused, if set, reports that the cause for rejecting a response lies with this node. The peer is then not reported.
+	IsExcused func(cause error) bool
 }
 
 // Fetcher makes and answers the requests of one node.
@@ -128,7 +130,9 @@ func (f *Fetcher) StartTransfer(request Request) *Transfer {
 
 // RejectPeer takes the error of a response that was verified after Request.HandleResponse had returned.
 func (f *Fetcher) RejectPeer(id ledger.NodeID, cause error) {
-	f.env.ReportMisbehavior(id, cause)
+	if f.config.IsExcused == nil || !f.config.IsExcused(cause) {
+		f.env.ReportMisbehavior(id, cause)
+	}
 	p := f.getPeer(id)
 	p.excludedUntil = f.clock.getElapsed() + timing.ComputeBackoff(minExclusionPeriod, maxScore, p.rejectionCount)
 	p.rejectionCount++

@@ -68,9 +68,15 @@ func (p Parameters) ParseBatchSummary(collection *Collection, encoded []byte) (*
 	return summary, p.checkOrigin(collection, summary.Origin)
 }
 
+// ErrUnknownMember is no misbehavior at a node whose log has added a member that its directory lacks.
+var ErrUnknownMember = errors.New("the directory has no such member")
+
 func (p Parameters) checkOrigin(collection *Collection, origin NodeID) error {
-	if !collection.HasMember(origin.Cluster().Company) || origin.Role() != RoleOrderer || !p.IsNode(origin) {
+	if origin.Role() != RoleOrderer || !p.IsNode(origin) {
 		return fmt.Errorf("batch origin %s is not a member's orderer", origin)
+	}
+	if !collection.HasMember(origin.Cluster().Company) {
+		return fmt.Errorf("batch origin %s is not a member's orderer: %w", origin, ErrUnknownMember)
 	}
 	return nil
 }

@@ -121,6 +121,14 @@ func (c *Collection) getMaxMinimumCount() int {
 	return len(c.Dependencies) + MaxFormat2AddedDependencies
 }
 
+// CheckReadCount returns an error if no batch can read dependencyCount dependencies.
+func (c *Collection) CheckReadCount(dependencyCount int) error {
+	if limit := c.getMaxMinimumCount(); dependencyCount > limit {
+		return fmt.Errorf("reads of %d collections exceed the limit of %d in %q", dependencyCount, limit, c.Name)
+	}
+	return nil
+}
+
 // isStrictSubsetOf reports whether other has all members of c's descriptor and more. No change of members makes that false.
 func (c *Collection) isStrictSubsetOf(other *Collection) bool {
 	return len(c.Committee) < other.CountMembers() &&

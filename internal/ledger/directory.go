@@ -174,6 +174,14 @@ func (d *Directory) FindCollection(id CollectionID) *Collection {
 	return nil
 }
 
+// FormatCompanyName also accepts a member that a log has added before this directory got its manifest.
+func (d *Directory) FormatCompanyName(id CompanyID) string {
+	if company := d.FindCompany(id); company != nil {
+		return company.Name
+	}
+	return fmt.Sprintf("company %d", id)
+}
+
 // FormatNodeName returns the name by which operators know node.
 func (d *Directory) FormatNodeName(node NodeID) string {
 	if company := d.FindCompany(node.Cluster().Company); company != nil {

@@ -51,7 +51,7 @@ func (a logAdapter) PrependBlocks(blocks []*rejoin.Block, then func()) {
 
 func (a logAdapter) ReadBatches(requested []*wire.BlockDigests, maxBytes int, done func([]*ledger.Batch)) {
 	selected := blockSelection{
-		shard: allSections, isFull: func(_, byteCount int) bool { return byteCount >= maxBytes }, batchIndexes: map[uint64][]uint32{},
+		shard: allSections, isFull: func(_, byteCount int) bool { return byteCount >= maxBytes }, batchIndexes: map[uint64][]uint32{}, isForPeer: true,
 	}
 	for _, block := range requested {
 		if block.Height >= a.GetFirstHeight() && !a.log.store.isDamaged(block.Height) {

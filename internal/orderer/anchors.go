@@ -85,17 +85,22 @@ func (r recordReader) readHeight(kind byte) (uint64, error) {
 		return r.collection.GetFirstHeight(), err
 	}
 	if len(value) != 8 {
-		return 1, markCorrupt(fmt.Errorf("record %q has %d bytes, expected 8", kind, len(value)))
+		return 1, markInconsistent(fmt.Errorf("record %q has %d bytes, expected 8", kind, len(value)))
 	}
 	return binary.BigEndian.Uint64(value), nil
 }
 
 // prependBlocks lowers the first height only once blocks are durable, since an operator replaces the next disk at readiness.
 func (l *collectionLog) prependBlocks(blocks []*rejoin.Block, then func()) {
+	if l.outdated.hasStoredAnchor {
+		then()
+		return
+	}
 	firstHeight := l.store.saveFirstBlocks(blocks...)
 	l.store.Sync(func() {
 		l.store.firstHeight = firstHeight
 		l.firewall.extendWindow()
+		l.horizon.scheduleTick()
 		l.notifyDependents()
 		then()
 	})

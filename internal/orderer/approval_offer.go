@@ -57,12 +57,11 @@ func (o *approvalOffer) buildMessage(receiver ledger.NodeID, version wire.Protoc
 		return nil
 	}
 	log, offer := o.log, &wire.ChangeApprovals{}
-	isRecovering := log.isRecoveringFollower() || log.voter != nil && log.voter.replica.IsRecovering()
 	for _, approval := range pending {
 		if membership := approval.GetMembership(); membership != nil && !membership.HasApprover(receiver.Cluster().Company) {
 			continue
 		}
-		if (approval.Seat == nil || !isRecovering) && approval.GetFormat().GetWireVersion() <= version {
+		if (approval.Seat == nil || !log.isRecovering()) && approval.GetFormat().GetWireVersion() <= version {
 			offer.Approvals = append(offer.Approvals, approval.Encode())
 		}
 	}

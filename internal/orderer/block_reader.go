@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -20,6 +21,8 @@ type blockSelection struct {
 	isFull func(blockCount, byteCount int) bool
 	// batchIndexes holds, by height, the only bodies that are needed. A block without any is read whole.
 	batchIndexes map[uint64][]uint32
+	// isForPeer means that a peer chose the heights. It could send the same request to every orderer, so an absent record stops none.
+	isForPeer bool
 }
 
 // maxListedHeights is at least the number of blocks in any response.
@@ -80,16 +83,29 @@ func (s *logStore) readBlocks(selected blockSelection, done func([]*committedBlo
 		return nil
 	}
 	s.awaitFlush(selected.heights, func() {
-		s.runRead(locateBlocks, func() {
+		s.runRead(s.guardRead(selected, locateBlocks), func() {
 			for _, each := range located {
 				each.readBodies = s.prepareReads(each.content)
 			}
-			s.runRead(decodeBlocks, func() {
+			s.runRead(s.guardRead(selected, decodeBlocks), func() {
 				release()
 				done(blocks)
 			})
 		})
 	})
+}
+
+// guardRead returns read, except that an inconsistency only shortens the answer to a peer.
+func (s *logStore) guardRead(selected blockSelection, read func() error) func() error {
+	logger := s.env.Logger()
+	return func() error {
+		err := read()
+		if selected.isForPeer && errors.Is(err, kv.ErrInconsistent) {
+			logger.Error("cannot answer a request", "collection", s.collection.Name, "cause", err)
+			return nil
+		}
+		return err
+	}
 }
 
 // awaitFlush calls then once the records of heights have left the write buffer. The steps of a long catch-up wait for no sync.
@@ -178,7 +194,7 @@ func (s *logStore) ReadCommitted(
 		done(nil)
 		return
 	}
-	s.readBlocks(blockSelection{heights: listHeights(firstHeight, lastHeight), shard: allSections, isFull: isFull}, func(stored []*committedBlock) {
+	s.readBlocks(blockSelection{heights: listHeights(firstHeight, lastHeight), shard: allSections, isFull: isFull, isForPeer: true}, func(stored []*committedBlock) {
 		blocks := make([]*consensus.Block, len(stored))
 		for index, block := range stored {
 			blocks[index] = &block.Block

@@ -87,14 +87,14 @@ func (r recordReader) decodeContent(content *wire.StoredBlock, readBodies []func
 	if block.Header, err = r.parameters.ParseHeader(r.collection, content.Header); err == nil {
 		block.Batches, err = r.parameters.ParseBatches(r.collection, bodies)
 	}
-	return block, markCorrupt(err)
+	return block, markInconsistent(err)
 }
 
 // decodeBlock returns the block in a stored record.
 func (s *logStore) decodeBlock(record []byte) (*consensus.Block, error) {
 	content := &wire.StoredBlock{}
 	if err := content.UnmarshalVT(record); err != nil {
-		return nil, markCorrupt(err)
+		return nil, markInconsistent(err)
 	}
 	return s.decodeContent(content, s.prepareReads(content))
 }
@@ -116,7 +116,7 @@ func (s *logStore) readMempoolSnapshot(committedHeight uint64) (snapshot mempool
 		}
 		digests := &wire.BlockDigests{}
 		snapshot.Ordered = append(snapshot.Ordered, digests)
-		return true, markCorrupt(digests.UnmarshalVT(entry.Value))
+		return true, markInconsistent(digests.UnmarshalVT(entry.Value))
 	})
 	if err != nil {
 		return snapshot, err
@@ -133,7 +133,7 @@ func (s *logStore) readMempoolSnapshot(committedHeight uint64) (snapshot mempool
 func (s *logStore) loadUnordered(record []byte) (*ledger.Batch, error) {
 	location := &wire.BatchLocation{}
 	if err := location.UnmarshalVT(record); err != nil {
-		return nil, markCorrupt(err)
+		return nil, markInconsistent(err)
 	}
 	body, err := s.disk.ReadBody(decodeLocation(location))
 	if err != nil {
@@ -141,7 +141,7 @@ func (s *logStore) loadUnordered(record []byte) (*ledger.Batch, error) {
 	}
 	batch, err := s.parameters.ParseBatch(s.collection, body)
 	if err != nil {
-		return nil, markCorrupt(err)
+		return nil, markInconsistent(err)
 	}
 	s.unorderedLocations[batch.Digest] = location
 	return batch, nil

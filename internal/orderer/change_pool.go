@@ -160,7 +160,7 @@ func (p *changePool) listMissingFormatApprovals() (names []string) {
 		offered = p.changes[index]
 	}
 	for _, company := range p.listMissingApprovers(offered) {
-		names = append(names, log.directory.FindCompany(company).Name)
+		names = append(names, log.directory.FormatCompanyName(company))
 	}
 	return names
 }

@@ -22,7 +22,7 @@ type pastEpoch struct {
 func (l *collectionLog) buildConsensusConfig() consensus.Config {
 	config := consensus.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
-		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension, IsFormerMember: l.isFormerMember,
+		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension, IsFormerMember: l.isExcludedPeer,
 		GetBlockInterval: func() time.Duration {
 			return max(l.schedule.GetInterval(), l.budgetShare.GetToleratedInterval())
 		},

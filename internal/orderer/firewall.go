@@ -94,7 +94,7 @@ func (l *collectionLog) startCheckpoints() {
 	stored := &wire.StableCheckpoint{}
 	found, err := l.store.readOptional(keyCheckpointVote, stored)
 	if found && err == nil {
-		err = markCorrupt(l.checkpoints.RestoreVote(stored))
+		err = markInconsistent(l.checkpoints.RestoreVote(stored))
 	}
 	if err != nil {
 		l.env.Fail(fmt.Errorf("read the checkpoint vote of collection %s: %w", l.collection.Name, err))

@@ -210,7 +210,7 @@ func (h *history) readDeliveries(heights []uint64, shard, maxBytes int, done fun
 	}
 	if len(heights) > 0 && h.findCached(heights[0]) == nil {
 		isFull := func(_, byteCount int) bool { return byteCount >= maxBytes }
-		h.store.readBlocks(blockSelection{heights: heights, shard: shard, isFull: isFull}, encodeBlocks)
+		h.store.readBlocks(blockSelection{heights: heights, shard: shard, isFull: isFull, isForPeer: true}, encodeBlocks)
 		return
 	}
 	cached := make([]*committedBlock, len(heights))

@@ -64,7 +64,11 @@ func (l *collectionLog) readAnchor(done func(*wire.Anchor)) {
 		return
 	}
 	anchor.Tip = &wire.AttestedBlock{Block: &wire.Block{Header: tip.Encoded}, Attestations: attestations}
-	l.store.readBlocks(blockSelection{heights: []uint64{height}, shard: allSections, isFull: rejoin.IsPageFull}, func(blocks []*committedBlock) {
+	l.store.readBlocks(blockSelection{heights: []uint64{height}, shard: allSections, isFull: rejoin.IsPageFull, isForPeer: true}, func(blocks []*committedBlock) {
+		if len(blocks) == 0 {
+			done(&wire.Anchor{})
+			return
+		}
 		anchor.Block = blocks[0].encodeAttested()
 		proofs := []attestedHeader{{tip, &anchor.Tip.Attestations}, {blocks[0].Header, &anchor.Block.Attestations}}
 		for epoch, end := range anchor.EpochEnds {
@@ -129,7 +133,7 @@ func (l *collectionLog) handleHistoryRequest(from ledger.NodeID, message *wire.M
 			respond(response, 0)
 			return
 		}
-		selected := blockSelection{heights: listHeights(page.LastHeight, l.store.firstHeight), shard: allSections, isFull: rejoin.IsPageFull}
+		selected := blockSelection{heights: listHeights(page.LastHeight, l.store.firstHeight), shard: allSections, isFull: rejoin.IsPageFull, isForPeer: true}
 		l.store.readBlocks(selected, func(blocks []*committedBlock) {
 			for _, block := range blocks {
 				page.Blocks = append(page.Blocks, block.encodeAttested())

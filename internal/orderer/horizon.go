@@ -121,12 +121,7 @@ func (h *horizonTracker) advance() {
 		store.horizon = horizon
 		store.disk.SetRecord(store.buildKey(keyHorizon), 0, binary.BigEndian.AppendUint64(nil, horizon))
 	}
-	if height := log.history.delivered.Height; height+1 < store.horizon {
-		// The shell keeps the store, and starts the orderer at an anchor.
-		log.env.Fail(markCorrupt(fmt.Errorf("the store is too old: collection %s ends at block %d, and its retention has deleted the blocks before %d",
-			log.collection.Name, height, store.horizon)))
-		return
-	}
+	log.requestAnchorIfOutdated()
 	if log.pruneBlocks(); store.firstHeight < min(store.horizon, log.getMaxFirstHeight()) {
 		h.scheduleTick()
 	}
@@ -169,7 +164,7 @@ func (h *horizonTracker) listBlockers() (names []string) {
 	}
 	for _, seat := range h.listSeats() {
 		if log.voter != nil && seat != log.self.Cluster() && h.table.GetMemberHeight(seat) < overdueHeight {
-			names = append(names, log.directory.FindCompany(seat.Company).Name)
+			names = append(names, log.directory.FormatCompanyName(seat.Company))
 		}
 	}
 	return names

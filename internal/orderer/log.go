@@ -29,6 +29,7 @@ type collectionLog struct {
 	committee  *consensus.Committee
 	pastEpochs []pastEpoch
 	erasure    erasureProgress
+	outdated   outdatedLog
 	// membershipChanges are those that this company has approved.
 	membershipChanges []*ledger.MembershipChange
 	// dependents are the logs that have this one as a dependency, or can add it.
@@ -84,7 +85,7 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 			Self: o.self, Parameters: o.directory.Parameters, Collection: collection, Fetcher: o.fetcher, CacheUsage: &o.cacheUsage,
 		}),
 	}
-	if len(log.membershipChanges)+len(collection.LaterMembers) > 0 {
+	if len(collection.Committee) > 1 {
 		log.env = memberEnv{o.env, log}
 	}
 	var err error
@@ -362,7 +363,7 @@ func (l *collectionLog) getLeader() ledger.NodeID {
 }
 
 func (l *collectionLog) isReady() bool {
-	if l.isAwaitingUpdate {
+	if l.isAwaitingUpdate || l.isOutdated() {
 		return false
 	}
 	if l.voter != nil {

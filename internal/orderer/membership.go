@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"errors"
 	"slices"
 
 	"pinegate.example/cordon/internal/consensus"
@@ -20,8 +21,7 @@ func (l *collectionLog) isFormerMember(peer ledger.NodeID) bool {
 		return l.collection.HasMember(company)
 	}
 	return slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool {
-		isRecovering := l.isRecoveringFollower() || l.voter != nil && l.voter.replica.IsRecovering()
-		return change.Omits(l.collection, company) && (isRecovering || change.Closes && l.committee.CanContinueWithout(change))
+		return change.Omits(l.collection, company) && (l.isRecovering() || change.Closes && l.committee.CanContinueWithout(change))
 	})
 }
 
@@ -44,17 +44,30 @@ func (l *collectionLog) isClosureCatchUp(peer ledger.NodeID, message *wire.Messa
 	return false
 }
 
-// memberEnv is the Env of a log whose company has approved a change of membership. It sends nothing to former members.
+// isExcludedPeer also holds for a member that the log has added, until an update gives this orderer that member's manifest.
+func (l *collectionLog) isExcludedPeer(peer ledger.NodeID) bool {
+	return l.isFormerMember(peer) || !l.collection.HasMember(peer.Cluster().Company)
+}
+
+// memberEnv is the Env of a shared log. It sends nothing to the peers for which isExcludedPeer holds.
 type memberEnv struct {
 	node.Env
 	log *collectionLog
 }
 
 func (e memberEnv) Send(message *wire.Message, to ...ledger.NodeID) {
-	if slices.ContainsFunc(to, e.log.isFormerMember) {
-		to = slices.DeleteFunc(slices.Clone(to), e.log.isFormerMember)
+	if slices.ContainsFunc(to, e.log.isExcludedPeer) {
+		to = slices.DeleteFunc(slices.Clone(to), e.log.isExcludedPeer)
 	}
 	e.Env.Send(message, to...)
+}
+
+// lacksMember reports whether the log has added a member that this orderer gets only with its next update.
+func (l *collectionLog) lacksMember() bool { return !l.collection.KnowsMembers(l.history.committed) }
+
+// isExcused reports whether cause is due to a message or a batch of a member that this orderer lacks, and so is no misbehavior.
+func (o *Orderer) isExcused(cause error) bool {
+	return errors.Is(cause, ledger.ErrUnknownMember) && slices.ContainsFunc(o.logs, (*collectionLog).lacksMember)
 }
 
 // isReadableBy reports whether a dependent that members order may still raise its position of this log.

@@ -1,7 +1,6 @@
 package orderer
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -28,6 +27,7 @@ import (
 type Orderer struct {
 	env       node.Env
 	self      ledger.NodeID
+	config    *wire.NodeConfig
 	directory *ledger.Directory
 	signer    crypto.Signer
 	// clusterPeers are the other orderers of this cluster.
@@ -68,7 +68,7 @@ type Orderer struct {
 // New returns an orderer that resumes from store.
 func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, store kv.Store) (*Orderer, error) {
 	o := &Orderer{
-		env: env, self: ledger.NodeID(config.Node), directory: directory,
+		env: env, self: ledger.NodeID(config.Node), config: config, directory: directory,
 		records: store, catchUpThrottle: peers.NewThrottle(env), backfillThrottle: peers.NewThrottle(env),
 		submissionVerifier: ledger.NewSubmissionVerifier(directory.Suite),
 		logByID:            map[ledger.CollectionID]*collectionLog{}, frontiers: vector.Frontiers{},
@@ -77,6 +77,11 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	o.blockBudget = budget.New(env, directory.Parameters, o.self, o.pacer.AddLateness)
 	o.pacer.HandleFirewallLatency = o.blockBudget.AddFirewallLatency
 	o.streamQuotas = stream.NewSentBatchQuotas(directory.Parameters, directory.RowCount())
+	for _, collection := range directory.Collections {
+		if err := deleteOutdatedBlocks(store, directory.Parameters, collection); err != nil {
+			return nil, fmt.Errorf("load collection %s: %w", collection.Name, err)
+		}
+	}
 	var err error
 	if o.disk, err = votelog.Open(env, store); err != nil {
 		return nil, err
@@ -94,7 +99,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		}
 	}
 	o.fetcher = fetch.New(env, fetch.Config{
-		Self: o.self, ClusterPeers: o.clusterPeers, FaultBound: directory.OrdererFaults, IsCongested: o.disk.IsCongested,
+		Self: o.self, ClusterPeers: o.clusterPeers, FaultBound: directory.OrdererFaults, IsCongested: o.disk.IsCongested, IsExcused: o.isExcused,
 	})
 	o.prober = speed.NewProber(env, speed.Config{
 		Peers: o.clusterPeers, Table: peers.NewSpeedTable(o.clusterPeers, directory.OrdererFaults),
@@ -179,7 +184,7 @@ func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	case log == nil && message.GetFetchControl() != nil:
 		// A peer with a later configuration closes its request for an anchor.
 	case log == nil || !log.collection.HasMember(from.Cluster().Company):
-		err = errors.New("message for a collection that is not shared with the sender")
+		err = fmt.Errorf("message for a collection that is not shared with the sender: %w", ledger.ErrUnknownMember)
 	case message.GetPing() != nil:
 		err = o.prober.HandlePing(from, message)
 	case from.Role() == ledger.RoleFilter:
@@ -187,7 +192,7 @@ func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	default:
 		err = log.handleOrdererMessage(from, message)
 	}
-	if err != nil {
+	if err != nil && !o.isExcused(err) {
 		o.env.ReportMisbehavior(from, err)
 	}
 }

@@ -40,7 +40,7 @@ func (l *collectionLog) pruneBlocks() {
 	s := l.store
 	start, end := s.firstHeight, min(s.horizon, l.getMaxFirstHeight(), s.getProtectedHeight(), s.firstHeight+maxPrunedBlocks)
 	// A page of history that is being verified would be stored below the new first height.
-	if l.isPruning || l.backfill.IsStoring() || l.repair.IsStoring() {
+	if l.isPruning || l.outdated.hasStoredAnchor || l.backfill.IsStoring() || l.repair.IsStoring() {
 		return
 	}
 	if end <= start {

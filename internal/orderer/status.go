@@ -71,6 +71,12 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 	} else if l.startWait.isUnstarted() {
 		status.WaitingFor = "the other members to start it and commit this orderer's key, or an update that lists it as abandoned"
 	}
+	if l.lacksMember() {
+		status.WaitingFor = "its update, since the collection has gained a member"
+	}
+	if l.isOutdated() {
+		status.WaitingFor = fmt.Sprintf("a recent block from this cluster's other orderers, since the retention has deleted block %d", status.Height+1)
+	}
 	if l.isAwaitingUpdate {
 		status.WaitingFor = "its update, since the company has replaced an orderer"
 	}
@@ -171,7 +177,7 @@ func (v *voter) listCompaniesBlockingQuorum() (companies []string) {
 	connected := committee.NewVoterSet()
 	for _, id := range committee.Voters {
 		if seat, _ := committee.FindSeat(id); v.log.env.IsLinkDown(id) {
-			companies = append(companies, v.log.directory.FindCompany(id.Cluster().Company).Name)
+			companies = append(companies, v.log.directory.FormatCompanyName(id.Cluster().Company))
 		} else {
 			connected.Add(seat, id.Index())
 		}

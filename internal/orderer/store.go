@@ -101,11 +101,12 @@ func newLogStore(o *Orderer, collection *ledger.Collection) *logStore {
 
 type unmarshaler interface{ UnmarshalVTUnsafe([]byte) error }
 
-func markCorrupt(err error) error {
+// markInconsistent takes an error in a record that has passed its checksum. That is no disk damage, and never discards the store.
+func markInconsistent(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
+	return fmt.Errorf("%w: %w", kv.ErrInconsistent, err)
 }
 
 func (r recordReader) buildKey(kind byte) []byte { return buildKey(kind, r.collection.ID) }
@@ -118,7 +119,7 @@ func (r recordReader) buildBlockKey(header *ledger.Header) []byte {
 func (r recordReader) read(key []byte, version uint64) ([]byte, error) {
 	value, found, err := r.source.GetRecord(key, version)
 	if err == nil && !found {
-		err = markCorrupt(fmt.Errorf("record %q version %d of collection %s is missing", key[0], version, r.collection.Name))
+		err = markInconsistent(fmt.Errorf("record %q version %d of collection %s is missing", key[0], version, r.collection.Name))
 	}
 	return value, err
 }
@@ -128,7 +129,7 @@ func (r recordReader) readMessage(key []byte, version uint64, message unmarshale
 	if err != nil {
 		return err
 	}
-	return markCorrupt(message.UnmarshalVTUnsafe(encoded))
+	return markInconsistent(message.UnmarshalVTUnsafe(encoded))
 }
 
 // readOptional decodes the unversioned record of the given kind, if there is one.
@@ -142,7 +143,7 @@ func (r recordReader) readVersion(key []byte, version uint64, message unmarshale
 	if !found || err != nil {
 		return false, err
 	}
-	return true, markCorrupt(message.UnmarshalVTUnsafe(value))
+	return true, markInconsistent(message.UnmarshalVTUnsafe(value))
 }
 
 // readLastHeight returns the highest version of the key of kind, or zero. It runs at the start.
@@ -162,7 +163,7 @@ func (r recordReader) readHeader(height uint64) (*ledger.Header, error) {
 	}
 	header, err := r.parameters.ParseHeader(r.collection, encoded)
 	if err != nil || header.HasVector() {
-		return header, markCorrupt(err)
+		return header, markInconsistent(err)
 	}
 	baseHeight, _ := header.GetVectorBase()
 	encoded, found, err := r.source.GetRecord(r.buildKey(keyCommit), baseHeight)
@@ -173,7 +174,7 @@ func (r recordReader) readHeader(height uint64) (*ledger.Header, error) {
 	if err == nil {
 		err = header.ResolveVector(base)
 	}
-	return header, markCorrupt(err)
+	return header, markInconsistent(err)
 }
 
 func (r recordReader) readAttestations(height uint64) ([]*wire.Signature, error) {
@@ -226,7 +227,7 @@ func (s *logStore) readUncommittedBlocks(firstHeight uint64) (blocks []*consensu
 		// Versions descend, so a block's certificate comes just before its content.
 		if entry.Version == versionBlockCertificate {
 			certificate = &wire.Votes{}
-			return true, markCorrupt(certificate.UnmarshalVT(entry.Value))
+			return true, markInconsistent(certificate.UnmarshalVT(entry.Value))
 		}
 		block, err := s.decodeBlock(entry.Value)
 		if err == nil {
@@ -271,11 +272,11 @@ func (s *logStore) readEpochEnd(epoch uint32, committedHeight uint64) (*ledger.H
 	}
 	proof := &wire.Blocks{}
 	if proof.UnmarshalVT(value) != nil || len(proof.Blocks) == 0 {
-		return nil, nil, markCorrupt(fmt.Errorf("the end of epoch %d of collection %s is malformed", epoch, s.collection.Name))
+		return nil, nil, markInconsistent(fmt.Errorf("the end of epoch %d of collection %s is malformed", epoch, s.collection.Name))
 	}
 	end, err := s.parameters.ParseHeader(s.collection, proof.Blocks[0].Header)
 	if err != nil || end.Height > committedHeight {
-		return nil, nil, markCorrupt(err)
+		return nil, nil, markInconsistent(err)
 	}
 	return end, proof, nil
 }

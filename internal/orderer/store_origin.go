@@ -21,7 +21,7 @@ func CheckStoreOrigin(store kv.Store, directory *ledger.Directory) error {
 		}
 		var header wire.Header
 		if err := header.UnmarshalVTUnsafe(entry.Value); err != nil {
-			return markCorrupt(err)
+			return markInconsistent(err)
 		}
 		if found && !bytes.Equal(header.ParentHash, collection.GenesisHash[:]) {
 			return fmt.Errorf("%w: block 1 of collection %q follows another descriptor", kv.ErrForeignStore, collection.Name)

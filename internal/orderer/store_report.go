@@ -74,7 +74,7 @@ func (s *logStore) sampleCheckpoints(lastHeight uint64) (checkpoints []*wire.Sta
 		}
 		checkpoint := &wire.StableCheckpoint{}
 		if err := checkpoint.UnmarshalVT(entry.Value); err != nil {
-			return nil, markCorrupt(err)
+			return nil, markInconsistent(err)
 		}
 		checkpoints, height = append(checkpoints, checkpoint), entry.Version-min(entry.Version, 1+(lastHeight-entry.Version)/8)
 	}
@@ -141,11 +141,11 @@ func (s *logStore) reportPendingHeights(report *wire.CollectionReport) error {
 		}
 		var content wire.StoredBlock
 		if err := content.UnmarshalVTUnsafe(entry.Value); err != nil {
-			return false, markCorrupt(err)
+			return false, markInconsistent(err)
 		}
 		header, err := s.parameters.ParseHeader(s.collection, content.Header)
 		if err != nil {
-			return false, markCorrupt(err)
+			return false, markInconsistent(err)
 		}
 		report.StoredHeight = header.Height
 		for shard := range report.PendingHeights {

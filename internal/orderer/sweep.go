@@ -100,7 +100,7 @@ func (s *segmentSweep) scanRecords(start []byte) (next []byte, blocks []movedBlo
 		}
 		return err == nil
 	})
-	return next, blocks, errors.Join(scanErr, markCorrupt(err))
+	return next, blocks, errors.Join(scanErr, markInconsistent(err))
 }
 
 func (s *segmentSweep) isInSparseSegment(location *wire.BatchLocation) bool {

@@ -12,6 +12,7 @@ func init() {
 		mutation{"Membership: no message to a former member", ordererFile, "return l.collection.HasMember(company)", "return false"},
 		disable("Membership: a removed member writes nothing", "internal/submission/opened.go", "header.HasRemoved(ledger.CompanyID(envelope.Company))"),
 		disable("Membership: a closed collection takes no write", "internal/executor/apply/transaction.go", "r.Block.Header.IsClosed()"),
+		mutation{"Retention: one peer's horizon counts only in a recovery", "internal/orderer/outdated_log.go", "if l.isRecovering() {", "if true {"},
 		disable("Membership: dependents close first", ordererFile, "!l.frontiers.IsClosureUsable(dependent.ID)"),
 	)
 }

@@ -56,8 +56,9 @@ func TestOperationsRetention(t *testing.T) {
 		c.runCommand("node restore --config %s %s", node.GetConfigPath(), c.getPath(name))
 		c.StartNodes(node)
 	}
-	if !strings.Contains(c.ReadLog(outdated), "the store is too old") || strings.Contains(c.ReadLog(restored)+c.ReadLog(observer), "corrupt") {
-		t.Errorf("expected that only %s gives up its store", outdated.Name)
+	if others := c.ReadLog(restored) + c.ReadLog(observer); !strings.Contains(c.ReadLog(outdated), "which continues at block") ||
+		strings.Contains(others, "which continues at block") || strings.Contains(others+c.ReadLog(outdated), "corrupt") {
+		t.Errorf("expected that only %s continues at an anchor, and that no store is discarded", outdated.Name)
 	}
 	c.finishAndCheck(observer, outdated, restored)
 	if private, shared := c.auditLog("maker"), c.auditLog("maker+supplier", "--company=maker"); private.FirstHeight == 1 || shared.FirstHeight != 1 {

@@ -11,7 +11,6 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -23,11 +22,9 @@ func (h *host) Send(message *wire.Message, to ...ledger.NodeID) {
 	if h.isStopping {
 		return
 	}
-	if err := h.network.Send(message, to...); errors.Is(err, transport.ErrMessageSize) {
-		// The size can depend on input that every replica gets, so stopping would stop all collections of the cluster.
+	if err := h.network.Send(message, to...); err != nil {
+		// The size and the receivers can depend on input that every replica gets, so stopping would stop all collections of the cluster.
 		h.logger.Error("dropped a message", "collection", fmt.Sprintf("%016x", message.Collection), "cause", err)
-	} else if err != nil {
-		h.Fail(err)
 	}
 }
 

@@ -175,11 +175,11 @@ func TestFailDiscardsUnflushedOutput(t *testing.T) {
 	waitForStatus(t, receiver.config.AdminSocket)
 	sender.handleMessage = func(env node.Env, message *wire.Message) {
 		env.Send(message, maker.Executor(1))
-		env.Send(buildAck(consortium.Private, 1), transporttest.Supplier.Orderer(0))
+		env.Fail(errFinished)
 	}
 	result := sender.startMachine(t.Context(), t, func(env node.Env) { env.Send(buildAck(consortium.Shared, 1), maker.Executor(1)) })
-	if err := transporttest.ReceiveValue(t, result); err == nil || !strings.Contains(err.Error(), "not a member") {
-		t.Fatalf("Run returned %v, expected the refusal of a message to a non-member", err)
+	if err := transporttest.ReceiveValue(t, result); !errors.Is(err, errFinished) {
+		t.Fatalf("Run returned %v, expected %v", err, errFinished)
 	}
 	var status *host.Status
 	transporttest.WaitUntil(t, "the link is down", func() bool {
@@ -299,5 +299,15 @@ func TestOversizedMessageIsDroppedWithoutStoppingTheNode(t *testing.T) {
 	})
 	if !strings.Contains(log, "dropped a message") {
 		t.Errorf("log is %q, expected the dropped message", log)
+	}
+}
+
+func TestMessageToNonMemberIsDroppedWithoutStoppingTheNode(t *testing.T) {
+	log := runUntilFinished(t, func(env node.Env) {
+		env.Send(buildAck(transporttest.NewConsortium(t).Private, 1), transporttest.Supplier.Orderer(0))
+		env.Fail(errFinished)
+	})
+	if !strings.Contains(log, "dropped a message") || !strings.Contains(log, "not a member") {
+		t.Errorf("log is %q, expected the refusal of a message to a non-member", log)
 	}
 }

@@ -119,6 +119,8 @@ func getUsage(submission *ledger.Submission) usage {
 
 func (in *Intake) findRejectionReason(client ledger.NodeID, submission *ledger.Submission) wire.RejectionReason {
 	switch {
+	case in.Collection.CheckReadCount(len(submission.Envelope.Minimums)) != nil:
+		return wire.RejectionReason_REJECTION_REASON_MALFORMED
 	case slices.ContainsFunc(submission.Envelope.Minimums, func(minimum *wire.MinimumPosition) bool {
 		return !in.Collection.HasSuperset(ledger.CollectionID(minimum.Collection))
 	}):

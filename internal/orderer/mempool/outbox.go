@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -96,10 +95,14 @@ func (o *outbox) getTimeout() time.Duration {
 func (o *outbox) submitNew(submissions []*ledger.Submission, callbacks ...func(height uint64)) {
 	if batch := o.formBatch(submissions); batch != nil {
 		o.submit(batch, callbacks...)
+		return
+	}
+	for _, callback := range callbacks {
+		callback(0)
 	}
 }
 
-// formBatch returns nil if the node has failed.
+// formBatch returns nil if submissions are no valid batch. Clients choose them, so that must not stop the node.
 func (o *outbox) formBatch(submissions []*ledger.Submission) *ledger.Batch {
 	fields := &wire.Batch{
 		Origin: uint32(o.Self), CrossShard: submissions[0].Envelope.CrossShard, BaseHeight: o.log.GetDelivered().Height,
@@ -112,7 +115,7 @@ func (o *outbox) formBatch(submissions []*ledger.Submission) *ledger.Batch {
 	encoded := ledger.EncodeBatch(fields, hasExtraSteps && o.log.GetDelivered().GetRules().DeclaresSteps)
 	batch, err := o.Directory.ParseBatch(o.Collection, encoded)
 	if err != nil {
-		o.env.Fail(fmt.Errorf("form a batch of admitted submissions: %w", err))
+		o.env.Logger().Error("dropped admitted submissions that form no valid batch", "collection", o.Collection.Name, "cause", err)
 		return nil
 	}
 	return batch

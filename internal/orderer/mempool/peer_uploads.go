@@ -53,7 +53,7 @@ func (p *peerUploads) addNotice(from ledger.NodeID, id []byte) error {
 // shouldYield reports whether sent is to wait for a peer's upload. A faulty peer cannot extend the wait with further notices.
 func (p *peerUploads) shouldYield(sent *sentBatch) bool {
 	now, timeout := p.env.Now(), yieldTimeout
-	if slices.ContainsFunc(p.Collection.Committee, p.mayHaveBacklog) {
+	if slices.ContainsFunc(p.log.GetCommittee().ListSeats(), func(seat *ledger.Seat) bool { return p.mayHaveBacklog(seat.Cluster) }) {
 		timeout = congestedYieldTimeout
 	}
 	hasNotice := slices.ContainsFunc(p.clusterPeers, func(peer ledger.NodeID) bool {

@@ -79,7 +79,7 @@ func (p *pool) extendTimeouts() {
 }
 
 func (p *pool) countSenders() int {
-	return p.Directory.OrdererCount() * max(len(p.Collection.Committee), p.Directory.ShardCount)
+	return p.Directory.OrdererCount() * max(len(p.log.GetCommittee().Members), p.Directory.ShardCount)
 }
 
 func (p *pool) handleNewLeader() {

@@ -59,14 +59,11 @@ func (f *AnchorFetcher) Start() {
 			search.transfers = append(search.transfers, f.Fetcher.StartTransfer(fetch.Request{
 				Collection: collection.ID, Priority: fetch.PriorityHistory, MaxBytes: ledger.MaxMessageBytes,
 				ListSources: func() []ledger.NodeID { return f.ClusterPeers[index : index+1] },
-				BuildQuery: func(ledger.NodeID) *wire.Message {
-					return &wire.Message{Body: &wire.Message_AnchorRequest{AnchorRequest: &wire.AnchorRequest{}}}
-				},
+				BuildQuery:  buildAnchorQuery, IsPreviousResponse: isAnchorResponse,
 				HandleResponse: func(source ledger.NodeID, response *wire.Message) error {
 					f.handleAnchor(search, source, response.GetAnchor())
 					return nil
 				},
-				IsPreviousResponse: func(message *wire.Message) bool { return message.GetAnchor() != nil },
 			}))
 		}
 	}

@@ -3,6 +3,7 @@
 //
 // An AnchorFetcher gets a recent block of each collection, its anchor, from the other orderers of the cluster.
 // The orderer then starts as if it had stopped at those blocks. A Backfill fetches the earlier ones meanwhile.
+// RequestAnchor gets a later anchor for a log whose next block the retention has deleted.
 //
 // Invariants:
 //

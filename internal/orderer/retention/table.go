@@ -55,6 +55,11 @@ func (t *Table) GetMemberHeight(seat ledger.ClusterID) uint64 {
 	return height
 }
 
+// FindHighestHorizon returns the highest horizon that an orderer of cluster states, which may be false.
+func (t *Table) FindHighestHorizon(cluster ledger.ClusterID) uint64 {
+	return t.findCommonHeight(cluster, 1, (*wire.RetentionStatus).GetHorizon)
+}
+
 // ComputeHorizon returns the height that the companies of all seats have released, or a higher horizon that
 // an honest orderer of this company has. Only voters hear from other companies, so a follower relies on the latter.
 func (t *Table) ComputeHorizon(seats []ledger.ClusterID) uint64 {

@@ -53,9 +53,9 @@ type heightSample struct {
 	time   time.Time
 }
 
-// NewFrontier returns the frontier of collection at its genesis.
+// NewFrontier returns the frontier of collection at height 0. A join block has a vector, and becomes usable like any other block.
 func NewFrontier(collection *ledger.Collection, log Log) *Frontier {
-	return &Frontier{collection: collection, log: log, usable: ledger.NewGenesisHeader(collection), startHeight: log.GetDelivered().Height}
+	return &Frontier{collection: collection, log: log, usable: emptyLogHeader, startHeight: log.GetDelivered().Height}
 }
 
 // getFirstHeight returns the lowest stored block whose vector is known, and at least 1.
@@ -92,14 +92,14 @@ func (f *Frontier) getRequiredHeight(moment time.Time) uint64 {
 // Frontiers holds the frontier of each of an orderer's collections.
 type Frontiers map[ledger.CollectionID]*Frontier
 
-// unknownLogHeader stands for the usable block of a collection that this orderer has yet to get in an update.
-var unknownLogHeader = &ledger.Header{Header: wire.Header{FirstPosition: 1}}
+// emptyLogHeader stands for the usable block of a collection that has none, or that this orderer has yet to get in an update.
+var emptyLogHeader = &ledger.Header{Header: wire.Header{FirstPosition: 1}}
 
 func (all Frontiers) getUsable(id ledger.CollectionID) *ledger.Header {
 	if frontier := all[id]; frontier != nil {
 		return frontier.usable
 	}
-	return unknownLogHeader
+	return emptyLogHeader
 }
 
 // isForeign is Collection.IsForeignDependency for the collection of header. No block after the join block reads such a dependency.

@@ -75,12 +75,11 @@ func (b *vectorBuilder) setEntry(index int, height uint64) {
 	if b.frontiers.isPruned(b.parent, b.dependencies[index], height) && height == b.header.DependencyHeights[index] {
 		return
 	}
-	frontier := b.frontiers[b.dependencies[index]]
-	if height < frontier.getFirstHeight() {
+	if !b.frontiers.holdsBlock(b.dependencies[index], height) {
 		b.lacksBlock = true
 		return
 	}
-	named := frontier.log.GetHeader(height)
+	named := b.frontiers[b.dependencies[index]].log.GetHeader(height)
 	b.header.DependencyHeights[index], b.header.DependencyPositions[index] = height, named.GetLastPosition()
 	for namedIndex, id := range named.Dependencies {
 		namedHeight, ownIndex := named.DependencyHeights[namedIndex], slices.Index(b.dependencies, id)
@@ -102,12 +101,16 @@ func (all Frontiers) CheckVector(header, parent *ledger.Header, reads []ledger.C
 		return fmt.Errorf("vector of block %d or of its parent is unknown", header.Height)
 	}
 	for _, id := range reads {
-		if all.IsClosedTo(id, all.listMembers(header)) {
+		switch index, found := header.FindDependency(id); {
+		case !found:
+			// The minimum has no effect. The verdict must not show whether this company has such a collection.
+		case all[id] == nil:
+			if all.isForeign(header, id) {
+				return consensus.ErrDeferred // This company is no member, or this orderer lacks the update that makes it one.
+			}
+		case all.IsClosedTo(id, all.listMembers(header)):
 			return fmt.Errorf("block %d reads %s, which is closed to its members", header.Height, all[id].collection.Name)
-		}
-		index, found := header.FindDependency(id)
-		if found && all[id] != nil && (header.DependencyHeights[index] < all[id].getRequiredHeight(receivedAt.Add(-FreshnessBound)) ||
-			header.DependencyHeights[index] < all[id].findJoinHeight(all.listMembers(header))) {
+		case header.DependencyHeights[index] < max(all[id].getRequiredHeight(receivedAt.Add(-FreshnessBound)), all[id].findJoinHeight(all.listMembers(header))):
 			return fmt.Errorf("block %d reads a stale position of %s", header.Height, all[id].collection.Name)
 		}
 	}

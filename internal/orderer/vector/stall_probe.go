@@ -88,7 +88,7 @@ func (g *ReadGate) DescribeStall() string {
 		if probe.blocker != nil && timing.GetRemaining(probeLifetime, probe.usedAt, g.env.Now()) > 0 {
 			name := g.directory.FormatCollectionName(probe.read.Dependency)
 			return fmt.Sprintf("the orderers of %s's shard %d to deliver the latest blocks of %s, which only the reads of %s need",
-				g.directory.FindCompany(probe.blocker.Company).Name, probe.blocker.Shard, name, name)
+				g.directory.FormatCompanyName(probe.blocker.Company), probe.blocker.Shard, name, name)
 		}
 	}
 	return ""
