@@ -68,6 +68,10 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	var ids []uint64
 	for _, collection := range directory.Collections {
 		ids = append(ids, uint64(collection.ID))
+		// Opening the collection reports the error too.
+		if needsRebuild, _ := recordStore.NeedsIndexRebuild(uint64(collection.ID)); needsRebuild {
+			env.Logger().Info("building the index of an earlier release again, from the whole value log", "collection", collection.Name)
+		}
 	}
 	err = recordStore.OpenCollections(ids, func(index int, err error) error {
 		collection := directory.Collections[index]

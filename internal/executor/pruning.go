@@ -1,10 +1,12 @@
 package executor
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/executor/export"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/storage/records"
@@ -41,6 +43,8 @@ type pruningRound struct {
 	readerIndex   int
 	checkedHeight uint64
 	hasPassed     bool
+	// isDeferred is the last result of export.IsBaseDeferred. A later base then replaces the target.
+	isDeferred bool
 
 	installer      *records.BaseInstaller
 	failedRevision uint64
@@ -52,7 +56,7 @@ func (p *pipeline) advancePruning() {
 	if certified.GetBase() == nil || s.hasJob || s.pauseTimer.IsRunning() || p.replica.IsFetching() || !p.hasGenesis {
 		return
 	}
-	if s.target == nil {
+	if s.target == nil || s.isDeferred && certified.Height > s.target.Height {
 		if height := p.worker.getBase().GetHeight(); certified.Height < height || certified.Height == height && !p.lacksNeededHistory() {
 			return
 		}
@@ -86,7 +90,7 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 		return len(shards) == 0
 	}
 	if height := reader.storedCheckpointHeight; height > s.checkedHeight && (reader != p || height >= s.certifiedHeight) {
-		target, lastHeight, hasPassed := s.target, p.progress.height, false
+		target, lastHeight, hasPassed, isDeferred := s.target, p.progress.height, false, false
 		s.hasJob, s.checkedHeight = true, height
 		p.runRepeatableJob(func() error {
 			header, err := reader.worker.loadHeaderWithVector(height)
@@ -94,10 +98,13 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 				return err
 			}
 			last, err := p.worker.loadRecordWithoutWrites(lastHeight)
-			hasPassed = err == nil && p.worker.hasPassedBase(header, last.ParsedHeader, target)
+			if w := p.worker; err == nil && reader == p {
+				isDeferred, err = export.IsBaseDeferred(w.store, w.directory, w.collection, last.ParsedHeader, target)
+			}
+			hasPassed = err == nil && !isDeferred && p.worker.hasPassedBase(header, last.ParsedHeader, target)
 			return err
 		}, func(uint64) {
-			s.hasJob, s.hasPassed = false, hasPassed
+			s.hasJob, s.hasPassed, s.isDeferred = false, hasPassed, isDeferred
 			p.advance()
 		})
 	}
@@ -194,11 +201,18 @@ func (p *pipeline) notifyPruners() {
 func (p *pipeline) startInstallationStep() {
 	s, start := &p.pruner, p.env.Now()
 	round, isComplete := s.pruningRound, false
+	var changeError error
 	s.hasJob = true
 	p.runRepeatableJob(func() (err error) {
-		isComplete, err = p.worker.runInstallationStep(&round)
+		// Version 0.3.0 may have computed the target from an index that exposed replaced records.
+		if isComplete, err = p.worker.runInstallationStep(&round); errors.Is(err, records.ErrChunkChanged) {
+			changeError, err = err, records.ErrNoSnapshot
+		}
 		return err
 	}, func(failedRevision uint64) {
+		if changeError != nil {
+			p.env.Logger().Error("cannot install a base; waiting for the next one", "collection", p.worker.collection.Name, "cause", changeError)
+		}
 		s.hasJob, s.failedRevision, s.installer = false, failedRevision, nil
 		switch {
 		case failedRevision != 0:
@@ -241,6 +255,9 @@ func (p *pipeline) lacksNeededHistory() bool {
 // listPruningBlockers returns CollectionStatus.RetentionBlockers.
 func (p *pipeline) listPruningBlockers() (names []string) {
 	s := &p.pruner
+	if s.isDeferred {
+		return []string{"the export for an added member"}
+	}
 	// Each base waits for a while. That is a problem once the next one is certified.
 	isOverdue := p.progress.schedule.GetCertified().GetHeight() > s.target.GetHeight() || p.lacksNeededHistory()
 	if s.target == nil || s.readerIndex == len(s.readers) || !isOverdue {

@@ -92,8 +92,11 @@ type IndexRun struct {
 	// With a base: the lowest offset that an entry points to, or zero, and the highest one that an omitted entry did.
 	MinKeptOffset    int64 `protobuf:"varint,12,opt,name=min_kept_offset,json=minKeptOffset,proto3" json:"min_kept_offset,omitempty"`
 	MaxOmittedOffset int64 `protobuf:"varint,13,opt,name=max_omitted_offset,json=maxOmittedOffset,proto3" json:"max_omitted_offset,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if no expired entry was dropped that hid an unexpired version. Version 0.3.0 does not check that, and keeps the
+	// field only in the runs that it does not merge.
+	HidesReplacedVersions bool `protobuf:"varint,14,opt,name=hides_replaced_versions,json=hidesReplacedVersions,proto3" json:"hides_replaced_versions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *IndexRun) Reset() {
@@ -182,6 +185,13 @@ func (x *IndexRun) GetMaxOmittedOffset() int64 {
 	return 0
 }
 
+func (x *IndexRun) GetHidesReplacedVersions() bool {
+	if x != nil {
+		return x.HidesReplacedVersions
+	}
+	return false
+}
+
 var File_cordon_v1_records_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_records_proto_rawDesc = "" +
@@ -189,7 +199,7 @@ const file_cordon_v1_records_proto_rawDesc = "" +
 	"\x17cordon/v1/records.proto\x12\tcordon.v1\"T\n" +
 	"\rIndexManifest\x12'\n" +
 	"\x04runs\x18\x01 \x03(\v2\x13.cordon.v1.IndexRunR\x04runs\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\fR\bprogress\"\x9f\x02\n" +
+	"\bprogress\x18\x02 \x01(\fR\bprogress\"\xd7\x02\n" +
 	"\bIndexRun\x12#\n" +
 	"\rtable_numbers\x18\x01 \x03(\x04R\ftableNumbers\x12\x17\n" +
 	"\alog_end\x18\x02 \x01(\x03R\x06logEnd\x12!\n" +
@@ -200,7 +210,8 @@ const file_cordon_v1_records_proto_rawDesc = "" +
 	"\vbase_height\x18\v \x01(\x04R\n" +
 	"baseHeight\x12&\n" +
 	"\x0fmin_kept_offset\x18\f \x01(\x03R\rminKeptOffset\x12,\n" +
-	"\x12max_omitted_offset\x18\r \x01(\x03R\x10maxOmittedOffsetB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x12max_omitted_offset\x18\r \x01(\x03R\x10maxOmittedOffset\x126\n" +
+	"\x17hides_replaced_versions\x18\x0e \x01(\bR\x15hidesReplacedVersionsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_records_proto_rawDescOnce sync.Once

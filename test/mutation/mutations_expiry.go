@@ -9,7 +9,10 @@ func init() {
 		{"Expiry: a read marker outlives its submission", apply + "outcome.go", "[:0], r.convertExpiry(t))", "[:0], r.convertExpiry(t)-2)"},
 		{"Expiry: load records for a lagging shard", apply + "state.go", "r.addLoadRecords(list.Keys, state)", ""},
 		{"Expiry: a load record serves one section", apply + "expiry.go", "loadRecord.Position == position+1", "loadRecord.Exists"},
-		{"Expiry: a merge keeps the horizon's records", store + "expiry.go", "expirySeconds >= b.expiryRule", "expirySeconds > b.expiryRule"},
+		{"Expiry: a merge keeps the horizon's records", store + "expiry.go", "expirySeconds < r.horizonSeconds", "expirySeconds <= r.horizonSeconds"},
+		{"Expiry: a merge exposes no replaced version", store + "expiry.go", "max(expirySeconds, previousSeconds)", "max(expirySeconds, 0*previousSeconds)"},
+		{"Expiry: a snapshot exposes no replaced version", store + "history_read.go", "return true, iterator.GetError()", "return false, iterator.GetError()"},
+		disable("Expiry: the index of an earlier release is built again", store+"runs.go", "mayExposeReplacedVersions(manifest)"),
 		disable("Expiry: no read before the horizon", store+"expiry.go", "nowSeconds < run.ExpiryHorizon"),
 	}...)
 }

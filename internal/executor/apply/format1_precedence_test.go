@@ -82,7 +82,7 @@ func TestOwnOutcomePrecedesThoseOfListedProfiles(t *testing.T) {
 		stored, _ := r.listRepeatRecords(section, retry)
 		answer := require.Value(r.answerRepetition(retry, stored))
 		loader := Loader{Store: records.NewStore(memorykv.New()), Collection: 1}.includeWrites(r)
-		queried := require.Value(loader.LoadOutcome(r.Block.Header, opened, body.IdempotencyKey, 3))
+		queried := require.Value(loader.LoadOutcome(r.Block.Header, opened, body.IdempotencyKey, 3, 0))
 		if answer.Position != expected || queried.Position != expected {
 			t.Errorf("with the positions %v, the retry has %d and the query %d, expected %d", positions, answer.Position, queried.Position, expected)
 		}

@@ -74,6 +74,11 @@ func (l Loader) LoadEncodedValues(list plan.LoadList, isRequested []bool, state 
 	}
 	state.isExecuted, state.readBytes, state.earliestPosition = true, &readBytes, horizon.Earliest.GetPosition()
 	values, err := l.loadValues(list, state)
+	// The blocks through the checkpoint that scheduled the base may have loaded records that the base has reduced or omitted.
+	// An installation can overlap the reads, so this check follows them.
+	if state.Position < l.Store.GetBase(uint64(l.Collection)).GetBase().GetPosition() {
+		return nil, readBytes, records.ErrHistoryMissing
+	}
 	return encodeValues(values, func(index int) bool { return isRequested[index] }), readBytes, err
 }
 

@@ -260,12 +260,12 @@ func findExecutingKey(outcome *wire.Outcome, t *plan.Transaction) []byte {
 }
 
 // LoadOutcome returns the outcome that the signer of opened has under idempotencyKey at position, or nil.
-// header is that of the asking block. The error may be ErrOutsideScope.
+// header is that of the asking block, and earliestPosition that of the horizon before it. The error may be ErrOutsideScope.
 func (l Loader) LoadOutcome(
 	header *ledger.Header,
 	opened *submission.Opened,
 	idempotencyKey []byte,
-	position uint64,
+	position, earliestPosition uint64,
 ) (*wire.Outcome, error) {
 	var listed records.Value
 	for index, id := range opened.ListFormat1ClientIDs() {
@@ -288,9 +288,13 @@ func (l Loader) LoadOutcome(
 	if stored = selectFormat1Outcome(listed, stored); stored.Exists {
 		return decodeFormat1OutcomeInScope(stored, header, opened, true)
 	}
-	stored, err = l.loadUnexpiredRecord(plan.BuildOutcomeKey(opened, idempotencyKey), position, header.GetLogSeconds())
-	if err != nil || !stored.Exists {
+	key := plan.BuildOutcomeKey(opened, idempotencyKey)
+	if stored, err = l.loadUnexpiredRecord(key, position, header.GetLogSeconds()); err != nil || !stored.Exists {
 		return nil, err
+	}
+	// The answer must not depend on whether this executor has installed the base.
+	if stored.Position <= earliestPosition {
+		stored.Data, _ = records.PruneExpiring(key, stored.Data)
 	}
 	return decodeOutcomeInScope(stored, opened)
 }

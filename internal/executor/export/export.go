@@ -48,7 +48,7 @@ const Window = 30 * 24 * time.Hour
 // listExportableBlocks returns the stored join blocks in the Window before last.
 func listExportableBlocks(store *records.Store, directory *ledger.Directory, collection *ledger.Collection, last *ledger.Header) (headers []*ledger.Header, _ error) {
 	for _, added := range slices.Backward(last.Membership.GetAddedMembers()) {
-		if added.Height < collection.GetFirstHeight() || added.Height <= store.GetBase(uint64(collection.ID)).GetHeight() {
+		if added.Height < collection.GetFirstHeight() || !keepsExport(store.GetBase(uint64(collection.ID)), added.Height) {
 			break
 		}
 		header, err := loadHeader(store, directory, collection, added.Height)
@@ -58,6 +58,20 @@ func listExportableBlocks(store *records.Store, directory *ledger.Directory, col
 		headers = append(headers, header)
 	}
 	return headers, nil
+}
+
+// keepsExport reports whether the state after the block at height is complete with base, which may be nil. A base reduces
+// and omits expiring records as of the checkpoint that scheduled it.
+func keepsExport(base *wire.Snapshot, height uint64) bool {
+	return height >= base.GetBase().GetHeight()
+}
+
+// IsBaseDeferred reports whether installing base would end an export whose join block is within the retention of versions.
+func IsBaseDeferred(store *records.Store, directory *ledger.Directory, collection *ledger.Collection, last *ledger.Header, base *wire.Snapshot) (bool, error) {
+	joinBlocks, err := listExportableBlocks(store, directory, collection, last)
+	return slices.ContainsFunc(joinBlocks, func(header *ledger.Header) bool {
+		return header.Height > base.Height && !keepsExport(base, header.Height)
+	}), err
 }
 
 // ListKeptStates returns the arguments of Store.SetExpiryHorizon that keep the expiring records of every possible export.

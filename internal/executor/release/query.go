@@ -185,6 +185,7 @@ func (s *queryStorage) LoadOutcome(idempotencyKey []byte, position uint64) ([]by
 		s.submission,
 		idempotencyKey,
 		position,
+		s.horizon.GetEarliest().GetPosition(),
 	)
 	if outcome == nil {
 		return nil, err

@@ -180,7 +180,7 @@ func (c *collection) prepareWrites() error {
 		c.isWritable = true
 		// The bundle log keeps its torn end, which nothing points to. The sync keeps its offsets ascending.
 		validEnd := c.view.Load().memtables[0].logEnd
-		c.writeError = errors.Join(c.bundles.syncEnd(), c.log.truncateTo(validEnd), c.removeUnlistedTables())
+		c.writeError = errors.Join(c.bundles.syncEnd(), c.log.truncateTo(validEnd), c.removeTablesExcept(c.view.Load().runs))
 	}
 	return c.writeError
 }

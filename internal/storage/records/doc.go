@@ -24,7 +24,7 @@
 //
 //   - A crash keeps a prefix of a collection's batches, which includes all that were synced.
 //   - An entry of the kv.Store refers only to synced bytes, so any loss of those is kv.ErrCorrupt.
-//   - A Store modifies a collection's files only once it writes to that collection, or to build a lost index.
+//   - A Store modifies a collection's files only once it writes to that collection, or to build its index again.
 //   - A Store starts no goroutine, and its files are a function of the calls that it gets.
 //   - No error contains a key or a value.
 package records

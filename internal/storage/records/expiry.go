@@ -4,14 +4,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// The data of a record in NamespaceExpiring begins with its expiry, a uvarint of seconds. A later version of a key must
-// not expire before an earlier one. Reads return a version regardless of its expiry until a merge has dropped it from the
-// index, so callers apply IsExpired to what they read. The value log keeps every version.
+// The data of a record in NamespaceExpiring begins with its expiry, a uvarint of seconds. The newest version of a key
+// decides, even if an earlier one expires later. In place of an expired version, a read may return another expired one
+// or none, so callers apply IsExpired to what they read. The value log keeps every version.
 
 // ErrBeforeExpiryHorizon is returned by CheckExpiryHorizon.
 var ErrBeforeExpiryHorizon = errors.New("the index no longer has every record that was unexpired at that time")
@@ -77,19 +78,58 @@ func (s *Store) CheckExpiryHorizon(collection, nowSeconds uint64) error {
 	return nil
 }
 
+// canDrop reports whether a version at position with expirySeconds is expired for every remaining read. r may be nil.
+func (r *expiryRule) canDrop(position, expirySeconds uint64) bool {
+	return r != nil && expirySeconds < r.horizonSeconds && !slices.ContainsFunc(r.snapshots, func(kept *wire.Snapshot) bool {
+		return position <= kept.GetPosition() && expirySeconds >= kept.GetLogSeconds()
+	})
+}
+
 // dropIfExpired reports whether the run omits entry, and records that in the run's horizon.
-func (b *runBuilder) dropIfExpired(entry *kv.Entry) (isDropped bool) {
+// Reads then return the key's previous version, so that one must be expired too.
+func (b *runBuilder) dropIfExpired(entry *kv.Entry) (isDropped bool, err error) {
 	expirySeconds, found := findExpiry(entry)
-	if !found || b.expiryRule == nil || expirySeconds >= b.expiryRule.horizonSeconds {
-		return false
+	if !found || !b.expiryRule.canDrop(entry.Version, expirySeconds) {
+		return false, nil
 	}
-	for _, kept := range b.expiryRule.snapshots {
-		if entry.Version <= kept.GetPosition() && expirySeconds >= kept.GetLogSeconds() {
-			return false
-		}
+	previousSeconds, err := b.collection.findPreviousExpiry(entry)
+	if errors.Is(err, ErrHistoryMissing) {
+		return false, nil
+	}
+	if expirySeconds = max(expirySeconds, previousSeconds); err != nil || !b.expiryRule.canDrop(entry.Version, expirySeconds) {
+		return false, err
 	}
 	b.result.ExpiryHorizon = max(b.result.ExpiryHorizon, expirySeconds+1)
-	return true
+	return true, nil
+}
+
+// findPreviousExpiry returns the expiry of the version before entry in any part of the store, or 0 if there is none.
+func (c *collection) findPreviousExpiry(entry *kv.Entry) (expirySeconds uint64, err error) {
+	r, err := c.store.acquireReader(c.id)
+	if err != nil {
+		return 0, err
+	}
+	defer r.release()
+	if !r.view.hasGenesis && c.hasDeletionDigests.Load() {
+		return 0, ErrHistoryMissing // An export has expiring records.
+	}
+	lookups, err := r.findVersions(NamespaceExpiring, [][]byte{entry.Key[1:]}, entry.Version-1)
+	if err != nil {
+		return 0, err
+	}
+	expirySeconds, _ = findExpiry(&kv.Entry{Key: entry.Key, Value: lookups[0].version.reference})
+	return expirySeconds, nil
+}
+
+// mayExposeReplacedVersions reports whether an earlier release has dropped expired entries from a run of manifest.
+func mayExposeReplacedVersions(manifest *wire.IndexManifest) bool {
+	return slices.ContainsFunc(manifest.Runs, func(r *wire.IndexRun) bool { return r.ExpiryHorizon > 0 && !r.HidesReplacedVersions })
+}
+
+// NeedsIndexRebuild reports whether opening the collection will discard its index, and so read its whole value log.
+func (s *Store) NeedsIndexRebuild(collection uint64) (bool, error) {
+	manifest, err := s.readIndexManifest(collection)
+	return err == nil && mayExposeReplacedVersions(manifest), err
 }
 
 // The lengths of keys in NamespaceExpiring by which PruneExpiring recognizes the records that may hold users' values.

@@ -105,6 +105,10 @@ func (s *Store) visitNewestVersions(collection uint64, namespace Namespace, posi
 				isValid = v.Seek(key, position)
 				continue
 			}
+			if v.isReplacedInGap(position) {
+				isValid = v.NextKey()
+				continue
+			}
 			data, exists := v.GetValue()
 			visitErr = visit(GenesisRecord{namespace, key, data, versionPosition}, exists)
 			if namespace == NamespaceSystem && string(key) == CumulativeKey {

@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -15,7 +16,7 @@ var ErrHistoryMissing = errors.New("the read needs history that has not been fet
 
 // The index has every version at or before the gap's Base and after its Last, and any subset of those in between.
 // For each key of the namespaces through NamespaceExpiring, the installed snapshot has the newest versions at or before
-// its position, without a hole between them. It omits only those keys entirely that had expired.
+// its position, without a hole between them. It omits only those keys entirely whose newest version had expired.
 
 // snapshotIterator is the table.Iterator of an installed snapshot, whose values are references.
 type snapshotIterator struct {
@@ -109,9 +110,33 @@ func (r *reader) completeLookups(lookups []*lookup, maxPosition uint64) error {
 		if entry != nil {
 			l.buffer = append(l.buffer[:0], entry.Value...)
 			l.version = indexedVersion{entry.Version, l.buffer}
+			continue
+		}
+		isReplaced, err := r.view.isReplacedInGap(&kv.Entry{Key: l.key, Version: l.version.position, Value: l.version.reference}, maxPosition)
+		if err != nil {
+			return err
+		}
+		if isReplaced {
+			l.version = indexedVersion{}
 		}
 	}
 	return nil
+}
+
+// isReplacedInGap takes the newest version at maxPosition that the index or the genesis has of a key that the installed
+// snapshot lacks. If that version had not expired, then a missing block has replaced it with one that had, and the record
+// is absent. Only a base covers the genesis, so another snapshot does not show whether a version of the genesis was replaced.
+func (v *view) isReplacedInGap(entry *kv.Entry, maxPosition uint64) (bool, error) {
+	gap := v.history.Gap
+	expirySeconds, isExpiring := findExpiry(entry)
+	if !isExpiring || expirySeconds < gap.Snapshot.GetLogSeconds() || entry.Version > gap.Last.GetPosition() || gap.Snapshot.GetPosition() > maxPosition {
+		return false, nil
+	}
+	iterator := v.genesis.NewIterator()
+	if imported := iterator.Seek(entry.Key, entry.Version); imported != nil && imported.Version == entry.Version && bytes.Equal(imported.Key, entry.Key) {
+		return false, ErrHistoryMissing
+	}
+	return true, iterator.GetError()
 }
 
 // gapIterators is the part of a VersionIterator that it has only while the collection has a gap.
@@ -161,6 +186,17 @@ func (v *VersionIterator) moveAcrossGap() *kv.Entry {
 	}
 	v.gap.key = append(v.gap.key[:0], v.entry.Key...)
 	return v.checkMove(v.gap.key, position-1, v.source.Next())
+}
+
+// isReplacedInGap is view.isReplacedInGap for the current version, which is its key's newest at maxPosition.
+// It also returns true after a failure of the iterator.
+func (v *VersionIterator) isReplacedInGap(maxPosition uint64) bool {
+	if v.gap == nil || v.entry == &v.gap.merged.entry {
+		return false
+	}
+	isReplaced, err := v.gap.view.isReplacedInGap(v.entry, maxPosition)
+	v.err = cmp.Or(v.err, err)
+	return isReplaced || err != nil
 }
 
 // getOmittedCount returns the snapshot.Entry.OmittedCount of the current version, if that is the snapshot's.

@@ -2,7 +2,6 @@ package records
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"pinegate.example/cordon/internal/storage/files"
@@ -25,15 +24,31 @@ func (s *Store) openTable(name string) (*table.Table, error) {
 	return table.Open(file, s.tableCache)
 }
 
-// loadManifest opens the collection's runs, and sets the fields of the maintenance.
-func (c *collection) loadManifest() (runs []*run, err error) {
-	encoded, _, err := c.store.getMetadata(buildMetadataKey(metadataManifest, c.id))
+func (s *Store) readIndexManifest(collection uint64) (*wire.IndexManifest, error) {
+	key, manifest := buildMetadataKey(metadataManifest, collection), &wire.IndexManifest{}
+	encoded, _, err := s.getMetadata(key)
 	if err != nil {
 		return nil, err
 	}
-	var manifest wire.IndexManifest
-	if manifest.UnmarshalVT(encoded) != nil {
-		return nil, fmt.Errorf("%w: the index manifest cannot be decoded", kv.ErrCorrupt)
+	return manifest, decodeMetadata(key, encoded, manifest)
+}
+
+// discardIndex removes every run of a collection that is being opened. replayLog then builds the index again.
+func (c *collection) discardIndex() error {
+	if err := c.store.setMetadata(buildMetadataKey(metadataManifest, c.id), nil); err != nil {
+		return err
+	}
+	return c.removeTablesExcept(nil)
+}
+
+// loadManifest opens the collection's runs, and sets the fields of the maintenance.
+func (c *collection) loadManifest() (runs []*run, err error) {
+	manifest, err := c.store.readIndexManifest(c.id)
+	if err != nil {
+		return nil, err
+	}
+	if mayExposeReplacedVersions(manifest) {
+		return nil, c.discardIndex()
 	}
 	for _, listed := range manifest.Runs {
 		opened := &run{IndexRun: listed}
@@ -50,9 +65,9 @@ func (c *collection) loadManifest() (runs []*run, err error) {
 	return runs, nil
 }
 
-func (c *collection) removeUnlistedTables() error {
+func (c *collection) removeTablesExcept(runs []*run) error {
 	isListed := map[string]bool{}
-	for _, run := range c.view.Load().runs {
+	for _, run := range runs {
 		for _, t := range run.tables {
 			isListed[t.GetFile().GetName()] = true
 		}
@@ -112,7 +127,8 @@ func (c *collection) newRunBuilder(source table.Iterator) *runBuilder {
 	base := c.view.Load().getBase()
 	return &runBuilder{
 		collection: c, base: base, expiryRule: c.expiryRule.Load(),
-		source: source, next: source.Seek(nil, kv.LatestVersion), result: &run{IndexRun: &wire.IndexRun{BaseHeight: base.GetHeight()}},
+		source: source, next: source.Seek(nil, kv.LatestVersion),
+		result: &run{IndexRun: &wire.IndexRun{BaseHeight: base.GetHeight(), HidesReplacedVersions: true}},
 	}
 }
 
@@ -120,10 +136,8 @@ func (c *collection) newRunBuilder(source table.Iterator) *runBuilder {
 func (b *runBuilder) writeEntries() (isFinished bool, err error) {
 	limits := b.collection.store.limits
 	for count := limits.getStepEntryCount(); count > 0 && b.next != nil; count-- {
-		if !b.dropIfReplaced(b.next) && !b.dropIfExpired(b.next) {
-			if err := b.writeEntry(b.next); err != nil {
-				return false, err
-			}
+		if err := b.addEntry(b.next); err != nil {
+			return false, err
 		}
 		b.next = b.source.Next()
 	}
@@ -140,6 +154,17 @@ func (b *runBuilder) writeEntries() (isFinished bool, err error) {
 		return false, b.file.Sync()
 	}
 	return false, nil
+}
+
+// addEntry writes entry unless the run omits it.
+func (b *runBuilder) addEntry(entry *kv.Entry) error {
+	if b.dropIfReplaced(entry) {
+		return nil
+	}
+	if isDropped, err := b.dropIfExpired(entry); isDropped || err != nil {
+		return err
+	}
+	return b.writeEntry(entry)
 }
 
 func (b *runBuilder) writeEntry(entry *kv.Entry) (err error) {

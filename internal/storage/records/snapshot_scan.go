@@ -92,7 +92,7 @@ func (s *chunkScanner) scanKeys(maxKeyCount int) (remainingKeyCount int, err err
 
 // addVersion adds the version at v to the chunk, and moves v past those that it replaces. entry is a buffer.
 func (s *chunkScanner) addVersion(v *VersionIterator, entry *snapshot.Entry) (isValid bool) {
-	if expirySeconds, found := findExpiry(v.entry); found && expirySeconds < s.snapshot.LogSeconds {
+	if expirySeconds, found := findExpiry(v.entry); found && expirySeconds < s.snapshot.LogSeconds || v.isReplacedInGap(s.snapshot.Position) {
 		return v.NextKey()
 	}
 	entry.Key, entry.Position = append(entry.Key[:0], v.entry.Key...), v.entry.Version

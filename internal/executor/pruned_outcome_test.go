@@ -1,0 +1,34 @@
+package executor
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// No executor of this test has the base, which does not say what a transaction has read.
+func TestOutcomeBeforeTheEarliestPositionIsPrunedInEveryScope(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker)
+	first := w.private.newRequest(newCopy(w.all.collection.ID, formatBalanceKey(0), formatBalanceKey(0)))
+	w.requireApplied("the transaction", w.executeBlock(w.private, first)[0])
+	w.private.change = ledger.NewRetentionChange(w.private.collection.ID, &wire.VersionRetention{Revision: 1, Seconds: 1})
+	for range 4 {
+		w.executeBlock(w.private, w.private.newRequest(newPut(formatBalanceKey(1), nil)))
+		w.private.elapsedTime += time.Second
+	}
+	lookup := w.private.newDraft(maker, require.Value(contract.Parse(wire.Encode(&wire.Transaction{
+		IdempotencyKey: []byte("lookup"),
+		Query: &wire.Query{Shard: uint32(first.Cluster.Shard), Kind: &wire.Query_Outcome{
+			Outcome: &wire.OutcomeQuery{IdempotencyKey: first.draft.Transactions[0].IdempotencyKey},
+		}},
+	}))))
+	identity := w.issueIdentity(0, provision.ClientSpec{Name: "client", Scopes: []provision.Scope{{Collection: "maker"}}})
+	if result := w.executeBlock(w.private, w.private.sealDraftAs(identity, lookup))[0]; result.Reason != wire.Reason_REASON_HISTORY_PRUNED {
+		t.Errorf("a lookup without the dependency has the reason %v, expected %v", result.Reason, wire.Reason_REASON_HISTORY_PRUNED)
+	}
+}
