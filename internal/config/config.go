@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -20,6 +21,9 @@ func ReadUnverifiedNodeConfig(path string) (_ *wire.NodeConfig, hasChecksum bool
 	err := readFile(path, config)
 	if hasChecksum = len(config.Checksum) > 0; err == nil && hasChecksum {
 		err = verifyAndClearChecksum(config)
+	}
+	if newest := ledger.CurrentFormat.Encode(); err == nil && config.RequiredFormat > newest {
+		err = fmt.Errorf("required_format is %d, but this program's newest format is %d", config.RequiredFormat, newest)
 	}
 	if err != nil {
 		return nil, false, fmt.Errorf("load node configuration %s: %w", path, err)

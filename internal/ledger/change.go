@@ -281,6 +281,8 @@ func (d *Directory) addApprovals(approvals []*wire.ChangeApproval) error {
 // CompareChanges orders changes as a leader applies those that are ready at once. It returns 0 only for equal ones.
 func CompareChanges(a, b *Change) int {
 	return cmp.Or(
+		// An addition that was approved in format 3 may be of a company that cannot read a join block of a later format.
+		cmp.Compare(a.GetFormat().EncodeIfAbove3(), b.GetFormat().EncodeIfAbove3()),
 		cmp.Compare(a.AddedDependency, b.AddedDependency), cmp.Compare(a.KeyEpoch, b.KeyEpoch),
 		cmp.Compare(a.Seat.GetRevision(), b.Seat.GetRevision()), bytes.Compare(a.Encoded, b.Encoded),
 	)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -149,9 +150,9 @@ func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor, laterMembers
 		PublicKey:   descriptor.PublicKey,
 		GenesisMACs: descriptor.GenesisMacs,
 		GenesisHash: ComputeHash("genesis", message),
-		Format:      DecodeFormat(descriptor.FormatVersion),
+		Format:      DecodeDescriptorFormat(&descriptor),
 	}
-	if err := checkFormatVersion(descriptor.FormatVersion); err != nil {
+	if err := cmp.Or(checkFormatVersion(descriptor.FormatVersion), checkFormatVersion(collection.Format.Encode())); err != nil {
 		return nil, fmt.Errorf("descriptor of %q: %w", descriptor.Name, err)
 	}
 	if len(descriptor.Committee) == 0 || len(descriptor.Committee) != len(signed.Signatures) ||

@@ -38,6 +38,27 @@ func checkFormatVersion(version uint32) error {
 	return nil
 }
 
+// SetDescriptorFormat makes descriptor start its collection in format.
+func SetDescriptorFormat(descriptor *wire.Descriptor, format Format) {
+	descriptor.FormatVersion, descriptor.LaterFormatVersion = min(format, Format3).Encode(), format.EncodeIfAbove3()
+}
+
+// DecodeDescriptorFormat is the inverse of SetDescriptorFormat.
+func DecodeDescriptorFormat(descriptor *wire.Descriptor) Format {
+	if format := DecodeFormat(descriptor.FormatVersion); format != Format3 {
+		return format
+	}
+	return max(Format3, Format(descriptor.LaterFormatVersion))
+}
+
+// EncodeIfAbove3 returns the value of a field that v0.3.0 does not know, and that is therefore zero for its formats.
+func (f Format) EncodeIfAbove3() uint32 {
+	if f <= Format3 {
+		return 0
+	}
+	return f.Encode()
+}
+
 // GetWireVersion returns the first supported wire version whose programs know the format.
 func (f Format) GetWireVersion() wire.ProtocolVersion {
 	return wire.ProtocolVersion(min(max(f, Format2), CurrentFormat))

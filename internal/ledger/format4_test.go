@@ -38,3 +38,20 @@ func TestClosureCannotRaiseFormatAbove3(t *testing.T) {
 	_, err := ledger.ParseChange(wire.Encode(closure))
 	checkError(t, err, "only a format change")
 }
+
+func TestDescriptorNamesAtMostFormat3InTheFieldThatEarlierClientsCheck(t *testing.T) {
+	for format := ledger.Format1; format <= ledger.CurrentFormat; format++ {
+		descriptor := &wire.Descriptor{}
+		if ledger.SetDescriptorFormat(descriptor, format); ledger.DecodeDescriptorFormat(descriptor) != format || descriptor.FormatVersion > 3 {
+			t.Errorf("the descriptor of format %d is %v", format, descriptor)
+		}
+	}
+}
+
+func TestChangeToFormat4SortsAfterAddition(t *testing.T) {
+	addition := &ledger.Addition{Approvers: []ledger.CompanyID{1}, Seat: &wire.Seat{Company: 2}}
+	first := require.Value(ledger.ParseChange(wire.Encode(addition.EncodeChange(1, &wire.Change{KeyEpoch: 1, PublicKey: []byte{1}}))))
+	if second := require.Value(ledger.ParseChange(wire.Encode(ledger.NewFormatChange(1, ledger.Format4)))); ledger.CompareChanges(first, second) >= 0 {
+		t.Error("the format change precedes the addition")
+	}
+}

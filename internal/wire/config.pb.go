@@ -548,10 +548,12 @@ type Descriptor struct {
 	PublicKey []byte `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// By shard, the MAC of the genesis root under the collection key, label "genesis".
 	GenesisMacs [][]byte `protobuf:"bytes,5,rep,name=genesis_macs,json=genesisMacs,proto3" json:"genesis_macs,omitempty"`
-	// The format of the genesis and of key epoch 0. Zero means format 1.
+	// The format of the genesis and of key epoch 0, but at most 3. Zero means format 1.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// That format, if it is above 3. Clients of v0.3.0 ignore this field, and would refuse a higher format_version.
+	LaterFormatVersion uint32 `protobuf:"varint,7,opt,name=later_format_version,json=laterFormatVersion,proto3" json:"later_format_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -622,6 +624,13 @@ func (x *Descriptor) GetGenesisMacs() [][]byte {
 func (x *Descriptor) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Descriptor) GetLaterFormatVersion() uint32 {
+	if x != nil {
+		return x.LaterFormatVersion
 	}
 	return 0
 }
@@ -1793,6 +1802,9 @@ type NodeConfig struct {
 	RecoveryTimeNs int64 `protobuf:"varint,32,opt,name=recovery_time_ns,json=recoveryTimeNs,proto3" json:"recovery_time_ns,omitempty"`
 	// Orderers only. Only v0.2.0 writes and uses these.
 	EscrowSecrets [][]byte `protobuf:"bytes,33,rep,name=escrow_secrets,json=escrowSecrets,proto3" json:"escrow_secrets,omitempty"`
+	// The company's approved format when it wrote the node's bundle, if that is above 3. Version 0.3.0 would
+	// ignore Descriptor.later_format_version, but it refuses a file with this field.
+	RequiredFormat uint32 `protobuf:"varint,51,opt,name=required_format,json=requiredFormat,proto3" json:"required_format,omitempty"`
 	// Only in the file: the SHA-256 of a NodeConfig with just directory, signing_seed, release_share, update_secret
 	// and the collection_secrets of format 1 with a key epoch above zero.
 	Checksum      []byte `protobuf:"bytes,50,opt,name=checksum,proto3" json:"checksum,omitempty"`
@@ -1975,6 +1987,13 @@ func (x *NodeConfig) GetEscrowSecrets() [][]byte {
 		return x.EscrowSecrets
 	}
 	return nil
+}
+
+func (x *NodeConfig) GetRequiredFormat() uint32 {
+	if x != nil {
+		return x.RequiredFormat
+	}
+	return 0
 }
 
 func (x *NodeConfig) GetChecksum() []byte {
@@ -2894,7 +2913,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x16ReleaseKeyAnnouncement\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1d\n" +
 	"\n" +
-	"share_keys\x18\x02 \x03(\fR\tshareKeys\"\xdc\x01\n" +
+	"share_keys\x18\x02 \x03(\fR\tshareKeys\"\x8e\x02\n" +
 	"\n" +
 	"Descriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
@@ -2903,7 +2922,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12!\n" +
 	"\fgenesis_macs\x18\x05 \x03(\fR\vgenesisMacs\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\"\xbc\x01\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\x120\n" +
+	"\x14later_format_version\x18\a \x01(\rR\x12laterFormatVersion\"\xbc\x01\n" +
 	"\x04Seat\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12!\n" +
@@ -3008,7 +3028,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
 	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
-	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\x9f\a\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xc8\a\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -3032,7 +3052,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\brevision\x18\x10 \x01(\x04R\brevision\x121\n" +
 	"\x14revoked_certificates\x18( \x01(\fR\x13revokedCertificates\x12(\n" +
 	"\x10recovery_time_ns\x18  \x01(\x03R\x0erecoveryTimeNs\x12%\n" +
-	"\x0eescrow_secrets\x18! \x03(\fR\rescrowSecrets\x12\x1a\n" +
+	"\x0eescrow_secrets\x18! \x03(\fR\rescrowSecrets\x12'\n" +
+	"\x0frequired_format\x183 \x01(\rR\x0erequiredFormat\x12\x1a\n" +
 	"\bchecksum\x182 \x01(\fR\bchecksum\"\xcf\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +

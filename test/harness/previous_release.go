@@ -8,31 +8,42 @@ import (
 	"sync"
 	"testing"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 )
 
-// previousReleaseCommit is v0.2.0.
-const previousReleaseCommit = "315a6fc2ad826471a890de5ae970d6cca5d8085f"
+// Release is an earlier version of the program.
+type Release struct {
+	Version, Commit string
+	// Format is the newest one that the release knows.
+	Format ledger.Format
+}
 
-var previousReleasePath = flag.String("previous-release", "", "absolute path of the previous release's program, for a checkout without its history")
+// The releases from which a company can upgrade under load.
+var (
+	Version020 = Release{"v0.2.0", "315a6fc2ad826471a890de5ae970d6cca5d8085f", ledger.Format2}
+	Version030 = Release{"v0.3.0", "1c64d1d2a31dfd73575172b261103b586018eab3", ledger.Format3}
+)
 
-// BuildPreviousRelease builds the cordon command of the previous release from the repository's history, once per
+var releaseDirectory = flag.String("releases", "", "absolute path of a directory with programs such as cordon-v0.3.0, for a checkout without its history")
+
+// BuildRelease builds the cordon command of release from the repository's history, once per
 // process, and returns its path. Under -short it skips the test.
-func BuildPreviousRelease(t testing.TB) string {
+func BuildRelease(t testing.TB, release Release) string {
 	t.Helper()
 	require.SkipIfShort(t)
-	if *previousReleasePath != "" {
-		return *previousReleasePath
+	if *releaseDirectory != "" {
+		return filepath.Join(*releaseDirectory, "cordon-"+release.Version)
 	}
-	build, _ := executables.LoadOrStore(previousReleaseCommit, sync.OnceValues(func() (string, error) {
-		directory := filepath.Join(buildDirectory, "previous")
+	build, _ := executables.LoadOrStore(release.Commit, sync.OnceValues(func() (string, error) {
+		directory := filepath.Join(buildDirectory, release.Version)
 		for _, arguments := range [][]string{
-			{"git", "-C", GetRepositoryPath(t, ""), "archive", "--prefix", "previous/", "--output", directory + ".tar", previousReleaseCommit},
+			{"git", "-C", GetRepositoryPath(t, ""), "archive", "--prefix", release.Version + "/", "--output", directory + ".tar", release.Commit},
 			{"tar", "-x", "-f", directory + ".tar", "-C", buildDirectory},
 			{"go", "-C", directory, "build", "-buildvcs=false", "-o", "cordon", CordonPackage},
 		} {
 			if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
-				return "", fmt.Errorf("build the previous release, which needs a full clone or -previous-release: %q: %w\n%s", arguments, err, output)
+				return "", fmt.Errorf("build %s, which needs a full clone or -releases: %q: %w\n%s", release.Version, arguments, err, output)
 			}
 		}
 		return filepath.Join(directory, "cordon"), nil

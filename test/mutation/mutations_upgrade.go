@@ -10,6 +10,8 @@ func init() {
 		{"Format: earlier headers have no extension", "internal/ledger/header.go", "header.GetRules().HasHeaderExtension", "true"},
 		{"Format: no offer in wire version 2", "internal/orderer/approval_offer.go", "o.log.env.GetWireVersion(peer)", "wire.CurrentVersion"},
 		disable("Format: an old client is not executed", "internal/submission/opened.go", "o.clientFormat < header.GetRules().MinClientFormat"),
+		disable("Format: only a format change names format 4", "internal/ledger/change.go", "change.GetFormat() > Format3"),
+		disable("Format: a new member has approved it", "internal/deploy/company/addition.go", "!plan.isApproved()"),
 		{"Upgrade: current manifests", "internal/deploy/local/format_change.go", "directory.PublishManifest(exchangeDirectory)", "nil"},
 		disable("Upgrade: a reissue verifies the credential", "internal/submission/credential.go", "c.buildVerifier(directory) == nil"),
 		disable("Upgrade: orderers reject profiles of format 1", "internal/deploy/company/revocation.go", "client.IsCertificateRetired"),

@@ -30,18 +30,19 @@ var threeCompanies = harness.Topology{
 	SharedCollections: [][]string{{"maker", "supplier"}, {"maker", "supplier", "carrier"}},
 }
 
-// upgrade is a deployment that the previous release has created, under the load of this release's SDK.
+// upgrade is a deployment that an earlier release has created, under the load of this release's SDK.
 type upgrade struct {
 	*harness.Deployment
 	t                      testing.TB
 	load                   *harness.Load
+	release                harness.Release
 	oldProgram, newProgram string
 }
 
 // startPreviousRelease takes the load's rate in transactions per second.
-func startPreviousRelease(t testing.TB, rate float64) *upgrade {
+func startPreviousRelease(t testing.TB, release harness.Release, rate float64) *upgrade {
 	parent, w := harness.ReserveMachine(t), harness.NewWorkload(threeCompanies)
-	u := &upgrade{t: t, oldProgram: harness.BuildPreviousRelease(t), newProgram: harness.BuildExecutable(t, harness.CordonPackage)}
+	u := &upgrade{t: t, release: release, oldProgram: harness.BuildRelease(t, release), newProgram: harness.BuildExecutable(t, harness.CordonPackage)}
 	w.Phases[0].Rate = rate
 	directory, workloadPath := filepath.Join(parent, "deployment"), filepath.Join(parent, "workload.json")
 	require.NoError(t, os.WriteFile(workloadPath, require.Value(json.Marshal(w)), 0o600))
@@ -116,7 +117,7 @@ func (u *upgrade) approveFormat(company string) (updateDirectory string) {
 	return updateDirectory
 }
 
-// waitForFormats waits until the nodes of companies report format 2 for the keys of missingApprovals, and otherwise format 3.
+// waitForFormats waits until the nodes of companies report the old format for the keys of missingApprovals, and otherwise the current one.
 func (u *upgrade) waitForFormats(missingApprovals map[string][]string, companies ...string) {
 	u.t.Helper()
 	for _, node := range u.SelectNodes(func(node local.Node) bool { return slices.Contains(companies, node.Company) }) {
@@ -124,7 +125,7 @@ func (u *upgrade) waitForFormats(missingApprovals map[string][]string, companies
 			for name, status := range u.GetCollectionStatuses(node) {
 				expected, isVoter := ledger.CurrentFormat, status.Leader != ""
 				if missingApprovals[name] != nil {
-					expected = ledger.Format2
+					expected = u.release.Format
 				}
 				if status.Format != expected || isVoter && !slices.Equal(status.MissingFormatApprovals, missingApprovals[name]) {
 					return fmt.Errorf("%s has the status %+v, expected format %d without the approvals of %v", node.Name, status, expected, missingApprovals[name])

@@ -12,7 +12,7 @@ import (
 
 // A "dev up" that is killed between a node's stop and its start leaves that node stopped.
 func TestDevUpUpgradesDeploymentWithStoppedNode(t *testing.T) {
-	oldProgram, parentDirectory := harness.BuildPreviousRelease(t), harness.ReserveMachine(t)
+	oldProgram, parentDirectory := harness.BuildRelease(t, harness.Version020), harness.ReserveMachine(t)
 	directory, configPath := filepath.Join(parentDirectory, "d"), filepath.Join(parentDirectory, "consortium.yaml")
 	require.NoError(t, os.WriteFile(configPath, []byte("companies: [maker]\nfilter_faults: 0\n"), 0o600))
 	runOldProgram := func(arguments ...string) {

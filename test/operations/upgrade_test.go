@@ -6,15 +6,21 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/internal/deploy/local"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
 
-func TestOperationsRollingUpgrade(t *testing.T) {
-	u := startPreviousRelease(t, harness.GetDefaultRate()/2)
+func TestOperationsRollingUpgradeFromV020(t *testing.T) { runRollingUpgrade(t, harness.Version020) }
+
+func TestOperationsRollingUpgradeFromV030(t *testing.T) { runRollingUpgrade(t, harness.Version030) }
+
+func runRollingUpgrade(t *testing.T, release harness.Release) {
+	u := startPreviousRelease(t, release, harness.GetDefaultRate()/2)
 	checkOldData := u.writeOldData()
 	restoreOldBackups := u.backUpNodes(u.FindNode("maker-s0-orderer2"), u.FindNode("maker-s0-executor1"))
 	stopPrivateClient, stopSharedClient := u.startOldClient("maker", "maker"), u.startOldClient("maker", fullCollection)
+	admitsOldClients := release.Format >= ledger.CurrentFormat.GetRules().MinClientFormat
 
 	t.Log("maker installs the new program beside partners of the old one")
 	u.installProgram(u.newProgram, local.StopNodes, "maker")
@@ -35,20 +41,24 @@ func TestOperationsRollingUpgrade(t *testing.T) {
 	u.confirmStates("carrier")
 	u.expectError("not restarted with the new program", u.newProgram, "collection upgrade --dir %s", u.GetCompanyDirectory("carrier"))
 
-	t.Log("maker and supplier approve format 3, and the collection with carrier stays in format 2")
-	stopPrivateClient()
+	t.Log("maker and supplier approve the format, and the collection with carrier stays in the old one")
+	if !admitsOldClients {
+		stopPrivateClient()
+	}
 	u.approveFormatWithKills("maker")
 	u.approveFormatWithKills("supplier")
 	u.waitForFormats(map[string][]string{fullCollection: {"carrier"}}, "maker", "supplier")
-	u.checkOldClientIsRefused("maker")
+	u.checkOldClient(admitsOldClients, "maker")
 	checkOldData()
 
 	t.Log("carrier upgrades late")
 	u.installProgram(u.newProgram, local.StopNodes, "carrier")
-	stopSharedClient()
+	if !admitsOldClients {
+		stopSharedClient()
+	}
 	u.approveFormatWithKills("carrier")
 	u.waitForFormats(nil, u.Spec.Companies...)
-	u.checkOldClientIsRefused(fullCollection)
+	u.checkOldClient(admitsOldClients, fullCollection)
 
 	t.Log("nodes return with empty disks, and with backups of the old program")
 	u.replaceDisks(map[string]string{"supplier-s0-orderer2": u.newProgram, "supplier-s1-executor2": u.newProgram})
@@ -56,6 +66,8 @@ func TestOperationsRollingUpgrade(t *testing.T) {
 	u.KillNodes(u.FindNode("maker-s0-executor0")) // Every receipt of this shard now needs the restored executor.
 	checkOldData()
 	u.load.WaitForReceipts()
+	stopPrivateClient()
+	stopSharedClient()
 	u.load.FinishAndCheck()
 }
 
@@ -71,6 +83,24 @@ func (u *upgrade) approveFormatWithKills(company string) {
 	u.KillNodes(leaders...)
 	u.StartNodes(leaders...)
 	u.load.WaitForReceipts()
+}
+
+// checkOldClient takes a collection in the current format. An admitted client must print the same answers as the current one.
+func (u *upgrade) checkOldClient(isAdmitted bool, collection string) {
+	u.t.Helper()
+	if !isAdmitted {
+		u.checkOldClientIsRefused(collection)
+		return
+	}
+	flags, receiptPath := u.getClientFlags("maker"), u.getPath(collection+"-receipt.json")
+	u.runProgram(u.oldProgram, "put %s admitted 1 --receipt %s %s", collection, receiptPath, flags)
+	u.runProgram(u.oldProgram, "receipt verify %s --keys %s", receiptPath, u.getPath("receipt-keys.json"))
+	for _, command := range slices.Concat(oldReads, oldWrites) {
+		expected := u.runProgram(u.newProgram, "%s --json %s", command, flags)
+		if output := u.runProgram(u.oldProgram, "%s --json %s", command, flags); output != expected {
+			u.t.Errorf("cordon %s of %s printed %q, expected %q", command, u.release.Version, output, expected)
+		}
+	}
 }
 
 // checkOldClientIsRefused requires an unknown outcome with the number of client_too_old, and that nothing was written.
@@ -89,7 +119,7 @@ func (u *upgrade) checkOldClientIsRefused(collection string) {
 func (u *upgrade) backUpNodes(nodes ...local.Node) (restore func()) {
 	oldConfigs := map[string][]byte{}
 	for _, node := range nodes {
-		u.runProgram(u.oldProgram, "node backup --config %s --output %s", node.GetConfigPath(), u.getPath(node.Name+".zip"))
+		u.runProgram(u.oldProgram, "node backup --config %s --output %s", node.GetConfigPath(), u.getPath(node.Name+".backup"))
 		oldConfigs[node.Name] = require.Value(os.ReadFile(node.GetConfigPath()))
 	}
 	return func() {
@@ -99,7 +129,7 @@ func (u *upgrade) backUpNodes(nodes ...local.Node) (restore func()) {
 			require.NoError(u.t, os.WriteFile(oldConfigPath, oldConfigs[node.Name], 0o600))
 			u.expectError(`unknown storage format: found version "4"`, u.oldProgram, "node --config %s", oldConfigPath)
 			harness.EraseDisk(u.t, node.GetDataDirectory())
-			u.runProgram(u.newProgram, "node restore --config %s %s", node.GetConfigPath(), u.getPath(node.Name+".zip"))
+			u.runProgram(u.newProgram, "node restore --config %s %s", node.GetConfigPath(), u.getPath(node.Name+".backup"))
 		}
 		u.StartNodes(nodes...)
 	}

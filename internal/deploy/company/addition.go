@@ -28,6 +28,11 @@ func (d *Directory) planAddition(plan *MembershipPlan, name string) (err error) 
 	if plan.addition, err = member.BuildAddition(plan.collection, manifest); err != nil {
 		return err
 	}
+	if !plan.isApproved() {
+		if err := d.checkNewMemberFormat(d.getManifest(name), member.GetApprovedFormat()); err != nil {
+			return err
+		}
+	}
 	approvers, added := plan.addition.Approvers, plan.addition.GetCompany()
 	plan.change = &ledger.MembershipChange{Approvers: approvers}
 	plan.NeedsAddedMember = consensus.CountQuorumClusters(len(approvers)+1) > len(approvers)

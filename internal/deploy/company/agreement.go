@@ -216,7 +216,7 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 		if err != nil {
 			return err
 		}
-		terms.Format = max(ledger.Format(signed.FormatVersion), ledger.Format1)
+		terms.Format = ledger.DecodeDescriptorFormat(signed)
 	}
 	if err := d.checkCommittee(terms.Committee); err != nil {
 		return err

@@ -74,7 +74,7 @@ type state struct {
 	ShareSwitch *shareSwitch `json:"share_switch,omitempty"`
 	// UpdateDirectory is the absolute path of the last updates.
 	UpdateDirectory string `json:"update_directory,omitempty"`
-	// IssuedDigest is the result of computeIssuedDigest at the last update or the first bundle, or nil if v0.2.0 wrote that.
+	// IssuedDigest is the result of computeIssuedDigest at the last update or the first bundle. See inferIssuedDigest.
 	IssuedDigest []byte `json:"issued_digest,omitempty"`
 	// ReleaseKeys certifies the current key of each cluster that has replaced its first.
 	ReleaseKeys []*wire.ReleaseKeyCertificate `json:"release_keys,omitempty"`
@@ -229,6 +229,9 @@ func Open(path string) (*Directory, error) {
 	if err == nil {
 		if err = d.loadState(); err == nil {
 			err = d.recoverOutput()
+		}
+		if err == nil {
+			d.inferIssuedDigest()
 		}
 		if err != nil {
 			d.Close()

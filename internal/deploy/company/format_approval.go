@@ -1,8 +1,10 @@
 package company
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -34,6 +36,7 @@ func (d *Directory) ApproveFormat(options FormatOptions) (names []string, _ erro
 	for _, change := range changes {
 		names = append(names, member.Directory.FormatCollectionName(ledger.CollectionID(change.Collection)))
 	}
+	names = slices.Compact(names) // A collection in format 2 needs two changes.
 	if member.GetApprovedFormat() < ledger.CurrentFormat {
 		if err := errors.Join(d.checkNoReplacement(), d.checkNodePrograms(options.StartsStoppedNodes)); err != nil {
 			return nil, fmt.Errorf("%w:\n%w", ErrNotUpgradable, err)
@@ -102,4 +105,34 @@ func (d *Directory) getOfferedFormat() (ledger.Format, error) {
 		return 0, err
 	}
 	return max(member.GetApprovedFormat(), ledger.Format2), nil
+}
+
+// formatStatement tells a company's partners the highest format that it has approved.
+type formatStatement struct {
+	Approved  ledger.Format `json:"approved"`
+	Signature []byte        `json:"signature"`
+}
+
+func (s *formatStatement) frame() []byte {
+	return ledger.FrameMessage("approved-format", binary.BigEndian.AppendUint32(nil, uint32(s.Approved)))
+}
+
+func (d *Directory) signFormatStatement() (err error) {
+	statement := &formatStatement{}
+	if statement.Approved, err = d.getOfferedFormat(); err != nil {
+		return err
+	}
+	statement.Signature, err = d.signAsAuthority(statement.frame())
+	d.state.Manifest.Format = statement
+	return err
+}
+
+// checkNewMemberFormat refuses a company that may be unable to read a join block of format. No addition can be withdrawn.
+func (d *Directory) checkNewMemberFormat(manifest Manifest, format ledger.Format) error {
+	statement := manifest.Format
+	if format <= ledger.Format3 || statement != nil && statement.Approved >= format && d.isSignedBy(manifest.Company, statement.frame(), statement.Signature) {
+		return nil
+	}
+	return fmt.Errorf(`the manifest of %q does not show that it has approved format %d; it must follow docs/upgrade.md, `+
+		`and then send the result of "cordon company manifest"`, manifest.Company.Name, format)
 }

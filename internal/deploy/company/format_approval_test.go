@@ -86,7 +86,7 @@ func TestFormatNeedsCurrentStateOfEveryNode(t *testing.T) {
 		return approveFormat(d)
 	}), "confirmed over 24 hours ago")
 
-	for _, expected := range []ledger.Format{ledger.Format2, ledger.Format3} {
+	for _, expected := range []ledger.Format{ledger.Format2, ledger.CurrentFormat} {
 		c.confirmRunningNodes(nil, c.listNodes()...)
 		options := FormatOptions{IsCheckOnly: expected == ledger.Format2}
 		c.runSteps("a", func(d *Directory) error {
@@ -129,20 +129,20 @@ func TestNewCollectionStartsInLowestFormatOfItsMembers(t *testing.T) {
 	c.runSteps("c", c.proposeWithoutFormat)
 	c.runSteps("abc", c.sign, c.accept)
 	c.runSteps("a", c.writeAllBundles)
-	c.requireFormats(firstOrderer, "a+b", ledger.Format3, ledger.Format3)
-	c.requireFormats(firstOrderer, "all", ledger.Format2, ledger.Format3)
+	c.requireFormats(firstOrderer, "a+b", ledger.CurrentFormat, ledger.CurrentFormat)
+	c.requireFormats(firstOrderer, "all", ledger.Format2, ledger.CurrentFormat)
 
 	// Company c now has this program, but has not approved its format.
 	c.runSteps("ac", c.proposePair, c.sign, c.accept)
 	c.updateNodes("pair", firstOrderer)
-	c.requireFormats(firstOrderer, "a+c", ledger.Format2, ledger.Format3)
+	c.requireFormats(firstOrderer, "a+c", ledger.Format2, ledger.CurrentFormat)
 }
 
 func TestRepeatedProposalKeepsItsFormat(t *testing.T) {
 	t.Parallel()
 	c := startFormat2Ceremony(t)
 	c.runSteps("c", func(d *Directory) error {
-		return errors.Join(d.ApproveChanges(require.Value(d.join()).ListFormatChanges(ledger.Format3)...), d.saveState())
+		return errors.Join(d.ApproveChanges(require.Value(d.join()).ListFormatChanges(ledger.CurrentFormat)...), d.saveState())
 	})
 	c.runSteps("ac", c.proposePair)
 	c.runSteps("c", c.sign)
@@ -164,5 +164,5 @@ func TestRecoveryKeepsFormatApprovalBesideSeatChange(t *testing.T) {
 	c.replaceTree(companyPath, backupPath)
 	c.requireNoError(c.recoverFromNodes(allOrderers[:3]...))
 	c.updateNodes("recovered", allOrderers...)
-	c.requireFormats(firstOrderer, "all", ledger.Format2, ledger.Format3)
+	c.requireFormats(firstOrderer, "all", ledger.Format2, ledger.CurrentFormat)
 }

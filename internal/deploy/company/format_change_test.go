@@ -52,7 +52,7 @@ func TestOnlyKeyMessagesDifferFromThoseOfFormat1(t *testing.T) {
 func (c ceremony) signPairInFormat1(d *Directory) error {
 	collection := d.state.Collections["a+c"]
 	descriptor := require.Value(collection.decodeDescriptor())
-	descriptor.FormatVersion = ledger.Format1.Encode()
+	ledger.SetDescriptorFormat(descriptor, ledger.Format1)
 	encoded := wire.Encode(descriptor)
 	signature := require.Value(d.signAsAuthority(d.company.Parameters.FrameDescriptor(encoded)))
 	collection.Agreement.Descriptor = &wire.SignedDescriptor{EncodedDescriptor: encoded, Signatures: [][]byte{signature}}

@@ -36,11 +36,13 @@ type Manifest struct {
 	// peer that trusts one of them take a later one.
 	IssuedAtNs int64  `json:"issued_at_ns"`
 	Signature  []byte `json:"signature"`
+	// Format has its own signature, because v0.3.0 drops it before it verifies the other one.
+	Format *formatStatement `json:"format,omitempty"`
 }
 
 // frame returns the bytes that the manifest's signature covers.
 func (m Manifest) frame() []byte {
-	m.Signature = nil
+	m.Signature, m.Format = nil, nil
 	content, _ := json.Marshal(m) // Every field is encodable.
 	return ledger.FrameMessage("manifest", content)
 }
@@ -85,7 +87,7 @@ func (d *Directory) signManifest() (err error) {
 // PublishManifest writes the company's current manifest to outputDirectory.
 // It saves the state first, so that no published key lacks its secret.
 func (d *Directory) PublishManifest(outputDirectory string) error {
-	if err := errors.Join(d.signManifest(), os.MkdirAll(outputDirectory, 0o755)); err != nil {
+	if err := errors.Join(d.signManifest(), d.signFormatStatement(), os.MkdirAll(outputDirectory, 0o755)); err != nil {
 		return err
 	}
 	if err := d.saveState(); err != nil {

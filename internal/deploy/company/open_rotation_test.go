@@ -54,7 +54,7 @@ func TestFormatCheckFailsUntilRotation(t *testing.T) {
 	c.runSteps("a", func(d *Directory) error {
 		collection := d.state.Collections["a"]
 		descriptor := require.Value(collection.decodeDescriptor())
-		descriptor.FormatVersion = ledger.Format1.Encode()
+		ledger.SetDescriptorFormat(descriptor, ledger.Format1)
 		encoded := wire.Encode(descriptor)
 		signature := require.Value(d.signAsAuthority(d.company.Parameters.FrameDescriptor(encoded)))
 		collection.Agreement.Descriptor = &wire.SignedDescriptor{EncodedDescriptor: encoded, Signatures: [][]byte{signature}}

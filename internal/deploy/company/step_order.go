@@ -162,6 +162,21 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 	return steps, err
 }
 
+// inferIssuedDigest sets the digest, which v0.2.0 did not store, before the first command changes such a directory.
+// Only a later program can have approved format 3, so that approval is in no update, and the digest must not match.
+func (d *Directory) inferIssuedDigest() {
+	nodes := d.company.Parameters.ListCompanyNodes(d.company.GetID())
+	if d.state.IssuedDigest != nil || !d.isFounded() || slices.ContainsFunc(nodes, d.hasKey) {
+		return
+	}
+	// A command that needs the member reports the error.
+	if member, err := d.join(); err == nil && member.GetApprovedFormat() >= ledger.Format3 {
+		d.state.IssuedDigest = make([]byte, sha256.Size)
+	} else if err == nil {
+		d.state.IssuedDigest, _ = d.computeIssuedDigest()
+	}
+}
+
 // computeIssuedDigest covers the public content of an update, apart from certificates and addresses.
 func (d *Directory) computeIssuedDigest() ([]byte, error) {
 	member, err := d.join()

@@ -23,7 +23,7 @@ func (c *collectionState) decodeDescriptor() (*wire.Descriptor, error) {
 
 // getApprovedFormat returns the highest format of the collection's descriptor and approvals.
 func (c *collectionState) getApprovedFormat(descriptor *wire.Descriptor) ledger.Format {
-	format := ledger.DecodeFormat(descriptor.FormatVersion)
+	format := ledger.DecodeDescriptorFormat(descriptor)
 	for _, approval := range c.Agreement.Approvals {
 		if change, err := ledger.ParseChange(approval.Change); err == nil {
 			format = max(format, change.GetFormat())

@@ -111,6 +111,10 @@ func (m *Member) AcceptInvitation(env Environment, invitation Invitation, secret
 	if err != nil {
 		return nil, err
 	}
+	// Accepting the collection must not approve its format for nodes that may still run an earlier program.
+	if format := joined.GetApprovedFormat(); format > max(m.GetApprovedFormat(), ledger.Format3) {
+		return nil, fmt.Errorf("the collection has format %d, which %q must first approve; see docs/upgrade.md", format, m.Manifest.Name)
+	}
 	change := joined.Directory.FindCollection(id).JoinBlock.Change
 	if joined, err = joined.approveKeys(env, change.GetAddition().EncodeChange, []*wire.CollectionSecret{secret}); err != nil {
 		return nil, err

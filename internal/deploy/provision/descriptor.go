@@ -114,7 +114,8 @@ func encodeDescriptor(parameters ledger.Parameters, terms Terms, secret []byte) 
 	if err != nil {
 		return nil, fmt.Errorf("collection %q: %w", terms.Name, err)
 	}
-	descriptor := &wire.Descriptor{Name: terms.Name, PublicKey: key.GetPublicKey(), FormatVersion: cmp.Or(terms.Format, ledger.CurrentFormat).Encode()}
+	descriptor := &wire.Descriptor{Name: terms.Name, PublicKey: key.GetPublicKey()}
+	ledger.SetDescriptorFormat(descriptor, cmp.Or(terms.Format, ledger.CurrentFormat))
 	descriptor.Committee = slices.Clone(terms.Committee)
 	slices.SortFunc(descriptor.Committee, func(a, b *wire.Seat) int { return cmp.Compare(a.Company, b.Company) })
 	for _, name := range terms.Dependencies {

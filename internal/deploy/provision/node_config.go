@@ -40,6 +40,7 @@ func (m *Member) BuildNodeConfig(env Environment, node ledger.NodeID, getAddress
 		DataDirectory:  DataDirectoryName,
 		AdminSocket:    AdminSocketName,
 		NodesOnMachine: 1,
+		RequiredFormat: m.GetApprovedFormat().EncodeIfAbove3(),
 	}
 	for _, company := range m.Directory.Companies {
 		for _, peer := range m.Parameters.ListCompanyNodes(company.ID) {
