@@ -99,8 +99,8 @@ func (t *Transaction) declareCall(call *wire.Call) error {
 	return nil
 }
 
-// checkVersions returns a refusal unless every call names its contract's installed version.
-func (t *Transaction) checkVersions(env *Environment) (refusal *wire.Result) {
+// CheckVersions returns a refusal unless every call names its contract's installed version.
+func (t *Transaction) CheckVersions(env *Environment) (refusal *wire.Result) {
 	for index, operation := range t.operations {
 		call := operation.GetCall()
 		if call == nil {

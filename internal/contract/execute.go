@@ -64,7 +64,7 @@ type Environment struct {
 func (t *Transaction) Execute(env *Environment, values []*wire.Value) (*wire.Result, []Write) {
 	env.UsedSteps = 0
 	if t.hasCall {
-		if refusal := t.checkVersions(env); refusal != nil {
+		if refusal := t.CheckVersions(env); refusal != nil {
 			return refusal, nil
 		}
 	}

@@ -19,10 +19,17 @@ const (
 	MinClockStepBack = 2*MaxClockError + time.Second
 	// MaxLogTimeStep is the most that one block adds to the log time.
 	MaxLogTimeStep = 10 * time.Minute
+	// maxLogTimeDebt bounds what one clock error of any size adds to a retention period.
+	maxLogTimeDebt = time.Hour
+	// maxIndebtedStep is the most that a block adds to the log time unless it repays the whole debt.
+	maxIndebtedStep = 5 * time.Second
 	// RetryPeriod is how long after its first send a transaction may be sent again without executing twice.
 	RetryPeriod = 24 * time.Hour
+	// MaxSubmissionLifetime bounds how far ahead the expiry of a submission may be. A retry within
+	// RetryPeriod therefore expires before the outcome of the first attempt, which it does not extend.
+	MaxSubmissionLifetime = 30 * time.Minute
 	// OutcomeRetention is the log time for which an outcome record outlives the submission that wrote it.
-	// The additional hour allows for clock errors, each of which costs at most MaxLogTimeStep.
+	// The additional hour allows for MaxSubmissionLifetime, and for a clock error, which costs at most MaxLogTimeStep.
 	OutcomeRetention = RetryPeriod + time.Hour
 	// ClaimValidity is how long after the claim of an idempotency key a client may sign copies of the transaction.
 	// The claim's record is kept that much longer than OutcomeRetention, so it outlives the transaction's outcome.
@@ -45,6 +52,14 @@ func (h *Header) ConvertToLogTime(expiry int64) int64 {
 func (h *Header) IsExpired(envelope *wire.Envelope) bool {
 	isOfAnotherEra := h.GetRules().HasClockEras && envelope.ClockEra != h.ClockEra
 	return isOfAnotherEra || h.TimestampNs/int64(time.Second) > envelope.Expiry
+}
+
+// ProbeKeyEpoch is the key epoch of a key probe, which has no content. No rotation has it.
+const ProbeKeyEpoch = math.MaxUint32
+
+// ExceedsMaxLifetime reports whether a submission other than a key probe expires over MaxSubmissionLifetime after now.
+func ExceedsMaxLifetime(envelope *wire.Envelope, now time.Time) bool {
+	return envelope.KeyEpoch != ProbeKeyEpoch && envelope.Expiry > now.Add(MaxSubmissionLifetime).Unix()
 }
 
 // GetClockOffset returns how far the block's timestamp is ahead of now.
@@ -94,16 +109,23 @@ func CheckTimestamp(header, parent *Header, now time.Time) error {
 	return nil
 }
 
-// deriveClock returns the clock era and the log time offset of a child of parent with the given timestamp.
-func deriveClock(parent *Header, timestampNs int64) (era uint32, logTimeOffsetNs int64) {
+// deriveClock returns the clock era, the log time offset and the log time debt of a child of parent with the given timestamp.
+//
+// A step back may correct a jump that has advanced the log time. With Rules.RepaysClockErrors it therefore becomes a debt,
+// which the later steps repay with at least half of their length. Corrected errors then do not accumulate.
+func deriveClock(parent *Header, timestampNs int64) (era uint32, logTimeOffsetNs, debtNs int64) {
 	if parent.Height == 0 || !parent.GetRules().HasClockEras {
-		return 0, 0
+		return 0, 0, 0
 	}
-	era, stepNs := parent.ClockEra, min(timestampNs-parent.TimestampNs, int64(MaxLogTimeStep))
-	if timestampNs < parent.TimestampNs {
-		era, stepNs = era+1, 1
+	era, stepNs, debtNs := parent.ClockEra, min(timestampNs-parent.TimestampNs, int64(MaxLogTimeStep)), parent.LogTimeDebtNs
+	if timestampNs >= parent.TimestampNs {
+		repaidNs := min(debtNs, stepNs-min((stepNs+1)/2, int64(maxIndebtedStep)))
+		return era, parent.GetLogTimeNs() + stepNs - repaidNs - timestampNs, debtNs - repaidNs
 	}
-	return era, parent.GetLogTimeNs() + stepNs - timestampNs
+	if parent.GetRules().RepaysClockErrors {
+		debtNs += min(parent.TimestampNs-timestampNs, int64(maxLogTimeDebt)-debtNs)
+	}
+	return era + 1, parent.GetLogTimeNs() + 1 - timestampNs, debtNs
 }
 
 // checkClock verifies the timestamp of header against that of parent, and the fields that follow from the two.
@@ -113,8 +135,8 @@ func checkClock(header, parent *Header) error {
 	if header.TimestampNs <= parent.TimestampNs && !isStepBack {
 		return fmt.Errorf("timestamp of block %d is not after its parent's", header.Height)
 	}
-	era, logTimeOffsetNs := deriveClock(parent, header.TimestampNs)
-	if header.ClockEra != era || header.LogTimeOffsetNs != logTimeOffsetNs {
+	era, logTimeOffsetNs, debtNs := deriveClock(parent, header.TimestampNs)
+	if header.ClockEra != era || header.LogTimeOffsetNs != logTimeOffsetNs || header.LogTimeDebtNs != debtNs {
 		return fmt.Errorf("clock era or log time of block %d does not follow from its parent", header.Height)
 	}
 	return nil

@@ -17,7 +17,7 @@ func buildFirstBlock(format Format) *Header {
 func buildTimedChild(parent *Header, step time.Duration) *Header {
 	child := &Header{Header: wire.Header{Height: parent.Height + 1, FormatVersion: parent.FormatVersion}}
 	child.TimestampNs = parent.TimestampNs + int64(step)
-	child.ClockEra, child.LogTimeOffsetNs = deriveClock(parent, child.TimestampNs)
+	child.ClockEra, child.LogTimeOffsetNs, child.LogTimeDebtNs = deriveClock(parent, child.TimestampNs)
 	return child
 }
 
@@ -39,7 +39,7 @@ func TestTimestampStepsBackOnlyFarAndInFormat2(t *testing.T) {
 
 func TestClockEraAndLogTimeMustFollowFromParent(t *testing.T) {
 	parent := buildFirstBlock(Format2)
-	for index, forge := range []func(*Header){func(h *Header) { h.ClockEra++ }, func(h *Header) { h.LogTimeOffsetNs++ }} {
+	for index, forge := range []func(*Header){func(h *Header) { h.ClockEra++ }, func(h *Header) { h.LogTimeOffsetNs++ }, func(h *Header) { h.LogTimeDebtNs++ }} {
 		child := buildTimedChild(parent, time.Second)
 		if forge(child); checkClock(child, parent) == nil {
 			t.Errorf("forgery %d was accepted", index)
@@ -65,8 +65,8 @@ func TestVoterAcceptsChosenTimestampButNoLastingError(t *testing.T) {
 
 func TestSubmissionExpiresBeforeItsConvertedLogTime(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for range 2000 {
-		header := buildTimedChild(buildFirstBlock(Format2), time.Hour+time.Duration(random.Int64N(int64(time.Second))))
+	for index := range 4000 {
+		header := buildTimedChild(buildFirstBlock([]Format{Format2, Format4}[index/2000]), time.Hour+time.Duration(random.Int64N(int64(time.Second))))
 		header = buildTimedChild(header, []time.Duration{1, -3 * time.Hour}[random.IntN(2)])
 		envelope := &wire.Envelope{Expiry: header.TimestampNs/int64(time.Second) + 2, ClockEra: header.ClockEra}
 		logExpiry, wasExpired := header.ConvertToLogTime(envelope.Expiry), false
@@ -83,6 +83,43 @@ func TestSubmissionExpiresBeforeItsConvertedLogTime(t *testing.T) {
 				t.Fatalf("the submission can execute again after a step of %v", step)
 			}
 			header, wasExpired = child, child.IsExpired(envelope)
+		}
+	}
+}
+
+// measureLogTime returns the log time of RetryPeriod, if the clocks are wrong by clockError for one block in each interval.
+func measureLogTime(format Format, interval, clockError time.Duration) time.Duration {
+	const blockInterval = time.Minute
+	first := buildFirstBlock(format)
+	header := first
+	for elapsed := blockInterval; elapsed <= RetryPeriod; elapsed += blockInterval {
+		if header = buildTimedChild(header, blockInterval); elapsed%interval == 0 {
+			header = buildTimedChild(buildTimedChild(header, clockError), -clockError)
+		}
+	}
+	return time.Duration(header.GetLogTimeNs() - first.GetLogTimeNs())
+}
+
+func TestCorrectedClockErrorsDoNotAccumulate(t *testing.T) {
+	for _, clockError := range []time.Duration{MinClockStepBack, 15 * time.Minute, 1000 * time.Hour} {
+		for _, sign := range []time.Duration{1, -1} {
+			for _, interval := range []time.Duration{time.Minute, time.Hour, RetryPeriod / 2} {
+				if logTime := measureLogTime(Format4, interval, sign*clockError); logTime > RetryPeriod+MaxLogTimeStep+time.Second {
+					t.Errorf("with an error of %v each %v, %v of log time pass in %v", sign*clockError, interval, logTime, RetryPeriod)
+				}
+			}
+			if logTime := measureLogTime(Format4, 2*RetryPeriod/3, sign*clockError); logTime < RetryPeriod-maxLogTimeDebt {
+				t.Errorf("with one error of %v, only %v of log time pass in %v", sign*clockError, logTime, RetryPeriod)
+			}
+		}
+	}
+}
+
+// The rules of format 3 are released, so this is the limit of its retry period.
+func TestFormat3ToleratesFiveClockJumpsPerRetryPeriod(t *testing.T) {
+	for jumpCount, isTolerated := range map[time.Duration]bool{5: true, 8: false} {
+		if logTime := measureLogTime(Format3, RetryPeriod/jumpCount, time.Hour); (logTime < OutcomeRetention) != isTolerated {
+			t.Errorf("with %d jumps, %v of log time pass in %v", jumpCount, logTime, RetryPeriod)
 		}
 	}
 }

@@ -30,6 +30,8 @@ type Header struct {
 	Change *Change
 	// FormatStartLogSeconds is that of wire.HeaderExtension, and zero before format 3.
 	FormatStartLogSeconds uint64
+	// LogTimeDebtNs is that of wire.ClockExtension, and zero before format 4.
+	LogTimeDebtNs int64
 	CheckpointTimer
 	// Membership is that of wire.HeaderExtension. It is read-only, and usually nil.
 	Membership *wire.Membership
@@ -55,7 +57,8 @@ func (p Parameters) buildHeader(parent *Header, fields *wire.Header, delta *wire
 		panic(fmt.Sprintf("decode the change of a new header: %v", err))
 	}
 	setConfiguration(fields, parent, change)
-	fields.ClockEra, fields.LogTimeOffsetNs = deriveClock(parent, fields.TimestampNs)
+	clock := &wire.ClockExtension{}
+	fields.ClockEra, fields.LogTimeOffsetNs, clock.LogTimeDebtNs = deriveClock(parent, fields.TimestampNs)
 	fields.Collection = parent.Collection
 	fields.Height = parent.Height + 1
 	fields.ParentHash = parent.Hash[:]
@@ -68,7 +71,7 @@ func (p Parameters) buildHeader(parent *Header, fields *wire.Header, delta *wire
 	if extension.VectorDelta = delta; delta != nil {
 		fields.DependencyHeights, fields.DependencyPositions, fields.AddedDependencies = nil, nil, nil
 	}
-	header, err := decodeHeader(parent.collection, wire.AppendEncoded(wire.Encode(fields), extension))
+	header, err := decodeHeader(parent.collection, wire.AppendEncoded(wire.AppendEncoded(wire.Encode(fields), extension), clock))
 	if err == nil {
 		err = header.ResolveVector(parent)
 	}
@@ -112,6 +115,13 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 			header.Dependencies = nil
 		}
 		header.Restarts, header.VersionRetention = extension.Restarts, extension.VersionRetention
+	}
+	if header.GetRules().RepaysClockErrors {
+		var clock wire.ClockExtension
+		if err := clock.UnmarshalVTUnsafe(encoded); err != nil {
+			return nil, err
+		}
+		header.LogTimeDebtNs = clock.LogTimeDebtNs
 	}
 	for _, id := range header.AddedDependencies {
 		header.Dependencies = append(header.Dependencies, CollectionID(id))

@@ -48,6 +48,12 @@ func (r Restarts) IsLost(position uint64) bool {
 	})
 }
 
+// SpansRestart reports whether two positions of a log are further apart than its transactions can take it.
+// The earlier one may be lost, and so be later than the position from which the restart has skipped.
+func SpansRestart(earlier, later uint64) bool {
+	return later > earlier && later-earlier >= minSkippedPositions/2
+}
+
 // Excludes reports whether the block at height, whose own last restart has restartPosition, is abandoned.
 // A block after a later restart than all of r is not.
 func (r Restarts) Excludes(height, restartPosition uint64) bool {

@@ -41,6 +41,8 @@ type Rules struct {
 	HasLogRetention bool
 	// HasVersionRetention: a change may limit how long past positions stay readable.
 	HasVersionRetention bool
+	// RepaysClockErrors: after the timestamp has stepped back, the log time is slower until it has lost as much.
+	RepaysClockErrors bool
 
 	// Decryption and authentication.
 
@@ -72,6 +74,8 @@ type Rules struct {
 	WithholdsUnconfirmedRequests bool
 	// ComparesCanonicalCalls: a call is a retry of one whose arguments are the same JSON value in another spelling.
 	ComparesCanonicalCalls bool
+	// ChecksVersionsFirst: a call of a version that is not installed gets no refusal that its keys cause.
+	ChecksVersionsFirst bool
 
 	// Budgets.
 

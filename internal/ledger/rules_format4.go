@@ -6,10 +6,12 @@ func buildFormat4Rules() Rules {
 	rules := buildFormat3Rules()
 
 	// Ordering.
+	rules.RepaysClockErrors = true
 
 	// Decryption and authentication.
 
 	// Outcomes and retries.
+	rules.ChecksVersionsFirst = true
 
 	// Budgets.
 

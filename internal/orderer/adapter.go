@@ -120,6 +120,8 @@ func (a logAdapter) NoteOrderable(transactionCount int) {
 
 func (a logAdapter) GetBatchInterval() time.Duration { return a.log.intake.GetBatchInterval() }
 
+func (a logAdapter) GetAdmissionTime() time.Time { return a.log.getAdmissionTime() }
+
 func (a logAdapter) IsAdmitting() bool {
 	return a.log.isReady() && a.log.history.delivered.GetRules().AcceptsSubmissions
 }

@@ -1,6 +1,8 @@
 package orderer
 
 import (
+	"time"
+
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -18,9 +20,19 @@ func (o *Orderer) answerKeyCheck(client ledger.NodeID, request *wire.Message) {
 		if o.env.GetWireVersion(client) >= wire.Version3 {
 			answer.FormatVersion = log.history.committed.FormatVersion
 		}
+		if o.env.GetWireVersion(client) >= wire.Version4 {
+			answer.AnsweredAtNs = log.getAdmissionTime().UnixNano()
+			answer.RestartPosition = max(log.collection.Restarts.GetPosition(), log.history.committed.Restarts.GetPosition())
+		}
 	}
 	if o.env.GetWireVersion(client) >= wire.Version3 {
 		answer.KeyCertificate = o.releaseKey.Certificate
 	}
 	o.env.Send(&wire.Message{Collection: request.Collection, Body: &wire.Message_KeyCheck{KeyCheck: answer}}, client)
+}
+
+// getAdmissionTime returns the later of this orderer's clock and the last block's timestamp,
+// so that a member whose clocks are behind those of the quorum can still submit.
+func (l *collectionLog) getAdmissionTime() time.Time {
+	return time.Unix(0, max(l.env.Now().UnixNano(), l.history.committed.TimestampNs))
 }

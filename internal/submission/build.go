@@ -29,7 +29,7 @@ type Draft struct {
 	Now, Expiry time.Time
 	// FirstCredentialIndex excludes the credentials before it.
 	FirstCredentialIndex int
-	// ClockEra is the highest that a result of the collection has named.
+	// ClockEra is that of the latest result of the collection that has named one.
 	ClockEra uint32
 	// Format is the latest that the collection is known to have. Zero means the descriptor's.
 	Format   ledger.Format

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
@@ -17,9 +16,6 @@ import (
 
 // A submission that names another key epoch than its block is not decrypted. Each of its
 // replies is a key notice: the block's public key, in clear, certified like any other reply.
-
-// probeKeyEpoch is the key epoch of a probe. No rotation has it.
-const probeKeyEpoch = math.MaxUint32
 
 // PublicKey is a collection's public key in one key epoch.
 type PublicKey struct {
@@ -40,11 +36,11 @@ func SealKeyProbe(random io.Reader, suite crypto.Suite, collection *ledger.Colle
 	}
 	encoded := ledger.SignSubmission(signer, &wire.Submission{Envelope: wire.Encode(&wire.Envelope{
 		Collection: uint64(collection.ID), Company: uint32(cluster.Company), Shard: uint32(cluster.Shard),
-		TransactionCount: 1, Expiry: expiry.Unix(), KeyEpoch: probeKeyEpoch, SigningKey: publicKey,
+		TransactionCount: 1, Expiry: expiry.Unix(), KeyEpoch: ledger.ProbeKeyEpoch, SigningKey: publicKey,
 	})})
 	return &Sealed{
 		Encoded: encoded, ID: ledger.ComputeSubmissionID(encoded), Cluster: cluster,
-		session: &Session{Key: PublicKey{Epoch: probeKeyEpoch}, collection: collection}, transactions: make([]*contract.Transaction, 1),
+		session: &Session{Key: PublicKey{Epoch: ledger.ProbeKeyEpoch}, collection: collection}, transactions: make([]*contract.Transaction, 1),
 	}, nil
 }
 

@@ -1037,6 +1037,17 @@ func (m *KeyCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
+	if m.RestartPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartPosition))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AnsweredAtNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AnsweredAtNs))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
@@ -2879,6 +2890,12 @@ func (m *KeyCheck) SizeVT() (n int) {
 	}
 	if m.FormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	}
+	if m.AnsweredAtNs != 0 {
+		n += 9
+	}
+	if m.RestartPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestartPosition))
 	}
 	l = len(m.KeyCertificate)
 	if l > 0 {
@@ -5377,6 +5394,35 @@ func (m *KeyCheck) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredAtNs", wireType)
+			}
+			m.AnsweredAtNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AnsweredAtNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartPosition", wireType)
+			}
+			m.RestartPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestartPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10175,6 +10221,35 @@ func (m *KeyCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredAtNs", wireType)
+			}
+			m.AnsweredAtNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AnsweredAtNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartPosition", wireType)
+			}
+			m.RestartPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestartPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

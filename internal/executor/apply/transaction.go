@@ -84,7 +84,11 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		return buildNotExecuted(t, wire.Reason_REASON_VALUES_NOT_STAGED), nil
 	}
 	var effect contract.Effect
+	if r.environment.Rules.ChecksVersionsFirst && t.Body.HasCall() {
+		effect.Result = t.Body.CheckVersions(&r.environment)
+	}
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
+	case effect.Result != nil:
 	case r.Block.Header.IsClosed() && !t.Body.IsReadOnly() && (!r.environment.RejectsMessages || !t.Body.HasOnlyDeliveries()):
 		effect.Result = buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED)
 	case t.Body.HasPurge && !r.canPurge(t):

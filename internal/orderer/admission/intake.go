@@ -20,6 +20,8 @@ const reasonNone = wire.RejectionReason_REJECTION_REASON_UNSPECIFIED
 type Log interface {
 	// IsAdmitting reports whether this orderer can take submissions at all.
 	IsAdmitting() bool
+	// GetAdmissionTime returns the time from which the lifetime of a submission is measured.
+	GetAdmissionTime() time.Time
 	// HoldsMinimum reports whether a block proposed now could record position of a larger collection.
 	HoldsMinimum(id ledger.CollectionID, position uint64) bool
 	// IsDependencyClosed reports whether no later block can read a larger collection.
@@ -134,7 +136,8 @@ func (in *Intake) findRejectionReason(client ledger.NodeID, submission *ledger.S
 		return wire.RejectionReason_REJECTION_REASON_DEPENDENCY_CLOSED
 	case submission.GetReplyingCluster() != in.Self.Cluster():
 		return wire.RejectionReason_REJECTION_REASON_WRONG_CLUSTER
-	case submission.Envelope.Expiry < in.env.Now().Add(-in.MaxClockError).Unix():
+	case submission.Envelope.Expiry < in.env.Now().Add(-in.MaxClockError).Unix(),
+		ledger.ExceedsMaxLifetime(&submission.Envelope, in.log.GetAdmissionTime()):
 		return wire.RejectionReason_REJECTION_REASON_EXPIRED
 	case !in.log.IsAdmitting():
 		return wire.RejectionReason_REJECTION_REASON_NOT_READY

@@ -119,7 +119,7 @@ func TestBacklogOfSmallBatchesCommitsOverSlowLinks(t *testing.T) {
 		s.startNodes()
 		s.limitUplinks(collection, 10)
 		load := s.newLargeValueLoad(collection)
-		load.sendSmallPuts(1000, 7<<10, time.Hour)
+		load.sendSmallPuts(1000, 7<<10, rawLifetime)
 		s.requireNoError(s.RunUntil(3*time.Minute, "an answer to every put", func() bool { return len(load.sentAtByID) == 0 }))
 		s.requireTrue(load.rejectionCount == 0, "%d puts were rejected", load.rejectionCount)
 	})

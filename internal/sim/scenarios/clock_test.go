@@ -21,7 +21,7 @@ func (s *scenario) setOrdererClocks(offset time.Duration) {
 func (c *rawClient) commitBlockWithClockError(collection *ledger.Collection, offset time.Duration) {
 	c.setOrdererClocks(offset)
 	draft := c.newDraft("read", newRead(0, c.findKey(0)))
-	draft.Expiry = draft.Expiry.Add(offset.Abs())
+	draft.Expiry = draft.Expiry.Add(offset)
 	sealed := c.sendDraft(collection, draft)
 	c.runUntil("the reply", func() bool { return len(c.listReceipts(sealed.ID)) > 0 })
 	c.setOrdererClocks(0)

@@ -99,13 +99,16 @@ func (c *rawClient) newDraft(idempotencyKey string, operations ...*wire.Operatio
 	return c.newBodyDraft(&wire.Transaction{IdempotencyKey: []byte(idempotencyKey), Operations: operations})
 }
 
+// rawLifetime is the longest that an orderer admits although its clock is behind.
+const rawLifetime = ledger.MaxSubmissionLifetime - 2*ledger.MaxClockError
+
 func (c *rawClient) newBodyDraft(body *wire.Transaction) *submission.Draft {
 	transaction, err := contract.Parse(wire.Encode(body))
 	c.requireNoError(err)
 	shard, isCrossShard := transaction.Locate(c.Parameters.ShardCount)
 	return &submission.Draft{
 		Cluster: ledger.ClusterID{Company: c.company, Shard: shard}, IsCrossShard: isCrossShard, IsKeyClaimed: true,
-		Now: c.Network.Now(), Expiry: c.Network.Now().Add(time.Hour), Transactions: []*contract.Transaction{transaction},
+		Now: c.Network.Now(), Expiry: c.Network.Now().Add(rawLifetime), Transactions: []*contract.Transaction{transaction},
 	}
 }
 

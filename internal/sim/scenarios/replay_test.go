@@ -55,7 +55,6 @@ func TestExecution03FutureTimestampAndReplayPayOnce(t *testing.T) {
 		// Z can replay a single-shard payment only in its own cluster.
 		key := c.findKey(z.ID.Cluster().Shard)
 		draft := c.newDraft("payment", newPayment(key))
-		draft.Expiry = draft.Expiry.Add(2 * year)
 		payment := c.sendDraft(collection, draft)
 		original := c.awaitApplied(payment, 0)
 
