@@ -84,6 +84,7 @@ func (t *route) openAnswers(from *link, answered []answeredRequest) {
 			t.handleInvalidReceipts(each.request, from, err)
 			continue
 		}
+		t.target.observeReplyPosition(each.replies[0].Position)
 		t.target.key.confirmKey(each.replies[0].Key, each.sealedAt)
 		opened = append(opened, each)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -27,6 +28,8 @@ type call struct {
 	isUnbound bool
 	// hasFreshKey is set from the generation of the idempotency key until the first result.
 	hasFreshKey bool
+	// snapshotPosition is the position of the contractSnapshot that gave the calls their versions, or zero.
+	snapshotPosition uint64
 	// keyClaimedAt precedes the claim that was granted for the idempotency key, or is zero.
 	keyClaimedAt time.Time
 	// firstCredentialIndex is submission.Draft.FirstCredentialIndex.
@@ -138,6 +141,8 @@ func (c *call) findStopCause(now time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
+	case c.snapshotPosition != 0 && c.target.precedesRestart(c.snapshotPosition):
+		return errContractsOutdated
 	case isOlderThan(c.sentAt, RetryWindow, now):
 		return ErrRetryWindow
 	case isOlderThan(c.keyClaimedAt, ledger.ClaimValidity, now):
@@ -160,6 +165,12 @@ func (c *call) markSent(now time.Time) bool {
 		c.sentAt = now
 	}
 	return !c.isDone
+}
+
+func (c *call) getSentTime() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.sentAt
 }
 
 func (c *call) hasEnded() bool {
@@ -205,11 +216,19 @@ func (c *call) complete(reply *submission.Receipt) {
 }
 
 func (c *call) deliverResult(result Result) {
-	if c.isCallerTransaction && (lacksClaim(result) || c.transaction.HasCall() && mayConcernUpgrade(result)) {
+	if c.isCallerTransaction && c.needsResolver(result) {
 		c.startResolver(new(result), result.SentAt)
 	} else {
 		c.done(result)
 	}
+}
+
+// needsResolver reports whether further steps may replace result.
+func (c *call) needsResolver(result Result) bool {
+	if c.transaction.HasCall() && (mayConcernUpgrade(result) || errors.Is(result.Err, errContractsOutdated)) {
+		return true
+	}
+	return lacksClaim(result) || hasUnknownReason(result.Err, ReasonDependencyClosed) && !c.transaction.IsReadOnly()
 }
 
 // abandon ends the call as not sent or unknown. cause is nil only after a send.
@@ -223,7 +242,7 @@ func (c *call) abandon(cause error) {
 	}
 	cause = c.route.explainCause(cause, reason)
 	if sentAt.IsZero() {
-		c.done(Result{Err: &NotSentError{Cause: cause}})
+		c.deliverResult(Result{Err: &NotSentError{Cause: cause}})
 		return
 	}
 	c.deliverResult(Result{SentAt: sentAt, Err: c.buildUnknownError(reason, cause, sentAt)})

@@ -46,7 +46,7 @@ type Client struct {
 	// ownsEngine is set for the result of Open.
 	ownsEngine bool
 	isClosed   atomic.Bool
-	// hasClaims is set by the first ObservePosition.
+	// hasClaims is set once accounts has had a positionClaim. The result of WithUser uses its parent's.
 	hasClaims atomic.Bool
 	// accounts is indexed by collectionState.index.
 	accounts []account
@@ -166,7 +166,7 @@ func (c *Client) ObservePosition(collection string, position uint64) error {
 	}
 	if err == nil {
 		c.accounts[target.index].addClaim(target, position)
-		c.hasClaims.Store(true)
+		c.getProfileClient().hasClaims.Store(true)
 	}
 	return err
 }

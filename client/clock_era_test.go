@@ -17,3 +17,19 @@ func TestClientLearnsClockEraFromExpiredReply(t *testing.T) {
 		}
 	})
 }
+
+// A restore can return the log to an earlier era.
+func TestClientFollowsClockEraOfLatestReply(t *testing.T) {
+	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
+		for _, era := range []uint32{2, 0, 1} {
+			cluster.runLocked(func() { cluster.ClockEra = era })
+			if _, err := cluster.client.Submit(t.Context(), increment); err != nil {
+				t.Fatalf("the transaction in era %d has the error %v", era, err)
+			}
+		}
+		clockEra := &cluster.client.engine.collections["maker"].clockEra
+		if clockEra.observeEra(2, 1); clockEra.getLatest() != 1 {
+			t.Errorf("a late reply has set the era to %d, expected 1", clockEra.getLatest())
+		}
+	})
+}

@@ -37,7 +37,9 @@ func (c *Client) listPositionChecks(target *collectionState, operations []Operat
 func (c *call) confirmPositions(checks []Query) error {
 	for _, check := range checks {
 		// A credential that may not run the query may not run the transaction either, whose own outcome then reports that.
-		if _, err := c.owner.GetAt(c.ctx, check); err != nil && getQueryReason(err) != ReasonUnauthorized {
+		// So does a read of a closed dependency. Only a position that was reached can be pruned.
+		_, err := c.owner.GetAt(c.ctx, check)
+		if err != nil && !slices.Contains([]Reason{ReasonUnauthorized, ReasonDependencyClosed, ReasonHistoryPruned}, getQueryReason(err)) {
 			return &NotSentError{Cause: fmt.Errorf("confirm the position %s:%d of a condition: %w", check.Collection, *check.At, err)}
 		}
 	}

@@ -29,16 +29,18 @@ type contractCache struct {
 // contractSnapshot is a manifest. It includes every upgrade that was ordered before requestedAt.
 type contractSnapshot struct {
 	requestedAt time.Time
-	manifest    wire.ContractManifest
+	// position is that at which the manifest was read.
+	position uint64
+	manifest wire.ContractManifest
 	// versions is aligned with the versions of each entry of manifest, by name.
 	versions map[string][]*contractVersion
 	// needsRefresh is set once a call has timed out waiting for a dependency, which a later version may not read.
 	needsRefresh atomic.Bool
 }
 
-// isUsable reports whether s, which may be nil, was requested after notBefore and needs no refresh.
-func (s *contractSnapshot) isUsable(notBefore time.Time) bool {
-	return s != nil && s.requestedAt.After(notBefore) && !s.needsRefresh.Load()
+// canUseSnapshot reports whether s, which may be nil, was requested after notBefore and needs no refresh.
+func (c *collectionState) canUseSnapshot(s *contractSnapshot, notBefore time.Time) bool {
+	return s != nil && s.requestedAt.After(notBefore) && !s.needsRefresh.Load() && !c.precedesRestart(s.position)
 }
 
 type contractVersion struct {
@@ -59,9 +61,18 @@ func (c *Client) submitBody(ctx context.Context, target *collectionState, body *
 	return (&call{ctx: ctx, owner: c, target: target, transaction: parsed, reason: ReasonNoReply}).waitForResult()
 }
 
-// inspectContracts returns the source with digest, or the manifest if digest is nil. Its
-// error is never a *NotSentError or an *UnknownError, which would describe the caller's transaction.
+// inspectContracts returns the data of fetchInspection.
 func (c *Client) inspectContracts(ctx context.Context, target *collectionState, digest []byte) ([]byte, error) {
+	receipt, err := c.fetchInspection(ctx, target, digest)
+	if err != nil {
+		return nil, err
+	}
+	return receipt.Values[0].Data, nil
+}
+
+// fetchInspection returns a receipt whose only value is the source with digest, or the manifest if digest is nil.
+// Its error is never a *NotSentError or an *UnknownError, which would describe the caller's transaction.
+func (c *Client) fetchInspection(ctx context.Context, target *collectionState, digest []byte) (*Receipt, error) {
 	receipt, err := c.submitInspection(ctx, target, digest)
 	if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
 		return nil, fmt.Errorf("read the contracts of %q: %w", target.Name, &QueryError{Reason: unknown.Reason, Cause: unknown.Cause, denial: unknown.denial})
@@ -74,13 +85,13 @@ func (c *Client) inspectContracts(ctx context.Context, target *collectionState, 
 	case !receipt.Values[0].Exists:
 		return nil, fmt.Errorf("%w: collection %q has no source with digest %x", ErrUnknownContract, target.Name, digest)
 	}
-	return receipt.Values[0].Data, nil
+	return receipt, nil
 }
 
 // loadContracts returns a snapshot that was requested after notBefore.
 func (c *Client) loadContracts(ctx context.Context, target *collectionState, notBefore time.Time) (*contractSnapshot, error) {
 	cache := &target.contracts
-	if cached := cache.snapshot.Load(); cached.isUsable(notBefore) {
+	if cached := cache.snapshot.Load(); target.canUseSnapshot(cached, notBefore) {
 		return cached, nil
 	}
 	if err := cache.fetchLock.Acquire(ctx, 1); err != nil {
@@ -88,21 +99,21 @@ func (c *Client) loadContracts(ctx context.Context, target *collectionState, not
 	}
 	defer cache.fetchLock.Release(1)
 	previous := cache.snapshot.Load()
-	if previous.isUsable(notBefore) {
+	if target.canUseSnapshot(previous, notBefore) {
 		return previous, nil
 	}
 	snapshot := &contractSnapshot{requestedAt: time.Now(), versions: make(map[string][]*contractVersion)}
-	encoded, err := c.inspectContracts(ctx, target, nil)
+	receipt, err := c.fetchInspection(ctx, target, nil)
 	if err != nil {
 		return nil, err
 	}
-	if snapshot.manifest.UnmarshalVT(encoded) != nil {
+	if snapshot.position = receipt.ID.Position; snapshot.manifest.UnmarshalVT(receipt.Values[0].Data) != nil {
 		return nil, errUnexpectedResult
 	}
 	for _, entry := range snapshot.manifest.Contracts {
 		for _, listed := range entry.Versions {
 			version := previous.findVersion(entry.Name, listed.Position)
-			if version == nil || version.Number != listed.Number {
+			if version == nil || version.Position != listed.Position {
 				version = &contractVersion{ContractVersion: listed}
 			}
 			snapshot.versions[entry.Name] = append(snapshot.versions[entry.Name], version)

@@ -109,10 +109,11 @@ func (s *contractSnapshot) listEarlierPositions(body *wire.Transaction) (positio
 // is the only one to send. Otherwise c.start leaves the encoding to followUpgrades.
 func (c *call) setCalls(body *wire.Transaction) (err error) {
 	snapshot := c.target.contracts.snapshot.Load()
-	if snapshot.isUsable(time.Time{}) {
+	if c.target.canUseSnapshot(snapshot, time.Time{}) {
 		c.transaction, err = c.target.bindCalls(body, snapshot, latestPosition)
 		// A read-only encoding checks no record, so it would miss the outcome under a replaced version.
 		if err == nil && (c.hasFreshKey || !c.transaction.IsReadOnly() || len(snapshot.listEarlierPositions(body)) == 0) {
+			c.snapshotPosition = snapshot.position
 			return nil
 		}
 		unbindCalls(body)
@@ -125,20 +126,14 @@ func (c *call) setCalls(body *wire.Transaction) (err error) {
 // mayConcernUpgrade reports whether another encoding of the transaction may have, or get, a different result.
 func mayConcernUpgrade(result Result) bool {
 	if receipt := result.Receipt; receipt != nil {
-		return receipt.reply.Result.Provisional || receipt.Reason == ReasonIdempotencyKeyReused
+		return receipt.reply.Result.Provisional || receipt.Reason == ReasonIdempotencyKeyReused || precedesVersionCheck(receipt.Reason)
 	}
-	// Executors give these answers for the keys of an encoding, before they check its versions.
-	unknown, isUnknown := errors.AsType[*UnknownError](result.Err)
-	return isUnknown && unknown.Cause == nil &&
-		slices.Contains([]Reason{ReasonUnauthorized, ReasonDependencyPending, ReasonResultTooLarge, ReasonKeyUsedBeforeUpgrade}, unknown.Reason)
+	// Nodes give these answers for the keys of an encoding, before executors check its versions.
+	return hasUnknownReason(result.Err,
+		ReasonUnauthorized, ReasonDependencyPending, ReasonDependencyClosed, ReasonResultTooLarge, ReasonKeyUsedBeforeUpgrade)
 }
 
-func isUsedBeforeUpgrade(result Result) bool {
-	unknown, isUnknown := errors.AsType[*UnknownError](result.Err)
-	return isUnknown && unknown.Cause == nil && unknown.Reason == ReasonKeyUsedBeforeUpgrade
-}
-
-// followUpgrades repeats only after a new result, or once to replace a cached snapshot.
+// followUpgrades repeats only after a new result or a restart, or once to replace a cached snapshot.
 func (r *resolver) followUpgrades() (*Receipt, error) {
 	c, body := r.call, &wire.Transaction{}
 	if err := body.UnmarshalVTUnsafe(c.transaction.Encoded); err != nil {
@@ -149,6 +144,10 @@ func (r *resolver) followUpgrades() (*Receipt, error) {
 		snapshot, err := c.owner.loadContracts(r.ctx, c.target, notBefore)
 		if err != nil {
 			return nil, r.convertError(err)
+		}
+		r.snapshotPosition = snapshot.position
+		if receipt, err := r.checkRefusal(body, snapshot); receipt != nil || err != nil {
+			return receipt, err
 		}
 		if err := r.loadPrograms(body, snapshot, latestPosition); err != nil {
 			return nil, err
@@ -169,7 +168,7 @@ func (r *resolver) followUpgrades() (*Receipt, error) {
 		} else {
 			receipt, err = r.resolveCallsWithoutWrite(body, snapshot, current, invalid)
 		}
-		if receipt != nil || err != nil {
+		if (receipt != nil || err != nil) && r.uncheckedRefusal == nil && !errors.Is(err, errContractsOutdated) {
 			return receipt, err
 		}
 		notBefore = r.answeredAt
@@ -185,6 +184,10 @@ func (r *resolver) resolveWritingCalls(body *wire.Transaction, snapshot *contrac
 	}
 	if receipt, err := r.findEarlierReceipt(body, snapshot, use); receipt != nil || err != nil {
 		return receipt, err
+	}
+	if r.call.target.mayHaveFormat1Outcome(current) && len(use.outcomePositions) > 0 && !use.mayHaveOutcome(r.call.target.getCheckedShards(current), latestPosition) {
+		// A fence would refuse the call, which may have applied. Only an encoding that meets the outcome learns its format.
+		return r.submitRejectedCalls(body, snapshot)
 	}
 	if err := r.blockUsedKey(current, use); err != nil {
 		return nil, err
@@ -303,9 +306,14 @@ func (r *resolver) loadPrograms(body *wire.Transaction, snapshot *contractSnapsh
 // findEarlierReceipt returns the receipt of an encoding under replaced versions, if an outcome in use is its own. None
 // of them can execute now. Only an encoding whose shards have an outcome is sent, and so needs the profile's scope.
 func (r *resolver) findEarlierReceipt(body *wire.Transaction, snapshot *contractSnapshot, use keyUse) (*Receipt, error) {
+	return r.findRecordedReceipt(body, snapshot, use, snapshot.listEarlierPositions(body))
+}
+
+// findRecordedReceipt tries the versions that were installed at each of the ascending positions, the latest first.
+func (r *resolver) findRecordedReceipt(body *wire.Transaction, snapshot *contractSnapshot, use keyUse, positions []uint64) (*Receipt, error) {
 	c := r.call
 	var unresolved error
-	for _, position := range snapshot.listEarlierPositions(body) {
+	for _, position := range slices.Backward(positions) {
 		if !use.mayHaveOutcome(use.recordShards, position) {
 			continue
 		}
@@ -321,7 +329,9 @@ func (r *resolver) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 			continue
 		}
 		switch result := r.submitEncoding(earlier, keyUse{}); {
-		case isUsedBeforeUpgrade(result): // Another encoding may match that outcome.
+		case hasUnknownReason(result.Err, ReasonKeyUsedBeforeUpgrade): // Another encoding may match that outcome.
+		case result.Receipt != nil && precedesVersionCheck(result.Receipt.Reason) && unresolved == nil:
+			return result.Receipt, nil
 		case mayConcernUpgrade(result):
 			unresolved = cmp.Or(unresolved, result.Err)
 		case !lacksClaim(result): // Executors ask for a claim only if they have found no outcome.

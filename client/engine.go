@@ -70,10 +70,14 @@ type collectionState struct {
 	clockEra        clockEra
 	format          collectionFormat
 	changeNotices   changeNotices
+	// restartPosition is one of the first positions after the last restart that the client knows of, or zero.
+	restartPosition atomic.Uint64
 	// keyChecks is indexed by shard.
 	keyChecks []keyCheck
 	// keyOwnership is the highest wire.KeyOwnership that the collection is known to have reached.
 	keyOwnership atomic.Int32
+	// hasPermanentOutcomes is set if the collection started in format 1.
+	hasPermanentOutcomes bool
 	// answeringShard is where askAnyShard starts.
 	answeringShard atomic.Int32
 }
@@ -163,6 +167,7 @@ func (e *engine) addCollections(keyLease time.Duration) {
 		if collection.Format.GetRules().OwnsIdempotencyKeys {
 			target.observeKeyOwnership(ownershipComplete)
 		}
+		target.hasPermanentOutcomes = !collection.Format.GetRules().HasExpiringOutcomes
 		target.contracts.fetchLock = semaphore.NewWeighted(1)
 		for _, c := range e.clusters {
 			target.keyChecks = append(target.keyChecks, keyCheck{reports: make([]keyReport, len(c.links))})
@@ -202,6 +207,9 @@ func (c *collectionState) resolveSource(name string) (ledger.CollectionID, error
 		if dependency.Name == name {
 			return dependency.ID, nil
 		}
+	}
+	if !slices.ContainsFunc(c.directory.Collections, func(known *ledger.Collection) bool { return known.Name == name }) {
+		return 0, fmt.Errorf("%q cannot read %q, which the profile does not know (reissue the profile if that collection is newer): %w", c.Name, name, ErrNotADependency)
 	}
 	return 0, fmt.Errorf("%q cannot read %q: %w", c.Name, name, ErrNotADependency)
 }

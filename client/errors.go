@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
@@ -22,8 +23,8 @@ var (
 	ErrUnreachable       = errors.New("the orderers are unreachable")
 )
 
-// NotSentError reports that no copy of the transaction left the client in this
-// call. It says nothing about an earlier call with the same idempotency key.
+// NotSentError reports that neither a copy of the transaction nor a claim of its idempotency key
+// left the client in this call. It says nothing about an earlier call with the same key.
 type NotSentError struct {
 	Cause error
 }
@@ -33,7 +34,7 @@ func (e *NotSentError) Error() string { return "transaction not sent: " + e.Caus
 // Unwrap returns Cause.
 func (e *NotSentError) Unwrap() error { return e.Cause }
 
-// UnknownError reports that a transaction was sent and has no receipt. It may
+// UnknownError reports that a transaction, or the claim of its idempotency key, was sent and that there is no receipt. It may
 // have applied, and may still apply. Client.Resolve finds out; so does submitting
 // the same operations with IdempotencyKey, from any process with the same client name.
 type UnknownError struct {
@@ -79,6 +80,12 @@ func (e *UnknownError) IsReadOnly() bool {
 
 // Unwrap returns Cause.
 func (e *UnknownError) Unwrap() error { return e.Cause }
+
+// hasUnknownReason reports whether err is an *UnknownError that one of reasons has ended, and not a timeout or another cause.
+func hasUnknownReason(err error, reasons ...Reason) bool {
+	unknown, isUnknown := errors.AsType[*UnknownError](err)
+	return isUnknown && unknown.Cause == nil && slices.Contains(reasons, unknown.Reason)
+}
 
 // Result is the outcome of an asynchronous submission.
 type Result struct {

@@ -34,10 +34,12 @@ type keyReport struct {
 	requestedAt, awaitedSince time.Time
 	// openRequests holds the times of the unanswered requests. An answer repeats only the wall time.
 	openRequests []time.Time
-	// askedAt, keyEpoch and format are from the last answer.
-	askedAt  time.Time
-	keyEpoch uint32
-	format   ledger.Format
+	// The remaining fields are from the last answer.
+	askedAt         time.Time
+	keyEpoch        uint32
+	format          ledger.Format
+	clock           clockReading
+	restartPosition uint64
 }
 
 func (t *route) getKeyCheck() *keyCheck { return &t.target.keyChecks[t.cluster.id.Shard] }
@@ -77,6 +79,9 @@ func (t *route) handleKeyReport(from *link, answer *wire.KeyCheck) {
 	report.awaitedSince, report.keyEpoch = time.Time{}, answer.GetKeyEpoch()
 	report.format = ledger.DecodeFormat(answer.GetFormatVersion())
 	t.target.format.observeReports(check.reports, t.cluster.faultBound)
+	report.clock, report.restartPosition = clockReading{answer.GetAnsweredAtNs(), time.Now()}, answer.GetRestartPosition()
+	t.observeClocks(check.reports)
+	t.target.observeRestarts(check.reports, t.cluster.faultBound)
 	var requestTimes []time.Time
 	for _, report := range check.reports {
 		if report.keyEpoch <= t.target.key.current.Load().Epoch {

@@ -38,11 +38,28 @@ type keyUse struct {
 	recordShards uint64
 	// outcomePositions holds, by shard, the position of its outcome or undisclosedPosition.
 	outcomePositions map[int]uint64
-	hasFence         bool
+	// executions holds, by shard, the outcomes that a query has disclosed.
+	executions map[int]Execution
+	hasFence   bool
+	// isLockedByOther is set if another transaction has the key's lock of format 2, but no outcome.
+	isLockedByOther bool
 }
 
 func (c *collectionState) getKeyOwnership() wire.KeyOwnership {
 	return wire.KeyOwnership(c.keyOwnership.Load())
+}
+
+// getOwnershipOf is getKeyOwnership, but never complete if encoding may have an outcome of format 1 on any shard.
+func (c *collectionState) getOwnershipOf(encoding *contract.Transaction) wire.KeyOwnership {
+	if c.mayHaveFormat1Outcome(encoding) {
+		return min(c.getKeyOwnership(), ownershipPartial)
+	}
+	return c.getKeyOwnership()
+}
+
+// mayHaveFormat1Outcome reports whether another encoding of the same calls may have an outcome that never expires.
+func (c *collectionState) mayHaveFormat1Outcome(encoding *contract.Transaction) bool {
+	return c.hasPermanentOutcomes && encoding.HasUpgradedCall()
 }
 
 func (c *collectionState) observeKeyOwnership(ownership wire.KeyOwnership) {
@@ -84,7 +101,7 @@ func (c *call) needsKeyLookup(encoding *contract.Transaction) bool {
 	if c.hasFreshKey || encoding.IsReadOnly() || encoding.Approval != nil {
 		return false // An approval always has a generated key, whose shard replies.
 	}
-	if c.target.getKeyOwnership() == ownershipComplete {
+	if c.target.getOwnershipOf(encoding) == ownershipComplete {
 		return !c.target.checksKeyShard(encoding)
 	}
 	return c.target.getCheckedShards(encoding) != c.target.getAllShards()
@@ -92,8 +109,7 @@ func (c *call) needsKeyLookup(encoding *contract.Transaction) bool {
 
 // lacksClaim reports whether the executors have asked for a claim.
 func lacksClaim(result Result) bool {
-	unknown, isUnknown := errors.AsType[*UnknownError](result.Err)
-	return isUnknown && unknown.Cause == nil && unknown.Reason == ReasonKeyNotClaimed
+	return hasUnknownReason(result.Err, ReasonKeyNotClaimed)
 }
 
 // shouldRepeatLookup reports whether the transaction that ended with result may succeed under a new claim.
@@ -113,20 +129,23 @@ func (r *resolver) acquireKey(encoding *contract.Transaction) (keyUse, error) {
 	needsClaim := r.mayHaveExecuted || r.unclaimedCount > 0 || !r.call.target.checksKeyShard(encoding)
 	var claim awaitedCall
 	startedAt := time.Now()
-	for ownership := r.call.target.getKeyOwnership(); ownership != ownershipComplete; {
+	for ownership := r.call.target.getOwnershipOf(encoding); ownership != ownershipComplete; {
 		// A call claims only an unused key, since no fence could stop a later version of it on the key's shard.
 		if needsClaim && claim.call == nil && ownership == ownershipPartial && !encoding.HasCall() {
 			claim = r.startClaim(encoding)
 			defer claim.call.abandon(context.Canceled)
 		}
 		use, err := r.searchEarlierFormats(encoding, ownership)
-		if latest := r.call.target.getKeyOwnership(); err == nil && latest != ownership {
+		if latest := r.call.target.getOwnershipOf(encoding); err == nil && latest != ownership {
 			// Some shards may have answered before the last block of format 2.
 			ownership = latest
 			continue
 		}
-		if err != nil || use.recordShards != 0 || ownership == ownershipNone {
+		if err != nil || use.recordShards != 0 {
 			return use, err
+		}
+		if ownership == ownershipNone {
+			return r.lockKey(encoding)
 		}
 		break
 	}
@@ -173,10 +192,9 @@ func (r *resolver) startClaim(encoding *contract.Transaction) awaitedCall {
 
 // copyClaim makes shard refuse all transactions but the key's holder. A fence would also stop the holder, which may not
 // have executed yet.
-func (r *resolver) copyClaim(holderDigest []byte, shard int) error {
+func (r *resolver) copyClaim(holderDigest []byte, shard int) (*wire.Result, error) {
 	claim := &wire.KeyClaim{IdempotencyKey: r.call.transaction.IdempotencyKey, Digest: holderDigest, HomeShard: uint32(shard), IsCopy: true}
-	_, err := r.waitForKeyRecord(r.startKeyRecord(wire.Encode(claim)))
-	return err
+	return r.waitForKeyRecord(r.startKeyRecord(wire.Encode(claim)))
 }
 
 // protectKeyHolder claims the key for unbound, which fences every empty shard. If another transaction has the key, it
@@ -185,7 +203,7 @@ func (r *resolver) protectKeyHolder(unbound *contract.Transaction) error {
 	result, err := r.waitForKeyRecord(r.startClaim(unbound))
 	for shard := range r.call.target.routes {
 		if err == nil && result.Verdict != wire.Verdict_VERDICT_APPLIED {
-			err = r.copyClaim(result.KeyHolder.GetDigest(), shard)
+			_, err = r.copyClaim(result.KeyHolder.GetDigest(), shard)
 		}
 	}
 	return err
@@ -198,8 +216,9 @@ func (r *resolver) blockUsedKey(encoding *contract.Transaction, use keyUse) (err
 	homeShard, _ := encoding.Locate(len(target.routes))
 	switch {
 	case use.holderDigest != nil:
-		return r.copyClaim(use.holderDigest, homeShard)
-	case use.recordShards == 0:
+		_, err = r.copyClaim(use.holderDigest, homeShard)
+		return err
+	case use.recordShards == 0 && !use.isLockedByOther:
 		return nil
 	case use.recordShards&target.getCheckedShards(encoding) == 0:
 		fenceShards = 1 << homeShard
@@ -217,13 +236,15 @@ func (r *resolver) blockUsedKey(encoding *contract.Transaction, use keyUse) (err
 	return err
 }
 
-// startKeyRecord submits an encoded claim or fence.
+// startKeyRecord submits an encoded claim, lock or fence.
 func (r *resolver) startKeyRecord(encoded []byte) awaitedCall {
 	transaction, _ := contract.Parse(encoded) // The key has been validated, and the digest is certified or computed here.
-	return r.newStep(transaction).startAwaited()
+	step := r.newStep(transaction)
+	r.keyRecordSteps = append(r.keyRecordSteps, step)
+	return step.startAwaited()
 }
 
-// waitForKeyRecord returns the result of a claim or a fence. Its error describes the resolver's transaction.
+// waitForKeyRecord returns the result of a claim, a lock or a fence. Its error describes the resolver's transaction.
 func (r *resolver) waitForKeyRecord(step awaitedCall) (*wire.Result, error) {
 	receipt, err := step.waitForResult(r.ctx)
 	if err == nil {

@@ -118,7 +118,7 @@ func TestReusedKeyIsRefusedOnEveryShard(t *testing.T) {
 }
 
 func TestExactlyOneConcurrentUseOfKeyExecutes(t *testing.T) {
-	runWithOwnedKeys(t, func(t *testing.T, l *simulatedLedger) {
+	runInEachOwnershipState(t, func(t *testing.T, l *simulatedLedger) {
 		clients := []*Client{l.openClient(), l.openClient()}
 		shardLists := [][]int{{0, 1}, {1, 0}, {1, 1}, {1, 2}, {1, 1, 2, 2}, {0, 0, 1, 1, 2, 2}}
 		for _, shards := range shardLists {
@@ -174,7 +174,11 @@ func TestWriteIsNotSentWhileItsKeyCannotBeChecked(t *testing.T) {
 		l.requireApplied(c, newPayment(key, 0))
 		l.setExecutorsPaused(0, true)
 		result := l.submitPayment(c, newPayment(key, 1))
-		if l.requireStatus(result, StatusNotSent); !errors.Is(result.Err, context.DeadlineExceeded) || !strings.Contains(result.Err.Error(), "shard 0") {
+		expected := StatusUnknown // The claim was sent, and may reserve the key.
+		if c.engine.collections["a"].getKeyOwnership() == ownershipNone {
+			expected = StatusNotSent
+		}
+		if l.requireStatus(result, expected); !errors.Is(result.Err, context.DeadlineExceeded) || !strings.Contains(result.Err.Error(), "shard 0") {
 			t.Errorf("the error is %q, expected a timeout that names shard 0", result.Err)
 		}
 		l.requireApplied(c, newPayment("", 1))

@@ -10,7 +10,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// undisclosedPosition stands for the position of an outcome record that the profile may not query.
+// undisclosedPosition stands for the position of an outcome record that any contract version may have written: one
+// that the profile may not query, one that a retention has reduced, or a refusal that may be stale.
 const undisclosedPosition = math.MaxUint64
 
 // keySearch is the concurrent outcome queries of one idempotency key.
@@ -51,16 +52,27 @@ func (s *keySearch) queryShards(shards uint64) {
 func (s *keySearch) addAnswer(answer shardAnswer) error {
 	s.pendingShards &^= 1 << answer.shard
 	switch failure, _ := errors.AsType[*QueryError](answer.err); {
-	case failure != nil && failure.isRefusal && failure.Reason == ReasonUnauthorized:
+	case failure != nil && failure.isRefusal && (failure.Reason == ReasonUnauthorized || failure.Reason == ReasonHistoryPruned):
 		s.use.addOutcome(answer.shard, undisclosedPosition)
 	case answer.err != nil:
 		return s.resolver.convertLookupError(answer.shard, answer.err)
 	case answer.outcome.hasFence:
 		s.use.recordShards, s.use.hasFence = s.use.recordShards|1<<answer.shard, true
 	case len(answer.outcome.Executions) > 0:
-		s.use.addOutcome(answer.shard, answer.outcome.Executions[0].ID.Position)
+		s.use.addExecution(answer.shard, answer.outcome.Executions[0])
 	}
 	return nil
+}
+
+func (u *keyUse) addExecution(shard int, execution Execution) {
+	if u.executions == nil {
+		u.executions = make(map[int]Execution)
+	}
+	if u.executions[shard] = execution; precedesVersionCheck(execution.Reason) {
+		u.addOutcome(shard, undisclosedPosition)
+	} else {
+		u.addOutcome(shard, execution.ID.Position)
+	}
 }
 
 func (u *keyUse) addOutcome(shard int, position uint64) {
@@ -108,7 +120,7 @@ func (r *resolver) searchEarlierFormats(encoding *contract.Transaction, ownershi
 	search, cancel := r.startSearch(target.getAllShards() &^ skippedShards)
 	defer cancel()
 	timeout := time.After(initialTimeout)
-	for search.pendingShards != 0 && search.use.recordShards&decisiveShards == 0 && target.getKeyOwnership() == ownership && err == nil {
+	for search.pendingShards != 0 && search.use.recordShards&decisiveShards == 0 && target.getOwnershipOf(encoding) == ownership && err == nil {
 		select {
 		case answer := <-search.answers:
 			err = search.addAnswer(answer)

@@ -129,11 +129,21 @@ func (c *Client) DeliverMessages(ctx context.Context, receipt *Receipt) ([]Messa
 func (c *Client) DeliverMessage(ctx context.Context, message Message) (Message, error) {
 	t := &transfer{Message: message, owner: c.getProfileClient()}
 	t.Status = MessagePending
-	if err := t.complete(ctx); err != nil {
+	err := t.complete(ctx)
+	if t.destination != nil && !c.canReadHandlerText(t.destination) {
+		t.Reason = ""
+	}
+	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused && !c.canReadHandlerText(refused.Receipt.ID.target) {
+		err = fmt.Errorf("a contract has refused the delivery with %s", refused.Receipt.Reason)
+	}
+	if err != nil {
 		return t.Message, &DeliveryError{t.Message, err}
 	}
-	if t.destination != nil && !c.identity.CanReadAllKeys(t.destination.Collection) {
-		t.Reason = "" // It can quote any record of the destination.
-	}
 	return t.Message, nil
+}
+
+// canReadHandlerText reports whether c may see why a handler in target has refused. A delivery runs
+// with the rights of the whole profile, and the text can quote any record of target or its dependencies.
+func (c *Client) canReadHandlerText(target *collectionState) bool {
+	return c.identity.CanReadAllKeys(target.Collection) && !c.identity.IsLimitedToPrefixes(target.Collection)
 }

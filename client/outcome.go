@@ -40,6 +40,13 @@ type Execution struct {
 	Events         []Event
 }
 
+// BuildReceipt returns the receipt that the transaction's submitter got, without its proof and its idempotency key.
+func (e Execution) BuildReceipt() *Receipt {
+	return &Receipt{
+		Status: e.Status, Reason: e.Reason, OperationIndex: e.OperationIndex, Message: e.Message, ID: e.ID, Values: e.Values, Events: e.Events,
+	}
+}
+
 // GetOutcome looks up the transaction that a profile of c's name sent with idempotencyKey. Unlike
 // Resolve it executes nothing. A read-only transaction is not recorded.
 func (c *Client) GetOutcome(ctx context.Context, collection, idempotencyKey string) (*Outcome, error) {
@@ -110,6 +117,7 @@ func (c *Client) queryOutcome(ctx context.Context, collection string, idempotenc
 	}
 	slices.SortFunc(outcome.Executions, func(a, b Execution) int { return cmp.Compare(a.ID.Position, b.ID.Position) })
 	outcome.Executions = slices.CompactFunc(outcome.Executions, func(a, b Execution) bool { return a.ID.Position == b.ID.Position })
+	outcome.Executions = removeSupersededRefusals(outcome.Executions)
 	outcome.Time = time.Unix(0, timestampNs).UTC()
 	// The later of the two clocks keeps the bound true if either of them is behind.
 	outcome.Since = time.Unix(0, latestNs).Add(-ledger.RetryPeriod).UTC()

@@ -29,7 +29,7 @@ func (a *account) addClaim(source *collectionState, position uint64) {
 // listClaims returns the claims that bind a transaction of target which reads dependencies, and starts their checks.
 // The claim on a collection also binds reads of its supersets, since dependency vectors are closed.
 func (c *Client) listClaims(target *collectionState, dependencies []*collectionState) (claims []*positionClaim) {
-	if len(dependencies) == 0 || !c.hasClaims.Load() {
+	if len(dependencies) == 0 || !c.getProfileClient().hasClaims.Load() {
 		return nil
 	}
 	for _, source := range target.supersets {
@@ -46,7 +46,7 @@ func (c *Client) listClaims(target *collectionState, dependencies []*collectionS
 			if !a.isCheckRunning && claim != a.probedClaim {
 				a.isCheckRunning = true
 				c.engine.resolvers.addResolvers(1)
-				go c.checkClaims(source)
+				go c.getProfileClient().checkClaims(source)
 			}
 		}
 		a.claimMutex.Unlock()
@@ -73,10 +73,10 @@ func (a *account) takeUnconfirmedClaim() *positionClaim {
 }
 
 // checkClaims runs until every claim on source is confirmed or refuted. The receipt of its
-// query covers any true position that a refuted claim includes.
+// query covers any true position that a refuted claim includes. The users of c share the claims, so it outlasts the Close of c.
 func (c *Client) checkClaims(source *collectionState) {
 	defer c.engine.resolvers.addResolvers(-1)
-	for delay := dependencyLagTimeout; !c.isClosed.Load(); {
+	for delay := dependencyLagTimeout; ; {
 		select {
 		case <-c.engine.ctx.Done():
 			return
@@ -86,7 +86,7 @@ func (c *Client) checkClaims(source *collectionState) {
 		if claim == nil {
 			return
 		}
-		ctx, cancel := context.WithTimeout(c.engine.ctx, submissionLifetime)
+		ctx, cancel := context.WithTimeout(context.WithValue(c.engine.ctx, resolverKey{}, true), submissionLifetime)
 		position, err := c.fetchPosition(ctx, source)
 		cancel()
 		claim.isRefuted.Store(err == nil && position < claim.position.Load())
@@ -115,6 +115,7 @@ func (c *Client) probePosition(ctx context.Context, source *collectionState) (ui
 		defer a.claimMutex.Unlock()
 		a.probedClaim = &positionClaim{source: source}
 		a.probedClaim.position.Store(position)
+		c.getProfileClient().hasClaims.Store(true)
 	}
 	return position, err
 }

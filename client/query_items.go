@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/pagebudget"
 	"pinegate.example/cordon/internal/query"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // DefaultPageLimit is the most items in a Page whose query has no Limit.
@@ -59,6 +62,23 @@ func (s *itemSource[T]) hasReachedFirstHorizon() bool {
 	return s.feed != nil && s.feed.HasReachedFirstHorizon()
 }
 
+// readNextRound is readRound, but does not let a feed complete at a position that a restore has lost.
+// The queries of a feed do not name its end, which the collection may not have reached.
+func (s *itemSource[T]) readNextRound(ctx context.Context) ([]query.Row, error) {
+	rows, err := s.readRound(ctx, s.reader)
+	if err != nil || s.feed == nil || !ledger.SpansRestart(0, s.feed.GetHorizon()) || !s.feed.HasReachedEnd() {
+		return rows, err
+	}
+	// The two differ only if the feed starts after its end.
+	for _, position := range slices.Compact([]uint64{*s.scope.Position, s.feed.GetReturnedPosition()}) {
+		check := &wire.Query{Collection: uint64(s.scope.Collection), Position: &position, Kind: &wire.Query_Get{Get: &wire.GetQuery{}}}
+		if _, err := s.fetchAnswer(ctx, check); err != nil && !errors.Is(err, ErrHistoryPruned) {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
 // cutItem splits rows, which must not be empty, after those of the first item.
 func (s *itemSource[T]) cutItem(rows []query.Row) (item, rest []query.Row) {
 	if s.feed != nil {
@@ -77,7 +97,7 @@ func (s *itemSource[T]) readPage(ctx context.Context) (*Page[T], error) {
 			break
 		}
 		var err error
-		if rows, err = s.readRound(ctx, s.reader); errors.Is(err, ErrHistoryPruned) && len(page.Items) > 0 {
+		if rows, err = s.readNextRound(ctx); errors.Is(err, ErrHistoryPruned) && len(page.Items) > 0 {
 			break // The retained items come first, and the cursor leads to the error.
 		} else if err != nil {
 			return nil, err
@@ -172,8 +192,12 @@ const (
 // sendRounds sends the rows of each round, up to those of the query's last item.
 func (s *itemSource[T]) sendRounds(ctx context.Context, rounds chan<- fetchedRound) error {
 	limit, itemCount, sentAt, reportedAt := s.scope.Limit, 0, time.Now(), time.Now()
+	reportProgress := func() {
+		rounds <- fetchedRound{rows: []query.Row{{Kind: query.RowProgress, Position: s.feed.GetReturnedPosition()}}}
+		reportedAt = time.Now()
+	}
 	for !s.isComplete() && (limit == 0 || itemCount < limit) {
-		rows, err := s.readRound(ctx, s.reader)
+		rows, err := s.readNextRound(ctx)
 		if err != nil {
 			return err
 		}
@@ -189,22 +213,40 @@ func (s *itemSource[T]) sendRounds(ctx context.Context, rounds chan<- fetchedRou
 		}
 		if len(rows) > 0 {
 			sentAt, reportedAt = time.Now(), time.Now()
-		} else if s.progressInterval > 0 && time.Since(reportedAt) >= s.progressInterval {
-			rows, reportedAt = []query.Row{{Kind: query.RowProgress, Position: s.feed.GetReturnedPosition()}}, time.Now()
-		}
-		if len(rows) > 0 {
 			rounds <- fetchedRound{rows, s.limiter.takeReservation()}
 		}
 		s.limiter.takeReservation().Release()
+		hasProgress := len(rows) == 0 && s.progressInterval > 0
+		if hasProgress && time.Since(reportedAt) >= s.progressInterval {
+			reportProgress()
+			hasProgress = false
+		}
 		if s.isCaughtUp() && !s.isComplete() && (limit == 0 || itemCount < limit) {
-			isNotified, err := s.waitForChange(ctx, s.feed.GetHorizon(), time.Since(sentAt))
-			if err != nil {
-				return err
+			// The next round of an idle feed may be much later than its next report is due.
+			if hasProgress && s.waitForRoundUntil(ctx, sentAt, reportedAt.Add(s.progressInterval)) == nil {
+				continue
+			} else if hasProgress && ctx.Err() == nil {
+				reportProgress()
 			}
-			if isNotified {
-				s.feed.ExpectChanges()
+			if err := s.waitForRound(ctx, sentAt); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// waitForRound waits until the next round of a feed that has caught up is due. Its last change was sent at sentAt.
+func (s *itemSource[T]) waitForRound(ctx context.Context, sentAt time.Time) error {
+	isNotified, err := s.waitForChange(ctx, s.feed.GetHorizon(), time.Since(sentAt))
+	if isNotified {
+		s.feed.ExpectChanges()
+	}
+	return err
+}
+
+func (s *itemSource[T]) waitForRoundUntil(ctx context.Context, sentAt, deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return s.waitForRound(ctx, sentAt)
 }

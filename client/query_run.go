@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 )
 
 // dependencyLagTimeout is how long a query with Via waits for a position that its
-// collection has yet to record. It exceeds the freshness bound of a dependency vector.
+// collection has yet to record, before it asks the dependency itself. It exceeds the freshness bound of a dependency vector.
 const dependencyLagTimeout = 2 * time.Second
 
 // queryRun sends the pages of one query.
@@ -93,7 +94,7 @@ func (r *queryRun) adoptCursorPosition() error {
 // readRound sends the next round of reader, which must not be complete.
 func (r *queryRun) readRound(ctx context.Context, reader query.Reader) ([]query.Row, error) {
 	var lagDeadline time.Time
-	for retryCount := 0; ; retryCount++ {
+	for retryCount, isCurrent := 0, r.source == r.target; ; retryCount++ {
 		answers, err := r.fetchRound(ctx, reader)
 		if err != nil {
 			return nil, err
@@ -108,13 +109,32 @@ func (r *queryRun) readRound(ctx context.Context, reader query.Reader) ([]query.
 		if retryCount == 0 {
 			lagDeadline = time.Now().Add(dependencyLagTimeout)
 		}
-		if !errors.Is(err, ErrPositionNotReached) || r.source == r.target || time.Now().After(lagDeadline) {
+		if !errors.Is(err, ErrPositionNotReached) || isCurrent {
 			return nil, &QueryError{Cause: err}
 		}
-		if err := r.waitFor(ctx, computeBackoff(retryCount), nil); err != nil {
+		if isCurrent = time.Now().After(lagDeadline); isCurrent {
+			err = r.observeSource(ctx)
+		} else {
+			err = r.waitFor(ctx, computeBackoff(retryCount), nil)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
+}
+
+// observeSource makes later rounds see the current position of the dependency r.source. Until then,
+// a position that the query has not found may only be missing from the company's copy.
+func (r *queryRun) observeSource(ctx context.Context) error {
+	if r.pageTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.pageTimeout)
+		defer cancel()
+	}
+	if _, err := r.owner.getProfileClient().fetchPosition(ctx, r.source); err != nil {
+		return &QueryError{Reason: ReasonMinimumNotReached, Cause: cmp.Or(errors.Unwrap(err), ctx.Err())}
+	}
+	return nil
 }
 
 func (r *queryRun) fetchRound(ctx context.Context, reader query.Reader) ([]query.Answer, error) {

@@ -184,11 +184,22 @@ type Receipt struct {
 	// Events holds what the calls emitted, in order. It is empty unless applied.
 	Events []Event
 
-	reply *submission.Receipt
+	// reply is nil, and idempotencyKey may be set, if the receipt stems from an outcome query.
+	reply          *submission.Receipt
+	idempotencyKey string
 }
 
+// HasProof is false only for the retry of a transaction that read a dependency which has been closed since.
+// The client then gets the verified outcome from a query, whose reply proves nothing to a third party.
+func (r *Receipt) HasProof() bool { return r.reply != nil }
+
 // GetIdempotencyKey returns the transaction's key, chosen or generated. r must be a receipt that a Client returned.
-func (r *Receipt) GetIdempotencyKey() string { return string(r.reply.GetIdempotencyKey()) }
+func (r *Receipt) GetIdempotencyKey() string {
+	if r.reply == nil {
+		return r.idempotencyKey
+	}
+	return string(r.reply.GetIdempotencyKey())
+}
 
 func buildReceipt(target *collectionState, reply *submission.Receipt) *Receipt {
 	return &Receipt{
@@ -228,8 +239,11 @@ type Disclosure struct {
 }
 
 // BuildProof returns a serialized proof of the chosen parts, for Client.VerifyProof.
-// r must be a receipt that a Client returned.
+// It returns nil unless r.HasProof.
 func (r *Receipt) BuildProof(disclosure Disclosure) []byte {
+	if !r.HasProof() {
+		return nil
+	}
 	return r.reply.BuildProof(r.convertDisclosure(disclosure))
 }
 

@@ -132,7 +132,7 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 		ExtraSteps:   r.extraSteps,
 		IsKeyClaimed: r.isKeyClaimed,
 		Now:          now,
-		Expiry:       now.Add(submissionLifetime),
+		Expiry:       r.route.chooseExpiry(now),
 		Format:       r.format,
 		ClockEra:     r.route.target.clockEra.getLatest(),
 		Minimums:     r.listMinimums(),
@@ -177,7 +177,9 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 		if r.isKeyProbe {
 			pending.probedPosition.Store(replies[index].Position)
 		}
-		r.route.target.clockEra.observeEra(result.ClockEra)
+		if result.Reason == wire.Reason_REASON_EXPIRED {
+			r.route.target.clockEra.observeEra(result.ClockEra, replies[index].Position)
+		}
 		if result.Reason == wire.Reason_REASON_RESERVATION_EXCEEDED {
 			pending.enlargeReservation(int(result.RequiredBytes))
 		}

@@ -34,6 +34,12 @@ type resolver struct {
 	wasValid bool
 	// ownOutcomeReason is that of the last result which stated that another encoding may have executed, or "".
 	ownOutcomeReason Reason
+	// snapshotPosition is that of the contractSnapshot in use, or zero.
+	snapshotPosition uint64
+	// uncheckedRefusal is a refusal whose versions have yet to be compared with the installed ones, or nil.
+	uncheckedRefusal *encodingRefusal
+	// keyRecordSteps holds the claims and fences that were started.
+	keyRecordSteps []*call
 }
 
 // resolverKey marks the context of a resolver. Its transaction was admitted, so neither the queue limit nor the Close
@@ -63,11 +69,25 @@ func (c *call) startResolver(first *Result, sentAt time.Time) {
 		if first != nil {
 			r.noteResult(c.transaction, *first)
 		}
-		r.finishCall(r.findReceipt())
+		receipt, err := r.findReceipt()
+		if hasUnknownReason(err, ReasonDependencyClosed) {
+			receipt, err = r.findStoredOutcome(err)
+		}
+		r.finishCall(receipt, err)
 	}()
 }
 
+// finishCall requires that all steps have ended. A claim or a fence that was sent may keep other operations from
+// using the idempotency key, so the transaction then does not count as not sent.
 func (r *resolver) finishCall(receipt *Receipt, err error) {
+	if notSent, isNotSent := errors.AsType[*NotSentError](err); isNotSent {
+		for _, step := range r.keyRecordSteps {
+			r.sentAt = cmp.Or(r.sentAt, step.getSentTime())
+		}
+		if !r.sentAt.IsZero() {
+			err = r.convertError(notSent.Cause)
+		}
+	}
 	r.queue.removeCall(r.queuedBytes)
 	r.call.done(Result{Receipt: receipt, Err: err, SentAt: r.sentAt})
 }
@@ -124,7 +144,7 @@ func (r *resolver) submitEncoding(encoding *contract.Transaction, use keyUse) Re
 		return result
 	}
 	step := r.newStep(encoding)
-	step.sentAt, step.keyClaimedAt = r.sentAt, use.claimedAt
+	step.sentAt, step.keyClaimedAt, step.snapshotPosition = r.sentAt, use.claimedAt, r.snapshotPosition
 	result.Receipt, result.Err = step.waitForResult()
 	r.sentAt = step.sentAt
 	r.noteResult(encoding, result)
@@ -139,12 +159,18 @@ func (r *resolver) noteResult(encoding *contract.Transaction, result Result) {
 	r.call.hasFreshKey, r.answeredAt = false, time.Now()
 	if unknown, isUnknown := errors.AsType[*UnknownError](result.Err); isUnknown {
 		r.reason = unknown.Reason
+	} else if result.Receipt != nil && result.Receipt.reply.Result.Provisional {
+		r.reason = result.Receipt.Reason
 	}
 	if lacksClaim(result) {
 		r.unclaimedCount++
 		r.call.target.observeKeyOwnership(ownershipPartial)
 	}
 	if !encoding.HasCall() || !mayConcernUpgrade(result) {
+		return
+	}
+	if result.Receipt != nil && precedesVersionCheck(result.Receipt.Reason) {
+		r.uncheckedRefusal = &encodingRefusal{encoding, result.Receipt}
 		return
 	}
 	if r.results == nil {
@@ -155,7 +181,7 @@ func (r *resolver) noteResult(encoding *contract.Transaction, result Result) {
 	r.mayHaveExecuted = r.mayHaveExecuted || result.Receipt == nil || result.Receipt.Reason != ReasonContractUpgraded
 	if receipt := result.Receipt; receipt != nil && receipt.reply.Result.Provisional && receipt.Reason == ReasonIdempotencyKeyReused {
 		r.ownOutcomeReason = receipt.Reason
-	} else if isUsedBeforeUpgrade(result) {
+	} else if hasUnknownReason(result.Err, ReasonKeyUsedBeforeUpgrade) {
 		r.ownOutcomeReason = ReasonKeyUsedBeforeUpgrade
 	}
 }

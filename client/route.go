@@ -33,6 +33,8 @@ type route struct {
 	inbox   inbox
 	// queryShortageAt is when a reply last said that its block had no work left for a query.
 	queryShortageAt atomic.Pointer[time.Time]
+	// ordererClock is nil until enough orderers have reported their clocks.
+	ordererClock atomic.Pointer[clockReading]
 
 	mutex        sync.Mutex
 	isClosed     bool

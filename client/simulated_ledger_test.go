@@ -23,7 +23,7 @@ import (
 const ledgerShardCount = 3
 
 // simulatedLedger runs the SDK against the nodes of package sim, in the time of package synctest.
-// It has one company, with the collection "a".
+// Its clients belong to the first company, which has the collection "a".
 type simulatedLedger struct {
 	t *testing.T
 	// mutex guards world and the connections.
@@ -34,8 +34,13 @@ type simulatedLedger struct {
 }
 
 func runLedger(t *testing.T, format ledger.Format, test func(*testing.T, *simulatedLedger)) {
+	runLedgerWith(t, format, []string{"a"}, test)
+}
+
+// runLedgerWith takes the names of the collections, each of which lists its members as in "a+b".
+func runLedgerWith(t *testing.T, format ledger.Format, collections []string, test func(*testing.T, *simulatedLedger)) {
 	t.Parallel()
-	topology := sim.NewTopology(ledgerShardCount, 0, 0, 0, "a")
+	topology := sim.NewTopology(ledgerShardCount, 0, 0, 0, collections...)
 	topology.Format, topology.CheckpointBytes = format, 1<<20
 	world := require.Value(sim.NewWorld(1, topology, sim.Options{UsesRealCrypto: true}))
 	synctest.Test(t, func(t *testing.T) {
@@ -119,8 +124,13 @@ func (l *simulatedLedger) setExecutorsPaused(shard int, isPaused bool) {
 
 // holdSubmissions delays the submissions that c sends on its open connection to shard 1, until release is called.
 func (l *simulatedLedger) holdSubmissions(c *Client) (release func()) {
-	connection := c.engine.clusters[1].links[0].state.Load().connection.(*ledgerConnection)
-	l.runLocked(func() { connection.isHolding = true })
+	return l.holdSubmissionsAfter(c, 1, 0)
+}
+
+// holdSubmissionsAfter is holdSubmissions for shard, except for the next passedCount submissions.
+func (l *simulatedLedger) holdSubmissionsAfter(c *Client, shard, passedCount int) (release func()) {
+	connection := c.engine.clusters[shard].links[0].state.Load().connection.(*ledgerConnection)
+	l.runLocked(func() { connection.isHolding, connection.passedCount = true, passedCount })
 	return func() {
 		l.runLocked(func() {
 			for _, message := range connection.heldMessages {
@@ -133,9 +143,12 @@ func (l *simulatedLedger) holdSubmissions(c *Client) (release func()) {
 
 // openClient returns a client with a new profile. All profiles have the same name.
 func (l *simulatedLedger) openClient() *Client {
+	return l.openProfile(provision.ClientSpec{Name: "application", AdministersContracts: true})
+}
+
+func (l *simulatedLedger) openProfile(spec provision.ClientSpec) *Client {
 	member := l.world.Consortium.GetMember(1)
 	env := provision.Environment{Random: rand.Reader, Now: time.Now(), Suite: member.Directory.Suite}
-	spec := provision.ClientSpec{Name: "application", AdministersContracts: true}
 	profile := proto.CloneOf(require.Value(member.BuildClientProfile(env, spec, func(_, _ ledger.NodeID) string { return "" })))
 	shared := require.Value(newEngine(profile, options{queueLimit: DefaultQueueLimit, keyLease: DefaultKeyLease, dial: l.dial}))
 	c := require.Value(newClient(shared, profile))
@@ -151,6 +164,7 @@ type ledgerConnection struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	isHolding    bool
+	passedCount  int
 	heldMessages []*wire.Message
 }
 
@@ -164,7 +178,10 @@ func (l *simulatedLedger) dial(_ context.Context, _ *wire.ClientProfile, _ *ledg
 
 func (c *ledgerConnection) SendPaced(message *wire.Message, _ time.Duration) error {
 	c.ledger.runLocked(func() {
-		if c.isHolding && message.GetSubmission() != nil {
+		if message.GetSubmission() != nil {
+			c.passedCount--
+		}
+		if c.isHolding && c.passedCount < 0 && message.GetSubmission() != nil {
 			c.heldMessages = append(c.heldMessages, proto.CloneOf(message))
 		} else {
 			c.script.Env.Send(message, c.orderer)

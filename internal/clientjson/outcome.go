@@ -44,10 +44,7 @@ func ConvertResult(result client.Result, idempotencyKey string) Outcome {
 
 // BuildExecutionResult returns the result that the submitter of execution got, without its proof.
 func BuildExecutionResult(execution client.Execution) client.Result {
-	return client.Result{Receipt: &client.Receipt{
-		Status: execution.Status, Reason: execution.Reason, OperationIndex: execution.OperationIndex, Message: execution.Message,
-		ID: execution.ID, Values: execution.Values, Events: execution.Events,
-	}}
+	return client.Result{Receipt: execution.BuildReceipt()}
 }
 
 // IsOperationRefusal reports whether receipt.OperationIndex has a meaning.

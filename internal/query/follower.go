@@ -65,6 +65,9 @@ func (r *FeedReader) HasReachedFirstHorizon() bool {
 	return r.firstHorizon != nil && r.returned >= *r.firstHorizon
 }
 
+// HasReachedEnd reports whether every change through Scope.Position was returned.
+func (r *FeedReader) HasReachedEnd() bool { return r.Position != nil && r.returned >= *r.Position }
+
 func (r *FeedReader) getEnd() uint64 {
 	if r.Position == nil {
 		return math.MaxUint64
@@ -115,7 +118,7 @@ func (r *FeedReader) AddAnswers(answers []Answer) ([]Row, error) {
 		return nil, err
 	}
 	if r.needsStartCheck {
-		r.needsStartCheck = false
+		r.needsStartCheck, r.horizon = false, horizon
 		return nil, nil
 	}
 	if r.horizon = horizon; r.firstHorizon == nil {

@@ -172,6 +172,14 @@ func (i *Identity) CanReadAllKeys(collection *ledger.Collection) bool {
 	return slices.ContainsFunc(i.credentials, func(c *credential) bool { return c.coversCollection(collection) && c.coversPrefix(0, nil, false) })
 }
 
+// IsLimitedToPrefixes reports whether a credential of i for collection has a limit to prefixes there, or in a dependency.
+func (i *Identity) IsLimitedToPrefixes(collection *ledger.Collection) bool {
+	return slices.ContainsFunc(i.credentials, func(c *credential) bool {
+		isLimited := func(id ledger.CollectionID) bool { return !c.coversPrefix(id, nil, false) }
+		return c.coversCollection(collection) && (isLimited(0) || slices.ContainsFunc(collection.Supersets, isLimited))
+	})
+}
+
 // GetRoles returns the roles of a submission that Admit accepts. They are read-only.
 func (o *Opened) GetRoles() []string { return o.credential.roles }
 

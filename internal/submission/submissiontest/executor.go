@@ -86,6 +86,13 @@ func (e *Executor) RotateKey(name string, keyEpoch uint32) *submission.Opener {
 	return e.Openers[collection.ID]
 }
 
+// SkipPositions advances a collection by count positions, as a restart does.
+func (e *Executor) SkipPositions(collection ledger.CollectionID, count uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.positions[collection] += count
+}
+
 // SetQueryHandler makes answerQuery build the page of every query.
 func (e *Executor) SetQueryHandler(answerQuery func(*wire.Query) *wire.QueryPage) {
 	e.mutex.Lock()

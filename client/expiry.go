@@ -1,0 +1,52 @@
+package client
+
+import (
+	"slices"
+	"time"
+)
+
+// A retry must expire before the outcome of the first attempt does, or an orderer that holds a copy could have it executed
+// again. A rejection cannot ensure that, since the orderer may wait until the expiry is near. The client therefore signs no
+// expiry that is far ahead of the orderers' clocks, which they report with each key check.
+const (
+	// maxExpiryLead is how far an expiry may be ahead of the orderers' clocks. It is below ledger.MaxSubmissionLifetime.
+	maxExpiryLead = 5 * time.Minute
+	// maxClockReportAge excludes the report of an orderer that has stopped answering, since its clock may have been set meanwhile.
+	maxClockReportAge = time.Minute
+)
+
+// clockReading is the Unix time that an orderer has reported, or zero.
+type clockReading struct {
+	timeNs     int64
+	receivedAt time.Time
+}
+
+// estimateTime advances the reading by this machine's monotonic clock.
+func (c clockReading) estimateTime(now time.Time) time.Time {
+	return time.Unix(0, c.timeNs).Add(now.Sub(c.receivedAt))
+}
+
+// observeClocks selects the (f+1)th earliest clock. It is no earlier than an honest one, and among 2f+1 reports no later either.
+func (t *route) observeClocks(reports []keyReport) {
+	now, readings := time.Now(), make([]clockReading, 0, len(reports))
+	for _, report := range reports {
+		if report.clock.timeNs != 0 && !isOlderThan(report.askedAt, maxClockReportAge, now) {
+			readings = append(readings, report.clock)
+		}
+	}
+	if len(readings) > t.cluster.faultBound {
+		slices.SortFunc(readings, func(a, b clockReading) int { return a.estimateTime(now).Compare(b.estimateTime(now)) })
+		t.ordererClock.Store(&readings[t.cluster.faultBound])
+	}
+}
+
+// chooseExpiry returns the expiry of a submission that is signed at now.
+func (t *route) chooseExpiry(now time.Time) time.Time {
+	expiry := now.Add(submissionLifetime)
+	if clock := t.ordererClock.Load(); clock != nil {
+		if latest := clock.estimateTime(now).Add(maxExpiryLead); latest.Before(expiry) {
+			return latest
+		}
+	}
+	return expiry
+}

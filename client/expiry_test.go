@@ -1,0 +1,61 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+)
+
+// An orderer could keep the retry, and have it ordered once the outcome has expired.
+func TestRetryFromFastClockExpiresBeforeFirstOutcome(t *testing.T) {
+	runInEachOwnershipState(t, func(t *testing.T, l *simulatedLedger) {
+		const clockError = 2 * time.Hour
+		c, payment, firstSentAt := l.openClient(), newPayment(findKeyOnShard("key", 1), 1), time.Now()
+		first := l.requireApplied(l.openClient(), payment)
+		l.stopClock()
+		for _, n := range l.world.Nodes {
+			n.Host.SetClockOffset(-clockError)
+		}
+		time.Sleep(clockError)
+		l.startClock()
+		l.requireOnlyExecution(c, payment, first)
+
+		release := l.holdSubmissions(c)
+		pending := submitAsync(t.Context(), c, newPayment("", 1))
+		time.Sleep(time.Second)
+		l.runLocked(func() {
+			held := c.engine.clusters[1].links[0].state.Load().connection.(*ledgerConnection).heldMessages[0]
+			expiry := require.Value(ledger.ParseSubmission(l.world.FindCollection("a"), held.GetSubmission())).Envelope.Expiry
+			if lifetime := time.Unix(expiry, 0).Sub(firstSentAt); lifetime > ledger.MaxSubmissionLifetime {
+				t.Errorf("the submission stays valid for %v, expected at most %v", lifetime, ledger.MaxSubmissionLifetime)
+			}
+		})
+		release()
+		l.requireStatus(<-pending, StatusApplied)
+	})
+}
+
+func TestFaultyOrdererDoesNotMoveExpiry(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, test := range []struct {
+		ordererOffsets []time.Duration
+		expected       time.Duration
+	}{
+		{[]time.Duration{-year}, submissionLifetime},
+		{[]time.Duration{-year, 0}, submissionLifetime},
+		{[]time.Duration{0, -year, 0, 0}, submissionLifetime},
+		{[]time.Duration{year, year, year}, submissionLifetime},
+		{[]time.Duration{year, -time.Hour, -time.Hour}, maxExpiryLead - time.Hour},
+	} {
+		now, reports, current := time.Now(), make([]keyReport, 4), &route{cluster: &cluster{faultBound: 1}}
+		for index, offset := range test.ordererOffsets {
+			reports[index] = keyReport{askedAt: now, clock: clockReading{now.Add(offset).UnixNano(), now}}
+		}
+		current.observeClocks(reports)
+		if lifetime := current.chooseExpiry(now).Sub(now); lifetime != test.expected {
+			t.Errorf("with the clock offsets %v, the lifetime is %v, expected %v", test.ordererOffsets, lifetime, test.expected)
+		}
+	}
+}
