@@ -31,7 +31,7 @@ const connectionAdvice = `Check that the orderers are running, for example with 
 // explainOutcome returns nil if the transaction applied.
 func explainOutcome(result client.Result, idempotencyKey string, operations []clientjson.Operation) error {
 	if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown {
-		if unknown.Reason == client.ReasonKeyUsedBeforeUpgrade {
+		if unknown.Reason == client.ReasonKeyUsedBeforeUpgrade || unknown.Reason == client.ReasonHistoryPruned {
 			return &OutcomeError{ExitUnknown, fmt.Sprintf("%v\n%s", unknown, clientjson.ExplainReason(unknown.Reason))}
 		}
 		if unknown.IsReadOnly() {

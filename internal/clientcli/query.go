@@ -66,7 +66,8 @@ func RunQuery(stdout, stderr io.Writer, options QueryOptions, collection string,
 func explainQueryError(err error) error {
 	failure, isFailure := errors.AsType[*client.QueryError](err)
 	switch {
-	case !isFailure:
+	case !isFailure, errors.Is(err, client.ErrHistoryPruned), errors.Is(err, client.ErrPositionLost):
+		// The explanations of these two reasons are those for a transaction.
 		return err
 	case clientjson.ExplainReason(failure.Reason) != "":
 		return fmt.Errorf("%w\n%s", err, clientjson.ExplainReason(failure.Reason))
@@ -160,7 +161,9 @@ func (q *QueryCommand) PrintOutcome(ctx context.Context, idempotencyKey string) 
 	ctx, cancel := context.WithTimeout(ctx, q.options.Timeout)
 	defer cancel()
 	outcome, err := q.ledger.GetOutcome(ctx, q.query.Collection, idempotencyKey)
-	if err != nil {
+	if errors.Is(err, client.ErrHistoryPruned) {
+		return fmt.Errorf("%w\n%s", err, clientjson.ExplainReason(client.ReasonHistoryPruned))
+	} else if err != nil {
 		return err
 	}
 	if len(outcome.Executions) == 0 {

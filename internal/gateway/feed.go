@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -154,6 +155,11 @@ func (e *exchange) findFeedStart(via string) (uint64, error) {
 	}
 	snapshot, err := e.ledger.GetAt(e.ctx, client.Query{Collection: e.collection, Via: via, At: after})
 	if err != nil {
+		return 0, err
+	}
+	// Only a page of the feed shows whether the prefix is valid and permitted. This one covers a single position, which may be lost.
+	firstPage := client.Query{Collection: e.collection, Via: via, At: new(snapshot.Position + 1)}
+	if _, err := e.ledger.GetChangePage(e.ctx, firstPage, e.parameters.Get("prefix"), snapshot.Position); err != nil && !errors.Is(err, client.ErrPositionLost) {
 		return 0, err
 	}
 	return snapshot.Position, nil

@@ -351,7 +351,7 @@ components:
           type: string
           enum: [invalid_request, not_a_dependency, position_not_reached, position_lost, history_pruned, unauthenticated, browser_request, wrong_host, no_credential,
             unknown_path, unknown_collection, unknown_contract, record_absent, wrong_method, refused, body_too_large, overloaded,
-            unavailable, unknown_outcome, key_used_before_upgrade, receipt_pruned, dependency_closed, message_rejected, message_pending, misconfigured]
+            unavailable, unknown_outcome, key_used_before_upgrade, receipt_pruned, dependency_closed, unresolvable, message_rejected, message_pending, misconfigured]
         detail: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
     Profile:

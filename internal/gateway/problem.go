@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ var (
 	codeKeyUsedBeforeUpgrade = problemCode{"key_used_before_upgrade", http.StatusUnprocessableEntity}
 	codeReceiptPruned        = problemCode{"receipt_pruned", http.StatusUnprocessableEntity}
 	codeDependencyClosed     = problemCode{"dependency_closed", http.StatusUnprocessableEntity}
+	codeUnresolvable         = problemCode{"unresolvable", http.StatusUnprocessableEntity}
 	codeOverloaded           = problemCode{"overloaded", http.StatusTooManyRequests}
 	codeMisconfigured        = problemCode{"misconfigured", http.StatusInternalServerError}
 	codeUnavailable          = problemCode{"unavailable", http.StatusServiceUnavailable}
@@ -96,6 +98,22 @@ var permanentReasonCodes = map[client.Reason]problemCode{
 	client.ReasonMisplaced:            codeMisconfigured,
 	client.ReasonUnknownCollection:    codeMisconfigured,
 	client.ReasonWrongCluster:         codeMisconfigured,
+}
+
+// findPermanentProblem returns the problem of an unknown outcome that no retry resolves, or nil.
+// Its status is never one that stands for a transaction which was not sent.
+func findPermanentProblem(unknown error, reason client.Reason) *problem {
+	cause := convertError(unknown)
+	switch {
+	case cause.isTemporary():
+		return nil
+	case cause.Status != http.StatusBadRequest && cause.Status != http.StatusNotFound:
+		return cause
+	case errors.Is(unknown, client.ErrNotADependency):
+		return newProblem(codeMisconfigured, "%v", unknown)
+	default:
+		return newProblem(cmp.Or(permanentReasonCodes[reason], codeUnresolvable), "%v. It may have applied; query the key's outcome", unknown)
+	}
 }
 
 // convertError returns the problem that describes the cause of err.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -145,7 +146,9 @@ func (e *exchange) getOutcome() error {
 		return err
 	}
 	outcome, err := e.ledger.GetOutcome(e.ctx, e.collection, idempotencyKey)
-	if err != nil {
+	if errors.Is(err, client.ErrHistoryPruned) {
+		return newProblem(codeReceiptPruned, "%v: %s", err, clientjson.ExplainReason(client.ReasonHistoryPruned))
+	} else if err != nil {
 		return err
 	}
 	executions := make([]clientjson.Outcome, len(outcome.Executions))

@@ -158,14 +158,27 @@ func (e *exchange) waitForMinimumPositions() error {
 		}
 		for index, entry := range entries {
 			_, err := e.ledger.GetAt(e.ctx, client.Query{Collection: entry.Collection, Via: e.collection, At: &entry.Position})
-			// An ID also lists dependencies that this transaction cannot read.
-			isUnreadable := errors.Is(err, client.ErrUnknownCollection) || errors.Is(err, client.ErrNotADependency) || errors.Is(err, client.ErrNoCredential)
-			if err != nil && (index == 0 || !isUnreadable) {
+			if err != nil && !canIgnorePositionError(err, index > 0) {
 				return fmt.Errorf("after: %w", err)
 			}
 		}
 	}
 	return nil
+}
+
+// canIgnorePositionError reports whether the transaction cannot read an earlier position, although the query at a position
+// has failed with err. isInBrackets is set for the dependencies that an ID lists, which the caller has not chosen.
+func canIgnorePositionError(err error, isInBrackets bool) bool {
+	var reason client.Reason
+	if failure, isQuery := errors.AsType[*client.QueryError](err); isQuery && failure.Cause == nil {
+		reason = failure.Reason
+	}
+	// Only a position that was reached can be pruned, and no transaction reads a closed dependency.
+	if errors.Is(err, client.ErrHistoryPruned) || reason == client.ReasonDependencyClosed {
+		return true
+	}
+	return isInBrackets && (reason == client.ReasonUnauthorized || reason == client.ReasonDependencyPending ||
+		errors.Is(err, client.ErrUnknownCollection) || errors.Is(err, client.ErrNotADependency) || errors.Is(err, client.ErrNoCredential))
 }
 
 // explainOutcome returns the problem of a result that did not apply. remedy resolves an unknown one.
@@ -181,10 +194,8 @@ func explainOutcome(result client.Result, outcome *transactionOutcome, remedy st
 		if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown && unknown.IsReadOnly() {
 			failure = newProblem(codeUnknownOutcome, "%v: %s. Nothing has changed; repeat the request", result.Err, explanation)
 		}
-		if cause := convertError(result.Err); !cause.isTemporary() {
-			// Callers repeat a request after status 504, which would never end.
-			failure = cause
-		}
+		// Callers repeat a request after status 504, which would never end.
+		failure = cmp.Or(findPermanentProblem(result.Err, outcome.Reason), failure)
 	}
 	failure.Outcome = outcome
 	return failure

@@ -1,0 +1,7 @@
+# A call that needed a newer profile was reported as a timeout
+
+- **Found by** a model-run test of the gateway.
+- **Symptom:** After an upgrade that read a newer collection, a running gateway reported `no_reply` at once, and called a true dependency none.
+- **Cause:** The client did not keep the reason of a provisional refusal, and gave one message for unknown and for unreadable collections.
+- **Fix:** The reason is `contract_upgraded`, the status is 500, and the message says to reissue the profile.
+- **Tests:** `TestUnknownOutcomeNeverHasStatusOfUnsentTransaction` covers the status.
