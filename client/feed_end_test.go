@@ -52,8 +52,10 @@ func TestIdleFeedReportsItsLastProgress(t *testing.T) {
 		reported := make(chan uint64)
 		go func() {
 			var position uint64
-			for change := range reader.Watch(ctx, Query{Collection: "a", ProgressInterval: interval}, "unwritten/", 0) {
-				position = max(position, change.ID.Position)
+			for change, err := range reader.Watch(ctx, Query{Collection: "a", ProgressInterval: interval}, "unwritten/", 0) {
+				if err == nil {
+					position = change.ID.Position
+				}
 			}
 			reported <- position
 		}()
