@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/company"
 	"pinegate.example/cordon/internal/deploy/nodestate"
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -95,8 +96,7 @@ func isResharing(node Node) bool {
 func (d *Deployment) applyByTier(ctx context.Context, updateDirectory string) (updateCount int, _ error) {
 	nodesByRole := map[ledger.Role][]Node{}
 	for _, node := range d.Nodes {
-		// The state is the last result of an update.
-		if path := filepath.Join(updateDirectory, node.Name); update.IsUnfinished(path) || !durable.IsAbsent(path) && durable.IsAbsent(filepath.Join(path, nodestate.FileName)) {
+		if path := filepath.Join(updateDirectory, node.Name); update.IsUnfinished(path) || lacksState(path) {
 			nodesByRole[node.ID.Role()] = append(nodesByRole[node.ID.Role()], node)
 			updateCount++
 		}
@@ -114,6 +114,11 @@ func (d *Deployment) applyByTier(ctx context.Context, updateDirectory string) (u
 		}
 	}
 	return updateCount, nil
+}
+
+// lacksState reports whether path is the directory of an update, not of a replacement's bundle, and has no node state yet.
+func lacksState(path string) bool {
+	return !durable.IsAbsent(path) && durable.IsAbsent(filepath.Join(path, nodestate.FileName)) && durable.IsAbsent(filepath.Join(path, provision.ConfigName))
 }
 
 // runByCluster works on all clusters at once, and on one node of each at a time.
