@@ -3,7 +3,7 @@ package monitor
 import (
 	"bytes"
 	"crypto/x509"
-	"embed"
+	_ "embed"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -23,10 +23,11 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// assets holds the alert rules and the Grafana dashboard.
-//
-//go:embed assets
-var assets embed.FS
+//go:embed assets/alerts.yml
+var alertRules string
+
+//go:embed assets/dashboard.json
+var dashboard []byte
 
 //go:embed prometheus.yml.tmpl
 var prometheusTemplate string
@@ -39,6 +40,15 @@ const (
 	targetsName     = "targets.json"
 	directoryName   = "directory.json"
 )
+
+// operatorHostName stands for the holder of the operator certificate in problems and alerts.
+const operatorHostName = "this operator host"
+
+// operatorExpiryRule ends alerts.yml. It gives the rules for the nodes' certificates that of the operator too.
+const operatorExpiryRule = `      - record: cordon_certificate_expiry_timestamp_seconds
+        expr: vector(%d)
+        labels: {node: %s}
+`
 
 // Target is a node's operator listener.
 type Target struct {
@@ -74,14 +84,16 @@ func WriteProfile(directory string, authority []byte, identity *wire.TlsIdentity
 	if err := errors.Join(err, template.Must(template.New("").Parse(prometheusTemplate)).Execute(&prometheusConfig, targets)); err != nil {
 		return err
 	}
+	certificate, err := x509.ParseCertificate(identity.Certificate)
+	if err != nil {
+		return err
+	}
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return err
 	}
-	files, err := fs.Sub(assets, "assets")
-	if err == nil {
-		err = os.CopyFS(directory, files)
-	}
 	for name, content := range map[string][]byte{
+		"alerts.yml":     fmt.Appendf([]byte(alertRules), operatorExpiryRule, certificate.NotAfter.Unix(), operatorHostName),
+		"dashboard.json": dashboard,
 		authorityName:    pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority}),
 		certificateName:  pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: identity.Certificate}),
 		keyName:          pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: identity.PrivateKey}),
@@ -127,7 +139,7 @@ func LoadProfile(directory string) ([]Source, error) {
 			Transport:     &http.Transport{TLSClientConfig: transport.NewOperatorConfig(identity, authority, group.Labels.ID, generations...), DisableKeepAlives: true},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
-		sources[index] = Source{group.Labels.ID, group.Labels.Company, client, "https://" + group.Targets[0]}
+		sources[index] = Source{group.Labels.ID, group.Labels.Company, client, "https://" + group.Targets[0], identity.Leaf.NotAfter}
 	}
 	return sources, nil
 }

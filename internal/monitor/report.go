@@ -130,21 +130,31 @@ func (b *reportBuilder) addProblem(kind Kind, subject, detail string, reporters 
 	b.reportersByProblem[key] = append(b.reportersByProblem[key], reporters...)
 }
 
+func (b *reportBuilder) addExpiry(subject string, expiry, now time.Time) {
+	switch {
+	case now.After(expiry):
+		b.addProblem(KindExpired, subject, "its certificate expired at "+expiry.UTC().Format(time.RFC3339))
+	case expiry.Sub(now) < expiryNotice:
+		b.addProblem(KindExpiring, subject, "its certificate is valid until "+expiry.Format(time.DateOnly))
+	}
+}
+
 func (b *reportBuilder) addObservation(o observation, now time.Time) {
+	if !o.OperatorExpiry.IsZero() {
+		b.addExpiry(operatorHostName, o.OperatorExpiry, now)
+	}
 	name := o.Node.FormatName(o.Company)
 	if o.err != nil {
 		b.addProblem(KindUnreachable, name, o.err.Error())
 		return
 	}
-	if !o.last.Ready {
+	for _, shortage := range o.last.Network.LinkShortages {
+		b.addProblem(KindNotReady, name, "it needs "+shortage.String())
+	}
+	if !o.last.Ready && len(o.last.Network.LinkShortages) == 0 {
 		b.addProblem(KindNotReady, name, "")
 	}
-	switch expiry := o.last.CertificateExpiry; {
-	case now.After(expiry):
-		b.addProblem(KindExpired, name, "its certificate expired at "+expiry.UTC().Format(time.RFC3339))
-	case expiry.Sub(now) < expiryNotice:
-		b.addProblem(KindExpiring, name, "its certificate is valid until "+expiry.Format(time.DateOnly))
-	}
+	b.addExpiry(name, o.last.CertificateExpiry, now)
 	// Filters and executors decide nothing by their clocks.
 	if o.Node.Role() == ledger.RoleOrderer && o.clockOffset.Abs() > maxClockOffset {
 		b.addProblem(KindClockSkew, name, "its clock is "+describeOffset(o.clockOffset)+" this machine's")

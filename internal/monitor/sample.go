@@ -24,11 +24,13 @@ type Source struct {
 	// Client reaches the node under BaseURL.
 	Client  *http.Client
 	BaseURL string
+	// OperatorExpiry is the end of the validity of the certificate of Client, or zero if it has none.
+	OperatorExpiry time.Time
 }
 
 // NewSocketSource returns the source of a node on this machine.
 func NewSocketSource(node ledger.NodeID, company, socketPath string) Source {
-	return Source{node, company, host.NewAdminClient(socketPath), "http://node"}
+	return Source{Node: node, Company: company, Client: host.NewAdminClient(socketPath), BaseURL: "http://node"}
 }
 
 // observation is two samples of one node. Both are set unless err is.

@@ -63,6 +63,15 @@ func NewAuthority(random io.Reader, companyName string, now time.Time) (*Authori
 	return ImportAuthority(identity)
 }
 
+// BuildTrustAnchor returns a certificate of the CA's key and name that never expires.
+// It is for verifiers that check the validity of a root, such as Prometheus and crypto/x509.
+func (a *Authority) BuildTrustAnchor(random io.Reader) ([]byte, error) {
+	template := *a.parsed
+	// RFC 5280 reserves this end for a certificate without one.
+	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+	return x509.CreateCertificate(random, &template, &template, a.key.Public(), a.key)
+}
+
 // Export returns the CA's certificate and private key, for ImportAuthority.
 func (a *Authority) Export() (*wire.TlsIdentity, error) {
 	privateKey, err := x509.MarshalPKCS8PrivateKey(a.key)

@@ -13,8 +13,8 @@ type Statistics struct {
 	ConnectionCount int    `json:"connection_count"`
 	ReadCount       uint64 `json:"read_count"`
 	WriteCount      uint64 `json:"write_count"`
-	// InnerConnectionCount is the number of connected nodes of the next tier inward.
-	InnerConnectionCount int `json:"inner_connection_count"`
+	// LinkShortages is empty if the node has the links that it needs within its company.
+	LinkShortages []LinkShortage `json:"link_shortages,omitempty"`
 	// DownPeers names the nodes whose link is down.
 	DownPeers []string `json:"down_peers,omitempty"`
 	// UnresponsivePeers names those of them at whose address no process answers: it is paused, stopped or unreachable.
@@ -54,6 +54,7 @@ func (n *Network) GetStatistics() Statistics {
 		ConnectionCount: len(n.connections),
 		ReadCount:       n.readCount,
 		WriteCount:      n.writeCount,
+		LinkShortages:   n.listLinkShortages(),
 		Traffic:         map[string]Traffic{},
 	}
 	for number, traffic := range n.traffic {
@@ -67,11 +68,6 @@ func (n *Network) GetStatistics() Statistics {
 			if l.isUnresponsive {
 				statistics.UnresponsivePeers = append(statistics.UnresponsivePeers, n.directory.FormatNodeName(peer))
 			}
-		}
-	}
-	for _, peer := range n.directory.ListInnerNeighbors(n.self) {
-		if l := n.links[peer]; l != nil && l.connection != nil {
-			statistics.InnerConnectionCount++
 		}
 	}
 	slices.Sort(statistics.DownPeers)

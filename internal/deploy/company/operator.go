@@ -54,7 +54,11 @@ func (d *Directory) IssueOperator(options OperatorOptions) (nodeCount int, err e
 	if err != nil {
 		return 0, err
 	}
-	err = monitor.WriteProfile(options.OutputDirectory, d.company.TLSAuthority.Certificate, identity, targets)
+	anchor, err := d.company.TLSAuthority.BuildTrustAnchor(d.env.Random)
+	if err != nil {
+		return 0, err
+	}
+	err = monitor.WriteProfile(options.OutputDirectory, anchor, identity, targets)
 	if err == nil && targets[0].Node.Role() == ledger.RoleOrderer {
 		err = monitor.WriteDirectory(options.OutputDirectory, member.EncodeOrdererDirectory())
 	}

@@ -74,6 +74,9 @@ func (n Node) fetchReadiness(ctx context.Context) (isReady bool, waitingFor stri
 	if reported.Ready {
 		return true, ""
 	}
+	if shortages := reported.Network.LinkShortages; len(shortages) > 0 {
+		return false, shortages[0].String()
+	}
 	for _, collection := range reported.Collections {
 		if collection.WaitingFor != "" {
 			return false, collection.WaitingFor + " in collection " + collection.Name

@@ -63,11 +63,14 @@ func (p pendingReload) awaitOutcome(ctx context.Context, configPath, socketPath,
 	if isExpiredOrderer(p.Before, p.Node.Role()) {
 		outcome = OutcomeNeedsPeers
 	} else if p.NeedsExecutors {
-		outcome, before.Collections, before.Network.InnerConnectionCount = OutcomeNeedsExecutors, nil, 0
+		outcome, before.Collections = OutcomeNeedsExecutors, nil
 	}
 	// The record is beside the configuration, since a later update has another directory.
 	path := configPath + ".moved-peers"
-	if err := awaitReload(ctx, socketPath, p.Revision, &before, p.Node.Role(), trackMovedPeers(path, &before, p.MovedPeers)); err != nil {
+	movedPeers := trackMovedPeers(path, &before, p.MovedPeers)
+	tracker := newReloadTracker(&before, p.Node.Role())
+	tracker.movedPeers, tracker.needsLinks = movedPeers, outcome == OutcomeLoaded
+	if err := awaitReload(ctx, socketPath, p.Revision, &before, tracker); err != nil {
 		if len(p.MovedPeers) == 0 && !durable.IsAbsent(path) {
 			err = fmt.Errorf("%w; an earlier update changed the addresses of the peers in %s, so delete that file only if they are down", err, path)
 		}

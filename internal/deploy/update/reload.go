@@ -25,9 +25,8 @@ func startReload(ctx context.Context, pid int, socketPath string) (*host.Status,
 }
 
 // awaitReload waits until the node, whose status was before, has loaded revision and works again.
-func awaitReload(ctx context.Context, socketPath string, revision uint64, before *host.Status, role ledger.Role, movedPeers []string) error {
-	tracker, wait := newReloadTracker(before, role), "it to load the configuration; see its log"
-	tracker.movedPeers = movedPeers
+func awaitReload(ctx context.Context, socketPath string, revision uint64, before *host.Status, tracker *reloadTracker) error {
+	wait := "it to load the configuration; see its log"
 	for ctx.Err() == nil {
 		status, err := host.FetchStatus(ctx, socketPath)
 		// A resharing changes the configuration, but not its revision.
@@ -44,9 +43,10 @@ func awaitReload(ctx context.Context, socketPath string, revision uint64, before
 // reloadTracker waits for each collection that the node had. A new one may wait for other companies.
 type reloadTracker struct {
 	// heights has the collections that have not resumed, each with the height that it must pass unless it is idle.
-	heights              map[string]uint64
-	hasObservedStatus    bool
-	needsInnerConnection bool
+	heights           map[string]uint64
+	hasObservedStatus bool
+	// needsLinks is false if the node cannot connect until its peers have their updates too.
+	needsLinks bool
 	// lackedPartners has the collections that other companies' outages had stopped before the reload.
 	lackedPartners map[string]bool
 	// earlierDownPeers is Network.DownPeers from before the reload.
@@ -57,7 +57,7 @@ type reloadTracker struct {
 
 func newReloadTracker(before *host.Status, role ledger.Role) *reloadTracker {
 	t := &reloadTracker{
-		heights: map[string]uint64{}, lackedPartners: map[string]bool{}, needsInnerConnection: before.Network.InnerConnectionCount > 0,
+		heights: map[string]uint64{}, lackedPartners: map[string]bool{}, needsLinks: true,
 		earlierDownPeers: before.Network.DownPeers,
 	}
 	if isExpiredOrderer(before, role) {
@@ -81,8 +81,12 @@ func isExpiredOrderer(status *host.Status, role ledger.Role) bool {
 
 // observeStatus takes a status from after the reload, and describes what the node still waits for, or returns "".
 func (t *reloadTracker) observeStatus(status *host.Status) (wait string) {
-	if t.needsInnerConnection && status.Network.InnerConnectionCount == 0 {
-		wait = "a connection to the next tier inward"
+	for _, shortage := range status.Network.LinkShortages {
+		// The update is not at fault if the node would lack the links even with all peers that it can have affected.
+		affected := slices.DeleteFunc(slices.Clone(shortage.Disconnected), func(peer string) bool { return t.hasPeerFailed(status, peer) })
+		if t.needsLinks && len(affected) >= shortage.MissingCount {
+			wait = shortage.String()
+		}
 	}
 	for _, collection := range status.Collections {
 		height, isAwaited := t.heights[collection.Name]
@@ -106,13 +110,17 @@ func (t *reloadTracker) observeStatus(status *host.Status) (wait string) {
 	return wait
 }
 
+// hasPeerFailed reports whether peer is disconnected for another reason than an update of this node.
+func (t *reloadTracker) hasPeerFailed(status *host.Status, peer string) bool {
+	return !slices.Contains(t.movedPeers, peer) && (slices.Contains(t.earlierDownPeers, peer) || slices.Contains(status.Network.UnresponsivePeers, peer))
+}
+
 // hasLostOnlyFailedPeers detects an outage that the earlier status could not show, since it began later or a paused peer
 // kept its connections. An update can make a peer unresponsive only by changing its address.
 func (t *reloadTracker) hasLostOnlyFailedPeers(status *host.Status) bool {
 	unresponsive := status.Network.UnresponsivePeers
 	return len(unresponsive) > 0 && !slices.ContainsFunc(status.Network.DownPeers, func(peer string) bool {
-		hasFailed := slices.Contains(unresponsive, peer) && !slices.Contains(t.movedPeers, peer)
-		return !hasFailed && !slices.Contains(t.earlierDownPeers, peer)
+		return !t.hasPeerFailed(status, peer) && !slices.Contains(t.earlierDownPeers, peer)
 	})
 }
 

@@ -8,19 +8,22 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
+	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
 func buildStatus(height uint64, waitingFor string, innerConnectionCount int) *host.Status {
 	status := &host.Status{}
 	status.Collections = []node.CollectionStatus{{Name: "a", Height: height, WaitingFor: waitingFor}}
-	status.Network.InnerConnectionCount = innerConnectionCount
+	if innerConnectionCount == 0 {
+		status.Network.LinkShortages = []transport.LinkShortage{{MissingCount: 1, Disconnected: []string{"a-s0-row1-filter0"}}}
+	}
 	return status
 }
 
 func TestDisconnectedNodeHasNotResumed(t *testing.T) {
 	for name, test := range map[string]struct{ before, disconnected, resumed *host.Status }{
-		"blocks from before the reload": {buildStatus(10, "", 0), buildStatus(12, "a filter", 0), buildStatus(13, "a filter", 0)},
+		"blocks from before the reload": {buildStatus(10, "", 1), buildStatus(12, "a filter", 1), buildStatus(13, "a filter", 1)},
 		"no inner connection":           {buildStatus(10, "", 2), buildStatus(12, "", 0), buildStatus(12, "", 1)},
 	} {
 		tracker := newReloadTracker(test.before, ledger.RoleFilter)

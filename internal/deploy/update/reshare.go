@@ -81,5 +81,5 @@ func reloadIfRunning(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	return awaitReload(ctx, paths.AdminSocket, paths.Revision, before, ledger.RoleExecutor, nil)
+	return awaitReload(ctx, paths.AdminSocket, paths.Revision, before, newReloadTracker(before, ledger.RoleExecutor))
 }

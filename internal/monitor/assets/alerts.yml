@@ -16,7 +16,10 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has not caught up. Replace no other disk in its cluster."
       - alert: CordonCollectionStalled
-        expr: min_over_time(cordon_collection_waiting[30s]) == 1 and changes(cordon_collection_height[30s]) == 0
+        # Orderers and filters pass blocks on even if nobody executes them, so the second term ignores the height.
+        expr: >-
+          (min_over_time(cordon_collection_waiting[30s]) == 1 and changes(cordon_collection_height[30s]) == 0)
+          or (min_over_time(cordon_collection_pending_work[30s]) > 0 and changes(cordon_collection_pending_work[30s]) == 0)
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -67,3 +67,18 @@ tests:
         eval_time: 28h
         exp_samples:
           - {labels: '{alertname="CordonBackupOld",tier="a-s0-executors"}', value: 1}
+  - name: unchanged pending work is a stall, also while the height rises
+    interval: 10s
+    input_series:
+      - {series: 'cordon_collection_height{node="stalled"}', values: 1+1x20}
+      - {series: 'cordon_collection_waiting{node="stalled"}', values: 1+0x20}
+      - {series: 'cordon_collection_pending_work{node="stalled"}', values: 7+0x20}
+      - {series: 'cordon_collection_height{node="busy"}', values: 1+1x20}
+      - {series: 'cordon_collection_waiting{node="busy"}', values: 1+0x20}
+      - {series: 'cordon_collection_pending_work{node="busy"}', values: 7+1x20}
+      - {series: 'cordon_collection_pending_work{node="idle"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by(node) (ALERTS{alertname="CordonCollectionStalled",alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{node="stalled"}', value: 1}

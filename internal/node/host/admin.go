@@ -70,7 +70,7 @@ func (h *host) newOperatorMux() *http.ServeMux {
 	mux.HandleFunc("GET /status", serveFromLoop(h, h.getStatus, writeJSON))
 	mux.HandleFunc("GET /metrics", serveFromLoop(h, h.takeSnapshot, writeMetrics))
 	mux.HandleFunc("GET /healthz", serveFromLoop(h, func() bool { return true }, writeCondition))
-	mux.HandleFunc("GET /readyz", serveFromLoop(h, func() bool { return h.machine.GetStatus().Ready }, writeCondition))
+	mux.HandleFunc("GET /readyz", serveFromLoop(h, func() bool { return h.getStatus().Ready }, writeCondition))
 	return mux
 }
 

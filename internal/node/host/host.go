@@ -93,6 +93,7 @@ func Run(ctx context.Context, config *wire.NodeConfig, directory *ledger.Directo
 	if h.network, err = transport.Listen(config, directory, logger, h); err != nil {
 		return err
 	}
+	h.network.DialRequiredLinks()
 	err = h.runMachine(ctx, config, newMachine)
 	h.isStopping = true
 	close(h.stopped)

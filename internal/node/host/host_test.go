@@ -217,7 +217,7 @@ func TestAdminSocket(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	result := h.startMachine(ctx, t, func(node.Env) {})
-	if status := waitForStatus(t, socketPath); !status.Ready || status.PID != os.Getpid() || status.Name != "maker-s0-executor0" {
+	if status := waitForStatus(t, socketPath); status.Ready || len(status.Network.LinkShortages) == 0 || status.PID != os.Getpid() || status.Name != "maker-s0-executor0" {
 		t.Fatalf("status = %+v", status)
 	}
 	if info, err := os.Stat(socketPath); err != nil || info.Mode().Perm() != 0o600 {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"hash/crc32"
 	"net/http"
 	"os"
 	"slices"
@@ -48,7 +49,7 @@ func (snapshot) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (s snapshot) Collect(metrics chan<- prometheus.Metric) {
 	sink, network := metricSink(metrics), s.status.Network
-	sink.addGauge("ready", "1 if the node has caught up in every collection.", convertCondition(s.status.Ready), nil)
+	sink.addGauge("ready", "1 if the node has caught up in every collection, and has the links that it needs.", convertCondition(s.status.Ready), nil)
 	sink.addGauge("certificate_expiry_timestamp_seconds", "The end of the TLS certificate's validity.", uint64(s.status.CertificateExpiry.Unix()), nil)
 	sink.addGauge("config_revision", "The number of the last update that the node has loaded.", s.status.Revision, nil)
 	sink.addGauge("build_info", "Always 1. The label is the program's version.", 1, prometheus.Labels{"version": s.status.Version})
@@ -101,6 +102,8 @@ func (s metricSink) addCollection(collection node.CollectionStatus, nodeName str
 	s.addGauge("collection_checkpoint_height", "The height of the stable checkpoint.", collection.CheckpointHeight, labels)
 	isWaiting := collection.WaitingFor != "" || collection.PendingWork != ""
 	s.addGauge("collection_waiting", "1 if the collection waits for another node or collection.", convertCondition(isWaiting), labels)
+	s.addGauge("collection_pending_work", "A checksum of what the oldest unanswered transactions need, which changes when that arrives, or 0.",
+		uint64(crc32.ChecksumIEEE([]byte(collection.PendingWork))), labels)
 	s.addGauge("collection_clock_skew_seconds", "The distance between block time and the clock, or 0 within the limit.",
 		uint64(max(collection.ClockSkewSeconds, -collection.ClockSkewSeconds)), labels)
 	if collection.Format != 0 {

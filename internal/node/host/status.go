@@ -54,6 +54,7 @@ func (h *host) getStatus() Status {
 		Network:           h.network.GetStatistics(),
 	}
 	status.Network.DownPeers = slices.DeleteFunc(status.Network.DownPeers, func(peer string) bool { return slices.Contains(status.FormerPeers, peer) })
+	status.Ready = status.Ready && len(status.Network.LinkShortages) == 0
 	status.Misbehavior, status.MisbehaviorCount = h.listMisbehavior()
 	for index := range status.Collections {
 		h.addConfiguredFormat(&status.Collections[index])

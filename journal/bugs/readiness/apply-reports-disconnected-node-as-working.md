@@ -14,3 +14,6 @@ have one again.
 **Cost.** `apply` may wait for one more block.
 
 **Tests.** `TestDisconnectedNodeHasNotResumed`.
+
+**It returned.** That fix covered only the blocks from before the reload, and a state transfer raises the height too. `apply` now waits for the
+[required links](../readiness/cut-off-executor-stays-ready.md), whatever the height.
