@@ -2,7 +2,9 @@ package sdk
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,8 +82,9 @@ func (c consortium) testKeyReuseDuringOutage(t *testing.T) {
 	defer cancel()
 	blocked := buildTransaction(payment)
 	blocked.IdempotencyKey = findPaymentKey(0)
-	if receipt, err := submitter.Submit(ctx, blocked); (client.Result{Receipt: receipt, Err: err}).GetStatus() != client.StatusNotSent {
-		t.Errorf("a key of the stopped shard has the receipt %v and the error %v, expected not sent", receipt, err)
+	// The outcome is unknown once the key's claim has been sent.
+	if receipt, err := submitter.Submit(ctx, blocked); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "check the idempotency key on shard 0") {
+		t.Errorf("a key of the stopped shard has the receipt %v and the error %v, expected a timeout of its claim", receipt, err)
 	}
 	requireReason(t, submitter, tag+"refused earlier", client.ReasonIdempotencyKeyReused, payment)
 	c.ResumeNodes(executors...)
