@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -57,7 +58,9 @@ func newTraceCommand() *cobra.Command {
 			return err
 		}
 		entries, err := view.Trace(command.Context(), arguments[0])
-		if err != nil {
+		if errors.Is(err, eventstore.ErrIncompleteTrace) {
+			command.PrintErrf("warning: %v\n", err)
+		} else if err != nil {
 			return err
 		}
 		if len(entries) == 0 {
@@ -107,7 +110,11 @@ func writeTrace(output io.Writer, entries []eventstore.TraceEvent) error {
 	for _, entry := range entries {
 		// A partner wrote the description, so its control characters are escaped.
 		description := strings.Trim(strconv.Quote(describeEvent(entry)), `"`)
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", entry.Time.Format(time.DateTime), description, strings.Join(entry.Companies, ", "), strings.Join(entry.Collections, ", "))
+		eventTime := entry.Time.Format(time.DateTime)
+		if entry.Time.IsZero() {
+			eventTime = "unknown"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", eventTime, description, strings.Join(entry.Companies, ", "), strings.Join(entry.Collections, ", "))
 	}
 	return table.Flush()
 }

@@ -172,7 +172,7 @@ def dispense_keys(args):
     ]
 
 def dispense(ctx, args):
-    if ctx.role != "pharmacist":
+    if "pharmacist" not in ctx.roles:
         refuse("only a pharmacist dispenses")
     check_lot(ctx, args, "override/pack/" + args["pack"])
     remove_packs(ctx, args["lot"], [args["pack"]], "dispensed")

@@ -49,7 +49,7 @@ def test_unpack_needs_a_received_case(t):
 def test_pharmacist_dispenses_a_pack_once(t):
     stock_hospital(t)
     t.assert_contains(t.expect_refusal("dispense", DOSE), "only a pharmacist")
-    t.call("dispense", DOSE, role = "pharmacist")
+    t.call("dispense", DOSE, role = ["staff", "pharmacist"])
     t.assert_contains(t.expect_refusal("dispense", DOSE, role = "pharmacist"), "not in stock")
 
 def test_recall_blocks_dispensing(t):

@@ -4,7 +4,7 @@ PROTECTED_PREFIXES = ["lot/", "heartbeat/"]
 
 def require_quality_role(ctx):
     # Each company names its own roles, so the role alone proves nothing.
-    if ctx.company != "maker" or ctx.role != "quality":
+    if ctx.company != "maker" or "quality" not in ctx.roles:
         refuse("only the maker's quality role releases or recalls a lot")
 
 def release_keys(args):

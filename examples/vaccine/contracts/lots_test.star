@@ -18,3 +18,7 @@ def test_caller_is_checked(t):
 def test_heartbeat_records_the_block_time(t):
     t.call("record_heartbeat", {"time": 9999}, company = "hospital-a", time = 1000)
     t.assert_equal(t.get_json("heartbeat/time"), 1000)
+
+def test_quality_may_be_any_of_several_roles(t):
+    t.call("release", LOT, company = "maker", role = ["staff", "quality"])
+    t.assert_equal(t.get("lot/L1"), "released")

@@ -40,7 +40,7 @@ func findLegacyCollisions(ctx context.Context, ledger *client.Client, collection
 			if encoded, _ := encodeRecord(event.Original); encoded == string(values[index].Data) {
 				continue
 			}
-			stored, err := view.decodeRecord(ctx, query, values[index].Data)
+			stored, err := view.decodeRecord(ctx, query, ledger.GetCompany(), values[index].Data)
 			if _, isQueryError := errors.AsType[*client.QueryError](err); isQueryError {
 				return nil, err
 			}

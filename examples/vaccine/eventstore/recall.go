@@ -3,6 +3,7 @@ package eventstore
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -135,24 +136,33 @@ func (t *tracer) hasConfirmedPath(eventID string) bool {
 	return false
 }
 
-// getLotStatus returns the latest version of the lot's record in the contract lots, or the zero value.
+// getLotStatus returns the lot's record in the contract lots, or the zero value. A recall has its author and time,
+// unless the company lacks that history, as after a retention or its addition to the collection.
 func (v *View) getLotStatus(ctx context.Context, lot string) (client.Version, error) {
 	index := slices.IndexFunc(v.queries, func(query client.Query) bool { return query.Collection == lotCollection })
-	if index >= 0 && len(lotPrefix+lot) <= maxKeyBytes {
-		query := v.queries[index]
-		query.Limit = 1
+	if index < 0 || len(lotPrefix+lot) > maxKeyBytes {
+		return client.Version{}, nil
+	}
+	query := v.queries[index]
+	values, err := v.getValues(ctx, query, []string{lotPrefix + lot})
+	if err != nil {
+		return client.Version{}, err
+	}
+	if query.Limit = 1; string(values[0].Data) == "recalled" {
 		for version, err := range v.ledger.GetHistory(ctx, query, lotPrefix+lot) {
-			return version, err
+			if !errors.Is(err, client.ErrHistoryPruned) {
+				return version, err
+			}
 		}
 	}
-	return client.Version{}, nil
+	return client.Version{Value: values[0], Author: client.Author{Company: makerCompany}}, nil
 }
 
 // findRecallEntry returns the event that the transaction of recall captured, even if it is retracted.
 // If that transaction only called the contract, it builds one.
 func findRecallEntry(entries []Entry, lot string, recall client.Version) Entry {
 	for _, entry := range entries {
-		if entry.Collection == lotCollection && entry.position == recall.ID.Position && isRecall(entry.Event) {
+		if entry.Collection == lotCollection && entry.position == recall.Position && isRecall(entry.Event) {
 			return entry
 		}
 	}

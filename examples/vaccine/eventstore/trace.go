@@ -14,6 +14,9 @@ import (
 // maxTraceIdentifiers bounds the containers, lots and raw materials that one trace follows.
 const maxTraceIdentifiers = 10_000
 
+// ErrIncompleteTrace comes with a trace that lacks the events of some containers or raw materials. It has the lots' recalls.
+var ErrIncompleteTrace = fmt.Errorf("the trace follows only %d containers, lots and raw materials", maxTraceIdentifiers)
+
 var endOfTime = time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // TraceEvent is an event with the sorted names of the companies and collections that captured it.
@@ -38,6 +41,7 @@ type TraceEvent struct {
 // the pack, of each container while it held the pack, of its lot, and of the raw materials
 // until they were used. An event that its author has retracted is left out, but a recall that the
 // contract lots has recorded is always included; if it has no stored event, its Original is empty.
+// With [ErrIncompleteTrace], Trace also returns the events that it has found.
 func (v *View) Trace(ctx context.Context, pack string) ([]TraceEvent, error) {
 	canonical, _ := epcis.CanonicalizeIdentifier(pack)
 	t := newTracer(canonical, func(identifier string) ([]Entry, error) { return v.Find(ctx, identifier) })
@@ -61,8 +65,14 @@ func (v *View) Trace(ctx context.Context, pack string) ([]TraceEvent, error) {
 			return nil, err
 		}
 	}
+	if err := t.followMaterials(); err != nil {
+		return nil, err
+	}
 	if err := v.applyLotStatuses(ctx, t); err != nil {
 		return nil, err
+	}
+	if t.isIncomplete {
+		return t.listEvents(), ErrIncompleteTrace
 	}
 	return t.listEvents(), nil
 }
@@ -89,6 +99,9 @@ type tracer struct {
 
 	visited                map[interval]bool
 	visitedTransformations map[string]bool
+	// materials wait for followMaterials, so that they use only what the pack leaves of maxTraceIdentifiers.
+	materials    []interval
+	isIncomplete bool
 
 	// These are indexed by event ID. recallClaims excludes the recalls of raw materials.
 	history      map[string]TraceEvent
@@ -125,7 +138,14 @@ func (t *tracer) followInterval(current interval) error {
 	if current.identifier == "" || t.visited[current] {
 		return nil
 	}
-	t.visited[current] = true
+	if t.visited[current] = true; current.isMaterial {
+		t.materials = append(t.materials, current)
+		return nil
+	}
+	return t.visitInterval(current)
+}
+
+func (t *tracer) visitInterval(current interval) error {
 	related, err := t.addIntervalEntries(current)
 	if err != nil {
 		return err
@@ -267,10 +287,15 @@ func (t *tracer) findValidEntries(identifier string) ([]Entry, error) {
 	if entries, exists := t.cache[identifier]; exists {
 		return entries, nil
 	}
-	if len(t.cache) > maxTraceIdentifiers {
-		return nil, fmt.Errorf("trace has more than %d containers, lots and raw materials", maxTraceIdentifiers)
+	if len(t.cache) >= maxTraceIdentifiers {
+		t.isIncomplete = true
+		return nil, nil
 	}
 	entries, err := t.find(identifier)
-	t.allEntries[identifier], t.cache[identifier] = entries, mergeCopies(removeRetractedEntries(slices.Clone(entries)))
+	t.storeEntries(identifier, entries)
 	return t.cache[identifier], err
+}
+
+func (t *tracer) storeEntries(identifier string, entries []Entry) {
+	t.allEntries[identifier], t.cache[identifier] = entries, mergeCopies(removeRetractedEntries(slices.Clone(entries)))
 }

@@ -1,6 +1,7 @@
 package eventstore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -31,7 +32,7 @@ func checkTrace(t *testing.T, entries []Entry, expected string) {
 	tracer := newTracer(testPack, func(identifier string) ([]Entry, error) {
 		return slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return !slices.Contains(entry.ListIdentifiers(), identifier) }), nil
 	})
-	err := tracer.followPack()
+	err := errors.Join(tracer.followPack(), tracer.followMaterials())
 	var names []string
 	for _, entry := range tracer.listEvents() {
 		names = append(names, entry.BusinessStep)

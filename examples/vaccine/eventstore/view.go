@@ -3,11 +3,11 @@ package eventstore
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,6 +41,17 @@ type View struct {
 	onInvalid func(collection, key string)
 	// isStale is aligned with queries.
 	isStale []bool
+	// decoded maps a collection and a key to the record's *decodedRecord, and partAccounts a collection and a company to its *partAccount.
+	decoded, partAccounts sync.Map
+}
+
+// decodedRecord is shared by all lookups, since one large event may name thousands of the identifiers that a trace follows.
+type decodedRecord struct {
+	once sync.Once
+	// entry has no Event if the record is invalid.
+	entry   Entry
+	isNamed map[string]bool
+	err     error
 }
 
 // OpenView returns a view of every event that was captured before the call, except in the
@@ -75,17 +86,23 @@ func buildQuery(ctx context.Context, ledger *client.Client, collection string) (
 		defer cancel()
 		// Partners see only this request. Via runs the others in the company's private collection.
 		position, err := ledger.GetPosition(positionCtx, collection)
-		if !errors.Is(err, context.DeadlineExceeded) {
-			query.At = &position
+		if isStale = errors.Is(err, context.DeadlineExceeded); !isStale && err != nil {
 			return query, false, err
+		} else if !isStale {
+			query.At = &position
 		}
 	}
 	snapshot, err := ledger.GetAt(ctx, query)
+	if failure, _ := errors.AsType[*client.QueryError](err); failure != nil && failure.Reason == client.ReasonDependencyClosed {
+		// No partner sees a query of a closed collection.
+		query.Via = ""
+		snapshot, err = ledger.GetAt(ctx, query)
+	}
 	if err != nil {
 		return query, false, err
 	}
 	query.At = &snapshot.Position
-	return query, collection != query.Via, nil
+	return query, isStale, nil
 }
 
 // ListStaleCollections returns the shared collections that did not answer. The view reads the company's own copy of
@@ -135,22 +152,38 @@ func (v *View) findInCollection(ctx context.Context, query client.Query, identif
 // decodeEntries skips the records that are invalid or, unless identifier is empty, do not name it.
 func (v *View) decodeEntries(ctx context.Context, query client.Query, identifier string, records []client.Record) (entries []Entry, err error) {
 	for _, stored := range records {
-		company, id, _ := strings.Cut(strings.TrimPrefix(stored.Key, eventPrefix), "/")
-		event, err := v.decodeRecord(ctx, query, stored.Data)
-		if _, isQueryError := errors.AsType[*client.QueryError](err); isQueryError {
-			return nil, err
+		shared, _ := v.decoded.LoadOrStore([2]string{query.Collection, stored.Key}, &decodedRecord{})
+		decoded := shared.(*decodedRecord)
+		if decoded.once.Do(func() { v.decodeEntry(ctx, query, stored, decoded) }); decoded.err != nil {
+			v.decoded.CompareAndDelete([2]string{query.Collection, stored.Key}, decoded)
+			return nil, decoded.err
 		}
-		if err == nil && hasID(&event, id) && (identifier == "" || slices.Contains(event.ListIdentifiers(), identifier)) {
-			entry := Entry{Event: &event, Collection: query.Collection, Company: company, name: company + "/" + id, position: stored.Position}
-			if !strings.HasPrefix(id, event.ID) {
-				entry.legacyID = id
-			}
-			entries = append(entries, entry)
+		if decoded.entry.Event != nil && (identifier == "" || decoded.isNamed[identifier]) {
+			entries = append(entries, decoded.entry)
 		} else if v.onInvalid != nil {
 			v.onInvalid(query.Collection, stored.Key)
 		}
 	}
 	return entries, nil
+}
+
+func (v *View) decodeEntry(ctx context.Context, query client.Query, stored client.Record, decoded *decodedRecord) {
+	company, id, _ := strings.Cut(strings.TrimPrefix(stored.Key, eventPrefix), "/")
+	event, err := v.decodeRecord(ctx, query, company, stored.Data)
+	if _, isQueryError := errors.AsType[*client.QueryError](err); isQueryError {
+		decoded.err = err
+	}
+	if err != nil || !hasID(&event, id) {
+		return
+	}
+	decoded.entry = Entry{Event: &event, Collection: query.Collection, Company: company, name: company + "/" + id, position: stored.Position}
+	if !strings.HasPrefix(id, event.ID) {
+		decoded.entry.legacyID = id
+	}
+	decoded.isNamed = map[string]bool{}
+	for _, identifier := range event.ListIdentifiers() {
+		decoded.isNamed[identifier] = true
+	}
 }
 
 func hasID(event *epcis.Event, id string) bool {
@@ -210,7 +243,7 @@ func (v *View) getValues(ctx context.Context, query client.Query, keys []string)
 	return values, nil
 }
 
-func (v *View) decodeRecord(ctx context.Context, query client.Query, content []byte) (epcis.Event, error) {
+func (v *View) decodeRecord(ctx context.Context, query client.Query, company string, content []byte) (epcis.Event, error) {
 	var stored record
 	if err := json.Unmarshal(content, &stored); err != nil {
 		return epcis.Event{}, err
@@ -218,22 +251,9 @@ func (v *View) decodeRecord(ctx context.Context, query client.Query, content []b
 	if stored.Original != nil {
 		return epcis.ParseEvent(*stored.Original)
 	}
-	var keys []string
-	for _, hash := range stored.Parts {
-		if len(hash) != len(computeHash("")) {
-			return epcis.Event{}, errors.New("part name is not a SHA-256 hash")
-		}
-		keys = append(keys, partPrefix+hash)
-	}
-	parts, err := v.getValues(ctx, query, keys)
+	content, err := v.assembleParts(ctx, query, company, stored.Parts)
 	if err != nil {
 		return epcis.Event{}, err
-	}
-	content = nil
-	for _, part := range parts {
-		if content, err = base64.StdEncoding.AppendDecode(content, part.Data); err != nil {
-			return epcis.Event{}, err
-		}
 	}
 	var original epcis.Original
 	if err := json.Unmarshal(content, &original); err != nil {

@@ -3,6 +3,7 @@ package supplychain
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"pinegate.example/cordon/client"
@@ -77,8 +78,19 @@ func (c Company) WaitForRecall(ctx context.Context, lot Lot) (reason string, err
 	if err != nil {
 		return "", err
 	}
-	for change, err := range c.Watch(ctx, client.Query{Collection: "all", Via: via}, "lot/"+lot.GetID(), 0) {
-		if err != nil {
+	query, key := client.Query{Collection: "all", Via: via}, "lot/"+lot.GetID()
+	snapshot, err := c.GetAt(ctx, query, key)
+	if err != nil {
+		return "", err
+	}
+	after, isRecalled := snapshot.Position, string(snapshot.Values[0].Data) == "recalled"
+	if isRecalled {
+		after = max(snapshot.Values[0].Position, 1) - 1
+	}
+	for change, err := range c.Watch(ctx, query, key, after) {
+		if isRecalled && errors.Is(err, client.ErrHistoryPruned) {
+			return "", nil // Only the history has the reason.
+		} else if err != nil {
 			return "", err
 		}
 		for _, event := range change.Events {
