@@ -85,10 +85,18 @@ func parseTransaction(encoded, knownFields []byte) (*Transaction, error) {
 		}
 	}
 	transaction.keyIndexes = nil
-	if byteCount := transaction.countKeyBytes(); byteCount > MaxTotalKeyBytes {
-		return nil, fmt.Errorf("the distinct keys have %d bytes together, which exceeds %d", byteCount, MaxTotalKeyBytes)
+	if err := CheckTotalKeyBytes(transaction.countKeyBytes()); err != nil {
+		return nil, err
 	}
 	return transaction, nil
+}
+
+// CheckTotalKeyBytes takes the size of a transaction's distinct keys.
+func CheckTotalKeyBytes(byteCount int) error {
+	if byteCount > MaxTotalKeyBytes {
+		return fmt.Errorf("the distinct keys have %d bytes together, which exceeds %d", byteCount, MaxTotalKeyBytes)
+	}
+	return nil
 }
 
 func countKeyReferences(operations []*wire.Operation) (count int) {

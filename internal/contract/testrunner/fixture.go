@@ -33,6 +33,8 @@ type fixture struct {
 	result       *Result
 	records      map[recordKey]string
 	position     uint64
+	// ownName is the collection of the last call. Each of its records is stored both under that name and under the empty one.
+	ownName string
 }
 
 type builtinFunc = func(*starlark.Thread, *starlark.Builtin, starlark.Tuple, []starlark.Tuple) (starlark.Value, error)
@@ -110,14 +112,42 @@ func (f *fixture) putRecord(thread *starlark.Thread, b *starlark.Builtin, positi
 	if err != nil {
 		return nil, err
 	}
+	text, isString := starlark.AsString(value)
 	if b.Name() == "put_json" {
-		f.records[key], err = encodeJSON(thread, value, 0)
-	} else if text, isString := value.(starlark.String); isString {
-		f.records[key] = string(text)
-	} else {
+		text, err = encodeJSON(thread, value, 0)
+	} else if !isString {
 		err = fmt.Errorf("put: value is a %s, expected a string; use put_json", value.Type())
 	}
+	f.storeRecord(key, text, true)
 	return starlark.None, err
+}
+
+// storeRecord writes or deletes the record with key, under both names if it is in the contract's own collection.
+func (f *fixture) storeRecord(key recordKey, text string, exists bool) {
+	names := []string{key.collection}
+	if key.channel == "" && (key.collection == "" || key.collection == f.ownName) {
+		names = []string{"", f.ownName}
+	}
+	for _, key.collection = range names {
+		if delete(f.records, key); exists {
+			f.records[key] = text
+		}
+	}
+}
+
+// setOwnName makes the records under name and those under the empty name one collection. The former take precedence.
+func (f *fixture) setOwnName(name string) {
+	if name == f.ownName {
+		return
+	}
+	f.ownName = name
+	for _, collection := range []string{name, ""} {
+		for key, text := range maps.Clone(f.records) {
+			if key.collection == collection {
+				f.storeRecord(key, text, true)
+			}
+		}
+	}
 }
 
 func (f *fixture) newCall() *script.Call {
@@ -165,6 +195,7 @@ func (f *fixture) callContract(thread *starlark.Thread, b *starlark.Builtin, pos
 
 // runCall fails unless call ends as the builtin with builtinName expects.
 func (f *fixture) runCall(thread *starlark.Thread, builtinName string, call *script.Call) (starlark.Value, error) {
+	f.setOwnName(call.Collection)
 	records, maxSteps := &callRecords{fixture: f, call: call, stored: f.records}, script.MaxSteps
 	if call.Records = records; call.Handler != "" {
 		maxSteps = script.MaxHandlerSteps
@@ -172,10 +203,14 @@ func (f *fixture) runCall(thread *starlark.Thread, builtinName string, call *scr
 	budget := script.Budget{Steps: maxSteps}
 	value, events, failure := f.program.Run(call, &budget)
 	f.result.MaxSteps = max(f.result.MaxSteps, maxSteps-budget.Steps)
+	// A ledger refuses the whole transaction for these failures, so they give a message no verdict.
+	isOutsideCall := records.bindErr != nil || failure == nil
 	if failure == nil {
 		failure = f.checkSizes(records, value, events)
 	}
 	switch {
+	case failure != nil && isOutsideCall && call.Handler != "":
+		return nil, fmt.Errorf("%s: a ledger refuses this delivery, so the message stays open: %w", builtinName, failure)
 	case failure == nil && !strings.HasPrefix(builtinName, "expect_"):
 		records.commitWrites()
 		return buildCallResult(thread, value, events, records.messages)
@@ -250,48 +285,4 @@ func assertContains(_ *starlark.Thread, b *starlark.Builtin, positional starlark
 		err = fmt.Errorf("got %q, expected it to contain %q", text, part)
 	}
 	return starlark.None, err
-}
-
-// callRecords implements script.Records. It changes stored only in commitWrites.
-type callRecords struct {
-	fixture          *fixture
-	call             *script.Call
-	stored, declared map[recordKey]string
-	keys             []recordKey
-	// isWritten is aligned with keys.
-	isWritten []bool
-	messages  []sentMessage
-}
-
-func (r *callRecords) BindKeys(keys []script.Key) error {
-	r.declared, r.isWritten = make(map[recordKey]string), make([]bool, len(keys))
-	for _, declared := range keys {
-		if err := checkDependency(r.call, declared.Collection); err != nil {
-			return err
-		}
-		key := recordKey{declared.Collection, declared.Channel, declared.Name}
-		if text, exists := r.stored[key]; exists {
-			r.declared[key] = text
-		}
-		r.keys = append(r.keys, key)
-	}
-	return r.fixture.checkChannels(keys)
-}
-
-func (r *callRecords) GetRecord(index int) (data []byte, exists bool) {
-	text, exists := r.declared[r.keys[index]]
-	return []byte(text), exists
-}
-
-func (r *callRecords) PutRecord(index int, data []byte) {
-	r.declared[r.keys[index]], r.isWritten[index] = string(data), true
-}
-
-func (r *callRecords) DeleteRecord(index int) { delete(r.declared, r.keys[index]) }
-
-func (r *callRecords) commitWrites() {
-	for _, key := range r.keys {
-		delete(r.stored, key)
-	}
-	maps.Copy(r.stored, r.declared)
 }
