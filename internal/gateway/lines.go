@@ -27,8 +27,13 @@ func sendLines[T, J any](e *exchange, subject string, iterate func(context.Conte
 	if err != nil {
 		return err
 	}
-	defer output.close()
-	hasResponded := false
+	hasResponded, isComplete := false, false
+	defer func() {
+		if err := output.close(); hasResponded && (err != nil || !isComplete) {
+			// The missing last chunk tells every HTTP client that the answer is incomplete.
+			panic(http.ErrAbortHandler)
+		}
+	}()
 	for item, err := range iterate(output.ctx, query, subject) {
 		if err != nil && !hasResponded || e.request.Method == http.MethodHead {
 			return err
@@ -37,9 +42,9 @@ func sendLines[T, J any](e *exchange, subject string, iterate func(context.Conte
 			err = clientjson.WriteLine(output, convertItem(item))
 		}
 		if err != nil {
-			// The missing last chunk tells every HTTP client that the answer is incomplete.
-			panic(http.ErrAbortHandler)
+			return nil
 		}
 	}
+	isComplete = true
 	return nil
 }

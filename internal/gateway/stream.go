@@ -97,13 +97,14 @@ func (s *stream) flushBuffer() {
 }
 
 // close must precede the handler's return, after which the timer may not use the response.
-func (s *stream) close() {
+// It returns an error unless everything was sent. After an eviction, the connection is still intact.
+func (s *stream) close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed = true; s.timer != nil {
 		s.timer.Stop()
 	}
-	_ = s.buffer.Flush() // After an error the connection is broken, which the reader sees.
-	s.cancel()
-	s.release()
+	defer s.release()
+	defer s.cancel()
+	return s.buffer.Flush()
 }

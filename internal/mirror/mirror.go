@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -41,7 +42,7 @@ type Source struct {
 func (d *Database) Run(ctx context.Context, source Source, onFollowing func(position uint64)) error {
 	err := d.copyAndFollow(ctx, source, onFollowing)
 	if errors.Is(err, client.ErrHistoryPruned) || errors.Is(err, client.ErrPositionLost) {
-		return fmt.Errorf("%w; the mirror cannot continue from there, and may have missed purges, so delete the collection's rows from its tables", err)
+		return fmt.Errorf("%w; the mirror cannot continue from there, and may have missed purges, so delete the collection's rows from its tables except cordon_event_keys", err)
 	}
 	return err
 }
@@ -90,7 +91,8 @@ func (d *Database) loadProgress(ctx context.Context, source Source) (current pro
 	}
 }
 
-// startCollection adds a row to cordon_progress, unless another mirror has. It also removes what an earlier mirror has left.
+// startCollection adds a row to cordon_progress, unless another mirror has. It fails
+// while the tables have rows of an earlier mirror, since their owner's next statement would delete the new snapshot.
 func (d *Database) startCollection(ctx context.Context, transaction *sql.Tx, collection, identity string, position uint64) error {
 	result, err := transaction.ExecContext(ctx, "INSERT INTO cordon_progress VALUES ($1, $2, $3, '') ON CONFLICT DO NOTHING", collection, identity, position)
 	if err != nil {
@@ -99,10 +101,20 @@ func (d *Database) startCollection(ctx context.Context, transaction *sql.Tx, col
 	if rowCount, err := result.RowsAffected(); rowCount == 0 {
 		return err
 	}
+	for _, table := range []string{"cordon_records", "cordon_history", "cordon_transactions", "cordon_events"} {
+		if hasRows, err := hasRowsOfCollection(ctx, transaction.QueryRowContext, table, collection); err != nil || hasRows {
+			return cmp.Or(err, fmt.Errorf("%s has rows of %q, and cordon_progress has none; to start again, delete those too", table, collection))
+		}
+	}
 	if _, err = transaction.ExecContext(ctx, "DELETE FROM cordon_event_keys WHERE collection = $1", collection); err == nil && d.eraser != nil {
 		_, err = transaction.ExecContext(ctx, requestErasure)
 	}
 	return err
+}
+
+func hasRowsOfCollection(ctx context.Context, queryRow func(context.Context, string, ...any) *sql.Row, table, collection string) (hasRows bool, err error) {
+	err = queryRow(ctx, "SELECT EXISTS (SELECT 1 FROM "+table+" WHERE collection = $1)", collection).Scan(&hasRows)
+	return hasRows, err
 }
 
 func (d *Database) copySnapshotPage(ctx context.Context, source Source, current progress) (progress, error) {
@@ -174,8 +186,8 @@ func (d *Database) selectFeedPrefix(ctx context.Context, source Source) (string,
 	if failure, _ := errors.AsType[*client.QueryError](err); failure == nil || failure.Reason != client.ReasonUnauthorized || errors.Is(err, context.DeadlineExceeded) {
 		return "", err
 	}
-	var hasEvents bool
-	if err = d.connections.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM cordon_events WHERE collection = $1)", probe.Collection).Scan(&hasEvents); hasEvents {
+	hasEvents, err := hasRowsOfCollection(ctx, d.connections.QueryRowContext, "cordon_events", probe.Collection)
+	if hasEvents {
 		err = errors.New("this profile cannot see all purges that erase the stored events; use one that reads every key, or delete the collection's rows from cordon_events")
 	}
 	return source.Prefix, err

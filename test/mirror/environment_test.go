@@ -42,6 +42,18 @@ func TestMirrorInUnusualEnvironments(t *testing.T) {
 		location := startServer(t, "CREATE ROLE limited LOGIN CONNECTION LIMIT 1", "CREATE DATABASE reports OWNER limited")
 		s.startMirror(t, strings.Replace(location, "mirror@", "limited@", 1), "--until", position).WaitForSuccess()
 	})
+	t.Run("reset in progress", func(t *testing.T) {
+		location, database := startDatabase(t, "sqlite")
+		s.startMirror(t, location, "--until", position).WaitForSuccess()
+		for _, table := range []string{"progress", "history"} {
+			require.Value(database.Exec("DELETE FROM cordon_" + table))
+			if mirror := s.startMirror(t, location, "--until", position); mirror.WaitForExit() == nil || !strings.Contains(mirror.GetStandardError(), "cordon_records") {
+				t.Fatalf("a mirror that starts before its records are deleted prints %q", mirror.GetStandardError())
+			}
+		}
+		require.Value(database.Exec("DELETE FROM cordon_records"))
+		s.startMirror(t, location, "--until", position).WaitForSuccess()
+	})
 	t.Run("outage", func(t *testing.T) {
 		s.PauseNodes(s.Nodes...)
 		mirror := harness.StartCommand(t, nil, "mirror", collection, filepath.Join(t.TempDir(), "mirror.db"),
