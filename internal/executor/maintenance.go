@@ -2,6 +2,7 @@ package executor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"pinegate.example/cordon/internal/executor/export"
@@ -73,7 +74,7 @@ func (p *pipeline) dropReleasedBundles() {
 	}
 }
 
-// dropSalvage deletes the segments that a repair has kept, once the store has all of their blocks again.
+// dropSalvage deletes the files that a repair has kept, once the store has their content again.
 func (p *pipeline) dropSalvage() {
 	height := p.storedCheckpointHeight
 	if height <= p.salvageHeight || !p.hasWholeHistory() || !p.worker.store.HadSalvage(uint64(p.worker.collection.ID)) {
@@ -82,8 +83,9 @@ func (p *pipeline) dropSalvage() {
 	p.salvageHeight = height
 	var isUnfinished bool
 	p.runJob(func() (err error) {
-		isUnfinished, err = p.worker.store.DropSalvagedSegment(uint64(p.worker.collection.ID), height)
-		return err
+		store, id := p.worker.store, uint64(p.worker.collection.ID)
+		isUnfinished, err = store.DropSalvagedSegment(id, height)
+		return errors.Join(err, store.DropSalvagedSnapshots(id))
 	}, func() {
 		if isUnfinished && p.salvageHeight == height {
 			p.salvageHeight = 0

@@ -42,8 +42,9 @@ func (w *worker) loadProgress(genesisRoot records.GenesisRoot) (progress, error)
 	if found && (stored.UnmarshalVT(encoded) != nil || len(stored.Digest) != len(ledger.Hash{})) {
 		return progress{}, fmt.Errorf("%w: progress record", kv.ErrInconsistent)
 	}
-	// A base covers the progress after a crash in its state transfer.
-	if base := w.getBase(); err != nil || !found || base != nil && stored.Height <= base.Height {
+	// After a repair, a restore or a crash in a state transfer, the progress may precede the checkpoint that scheduled
+	// the base. No block executes there, and the records that the progress names may be deleted.
+	if base := w.getBase(); err != nil || !found || stored.Height < base.GetBase().GetHeight() {
 		return progress{logPoint: getLogPoint(genesis), digest: genesisRoot, generation: w.getGeneration(genesis), format: genesis.GetFormat()}, err
 	}
 	loaded := progress{

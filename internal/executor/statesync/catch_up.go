@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -15,7 +16,7 @@ const (
 	// A snapshot is abandoned after minFailureCount failures of one part, one more for each peer, and one more for
 	// each costPerFailure of its cost. A peer may have to pass all later keys in order to read one chunk.
 	minFailureCount, costPerFailure = 1, 64 << 20
-	// After maxSnapshotAttempts abandoned snapshots in a row, a transfer copies every record instead.
+	// After maxSnapshotAttempts abandoned snapshots in a row, a transfer copies every record instead, or starts an originSearch.
 	maxSnapshotAttempts = 3
 	// snapshotRetryDelay lets the stable checkpoint arrive that has replaced an abandoned snapshot.
 	snapshotRetryDelay = 250 * time.Millisecond
@@ -41,12 +42,8 @@ type CatchUp struct {
 func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 	r.isFetching, r.isOutdated = true, c.IsOutdated
 	r.finishCatchUp = func(isCommitted bool) {
-		r.isFetching, r.transferCost = false, nil
+		r.isFetching, r.isSearching, r.transferCost = false, false, nil
 		done(isCommitted)
-	}
-	if len(r.scope.peers) == 0 {
-		r.restoreSalvage(c)
-		return
 	}
 	r.probeCheckpoint(c, nil)
 }
@@ -57,15 +54,15 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 	probe, store := &scheduleSink{RecordSink: c.Sink}, r.scope.store
 	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, askedPeers, func(transfer *recordTransfer) {
-		if certified := probe.schedule.GetCertified(); certified.GetBase() != nil || c.LacksGenesis || r.scope.getBase() != nil {
-			r.continueFromBase(c, certified)
+		if probe.schedule.GetCertified().GetBase() != nil || c.LacksGenesis || r.scope.getBase() != nil {
+			r.continueFromBase(c, probe.schedule)
 			return
 		}
 		r.transferCost = &transferCost{logCost: r.estimateMissingCost(c, probe), initialLogBytes: store.MeasureLogBytes(r.scope.getID())}
 		certified := probe.schedule.GetCertified()
 		installedHeight := r.scope.getInstalledHeight()
 		isSmaller := c.Stored.Height < r.scope.collection.GetFirstHeight() || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
-		if certified.GetHeight() <= max(c.Stored.Height, installedHeight) || !isSmaller || r.abandonedCount >= maxSnapshotAttempts {
+		if certified.GetHeight() <= max(c.Stored.Height, installedHeight) || !isSmaller || r.hasExhaustedAttempts() {
 			r.skipSnapshot(c)
 			return
 		}
@@ -76,7 +73,7 @@ func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 			askedPeers = append(askedPeers, transfer.lastSender)
 			switch {
 			case hasSpace && store.HasSpaceForSnapshot(certified, missingStoreCost):
-				r.fetchSnapshot(c, certified)
+				r.fetchSnapshot(c, certified, r.retryAfterAbandonment)
 			case hasSpace && len(askedPeers) < len(r.scope.peers):
 				r.probeCheckpoint(c, askedPeers)
 			default:
@@ -88,17 +85,32 @@ func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 
 // continueFromBase fetches the certified base unless the stored blocks reach it. The peers may have nothing older.
 // It reserves no space, since the cost of the log includes the deleted blocks.
-func (r *Replica) continueFromBase(c CatchUp, certified *wire.Snapshot) {
+func (r *Replica) continueFromBase(c CatchUp, schedule *wire.SnapshotSchedule) {
 	r.transferCost = &transferCost{}
-	installedHeight := r.scope.getBase().GetHeight()
+	certified, installed := schedule.GetCertified(), r.scope.getBase()
 	switch {
-	case certified.GetBase() == nil || certified.Height < installedHeight:
-		r.retryTimer.Reset(snapshotRetryDelay)
-	case certified.Height > installedHeight && (c.LacksGenesis || c.Stored.Height < certified.Height || r.scope.getHistoryGap() != nil):
-		r.fetchSnapshot(c, certified)
-	default:
+	case installed != nil && installed.Height == schedule.GetPending().GetHeight():
+		// After a restore, the checkpoint that certifies the installed base is yet to come.
 		r.skipSnapshot(c)
+	case certified.GetBase() == nil || certified.Height < installed.GetHeight():
+		r.retryTimer.Reset(snapshotRetryDelay)
+	case certified.Height == installed.GetHeight() || !c.LacksGenesis && c.Stored.Height >= certified.Height && r.scope.getHistoryGap() == nil:
+		r.skipSnapshot(c)
+	case r.hasExhaustedAttempts():
+		r.startOriginSearch(c, certified)
+	default:
+		r.fetchSnapshot(c, certified, r.retryAfterAbandonment)
 	}
+}
+
+// hasExhaustedAttempts reports whether no peer is likely to supply the certified snapshot.
+func (r *Replica) hasExhaustedAttempts() bool {
+	return r.abandonedCount >= maxSnapshotAttempts || len(r.scope.peers) == 0
+}
+
+func (r *Replica) retryAfterAbandonment() {
+	r.abandonedCount++
+	r.retryTimer.Reset(snapshotRetryDelay)
 }
 
 // skipSnapshot fetches every missing record, after it has freed the space of any snapshot that was never installed.
@@ -122,14 +134,15 @@ func (r *Replica) estimateMissingCost(c CatchUp, probe *scheduleSink) uint64 {
 	return max(logCost, c.StoredLogCost) - c.StoredLogCost
 }
 
-func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot) {
+// fetchSnapshot completes the transfer from certified, or calls handleAbandonment.
+func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot, handleAbandonment func()) {
 	logger := r.scope.env.Logger().With("collection", r.scope.collection.Name, "height", certified.Height)
 	logger.Info("fetching a snapshot", "cost", certified.Cost)
 	r.transferCost.snapshotCost = certified.Cost
 	r.scope.startReservingSpace()
 	sink := &installingSink{RecordSink: c.Sink, stored: c.Stored}
 	maxFailureCount := len(r.scope.peers) + minFailureCount + int(certified.Cost/costPerFailure)
-	r.fetchParts(certified.Height, maxFailureCount, func(list records.ChunkList) (_ chunkReceiver, err error) {
+	transfer := r.fetchParts(certified.Height, maxFailureCount, func(list records.ChunkList) (_ chunkReceiver, err error) {
 		sink.receiver, err = r.scope.store.NewSnapshotReceiver(r.scope.getID(), certified, list)
 		return sink.receiver, err
 	}, func(isComplete bool) {
@@ -139,9 +152,13 @@ func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot) {
 			return
 		}
 		logger.Info("abandoned a snapshot")
-		r.abandonedCount++
-		r.retryTimer.Reset(snapshotRetryDelay)
+		handleAbandonment()
 	})
+	if r.isSearching && len(r.scope.peers) > 0 {
+		transfer.startTableRecovery(func(chunkIndex int, copies [][]byte, faultBound int) (map[int][]byte, error) {
+			return sink.receiver.CombineTableCopies(chunkIndex, copies, faultBound)
+		})
+	}
 }
 
 func (r *Replica) fetchLastRecords(span recordSpan, sink RecordSink) {
@@ -155,20 +172,30 @@ func (r *Replica) fetchLastRecords(span recordSpan, sink RecordSink) {
 func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, avoidedPeers []ledger.NodeID, done func(finished *recordTransfer)) {
 	t := &recordTransfer{scope: r.scope, priority: fetch.PriorityCatchUp, span: span, sink: sink, runPageJob: r.scope.runJob, avoidedPeers: avoidedPeers}
 	t.done = func() { done(t) }
-	t.isObsolete = func() bool { return t.isPrunedAtPeer && r.isOutdated() }
+	t.isObsolete = func() bool { return t.isPrunedAtPeer && (r.isSearching || r.isOutdated()) }
 	t.abandon = func() { r.retryTimer.Reset(snapshotRetryDelay) }
 	t.startFetching()
 }
 
-// scheduleSink reads the header and schedule of a checkpoint's record, and stores nothing.
+// scheduleSink reads the header and schedule of a span's lowest record, and stores nothing.
 type scheduleSink struct {
 	RecordSink
-	header   wire.Header
-	schedule *wire.SnapshotSchedule
+	// certifiedDigest is that of the highest record, unless that is the stable checkpoint's.
+	certifiedDigest []byte
+	header          wire.Header
+	schedule        *wire.SnapshotSchedule
+}
+
+func (s *scheduleSink) IsCertified(digest ledger.Hash) bool {
+	if s.certifiedDigest != nil {
+		return bytes.Equal(digest[:], s.certifiedDigest)
+	}
+	return s.RecordSink.IsCertified(digest)
 }
 
 func (s *scheduleSink) StoreRecord(encoded []byte, _ ledger.Hash) (*wire.ChainPoint, error) {
 	var record wire.BlockRecord
+	s.header.Reset()
 	if record.UnmarshalVT(encoded) != nil || s.header.UnmarshalVT(record.Header) != nil {
 		return nil, fmt.Errorf("a certified block record of %d bytes cannot be decoded", len(encoded))
 	}

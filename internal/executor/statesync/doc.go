@@ -3,6 +3,7 @@
 //	service.go    what the collections of a node share; replica.go is one collection's part
 //	genesis.go    fetches a genesis
 //	catch_up.go   fetches a snapshot and the later block records, through a stable checkpoint
+//	origin_search.go  finds an earlier base or the genesis to start from, if no peer has the certified base
 //	history.go    fetches the block records before that snapshot, in the background
 //	space.go      sums and reserves the disk space that all collections still need
 //	parts.go      copies chunks, and records.go block records

@@ -37,7 +37,14 @@ func (r *Replica) FetchGenesis(canFetchBase func() bool, done func(root records.
 	var root records.GenesisRoot
 	var receiver *records.GenesisReceiver
 	r.isFetching = true
-	var recovery *tableRecovery
+	finishFetching := func(isComplete bool) {
+		r.isFetching = false
+		done(root, isComplete)
+	}
+	if len(r.scope.peers) == 0 && r.scope.store.HasSalvagedSnapshot(r.scope.getID()) {
+		r.awaitBaseCheckpoint(canFetchBase, func() { finishFetching(false) })
+		return
+	}
 	transfer := r.fetchParts(genesisHeight, math.MaxInt, func(list records.ChunkList) (_ chunkReceiver, err error) {
 		if root, err = list.ComputeRoot(); err != nil || !r.isGenesisRoot(root) {
 			return nil, fmt.Errorf("%w: chunk list does not match the descriptor", records.ErrInvalidChunk)
@@ -45,15 +52,14 @@ func (r *Replica) FetchGenesis(canFetchBase func() bool, done func(root records.
 		receiver, err = r.scope.store.NewGenesisReceiver(r.scope.getID(), root, list)
 		return receiver, err
 	}, func(isComplete bool) {
-		if recovery.stopRecovery(); !isComplete {
-			r.isFetching = false
-			done(root, false)
-			return
+		if isComplete {
+			r.scope.runJob(receiver.Finish, func() { finishFetching(true) })
+		} else {
+			finishFetching(false)
 		}
-		r.scope.runJob(receiver.Finish, func() {
-			r.isFetching = false
-			done(root, true)
-		})
 	})
-	transfer.canSkip, recovery = canFetchBase, startTableRecovery(transfer)
+	transfer.canSkip = canFetchBase
+	transfer.startTableRecovery(func(chunkIndex int, copies [][]byte, faultBound int) (map[int][]byte, error) {
+		return r.scope.store.CombineTableCopies(r.scope.getID(), chunkIndex, copies, faultBound)
+	})
 }

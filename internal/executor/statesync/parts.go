@@ -46,6 +46,8 @@ type partTransfer struct {
 	// canSkip, unless nil, reports whether to give up on a part that a peer has deleted and that no other supplies.
 	canSkip         func() bool
 	isDeletedAtPeer bool
+	// recovery, unless nil, takes over the chunks that no peer supplies.
+	recovery *tableRecovery
 }
 
 type partRequest struct {
@@ -71,6 +73,7 @@ func (t *partTransfer) advance() {
 		t.requestPart(t.unrequested[0])
 	}
 	if len(t.requested)+t.storingCount == 0 {
+		t.recovery.stopRecovery()
 		t.done(!t.isAbandoned)
 	}
 }
@@ -99,6 +102,10 @@ func (s scope) buildPartRequest(query *wire.PartRequest, sources []ledger.NodeID
 }
 
 func (t *partTransfer) requestPart(part uint32) {
+	if len(t.peers) == 0 && t.height != genesisHeight {
+		t.copySalvagedPart(part)
+		return
+	}
 	request := t.buildPartRequest(&wire.PartRequest{Part: part, Height: t.height}, t.peers, func(source ledger.NodeID, data []byte) {
 		t.storePart(part, data, func(cause error) { t.fetcher.RejectPeer(source, cause) })
 	})
@@ -114,13 +121,20 @@ func (t *partTransfer) requestPart(part uint32) {
 }
 
 func (t *partTransfer) noteFailure(part uint32) {
-	if t.failureCounts[part]++; t.failureCounts[part] >= t.maxFailureCount || t.isDeletedAtPeer && t.canSkip != nil && t.canSkip() {
-		for _, request := range t.requested {
-			request.transfer.Cancel()
-		}
-		t.isAbandoned, t.requested = true, nil
+	t.failureCounts[part]++
+	isRecoverable := t.recovery != nil && part != chunkListPart
+	if t.failureCounts[part] >= t.maxFailureCount && !isRecoverable || t.isDeletedAtPeer && t.canSkip != nil && t.canSkip() {
+		t.abandon()
 	}
 	t.advance()
+}
+
+// abandon lets the next call of advance end the transfer, once no job of it runs.
+func (t *partTransfer) abandon() {
+	for _, request := range t.requested {
+		request.transfer.Cancel()
+	}
+	t.isAbandoned, t.requested = true, nil
 }
 
 // storePart verifies and stores part, unless it is not missing or is being stored.

@@ -87,6 +87,10 @@ type recordTransfer struct {
 // startFetching copies span to sink, in jobs that it passes to runPageJob, and then calls done.
 func (t *recordTransfer) startFetching() {
 	t.verified, t.requestHeight = chainCursor{height: t.span.lastHeight}, t.span.lastHeight
+	if len(t.peers) == 0 {
+		t.copySalvagedRecords()
+		return
+	}
 	t.requestPage()
 }
 

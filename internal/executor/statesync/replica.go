@@ -59,7 +59,8 @@ type Replica struct {
 	snapshots *snapshotRunner
 	readiness *Readiness
 
-	isFetching bool
+	// isSearching is true once the running FetchState has started an originSearch.
+	isFetching, isSearching bool
 	// transferCost is nil unless a FetchState is running, and has read the record of its checkpoint.
 	transferCost *transferCost
 	// finishCatchUp ends the current FetchState. retryTimer calls it after an abandoned snapshot.

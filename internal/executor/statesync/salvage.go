@@ -1,24 +1,30 @@
 package statesync
 
-import "errors"
+import (
+	"errors"
+	"slices"
+	"time"
 
-// restoreSalvage is FetchState for a cluster's only executor. It copies the records from that executor's own salvage,
-// and verifies them like a peer's. If one is missing or invalid, the transfer never finishes.
-func (r *Replica) restoreSalvage(c CatchUp) {
-	transfer := &recordTransfer{span: recordSpan{c.Stored.Height, c.CheckpointHeight, c.Stored.Digest}, sink: c.Sink}
-	r.restoreSalvagedPage(transfer, chainCursor{height: c.CheckpointHeight})
-}
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/storage/records"
+)
 
-func (r *Replica) restoreSalvagedPage(transfer *recordTransfer, cursor chainCursor) {
-	isValid, reader := true, peerReader{scope: r.scope}
-	r.scope.runJob(func() error {
-		for byteCount := 0; isValid && byteCount < pageBytes && cursor.height > transfer.span.baseHeight; {
+// A cluster's only executor copies from its own salvage what another would fetch, and verifies it in the same way.
+
+// salvagePollPeriod is how often that executor checks whether it has the stable checkpoint that certifies its salvaged base.
+const salvagePollPeriod = 100 * time.Millisecond
+
+// copySalvagedRecords is startFetching without peers. If a record is missing or invalid, the transfer never finishes.
+func (t *recordTransfer) copySalvagedRecords() {
+	isValid, cursor, reader := true, t.verified, peerReader{scope: t.scope}
+	t.runJob(func() error {
+		for byteCount := 0; isValid && byteCount < pageBytes && cursor.height > t.span.baseHeight; {
 			encoded, _, err := reader.loadRecord(cursor.height)
 			if errors.Is(err, errUnfinished) {
 				return nil
 			}
 			if err == nil {
-				isValid, err = transfer.storeRecords(&cursor, [][]byte{encoded})
+				isValid, err = t.storeRecords(&cursor, [][]byte{encoded})
 			}
 			if err != nil {
 				return err
@@ -27,14 +33,51 @@ func (r *Replica) restoreSalvagedPage(transfer *recordTransfer, cursor chainCurs
 		}
 		return nil
 	}, func() {
-		switch {
+		switch t.verified = cursor; {
 		case !isValid:
-			r.scope.env.Logger().Error("the cluster's only executor lacks a block record; run \"cordon node replay\" as docs/recovery.md describes",
-				"collection", r.scope.collection.Name, "height", cursor.height)
-		case cursor.height > transfer.span.baseHeight:
-			r.restoreSalvagedPage(transfer, cursor)
+			t.env.Logger().Error("the cluster's only executor lacks a block record; run \"cordon node replay\" or restore a backup, as docs/recovery.md describes",
+				"collection", t.collection.Name, "height", cursor.height)
+		case cursor.height > t.span.baseHeight:
+			t.copySalvagedRecords()
 		default:
-			r.finishCatchUp(true)
+			t.done()
 		}
 	})
+}
+
+// copySalvagedPart is requestPart for a snapshot without peers.
+func (t *partTransfer) copySalvagedPart(part uint32) {
+	var data []byte
+	var readError error
+	t.storingCount++
+	t.runJob(func() error {
+		if data, readError = t.readKeptPart(t.height, part); errors.Is(readError, records.ErrNoSnapshot) || errors.Is(readError, errUnfinished) {
+			return nil
+		}
+		return readError
+	}, func() {
+		t.storingCount--
+		t.unrequested = slices.Insert(t.unrequested, 0, part)
+		switch {
+		case readError == nil:
+			t.storePart(part, data, func(error) { t.abandon() })
+			return
+		case !errors.Is(readError, errUnfinished):
+			t.abandon()
+		}
+		t.advance()
+	})
+}
+
+// awaitBaseCheckpoint is FetchGenesis without peers, for a genesis that the salvaged base has replaced.
+func (r *Replica) awaitBaseCheckpoint(canFetchBase func() bool, done func()) {
+	var timer node.Timer
+	timer = r.scope.env.NewTimer(func() {
+		if canFetchBase() {
+			done()
+		} else {
+			timer.Reset(salvagePollPeriod)
+		}
+	})
+	timer.Reset(salvagePollPeriod)
 }

@@ -81,7 +81,7 @@ func (s *server) addRequest(reader *peerReader, message *wire.Message) {
 		height, part, page := r.Height, r.Part, r.TablePage
 		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) {
 			if page > 0 {
-				return reader.loadTablePage(part, page)
+				return reader.loadTablePage(height, part, page)
 			}
 			return reader.loadStatePart(height, part)
 		}

@@ -1,10 +1,12 @@
 package statesync
 
 import (
+	"cmp"
 	"errors"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/storage/snapshot"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -26,20 +28,17 @@ type slowChunk struct {
 func (p *peerReader) loadStatePart(height uint64, part uint32) (_ *wire.ExecutorMessage, costBytes int, err error) {
 	answer, keyCount := &wire.StatePart{Part: part, Height: height}, 0
 	switch {
-	case height == genesisHeight && p.getBase() != nil:
-		err = records.ErrNoSnapshot
-	case height == genesisHeight && part == chunkListPart:
-		answer.Data, err = p.store.GetIncompleteChunkList(p.getID())
 	case height == genesisHeight:
-		if answer.Data, err = p.store.ReadChunk(p.getID(), int(part)-1); errors.Is(err, records.ErrNoGenesis) {
-			answer.Data, err = p.store.ReadChunkOfIncompleteGenesis(p.getID(), int(part)-1)
-		}
+		answer.Data, err = p.readGenesisPart(part)
 	case part == chunkListPart:
 		answer.Data, err = p.store.GetSnapshotChunkList(p.getID(), height)
 		// Each hash is an entry of the kv.Store, which costs about as much as one key for each of its bytes.
 		keyCount = len(answer.Data)
 	default:
 		answer.Data, keyCount, err = p.readSnapshotChunk(height, int(part)-1)
+	}
+	if height != genesisHeight && errors.Is(err, records.ErrNoSnapshot) {
+		answer.Data, err = p.readKeptPart(height, part)
 	}
 	costBytes = len(answer.Data) + keyCostBytes*keyCount
 	switch {
@@ -53,9 +52,46 @@ func (p *peerReader) loadStatePart(height uint64, part uint32) (_ *wire.Executor
 	return &wire.ExecutorMessage{Body: &wire.ExecutorMessage_StatePart{StatePart: answer}}, costBytes, nil
 }
 
-func (p *peerReader) loadTablePage(part, page uint32) (_ *wire.ExecutorMessage, costBytes int, err error) {
-	answer := &wire.StatePart{Part: part, TablePage: page}
-	if answer.Data, err = p.store.ReadTablePage(p.getID(), int(part)-1, int(page)-1); err != nil {
+// readGenesisPart returns records.ErrNoSnapshot if a base has replaced the genesis.
+func (p *peerReader) readGenesisPart(part uint32) (data []byte, err error) {
+	chunkIndex := max(int(part)-1, 0)
+	if p.getBase() != nil {
+		return nil, records.ErrNoSnapshot
+	} else if part == chunkListPart {
+		data, err = p.store.GetIncompleteChunkList(p.getID())
+	} else if data, err = p.store.ReadChunk(p.getID(), chunkIndex); errors.Is(err, records.ErrNoGenesis) {
+		data, err = p.store.ReadChunkOfIncompleteGenesis(p.getID(), chunkIndex)
+	}
+	if !errors.Is(err, records.ErrNoGenesis) {
+		return data, err
+	}
+	if isReplaced, err := p.store.IsGenesisReplaced(p.getID(), chunkIndex); isReplaced || err != nil {
+		return nil, cmp.Or(err, records.ErrNoSnapshot)
+	}
+	return nil, err
+}
+
+// readKeptPart reads a part of the installed or a salvaged snapshot from its tables. The error may be errUnfinished.
+func (s scope) readKeptPart(height uint64, part uint32) (data []byte, err error) {
+	if chunkCost := snapshot.ComputeChunkCost(s.directory.Parameters); part == chunkListPart {
+		data, err = s.store.ReadKeptChunkList(s.getID(), height, chunkCost)
+	} else {
+		data, err = s.store.ReadKeptChunk(s.getID(), height, chunkCost, int(part)-1)
+	}
+	if errors.Is(err, records.ErrSalvageUnscanned) {
+		return nil, errUnfinished
+	}
+	return data, err
+}
+
+func (p *peerReader) loadTablePage(height uint64, part, page uint32) (_ *wire.ExecutorMessage, costBytes int, err error) {
+	answer := &wire.StatePart{Part: part, Height: height, TablePage: page}
+	if height == genesisHeight {
+		answer.Data, err = p.store.ReadTablePage(p.getID(), int(part)-1, int(page)-1)
+	} else {
+		answer.Data, err = p.store.ReadSnapshotTablePage(p.getID(), height, int(part)-1, int(page)-1)
+	}
+	if err != nil {
 		return nil, 0, err
 	}
 	return &wire.ExecutorMessage{Body: &wire.ExecutorMessage_StatePart{StatePart: answer}}, len(answer.Data), nil

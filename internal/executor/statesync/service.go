@@ -20,7 +20,7 @@ type Service struct {
 	server   *server
 	replicas []*Replica
 	fetcher  *fetch.Fetcher
-	// isRecoveringTable limits the memory for copies of genesis tables to that of one tableRecovery.
+	// isRecoveringTable limits the memory for copies of tables to that of one tableRecovery.
 	isRecoveringTable bool
 	// isReservingSpace is true while updateReserve has a job or a timer.
 	isReservingSpace bool

@@ -16,11 +16,13 @@ import (
 // tableRecoveryInterval is both the pause between attempts and the silence that ends the fetching in one.
 const tableRecoveryInterval = 16 * time.Second
 
-// tableRecovery runs beside the transfer of a genesis. If no peer supplies a chunk, each may have other damage in it.
+// tableRecovery runs beside the transfer of a genesis or a base. If no peer supplies a chunk, each may have other damage in it.
 // An attempt then fetches every peer's copy of that chunk's table, and passes the combined chunks to the transfer.
+// If that fails for a base, it abandons the transfer, since the peers may have another origin.
 type tableRecovery struct {
 	scope
 	transfer *partTransfer
+	combine  combineFunc
 	timer    node.Timer
 	// part is the missing part of the current attempt.
 	part uint32
@@ -34,18 +36,25 @@ type tableRecovery struct {
 	cutoffCount int
 }
 
-func startTableRecovery(transfer *partTransfer) *tableRecovery {
-	r := &tableRecovery{scope: transfer.scope, transfer: transfer}
+// combineFunc is the type of records.SnapshotReceiver.CombineTableCopies. It runs in a job.
+type combineFunc func(chunkIndex int, copies [][]byte, faultBound int) (map[int][]byte, error)
+
+func (t *partTransfer) startTableRecovery(combine combineFunc) {
+	r := &tableRecovery{scope: t.scope, transfer: t, combine: combine}
 	r.timer = r.env.NewTimer(r.handleTimeout)
 	r.cutoff = r.env.NewTimer(func() {
 		r.cutoffCount++
 		r.combineCopies()
 	})
 	r.timer.Reset(tableRecoveryInterval)
-	return r
+	t.recovery = r
 }
 
+// stopRecovery accepts a nil r.
 func (r *tableRecovery) stopRecovery() {
+	if r == nil {
+		return
+	}
 	if r.copies != nil {
 		r.isRecoveringTable = false
 	}
@@ -81,7 +90,7 @@ func (r *tableRecovery) handleTimeout() {
 }
 
 func (r *tableRecovery) requestPage(peerIndex int) {
-	query := &wire.PartRequest{Part: r.part, TablePage: uint32(1 + len(r.copies[peerIndex])/records.TablePageBytes)}
+	query := &wire.PartRequest{Part: r.part, Height: r.transfer.height, TablePage: uint32(1 + len(r.copies[peerIndex])/records.TablePageBytes)}
 	handlePage := func(_ ledger.NodeID, data []byte) { r.handlePage(peerIndex, data) }
 	r.requests[peerIndex] = r.fetcher.StartTransfer(r.buildPartRequest(query, r.peers[peerIndex:peerIndex+1], handlePage))
 }
@@ -105,10 +114,15 @@ func (r *tableRecovery) combineCopies() {
 	r.stopFetching()
 	var chunks map[int][]byte
 	r.runJob(func() (err error) {
-		chunks, err = r.store.CombineTableCopies(r.getID(), chunkIndex, copies, len(r.peers)/2)
+		chunks, err = r.combine(chunkIndex, copies, len(r.peers)/2)
 		return err
 	}, func() {
 		if r.isRecoveringTable = false; r.isStopped {
+			return
+		}
+		if chunks == nil && r.transfer.height != genesisHeight {
+			r.transfer.abandon()
+			r.transfer.advance()
 			return
 		}
 		r.timer.Reset(tableRecoveryInterval)

@@ -52,6 +52,9 @@ type collection struct {
 	indexSeries  fileSeries
 	view         atomic.Pointer[view]
 	salvage      salvage
+	// hasSalvagedSnapshot is true while keptSnapshots has salvagedNames.
+	hasSalvagedSnapshot atomic.Bool
+	keptSnapshots       keptSnapshots
 
 	// writeMutex orders the modifications of the logs and of view.
 	writeMutex sync.Mutex
@@ -92,7 +95,12 @@ func openCollection(s *Store, id uint64, directory files.Directory) (c *collecti
 	if c.salvage.names, err = c.directory.List(string(newFileSeries(kindSalvagedValues, id))); err != nil {
 		return nil, err
 	}
-	c.salvage.existed = len(c.salvage.names) > 0
+	c.keptSnapshots.byHeight = map[uint64]*keptSnapshot{}
+	if c.keptSnapshots.salvagedNames, err = c.directory.List(string(newFileSeries(kindSalvagedSnapshot, id))); err != nil {
+		return nil, err
+	}
+	c.hasSalvagedSnapshot.Store(len(c.keptSnapshots.salvagedNames) > 0)
+	c.salvage.existed = len(c.salvage.names) > 0 || c.hasSalvagedSnapshot.Load()
 	var v view
 	if v.history, err = s.loadHistoryState(id); err != nil {
 		return nil, err

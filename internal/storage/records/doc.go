@@ -10,7 +10,7 @@
 //	bundles.go    a second log, whose old segments are deleted
 //	history_*.go  a snapshot from the peers, which stands in for the blocks before it until they are fetched
 //	base.go       a snapshot that replaces the genesis and the blocks before it for good; prune.go deletes those
-//	salvage.go    the segments that repair.go has discarded, until the peers have supplied their blocks again
+//	salvage.go    the files that repair.go has discarded, until the peers have supplied their content again
 //
 // read.go and iterator.go combine these parts, and snapshot_*.go compute, serve and receive snapshots.
 // The kv.Store holds only the entries of keys.go.

@@ -18,14 +18,18 @@ const (
 )
 
 func (s *Store) writeChunkFile(collection, number uint64, payloads ...[]byte) error {
+	return s.writeFrames(newFileSeries(kindChunks, collection).formatName(number), payloads...)
+}
+
+func (s *Store) writeFrames(name string, payloads ...[]byte) error {
 	if len(payloads) == 0 || len(payloads[0]) == 0 {
-		return nil // The genesis is empty.
+		return nil // There is no chunk.
 	}
 	var content []byte
 	for _, payload := range payloads {
 		content = files.AppendFrame(content, payload)
 	}
-	file, err := s.backend.GetFiles().Create(newFileSeries(kindChunks, collection).formatName(number))
+	file, err := s.backend.GetFiles().Create(name)
 	if err != nil {
 		return err
 	}
@@ -34,8 +38,12 @@ func (s *Store) writeChunkFile(collection, number uint64, payloads ...[]byte) er
 
 // readChunkFile returns the payloads before the first damage.
 func readChunkFile(directory files.Directory, collection, number uint64) (payloads [][]byte, err error) {
-	file, err := directory.Open(newFileSeries(kindChunks, collection).formatName(number))
-	if err == nil {
+	return readFrames(directory.Open(newFileSeries(kindChunks, collection).formatName(number)))
+}
+
+// readFrames is readChunkFile for the results of opening any file, which it closes.
+func readFrames(file files.File, openError error) (payloads [][]byte, err error) {
+	if err = openError; err == nil {
 		_, err = files.ScanFrames(file, 0, func(_ int64, payload []byte) bool {
 			payloads = append(payloads, bytes.Clone(payload))
 			return true

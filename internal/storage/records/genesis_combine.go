@@ -49,6 +49,11 @@ func (s *Store) readTableCopy(collection uint64, chunkIndex int, offset, maxByte
 	if file == nil {
 		return nil, err
 	}
+	return readDamagedCopy(file, offset, maxBytes)
+}
+
+// readDamagedCopy closes file.
+func readDamagedCopy(file files.File, offset, maxBytes int64) ([]byte, error) {
 	content := files.ReadDamagedRange(file, offset, min(max(file.GetSize()-offset, 0), maxBytes))
 	return content, file.Close()
 }

@@ -91,6 +91,7 @@ const (
 	kindChunks = "chunks"
 	// These kinds hold what a repair has discarded. See salvage.go.
 	kindSalvagedValues, kindSalvagedGenesis = "salvagedvalues", "salvagedgenesis"
+	kindSalvagedSnapshot                    = "salvagedsnapshot"
 )
 
 // fileSeries is the common prefix of the names of a collection's numbered files of one kind.

@@ -135,7 +135,7 @@ func (c *collection) deleteReplacedFiles(v *view) error {
 	c.pruning.isComplete = true
 	// A state transfer writes old blocks after newer ones. Those go with a later base.
 	salvagedNames, err := c.directory.List(string(newFileSeries(kindSalvagedValues, c.id)))
-	if err != nil || len(salvagedNames) > 0 || maxOmittedOffset > logStart {
+	if err != nil || len(salvagedNames) > 0 || c.hasSalvagedSnapshot.Load() || maxOmittedOffset > logStart {
 		return err
 	}
 	return c.updateHistory(func(history *wire.HistoryState) { history.ErasedPosition = v.getBase().Position })

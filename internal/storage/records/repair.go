@@ -46,6 +46,10 @@ func parseFileName(name string) (file DamagedFile, isValid bool) {
 //
 // The kv.Store changes first and atomically, so a crash leaves at worst the same damage to be found again.
 func (f DamagedFile) Discard(backend kv.Store) error {
+	if f.kind == kindSnapshot && f.number&chunkListTableIndex == chunkListTableIndex {
+		// The list follows from the tables.
+		return backend.GetFiles().Remove(newFileSeries(f.kind, f.collection).formatName(f.number))
+	}
 	var batch kv.Batch
 	if f.kind != kindIndex {
 		batch.Set(buildMetadataKey(metadataRecovering, f.collection), 0, nil)
@@ -92,6 +96,9 @@ func (f DamagedFile) discardLogEnd(store *Store, batch *kv.Batch) error {
 		return err
 	}
 	if f.kind == kindSnapshot && findBase(history) != nil {
+		if err := salvageSnapshotFiles(directory, directory, f.collection, kindSnapshot); err != nil {
+			return err
+		}
 		// The base has replaced the tables of the genesis.
 		prefix := buildMetadataKey(metadataChunkBounds, f.collection)
 		batch.DeleteRange(prefix, kv.GetPrefixEnd(prefix))

@@ -17,8 +17,8 @@ import (
 // It therefore keeps the removed segments as salvage, whose intact block records are still served to the peers. Nothing
 // else reads them, and a peer verifies each record against the stable checkpoint.
 
-// ErrSalvageUnscanned means that GetSalvagedBlock has scanned one more segment, and must be called again.
-var ErrSalvageUnscanned = errors.New("a salvaged segment has not been scanned yet")
+// ErrSalvageUnscanned means that a call has scanned one more segment or table, and must be repeated.
+var ErrSalvageUnscanned = errors.New("a salvaged file has not been scanned yet")
 
 // salvage is the index of a collection's salvaged segments.
 type salvage struct {
@@ -121,7 +121,7 @@ func (s *Store) visitSalvage(collection uint64, visit func(*salvagedSegment) boo
 	return nil
 }
 
-// HadSalvage reports whether an open collection had salvaged segments when it opened. It does not block.
+// HadSalvage reports whether an open collection had salvaged segments or snapshots when it opened. It does not block.
 func (s *Store) HadSalvage(collection uint64) bool {
 	return s.findCollection(collection).salvage.existed
 }
@@ -193,7 +193,7 @@ func (s *Store) hasBlocksOf(collection uint64, segment *salvagedSegment) bool {
 	})
 }
 
-// Salvage adds to an empty store what the files of a corrupt one, in source, hold of a collection: the block records as
+// Salvage adds to an empty store what the files of a corrupt one, in source, hold of a collection: the block records and snapshots as
 // salvage, the intact tables of a genesis that isGenesisRoot accepts, and the other tables as salvage. The collection is
 // then recovering.
 func (s *Store) Salvage(source files.Directory, collection uint64, isGenesisRoot func(GenesisRoot) bool) error {
@@ -206,6 +206,11 @@ func (s *Store) Salvage(source files.Directory, collection uint64, isGenesisRoot
 			err = salvageSegments(s.backend.GetFiles(), source, collection, names)
 		}
 		if err != nil {
+			return err
+		}
+	}
+	for _, kind := range [...]string{kindSalvagedSnapshot, kindSnapshot} {
+		if err := salvageSnapshotFiles(s.backend.GetFiles(), source, collection, kind); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ import (
 const snapshotTableBits = 16
 
 func (c *collection) formatSnapshotTableName(height uint64, tableIndex int) string {
-	return newFileSeries(kindSnapshot, c.id).formatName(height<<snapshotTableBits | uint64(tableIndex))
+	return formatSnapshotFileName(kindSnapshot, c.id, height, tableIndex)
 }
 
 // SnapshotReceiver writes the untrusted chunks of a certified snapshot to tables. It is safe for concurrent
@@ -49,6 +49,9 @@ func (s *Store) NewSnapshotReceiver(collection uint64, certified *wire.Snapshot,
 		buffered: make([][]byte, list.GetChunkCount()), isWritten: make([]bool, countTables(list)),
 	}
 	err = c.removeReceivedSnapshots(func(height uint64) bool { return height != certified.Height })
+	if err == nil {
+		err = s.writeFrames(c.formatSnapshotTableName(certified.Height, chunkListTableIndex), list)
+	}
 	for index := 0; index < len(r.isWritten) && err == nil; index++ {
 		_, r.isWritten[index], err = s.getMetadata(r.buildTableKey(index))
 	}

@@ -20,6 +20,11 @@ const (
 	format1CostDivisor = 8
 )
 
+// ComputeChunkCost returns the wire.Snapshot.ChunkCost of every snapshot.
+func ComputeChunkCost(parameters ledger.Parameters) uint64 {
+	return parameters.CheckpointBytes / chunksPerCheckpoint
+}
+
 // AddBlockCost returns the cost of the log through the block of format 2 that has header. parentCost is 0 if no earlier
 // block has that format, or after the join block of this company.
 // encodedBytes is the size of the block's writes and events in its record.
@@ -65,7 +70,7 @@ func AdvanceSchedule(
 	if header.VersionRetention == nil && addedCost >= max(intervalFactor*lastCost, minIntervalCheckpoints*parameters.CheckpointBytes) {
 		next.Pending = &wire.Snapshot{
 			Height: header.Height, Position: header.GetLastPosition(), LogSeconds: header.GetLogSeconds(),
-			LogCost: logCost, ChunkCost: parameters.CheckpointBytes / chunksPerCheckpoint,
+			LogCost: logCost, ChunkCost: ComputeChunkCost(parameters),
 		}
 		next.DueLogCost = logCost + (lastCost+addedCost)/ScanFactor
 	}
@@ -92,7 +97,7 @@ func NeedsBase(schedule *wire.SnapshotSchedule, earliest *wire.HorizonPoint) boo
 func ScheduleBase(parameters ledger.Parameters, schedule *wire.SnapshotSchedule, header *ledger.Header, earliest *wire.HorizonPoint, genesisCost uint64) {
 	schedule.Pending = &wire.Snapshot{
 		Height: earliest.Height, Position: earliest.Position, LogSeconds: header.GetLogSeconds(),
-		LogCost: schedule.LogCost, ChunkCost: parameters.CheckpointBytes / chunksPerCheckpoint,
+		LogCost: schedule.LogCost, ChunkCost: ComputeChunkCost(parameters),
 		Base: &wire.BaseOrigin{Height: header.Height, Position: header.GetLastPosition(), TimestampNs: header.TimestampNs},
 	}
 	addedCost := schedule.LogCost - schedule.Certified.GetLogCost()
