@@ -147,10 +147,14 @@ func (l *simulatedLedger) openClient() *Client {
 }
 
 func (l *simulatedLedger) openProfile(spec provision.ClientSpec) *Client {
+	return l.openProfileWithDialer(spec, l.dial)
+}
+
+func (l *simulatedLedger) openProfileWithDialer(spec provision.ClientSpec, dial dialFunc) *Client {
 	member := l.world.Consortium.GetMember(1)
 	env := provision.Environment{Random: rand.Reader, Now: time.Now(), Suite: member.Directory.Suite}
 	profile := proto.CloneOf(require.Value(member.BuildClientProfile(env, spec, func(_, _ ledger.NodeID) string { return "" })))
-	shared := require.Value(newEngine(profile, options{queueLimit: DefaultQueueLimit, keyLease: DefaultKeyLease, dial: l.dial}))
+	shared := require.Value(newEngine(profile, options{queueLimit: DefaultQueueLimit, keyLease: DefaultKeyLease, dial: dial}))
 	c := require.Value(newClient(shared, profile))
 	c.ownsEngine, l.clients = true, append(l.clients, c)
 	return c

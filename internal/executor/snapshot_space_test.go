@@ -16,10 +16,12 @@ import (
 // checkSnapshotsFitFreeSpace returns an error if a recovery overfills the disk. Each of faultyPeers reports an empty store.
 // By the executor's estimate, the disk holds both histories, and not both snapshots beside them. The history before a
 // snapshot is withheld, so the free space falls only by the fetched records, and by the whole estimate of a complete history.
-func checkSnapshotsFitFreeSpace(t *testing.T, faultyPeers ...ledger.NodeID) error {
+// The private collection's record pages are lost during the first privateDelay.
+func checkSnapshotsFitFreeSpace(t *testing.T, privateDelay time.Duration, faultyPeers ...ledger.NodeID) error {
 	const bytesPerCost = 2
 	w, hasFetchedSnapshot := newRejoinWorld(t, 400), map[uint64]bool{}
 	var diskBytes uint64
+	privateStart := w.network.GetElapsed() + privateDelay
 	updateFreeBytes := func() {
 		w.freeBytes = diskBytes
 		for _, log := range []*testLog{w.all, w.private} {
@@ -39,7 +41,7 @@ func checkSnapshotsFitFreeSpace(t *testing.T, faultyPeers ...ledger.NodeID) erro
 		if message.GetExecutor().GetStatePart().GetHeight() > 0 {
 			hasFetchedSnapshot[message.Collection] = true
 		}
-		return true
+		return message.GetExecutor().GetRecordPage() == nil || message.Collection != uint64(w.private.collection.ID) || w.network.GetElapsed() >= privateStart
 	}
 	requiredBytes, snapshotBytes := uint64(0), map[uint64]uint64{}
 	for _, log := range []*testLog{w.all, w.private} {
@@ -49,7 +51,7 @@ func checkSnapshotsFitFreeSpace(t *testing.T, faultyPeers ...ledger.NodeID) erro
 	}
 	diskBytes, w.freeBytes, w.isHistoryWithheld = requiredBytes, requiredBytes, true
 	w.emptyDisk()
-	for end := w.network.GetElapsed() + 5*time.Second; w.network.GetElapsed() < end; updateFreeBytes() {
+	for end := w.network.GetElapsed() + privateDelay + 5*time.Second; w.network.GetElapsed() < end; updateFreeBytes() {
 		w.network.RunFor(100 * time.Microsecond)
 	}
 	require.NoError(t, w.network.CheckFailures())
@@ -63,12 +65,18 @@ func checkSnapshotsFitFreeSpace(t *testing.T, faultyPeers ...ledger.NodeID) erro
 }
 
 func TestSnapshotsOfSeveralCollectionsFitFreeSpace(t *testing.T) {
-	require.NoError(t, checkSnapshotsFitFreeSpace(t))
+	require.NoError(t, checkSnapshotsFitFreeSpace(t, 0))
 }
 
 func TestUnderstatedStoreCostDoesNotOverfillDisk(t *testing.T) {
-	require.NoError(t, checkSnapshotsFitFreeSpace(t, getExecutorID(0, 1)))
-	require.NoError(t, checkSnapshotsFitFreeSpace(t, getExecutorID(0, 1), getExecutorID(0, 2)))
+	require.NoError(t, checkSnapshotsFitFreeSpace(t, 0, getExecutorID(0, 1)))
+	require.NoError(t, checkSnapshotsFitFreeSpace(t, 0, getExecutorID(0, 1), getExecutorID(0, 2)))
+}
+
+func TestKnownBugUnderstatedStoreCostOverfillsDiskIfCollectionIsLate(t *testing.T) {
+	const privateDelay = 6 * time.Second
+	require.NoError(t, checkSnapshotsFitFreeSpace(t, privateDelay))
+	require.ExpectFailure(t, checkSnapshotsFitFreeSpace(t, privateDelay, getExecutorID(0, 1)), "snapshots and the histories need")
 }
 
 // recoverEmptiedDisk reports whether the recovery fetches the shared collection's snapshot. editPage sees each RecordPage.

@@ -136,13 +136,22 @@ func TestEmptiedOrdererStartsAtRenewedAnchor(t *testing.T) {
 	})
 }
 
-// The emptied voter gets blocks only from the faulty orderer, which sends and confirms one that three refused keys have finalized.
 func TestQuorumOfRefusedKeysCommitsNoEarlierBlock(t *testing.T) {
+	require.NoError(t, checkCatchUpAfterForgedBlock(t, consensus.FirstTerm))
+}
+
+func TestKnownBugForgedBlockOfLaterTermStallsVoter(t *testing.T) {
+	require.ExpectFailure(t, checkCatchUpAfterForgedBlock(t, consensus.FirstTerm+1000), "timeout after 20s waiting for readiness")
+}
+
+// checkCatchUpAfterForgedBlock lets an emptied voter get blocks only from a faulty orderer, which sends and confirms one
+// that three refused keys have finalized in term. It returns an error unless the voter is ready once it hears its other peers.
+func checkCatchUpAfterForgedBlock(t *testing.T, term uint64) error {
 	s := &scenario{World: require.Value(sim.NewWorld(0, newTopology(2, "a"), sim.Options{})), t: t, delivered: map[ledger.CollectionID][]*ledger.Header{}}
 	collection := s.FindCollection("a")
 	seat, member := collection.Committee[0], s.Consortium.GetMember(1)
 	sections, _ := s.Parameters.SummarizeSections(nil, ledger.NewGenesisHeader(collection).GetRules())
-	header := s.Parameters.NewHeader(ledger.NewGenesisHeader(collection), &wire.Header{Term: consensus.FirstTerm, TimestampNs: 1, Sections: sections})
+	header := s.Parameters.NewHeader(ledger.NewGenesisHeader(collection), &wire.Header{Term: term, TimestampNs: 1, Sections: sections})
 	ballot := consensus.Ballot{Kind: wire.VoteKind_VOTE_KIND_FINALIZE, Round: consensus.Round{Term: header.Term, Height: 1}, Hash: header.Hash}
 	certificate := ballot.BuildVotes()
 	for index, seed := range member.Clusters[seat.Shard].OrdererSeeds[:3] {
@@ -176,7 +185,7 @@ func TestQuorumOfRefusedKeysCommitsNoEarlierBlock(t *testing.T) {
 	s.runFor(10 * time.Second)
 	s.requireTrue(hasConfirmed && s.getStatus(victim.ID, collection).Height == 0, "the voter has not received, or has committed, the forged block")
 	s.Network.OnDeliver = nil
-	s.runUntil("readiness", func() bool { return victim.GetStatus().Ready })
+	return s.RunUntil(20*time.Second, "readiness", func() bool { return victim.GetStatus().Ready })
 }
 
 // One peer is down, so both others must confirm the earlier epochs.

@@ -1,0 +1,47 @@
+package orderer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// checkExecutionLag has an orderer offer submissions for duration without admission, as a partner with faster executors
+// or a faulty orderer does. Each takes cost to execute, and they arrive at loadFactor times the executors' capacity.
+func checkExecutionLag(t *testing.T, encodeSubmission func(*testCluster) []byte, cost time.Duration, loadFactor int, duration, lagLimit time.Duration) error {
+	const submissionsPerBatch = 2
+	c := startCluster(t)
+	model := &executorModel{cluster: c, cost: cost}
+	origin := c.FindHost(ownCluster.Orderer((c.subject.self.Index() + 1) % len(c.orderers)))
+	for c.GetElapsed() < duration {
+		batch := &wire.Batch{Origin: uint32(c.subject.self), BaseHeight: c.subject.history.committed.Height}
+		for range submissionsPerBatch {
+			batch.Submissions = append(batch.Submissions, encodeSubmission(c))
+		}
+		body := &wire.Message_Batches{Batches: &wire.Batches{Batches: [][]byte{ledger.EncodeBatch(batch, true)}}}
+		origin.GetEnv().Send(&wire.Message{Collection: uint64(c.subject.collection.ID), Body: body}, c.subject.getLeader())
+		c.RunFor(submissionsPerBatch * cost / time.Duration(loadFactor))
+		model.scheduleDelivered()
+		if lag := model.idleAt - c.GetElapsed(); lag > lagLimit {
+			return fmt.Errorf("%v of ordered work is unexecuted after %v, expected at most %v", lag, c.GetElapsed(), lagLimit)
+		}
+	}
+	return nil
+}
+
+// A transaction of 2,000 one-byte values declares about 0.25 ms of work, and takes 13 ms on 0.3 of a core.
+func TestKnownBugWideWritesOutrunSlowerExecutors(t *testing.T) {
+	encodeWideWrite := func(c *testCluster) []byte { return c.encodeSubmission(privateName, 30<<10, nil) }
+	require.ExpectFailure(t, checkExecutionLag(t, encodeWideWrite, 13*time.Millisecond, 3, time.Minute, 15*time.Second), "is unexecuted")
+}
+
+// No header declares the free steps of a call.
+func TestKnownBugFreeStepsOutrunExecutors(t *testing.T) {
+	const callCount = 256
+	encodeCalls := func(c *testCluster) []byte { return c.encodeCalls(callCount, 0) }
+	require.ExpectFailure(t, checkExecutionLag(t, encodeCalls, callCount*ledger.FreeSteps*slowestStepCost, 10, time.Minute, 15*time.Second), "is unexecuted")
+}

@@ -1,0 +1,9 @@
+# A faulty orderer delays execution by 40 s
+
+**Open.** Found in the simulator, with [the limits for a partner's orderer](../unbounded-work/partner-orderer-outruns-executors.md).
+
+**Symptom.** An orderer that bypasses its admission offers calls that use all their free steps. Up to 40 s of ordered work is then unexecuted.
+
+**Cause.** No header declares free steps, so voters slow down only after the executors have lagged for seconds.
+
+**Test.** `TestKnownBugFreeStepsOutrunExecutors`.
