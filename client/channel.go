@@ -47,7 +47,7 @@ func (c *Client) CreateChannel(name string, first, second ChannelEnd, keyFiles .
 	keys.Companies = slices.Concat(c.engine.profile.Directory.Companies, keys.Companies)
 	var signers []channel.Signer
 	for _, company := range locations[0].Collection.ListMembers() {
-		if locations[1].Collection.HasMember(company) && c.engine.directory.FindCompany(company) != nil {
+		if locations[0].Collection.HasRemainingMember(company) && locations[1].Collection.HasRemainingMember(company) && c.engine.directory.FindCompany(company) != nil {
 			signer := c.engine.buildSigner(keys, company)
 			if signers = append(signers, signer); len(signer.FirstReleaseKeys) == 0 {
 				return declarations, fmt.Errorf(`%s is a member of both collections too, so the channel needs its key file, which "cordon receipt keys" prints`, signer.Name)

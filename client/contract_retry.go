@@ -239,7 +239,9 @@ func (r *resolver) inspectReplacedVersions(body *wire.Transaction, snapshot *con
 		return false, nil
 	}
 	for _, position := range snapshot.listEarlierPositions(body) {
-		if err := r.loadPrograms(body, snapshot, position); err != nil {
+		if err := r.loadPrograms(body, snapshot, position); r.precedesJoinBlock(err) {
+			continue
+		} else if err != nil {
 			return false, err
 		}
 		switch earlier, invalid := c.target.bindCalls(body, snapshot, position); {
@@ -303,6 +305,12 @@ func (r *resolver) loadPrograms(body *wire.Transaction, snapshot *contractSnapsh
 	return nil
 }
 
+// precedesJoinBlock takes the error of loadPrograms for a replaced version. An added member lacks the sources that were replaced
+// before it joined, and its clients cannot have called those.
+func (r *resolver) precedesJoinBlock(err error) bool {
+	return errors.Is(err, ErrUnknownContract) && r.call.target.FindLaterMember(r.call.owner.engine.company.ID) != nil
+}
+
 // findEarlierReceipt returns the receipt of an encoding under replaced versions, if an outcome in use is its own. None
 // of them can execute now. Only an encoding whose shards have an outcome is sent, and so needs the profile's scope.
 func (r *resolver) findEarlierReceipt(body *wire.Transaction, snapshot *contractSnapshot, use keyUse) (*Receipt, error) {
@@ -317,7 +325,9 @@ func (r *resolver) findRecordedReceipt(body *wire.Transaction, snapshot *contrac
 		if !use.mayHaveOutcome(use.recordShards, position) {
 			continue
 		}
-		if err := r.loadPrograms(body, snapshot, position); err != nil {
+		if err := r.loadPrograms(body, snapshot, position); r.precedesJoinBlock(err) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		earlier, invalid := c.target.bindCalls(body, snapshot, position)

@@ -77,7 +77,7 @@ func (c *cluster) hasResponsiveOrderer() bool {
 // listPartners returns the names of the other members of the route's collection.
 func (t *route) listPartners() (names []string) {
 	for _, company := range t.target.directory.Companies {
-		if company.ID != t.cluster.id.Company && t.target.HasMember(company.ID) {
+		if company.ID != t.cluster.id.Company && t.target.HasRemainingMember(company.ID) {
 			names = append(names, company.Name)
 		}
 	}

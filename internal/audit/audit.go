@@ -40,6 +40,8 @@ type auditor struct {
 	company   ledger.CompanyID
 	fetchPage PageFetcher
 	findings  []string
+	// outdatedErr is set once an orderer has a block that only a later directory can verify.
+	outdatedErr error
 	// clockOffset is added to this machine's clock.
 	clockOffset time.Duration
 }
@@ -83,7 +85,7 @@ func VerifyLogAt(
 			log.resetOrderers()
 			continue
 		}
-		if err = checkVector(ctx, log, dependencies); err == nil {
+		if err = checkVector(ctx, log, passed, dependencies); err == nil {
 			passed = log.current
 		}
 	}
@@ -111,12 +113,12 @@ func VerifyLogAt(
 			err = dependency.confirmCurrent(ctx)
 		}
 	}
-	return result, cmp.Or(ctx.Err(), err)
+	return result, cmp.Or(ctx.Err(), a.outdatedErr, err)
 }
 
 // checkVector verifies that the vector of log's current header names committed blocks, and is closed.
-// CheckExtends has shown that it is monotonic, so each dependency is read once, in order.
-func checkVector(ctx context.Context, log *chain, dependencies map[ledger.CollectionID]*chain) error {
+// CheckExtends has shown that it is monotonic, so each dependency is read once, in order. previous has passed this check.
+func checkVector(ctx context.Context, log *chain, previous *ledger.Header, dependencies map[ledger.CollectionID]*chain) error {
 	header := log.current
 	for index, id := range header.Dependencies {
 		dependency := dependencies[id]
@@ -127,7 +129,13 @@ func checkVector(ctx context.Context, log *chain, dependencies map[ledger.Collec
 			return fmt.Errorf("block %d has a dependency that is not one of the company's strict supersets of the collection", header.Height)
 		}
 		height, name := header.DependencyHeights[index], dependency.collection.Name
-		if !dependency.advanceTo(ctx, height) {
+		isReached := dependency.advanceTo(ctx, height)
+		// The company may have been removed from the dependency, or have closed it, before a collection that it joined later read it.
+		if (!isReached || dependency.current.IsClosed()) && log.directory.IsInheritedEntry(id, height) {
+			dependency.lostHeight = height
+			continue
+		}
+		if !isReached {
 			return fmt.Errorf("block %d names block %d of %s, which no orderer has shown to be committed", header.Height, height, name)
 		}
 		if height < dependency.firstHeight && dependency.firstHeight > 1 {
@@ -137,7 +145,13 @@ func checkVector(ctx context.Context, log *chain, dependencies map[ledger.Collec
 		if named.GetLastPosition() != header.DependencyPositions[index] {
 			return fmt.Errorf("block %d records a position of %s that does not end the named block", header.Height, name)
 		}
-		if !header.IsClosedOver(named) {
+		// From format 4, closure does not reach through a block that a member lacks. An entry that was closed or exempt stays so until the vector grows.
+		isUnchanged := len(previous.Dependencies) == len(header.Dependencies) && previous.DependencyHeights[index] == height
+		isExempt := func(id ledger.CollectionID) bool {
+			return header.GetRules().CopiesUnsharedEntries &&
+				(isUnchanged || !named.IsSharedBy(header.ListOrderingMembers(log.company)) || dependency.collection.IsForeignDependency(id))
+		}
+		if !header.IsClosedOver(named, isExempt) {
 			return fmt.Errorf("the vector of block %d is lower than that of the block of %s that it names", header.Height, name)
 		}
 	}
@@ -146,6 +160,9 @@ func checkVector(ctx context.Context, log *chain, dependencies map[ledger.Collec
 
 // advanceTo reports whether the chain reaches height. The log may have grown since its orderers were read.
 func (c *chain) advanceTo(ctx context.Context, height uint64) bool {
+	if height > 0 && height == c.lostHeight {
+		return false
+	}
 	for _, delay := range []time.Duration{0, 0, storeDelay} {
 		time.Sleep(delay)
 		for c.current.Height < height && c.advance(ctx) {

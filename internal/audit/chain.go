@@ -1,10 +1,12 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +34,8 @@ type chain struct {
 	finalizedCount int
 	// firstHeight follows the last blocks that the retention has deleted.
 	firstHeight uint64
+	// lostHeight is that of a block which a join block names, and which the company does not have.
+	lostHeight uint64
 	// currentSeat is the company's cluster that ordered current.
 	currentSeat ledger.ClusterID
 	// hasAnswer is true once an orderer has been read to its end.
@@ -42,6 +46,7 @@ type chain struct {
 }
 
 func (a *auditor) newChain(collection *ledger.Collection) *chain {
+	collection = new(*collection) // adoptApprovals changes it.
 	c := &chain{auditor: a, collection: collection, committee: consensus.NewCommittee(a.directory.Parameters, collection), current: ledger.NewGenesisHeader(collection)}
 	c.firstHeight = collection.GetFirstHeight()
 	c.resetOrderers()
@@ -56,7 +61,10 @@ func (c *chain) resetOrderers() {
 func (c *chain) advance(ctx context.Context) bool {
 	for c.finalizedCount == 0 && len(c.orderers) > 0 && ctx.Err() == nil {
 		hasMore, err := c.readPage(ctx, c.orderers[0])
-		if err != nil {
+		if errors.Is(err, consensus.ErrUnknownTier) || err != nil && !c.collection.KnowsMembers(c.getLastVerified()) {
+			c.outdatedErr = fmt.Errorf("%s has a block of %s that follows a change of members which the operator's files lack; issue them again with \"cordon operator issue\"",
+				c.directory.FormatNodeName(c.orderers[0]), c.collection.Name)
+		} else if err != nil {
 			c.addFinding(c.orderers[0], c.collection, err)
 		}
 		if !hasMore {
@@ -79,12 +87,33 @@ func (c *chain) advance(ctx context.Context) bool {
 	return true
 }
 
+func (c *chain) getLastVerified() *ledger.Header {
+	if len(c.verified) > 0 {
+		return c.verified[len(c.verified)-1]
+	}
+	return c.current
+}
+
+// adoptApprovals takes the company's own signature from each removal or closure in headers, whose approvers alone certify its
+// block. The operator's files may be older than that approval.
+func (c *chain) adoptApprovals(blocks []checkedBlock) {
+	for _, block := range blocks {
+		if block.header == nil || block.header.Change.GetMembership() == nil || c.directory.VerifyChange(c.company, block.header) != nil {
+			continue
+		}
+		change := block.header.Change
+		index := slices.Index(change.GetMembership().Approvers, c.company)
+		if index >= 0 && !slices.ContainsFunc(c.collection.Approvals, func(held *ledger.Approval) bool { return bytes.Equal(held.Encoded, change.Encoded) }) {
+			approval := &ledger.Approval{Change: change, Company: c.company, Signature: block.header.SignedChange.Signatures[index]}
+			c.collection.Approvals = append(slices.Clip(c.collection.Approvals), approval)
+		}
+	}
+}
+
 func (c *chain) readPage(ctx context.Context, orderer ledger.NodeID) (hasMore bool, err error) {
-	parent := c.current
+	parent := c.getLastVerified()
 	if len(c.verified) > maxUnfinalizedCount {
-		return false, fmt.Errorf("over %d blocks after block %d have no finalization", maxUnfinalizedCount, parent.Height)
-	} else if len(c.verified) > 0 {
-		parent = c.verified[len(c.verified)-1]
+		return false, fmt.Errorf("over %d blocks after block %d have no finalization", maxUnfinalizedCount, c.current.Height)
 	}
 	blocks, err := c.fetchPage(ctx, orderer, c.collection.Name, parent.Height+1)
 	if err == nil {
@@ -129,12 +158,15 @@ type checkedBlock struct {
 
 func (c *chain) verifyCertificates(blocks []*wire.Block) []checkedBlock {
 	results := make([]checkedBlock, len(blocks))
+	for index, block := range blocks {
+		results[index].header, results[index].err = c.directory.ParseHeader(c.collection, block.GetHeader())
+	}
+	c.adoptApprovals(results)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, block := range blocks {
 		group.Go(func() error {
-			result := &results[index]
-			if result.header, result.err = c.directory.ParseHeader(c.collection, block.Header); result.err == nil {
+			if result := &results[index]; result.err == nil {
 				result.isFinalized, result.err = c.committee.VerifyBlockCertificate(c.directory, result.header, block.Certificate)
 			}
 			return nil

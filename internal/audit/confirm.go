@@ -15,8 +15,11 @@ import (
 // chain extends the confirmation to all earlier blocks.
 func (c *chain) confirmCurrent(ctx context.Context) error {
 	header := c.current
-	hasRetiredKey := func(seat ledger.ClusterID) bool { return c.directory.FindCompany(seat.Company).GetGeneration() > 0 }
-	if header.Height == 0 || !slices.ContainsFunc(c.collection.Committee, hasRetiredKey) {
+	hasRetiredKey := func(id ledger.CompanyID) bool {
+		company := c.directory.FindCompany(id) // It is nil if it was removed before this company joined.
+		return company != nil && company.GetGeneration() > 0
+	}
+	if header.Height < c.collection.GetFirstHeight() || !slices.ContainsFunc(c.collection.ListMembers(), hasRetiredKey) {
 		return nil
 	}
 	for _, delay := range []time.Duration{0, storeDelay} {

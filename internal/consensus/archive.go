@@ -24,12 +24,14 @@ type Archive struct {
 	lagging []ledger.NodeID
 	backoff timing.Backoff
 	timer   node.Timer
+	prefix  ordinaryPrefix
 }
 
 // NewArchive returns the archive of an epoch whose last block is at endHeight.
 func NewArchive(env node.Env, config Config, storage Storage, endHeight uint64, proof *wire.Blocks) *Archive {
 	a := &Archive{participant: newParticipant(env, config, storage), endHeight: endHeight, proof: proof}
 	a.lagging, a.timer = a.listNeighbors(), env.NewTimer(a.announceEnd)
+	a.prefix.announcementCounts = map[ledger.NodeID]int{}
 	a.backoff = timing.Backoff{Initial: minRelayTimeout, Max: maxGossipBackoff * gossipPeriod}
 	return a
 }
@@ -42,8 +44,11 @@ func (a *Archive) Start() {
 
 func (a *Archive) announceEnd() {
 	a.lagging = slices.DeleteFunc(a.lagging, a.IsFormerMember)
-	if connected := slices.DeleteFunc(slices.Clone(a.lagging), a.env.IsLinkDown); len(connected) > 0 {
+	connected := slices.DeleteFunc(slices.Clone(a.lagging), a.env.IsLinkDown)
+	if len(connected) > 0 {
 		a.sendStatus(&wire.Status{Request: 1}, connected...)
+	}
+	if a.announcePrefix() || len(connected) > 0 {
 		a.timer.Reset(a.backoff.GetNextDelay())
 	}
 }
@@ -66,7 +71,7 @@ func (a *Archive) CanProveEndTo(company ledger.CompanyID) bool {
 
 // HandleLinkUp resumes the announcements to a neighbor.
 func (a *Archive) HandleLinkUp(peer ledger.NodeID) {
-	if slices.Contains(a.lagging, peer) {
+	if delete(a.prefix.announcementCounts, peer); slices.Contains(a.lagging, peer) || slices.Contains(a.peers, peer) && a.isOmitted(peer) {
 		a.Start()
 	}
 }
@@ -79,21 +84,26 @@ func (a *Archive) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	if !slices.Contains(a.committee.Members, from.Cluster().Company) {
 		return fmt.Errorf("%T for an epoch before the sender's company was added", message.Body)
 	}
-	switch body := message.Body.(type) {
-	case *wire.Message_Status:
-		a.handleStatus(from, body.Status)
-	case *wire.Message_BlockRequest:
-		request := body.BlockRequest
-		if request.GetOmitBatches() && a.IsFormerMember(from) {
-			// The log answers no request of that peer for the omitted batches.
-			request = proto.CloneOf(request)
-			request.OmitBatches = false
-		}
+	if a.isOmitted(from) {
+		a.handleOmittedMessage(from, message)
+	} else if status := message.GetStatus(); status != nil {
+		a.handleStatus(from, status)
+	} else if request := a.getWholeRequest(from, message); request != nil {
 		a.Fetcher.ServeQuery(from, message, fetch.SelectPriority(request.GetFirstHeight(), a.endHeight), func(respond fetch.Responder) {
 			a.serveBlocks(from, request, a.endHeight, a.proof.Blocks[1:], respond)
 		})
 	}
 	return nil
+}
+
+// getWholeRequest returns the BlockRequest in message, or nil. A former member gets the batches with their blocks, since the log answers no request of it for them.
+func (a *Archive) getWholeRequest(from ledger.NodeID, message *wire.Message) *wire.BlockRequest {
+	request := message.GetBlockRequest()
+	if request.GetOmitBatches() && a.IsFormerMember(from) {
+		request = proto.CloneOf(request)
+		request.OmitBatches = false
+	}
+	return request
 }
 
 func (a *Archive) handleStatus(from ledger.NodeID, status *wire.Status) {

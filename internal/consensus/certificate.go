@@ -35,6 +35,9 @@ func (c *Committee) VerifyCertificate(directory *ledger.Directory, certificate *
 	if err != nil {
 		return ballot, err
 	}
+	if getTier(ballot.Term) > 0 && c.findMembershipChange(ballot.Term) == nil {
+		return ballot, ErrUnknownTier
+	}
 	if !c.isQuorumIn(ballot.Term, signers) {
 		return ballot, errors.New("the certificate lacks a quorum")
 	}

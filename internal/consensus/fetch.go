@@ -167,7 +167,7 @@ func (r *Replica) handleBlockResponse(source ledger.NodeID, response *wire.Messa
 	f, fetchedHeight := &r.fetching, r.getFetchedHeight()
 	firstHeight := max(fetchedHeight+1, f.nextHeightByPeer[source])
 	lastHeight, err := r.addFetchedBlocks(response.GetBlocks().GetBlocks())
-	if errors.Is(err, errUnknownTier) {
+	if errors.Is(err, ErrUnknownTier) {
 		err = nil
 	}
 	if err != nil || lastHeight < firstHeight && r.getFetchedHeight() <= fetchedHeight {

@@ -17,8 +17,8 @@ import (
 // tierShift is the number of bits of a term below its tier.
 const tierShift = 29
 
-// errUnknownTier is no misbehavior: the sender may have had its update first.
-var errUnknownTier = errors.New("certificate is for a change of membership that this node's configuration lacks")
+// ErrUnknownTier is no misbehavior: the sender may have had its update first.
+var ErrUnknownTier = errors.New("certificate is for a change of membership that this node's configuration lacks")
 
 func getTier(term uint64) uint64 { return GetTermNumber(term) >> tierShift }
 
@@ -62,13 +62,39 @@ func (c *Committee) CanContinueWithout(change *ledger.MembershipChange) bool {
 // ListDependentsToClose returns the collections that must be closed before change closes collection. The approvers of a change
 // that leaves a quorum behind may commit other last blocks than it does, and these dependents could name that quorum's
 // blocks without them. The directory's member counts give a superset of those that matter after a removal.
-func ListDependentsToClose(directory *ledger.Directory, collection *ledger.Collection, change *ledger.MembershipChange) []*ledger.Collection {
+//
+// After additions, collections can depend on each other. cycle then has all of them, including collection, and dependents has none of them.
+func ListDependentsToClose(directory *ledger.Directory, collection *ledger.Collection, change *ledger.MembershipChange) (dependents, cycle []*ledger.Collection) {
 	if memberCount := collection.CountMembers(); !change.Closes || memberCount-len(change.Approvers) < CountQuorumClusters(memberCount) {
-		return nil
+		return nil, nil
 	}
+	reachable := listTransitiveDependents(directory, collection)
+	if slices.Contains(reachable, collection) {
+		cycle = slices.DeleteFunc(reachable, func(other *ledger.Collection) bool {
+			return !slices.Contains(listTransitiveDependents(directory, other), collection)
+		})
+	}
+	return slices.DeleteFunc(listLargeDependents(directory, collection), func(other *ledger.Collection) bool { return slices.Contains(cycle, other) }), cycle
+}
+
+// listLargeDependents returns the collections that may read collection, and whose quorum can omit a member.
+func listLargeDependents(directory *ledger.Directory, collection *ledger.Collection) []*ledger.Collection {
 	return slices.DeleteFunc(slices.Clone(directory.Collections), func(other *ledger.Collection) bool {
-		return !other.HasSuperset(collection.ID) || CountQuorumClusters(other.CountMembers()) == other.CountMembers()
+		return !other.HasSuperset(collection.ID) || CountQuorumClusters(other.CountMembers()) == other.CountMembers() ||
+			!other.IsFoundingSubsetOf(collection) && !other.HasApprovedDependency(collection.ID)
 	})
+}
+
+func listTransitiveDependents(directory *ledger.Directory, collection *ledger.Collection) []*ledger.Collection {
+	found := listLargeDependents(directory, collection)
+	for index := 0; index < len(found); index++ {
+		for _, dependent := range listLargeDependents(directory, found[index]) {
+			if !slices.Contains(found, dependent) {
+				found = append(found, dependent)
+			}
+		}
+	}
+	return found
 }
 
 // isQuorumIn is IsQuorum for any term. Above tier 0 only the approvers count, and all of them together suffice.

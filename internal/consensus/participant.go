@@ -22,6 +22,8 @@ type Config struct {
 	Signer     crypto.Signer
 	// IsFormerMember reports whether the log no longer exchanges messages with a node. Only an Archive uses it.
 	IsFormerMember func(ledger.NodeID) bool
+	// SharesDependent reports whether a company is a member of a collection that has this one as a dependency. Only an Archive uses it.
+	SharesDependent func(ledger.CompanyID) bool
 	// ConfirmChain is set in an epoch whose certificates retired keys could forge. The replica
 	// then commits chain, which extends the committed block, only after a later call of confirm.
 	ConfirmChain func(chain []*Block, confirm func())

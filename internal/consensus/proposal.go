@@ -43,7 +43,7 @@ func (r *Replica) handleProposal(from ledger.NodeID, message *wire.Proposal) err
 		return nil
 	}
 	if getTier(header.Term) > 0 && r.committee.findMembershipChange(header.Term) == nil {
-		return errUnknownTier
+		return ErrUnknownTier
 	}
 	e := r.findEntry(header.Hash[:])
 	if e == nil {

@@ -151,7 +151,7 @@ func (r *Replica) Start() {
 // HandleMessage processes a consensus message, and returns an error if the
 // sender misbehaved.
 func (r *Replica) HandleMessage(from ledger.NodeID, message *wire.Message) error {
-	if err := r.dispatchMessage(from, message); !errors.Is(err, errUnknownTier) {
+	if err := r.dispatchMessage(from, message); !errors.Is(err, ErrUnknownTier) {
 		return err
 	}
 	return nil

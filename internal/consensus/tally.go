@@ -174,7 +174,7 @@ func (r *Replica) verifyCertificate(votes *wire.Votes) (*wire.Votes, error) {
 		return nil, err
 	}
 	if getTier(ballot.Term) > 0 && r.committee.findMembershipChange(ballot.Term) == nil {
-		return nil, errUnknownTier
+		return nil, ErrUnknownTier
 	}
 	if !r.committee.isQuorumIn(ballot.Term, signers) {
 		return nil, errors.New("certificate lacks a quorum")

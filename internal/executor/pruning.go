@@ -118,11 +118,32 @@ func (w *worker) hasPassedBase(header, last *ledger.Header, base *wire.Snapshot)
 		return w.getBase().GetHeight() == base.Height || header.GetLogSeconds() >= base.LogSeconds+header.VersionRetention.GetSeconds()/installDelayDivisor
 	}
 	// Vectors never decrease. A dependent that cannot read the collection only has to be at a later time.
-	position, isDependency := header.GetVector().FindPosition(w.collection.ID)
-	// A dependent cannot read while this collection lacks one of its members, whether that was added there or removed here.
-	isNonMember := func(company ledger.CompanyID) bool { return !last.HasMember(company) }
-	isUnreadable := !isDependency || last.IsClosed() || slices.ContainsFunc(header.ListOrderingMembers(w.cluster.Company), isNonMember)
-	return position >= base.Base.Position || isUnreadable && header.TimestampNs > base.Base.TimestampNs+2*int64(ledger.MaxClockError)
+	position, _ := header.GetVector().FindPosition(w.collection.ID)
+	return position >= base.Base.Position || !w.mayBeReadAfter(header, last) && header.TimestampNs > base.Base.TimestampNs+2*int64(ledger.MaxClockError)
+}
+
+// minOmittingQuorum is the size of the smallest quorum that omits a member.
+const minOmittingQuorum = 3
+
+// mayBeReadAfter reports whether a descendant of a dependent's header can read this collection at a position that is not recent.
+// Only the voters that know of a removal or a closure refuse a read, and only this company's are known not to lag.
+func (w *worker) mayBeReadAfter(header, last *ledger.Header) bool {
+	members, unawareCount := header.ListOrderingMembers(w.cluster.Company), 0
+	if !slices.Contains(header.Dependencies, w.collection.ID) {
+		dependent := w.directory.FindCollection(ledger.CollectionID(header.Collection))
+		willAdopt := dependent.IsFoundingSubsetOf(w.collection) || header.GetRules().AdoptsAfterRemoval && w.collection.IsLargerThan(members)
+		return len(members) > minOmittingQuorum && last.IsSharedBy(members) && willAdopt
+	}
+	for _, company := range members {
+		isOmitted := func(change *ledger.MembershipChange) bool {
+			return w.collection.HasMember(company) && change.Omits(w.collection, company)
+		}
+		if last.HasRemoved(company) || slices.ContainsFunc(w.collection.ListMembershipChanges(), isOmitted) {
+			unawareCount++
+		}
+	}
+	// The omitted members are not told. A later removal from the dependent can make any three of them its quorum.
+	return last.IsSharedBy(members) || unawareCount >= minOmittingQuorum
 }
 
 func (w *worker) getBase() *wire.Snapshot { return w.store.GetBase(uint64(w.collection.ID)) }

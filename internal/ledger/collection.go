@@ -100,7 +100,7 @@ func (c *Collection) ListMembers() (members []CompanyID) {
 	return members
 }
 
-// HasMember reports whether company is in the descriptor or in LaterMembers.
+// HasMember reports whether company is in the descriptor or in LaterMembers. It may have been removed, or not be added yet.
 func (c *Collection) HasMember(company CompanyID) bool {
 	_, isMember := c.FindSeat(company)
 	return isMember || c.FindLaterMember(company) != nil
@@ -128,12 +128,6 @@ func (c *Collection) CheckReadCount(dependencyCount int) error {
 		return fmt.Errorf("reads of %d collections exceed the limit of %d in %q", dependencyCount, limit, c.Name)
 	}
 	return nil
-}
-
-// isStrictSubsetOf reports whether other has all members of c's descriptor and more. No change of members makes that false.
-func (c *Collection) isStrictSubsetOf(other *Collection) bool {
-	return len(c.Committee) < other.CountMembers() &&
-		!slices.ContainsFunc(c.Committee, func(seat ClusterID) bool { return !other.HasMember(seat.Company) })
 }
 
 // verifyDescriptor skips the signature of an unknown company if the collection has later members. One of
@@ -188,21 +182,4 @@ func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor, laterMembers
 		collection.Dependencies = append(collection.Dependencies, CollectionID(id))
 	}
 	return collection, nil
-}
-
-// resolveDependencies sets collection.Supersets, and requires that the descriptor lists only those, in ascending order.
-// A member of the descriptor is a member of all of them, so it knows them all. A later member may not.
-// A superset that was created later is not in the descriptor.
-func (d *Directory) resolveDependencies(collection *Collection) error {
-	for _, other := range d.Collections {
-		if other != collection && collection.isStrictSubsetOf(other) {
-			collection.Supersets = append(collection.Supersets, other.ID)
-		}
-	}
-	for index, id := range collection.Dependencies {
-		if !collection.HasSuperset(id) && len(collection.LaterMembers) == 0 || index > 0 && collection.Dependencies[index-1] >= id {
-			return fmt.Errorf("dependency %d in the descriptor of %q is out of order, or not one of its strict supersets", index, collection.Name)
-		}
-	}
-	return nil
 }

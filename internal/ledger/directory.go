@@ -104,12 +104,17 @@ func NewDirectory(encoded *wire.Directory, suite crypto.Suite) (*Directory, erro
 		collection.IsAbandoned = slices.Contains(encoded.AbandonedCollections, collection.Name)
 		d.Collections = slices.Insert(d.Collections, index, collection)
 	}
+	// The supersets follow from the join blocks and the removals, and the approval of a dependency needs them.
+	dependencyApprovals, otherApprovals := splitDependencyApprovals(encoded.Approvals)
+	if err := cmp.Or(d.addJoinPoints(encoded.JoinPoints), d.addApprovals(otherApprovals)); err != nil {
+		return nil, err
+	}
 	for _, collection := range d.Collections {
-		if err := d.resolveDependencies(collection); err != nil {
+		if err := d.resolveSupersets(collection); err != nil {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(d.addJoinPoints(encoded.JoinPoints), d.addApprovals(encoded.Approvals), d.addDelegations(encoded.Delegations), d.addReleaseKeys(encoded),
+	if err := cmp.Or(d.addApprovals(dependencyApprovals), d.addDelegations(encoded.Delegations), d.addReleaseKeys(encoded),
 		d.addRestarts(encoded.Restarts), d.addLogRetentions(encoded.LogRetentions)); err != nil {
 		return nil, err
 	}

@@ -257,10 +257,10 @@ func (p Parameters) CheckExtends(header, parent *Header) error {
 	return nil
 }
 
-// IsClosedOver reports whether no entry of h's vector is lower than the same entry in that of named.
-func (h *Header) IsClosedOver(named *Header) bool {
+// IsClosedOver reports whether no entry of h's vector is lower than the same entry in that of named, unless isExempt holds for its dependency.
+func (h *Header) IsClosedOver(named *Header, isExempt func(CollectionID) bool) bool {
 	for namedIndex, id := range named.Dependencies {
-		if ownIndex, found := h.FindDependency(id); found && h.DependencyHeights[ownIndex] < named.DependencyHeights[namedIndex] {
+		if ownIndex, found := h.FindDependency(id); found && h.DependencyHeights[ownIndex] < named.DependencyHeights[namedIndex] && !isExempt(id) {
 			return false
 		}
 	}

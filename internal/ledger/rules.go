@@ -43,6 +43,11 @@ type Rules struct {
 	HasVersionRetention bool
 	// RepaysClockErrors: after the timestamp has stepped back, the log time is slower until it has lost as much.
 	RepaysClockErrors bool
+	// CopiesUnsharedEntries: closure copies an entry that names a block which a member of the collection lacks, without checking that
+	// block. It skips an entry that only shares its ID with one of the company's collections.
+	CopiesUnsharedEntries bool
+	// AdoptsAfterRemoval: members approve each dependency that has the remaining members and more, also if it lacks a removed founder.
+	AdoptsAfterRemoval bool
 
 	// Decryption and authentication.
 

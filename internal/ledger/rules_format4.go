@@ -7,6 +7,8 @@ func buildFormat4Rules() Rules {
 
 	// Ordering.
 	rules.RepaysClockErrors = true
+	rules.CopiesUnsharedEntries = true
+	rules.AdoptsAfterRemoval = true
 
 	// Decryption and authentication.
 

@@ -39,11 +39,16 @@ func (o *approvalOffer) listPending() (pending []*ledger.Approval) {
 	}
 	for _, approval := range o.log.collection.Approvals {
 		isAbandoned := approval.KeyEpoch != 0 && lastKeyEpoch-approval.KeyEpoch >= maxOfferedRotations
-		if len(pending) < maxOfferedApprovals && !isAbandoned && o.log.isChangePending(approval.Change) {
+		if len(pending) < maxOfferedApprovals && !isAbandoned && o.log.isChangePending(approval.Change) && o.isOfferable(approval.Change) {
 			pending = append(pending, approval)
 		}
 	}
 	return pending
+}
+
+// isOfferable is false for a dependency that the log could not read. A member that the dependency lacks can never approve it, and must not learn its ID.
+func (o *approvalOffer) isOfferable(change *ledger.Change) bool {
+	return change.AddedDependency == 0 || !o.log.frontiers.IsClosedTo(ledger.CollectionID(change.AddedDependency), o.log.committee.Members)
 }
 
 // buildMessage returns nil if no approval is pending. An orderer that has lost its voting record offers

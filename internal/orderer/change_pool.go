@@ -121,7 +121,8 @@ func (p *changePool) update() {
 	})
 	for _, offered := range p.changes {
 		offered.isReady = offered.IsApplicable(log.history.committed) && len(p.listMissingApprovers(offered)) == 0 &&
-			!log.exceedsEpochRate(offered.Change, log.env.Now()) && !log.awaitsDependentClosure(offered.GetMembership())
+			!log.exceedsEpochRate(offered.Change, log.env.Now()) && !log.awaitsDependentClosure(offered.GetMembership()) &&
+			(offered.AddedDependency == 0 || log.frontiers.CanGrowVector(log.history.committed))
 	}
 	if p.hasReadyChange() {
 		node.StartTimer(p.timer, p.getTimeout())

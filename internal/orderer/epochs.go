@@ -22,7 +22,7 @@ type pastEpoch struct {
 func (l *collectionLog) buildConsensusConfig() consensus.Config {
 	config := consensus.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
-		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension, IsFormerMember: l.isExcludedPeer,
+		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension, IsFormerMember: l.isExcludedPeer, SharesDependent: l.sharesDependent,
 		GetBlockInterval: func() time.Duration {
 			return max(l.schedule.GetInterval(), l.budgetShare.GetToleratedInterval())
 		},
@@ -67,7 +67,7 @@ func (l *collectionLog) loadEndedEpochs() error {
 		}
 		epoch := pastEpoch{committee: l.committee, endHeight: end.Height}
 		if l.hasSeatIn(l.committee) {
-			// An archive answers the former members that isClosureCatchUp admits, so it gets no memberEnv.
+			// An archive answers the former members that isArchiveQuery admits, so it gets no memberEnv.
 			epoch.archive = consensus.NewArchive(l.Orderer.env, l.buildConsensusConfig(), l.store, end.Height, proof)
 		}
 		l.pastEpochs, l.committee = append(l.pastEpochs, epoch), l.committee.BuildNext(l.directory, l.self.Cluster().Company, end)
@@ -120,6 +120,9 @@ func (l *collectionLog) enterNextEpoch() {
 		archive.Start()
 	}
 	l.startRole()
+	for _, dependent := range l.dependents {
+		dependent.offer.restart() // It may be able to adopt this collection now.
+	}
 }
 
 // handleConsensusMessage drops a message of a later epoch. The voters of this one will announce its end.

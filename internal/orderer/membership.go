@@ -12,7 +12,7 @@ import (
 
 // isFormerMember reports whether peer belongs to a company with which this log exchanges no messages, since it was removed or is not added yet.
 //
-// A company that leaves a collection which can continue without it stops listening as soon as it has approved that.
+// A company that leaves a collection which can continue without it stops listening as soon as it has approved that, unless needsBlocksToLeave.
 // An orderer that recovers a lost disk would otherwise follow the others' log past its own company's last block.
 // Such an orderer also assumes that every approved change has committed, since it may already hold later batches.
 func (l *collectionLog) isFormerMember(peer ledger.NodeID) bool {
@@ -21,27 +21,31 @@ func (l *collectionLog) isFormerMember(peer ledger.NodeID) bool {
 		return l.collection.HasMember(company)
 	}
 	return slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool {
-		return change.Omits(l.collection, company) && (l.isRecovering() || change.Closes && l.committee.CanContinueWithout(change))
+		return change.Omits(l.collection, company) && (l.isRecovering() || change.Closes && l.committee.CanContinueWithout(change) && !l.needsBlocksToLeave(change))
 	})
 }
 
-// isClosureCatchUp reports whether peer approved the committed closure, and message asks an archive for the log through it.
-// That approver may have missed the closure's finalization, and has no other source of it.
-func (l *collectionLog) isClosureCatchUp(peer ledger.NodeID, message *wire.Message) bool {
-	company, archive := peer.Cluster().Company, l.findArchive(message.Epoch)
-	isQuery := (message.GetStatus() != nil || message.GetBlockRequest() != nil) && archive != nil && archive.CanProveEndTo(company)
-	if peer.Role() != ledger.RoleOrderer || !isQuery && message.GetFetchControl() == nil {
-		return false
-	}
-	next := l.committee
-	for _, epoch := range slices.Backward(l.pastEpochs) {
-		if slices.Contains(epoch.committee.Members, company) {
-			change := next.Genesis.Change.GetMembership()
-			return change != nil && change.Closes && change.HasApprover(company) && message.Epoch < next.Epoch
-		}
-		next = epoch.committee
-	}
-	return false
+// needsBlocksToLeave holds at a voter that cannot start the closure yet, since a dependent may name blocks that only the other
+// members have. It has sent no report for change, and so is like a voter that gets its update later.
+func (l *collectionLog) needsBlocksToLeave(change *ledger.MembershipChange) bool {
+	return l.voter != nil && l.voter.replica.GetMembershipChange() == nil && l.awaitsDependentClosure(change)
+}
+
+// isArchiveQuery reports whether message asks an archive for an epoch in which the company of peer was a member. A former
+// member has no other source of the blocks that it has missed, and its other collections may name them.
+func (l *collectionLog) isArchiveQuery(peer ledger.NodeID, message *wire.Message) bool {
+	company := peer.Cluster().Company
+	isQuery := (message.GetStatus() != nil || message.GetBlockRequest() != nil) && l.findArchive(message.Epoch) != nil
+	return peer.Role() == ledger.RoleOrderer && slices.ContainsFunc(l.pastEpochs, func(epoch pastEpoch) bool {
+		return slices.Contains(epoch.committee.Members, company) && (isQuery && epoch.committee.Epoch == message.Epoch || message.GetFetchControl() != nil)
+	})
+}
+
+// sharesDependent reports whether company orders a log here that lists this one.
+func (l *collectionLog) sharesDependent(company ledger.CompanyID) bool {
+	return slices.ContainsFunc(l.dependents, func(dependent *collectionLog) bool {
+		return slices.Contains(dependent.committee.Members, company) && slices.Contains(dependent.history.committed.Dependencies, l.collection.ID)
+	})
 }
 
 // isExcludedPeer also holds for a member that the log has added, until an update gives this orderer that member's manifest.
@@ -75,24 +79,31 @@ func (o *Orderer) isExcused(cause error) bool {
 // The approval of a change suffices to end that. The change can commit blocks that only its approvers share, and a
 // follower delivers those before it learns of the change.
 func (l *collectionLog) isReadableBy(members []ledger.CompanyID) bool {
-	committed := l.history.committed
-	if slices.ContainsFunc(members, func(member ledger.CompanyID) bool { return !committed.HasMember(member) }) {
-		return false
-	}
-	return !committed.IsClosed() && !slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool {
+	return l.history.committed.IsSharedBy(members) && !slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool {
 		return slices.ContainsFunc(members, func(member ledger.CompanyID) bool { return change.Omits(l.collection, member) })
 	})
 }
 
-// awaitsDependentClosure accepts a nil change.
+// awaitsDependentClosure accepts a nil change. Collections that read each other cannot close one after the other. They close
+// together, once the company has approved all of their closures and holds every block that they name.
 func (l *collectionLog) awaitsDependentClosure(change *ledger.MembershipChange) bool {
-	return change != nil && slices.ContainsFunc(consensus.ListDependentsToClose(l.directory, l.collection, change), func(dependent *ledger.Collection) bool {
-		return !l.frontiers.IsClosureUsable(dependent.ID)
-	})
+	if change == nil {
+		return false
+	}
+	dependents, cycle := consensus.ListDependentsToClose(l.directory, l.collection, change)
+	return slices.ContainsFunc(dependents, func(dependent *ledger.Collection) bool { return !l.frontiers.IsClosureUsable(dependent.ID) }) ||
+		slices.ContainsFunc(cycle, func(collection *ledger.Collection) bool {
+			log := l.logByID[collection.ID]
+			return !log.hasApprovedClosure() || !l.frontiers.IsUsable(log.history.committed)
+		})
+}
+
+func (l *collectionLog) hasApprovedClosure() bool {
+	return slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool { return change.Closes })
 }
 
 func (l *collectionLog) isClosing() bool {
-	return !l.history.delivered.IsClosed() && slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool { return change.Closes })
+	return !l.history.delivered.IsClosed() && l.hasApprovedClosure()
 }
 
 func (l *collectionLog) listRemovedMembers() (names []string) {
@@ -125,3 +136,5 @@ func (o *Orderer) listFormerPeers() (names []string) {
 	}
 	return names
 }
+
+func (a logAdapter) HasApprovedClosure() bool { return a.log.hasApprovedClosure() }

@@ -35,7 +35,7 @@ var mutations = []mutation{
 	disable("Vector: held, in entries that only a named block has", "internal/orderer/vector/rules.go", "!all.holdsOmittedEntries(header, named)"),
 	{"Vector: closed again when it grows", "internal/orderer/vector/rules.go", "!hasGrown &&", "(!hasGrown || index < len(parent.Dependencies)) &&"},
 	disable("Vector: position ends the named block", "internal/orderer/vector/rules.go", "named.GetLastPosition() != position"),
-	disable("Vector: closed", "internal/orderer/vector/rules.go", "!header.IsClosedOver(named)"),
+	disable("Vector: closed", "internal/orderer/vector/rules.go", "!header.IsClosedOver(named, func(id ledger.CollectionID) bool { return all.isUnrelated(header, named, id) })"),
 	disable("Vector: the leader chooses a closed one", "internal/orderer/vector/frontier.go", "height > all.getUsable(id).Height"),
 	{"Vector: fresh", "internal/orderer/vector/rules.go", "all[id].getRequiredHeight(receivedAt.Add(-FreshnessBound))", "0"},
 	{"Vector: fresh after a restart", "internal/orderer/vector/frontier.go", "min(f.startHeight, f.usable.Height)", "0"},

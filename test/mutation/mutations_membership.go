@@ -13,6 +13,10 @@ func init() {
 		disable("Membership: a removed member writes nothing", "internal/submission/opened.go", "header.HasRemoved(ledger.CompanyID(envelope.Company))"),
 		disable("Membership: a closed collection takes no write", "internal/executor/apply/transaction.go", "r.Block.Header.IsClosed()"),
 		mutation{"Retention: one peer's horizon counts only in a recovery", "internal/orderer/outdated_log.go", "if l.isRecovering() {", "if true {"},
+		mutation{"Membership: no offer of an unreadable dependency", "internal/orderer/approval_offer.go", " && o.isOfferable(approval.Change)", ""},
+		mutation{"Membership: an omitted member gets no later block", "internal/consensus/archive.go", "if a.isOmitted(from) {", "if false {"},
+		mutation{"Membership: a cycle closes together", ordererFile, "!log.hasApprovedClosure() || ", ""},
+		mutation{"Membership: omitted members hold back deletions", "internal/executor/pruning.go", "unawareCount >= minOmittingQuorum", "unawareCount < 0"},
 		disable("Membership: dependents close first", ordererFile, "!l.frontiers.IsClosureUsable(dependent.ID)"),
 	)
 }

@@ -34,6 +34,9 @@ func (d *Directory) planAddition(plan *MembershipPlan, name string) (err error) 
 		}
 	}
 	approvers, added := plan.addition.Approvers, plan.addition.GetCompany()
+	if err := member.CheckRemovalsOfNewcomer(plan.collection, manifest); err != nil {
+		return err
+	}
 	plan.change = &ledger.MembershipChange{Approvers: approvers}
 	plan.NeedsAddedMember = consensus.CountQuorumClusters(len(approvers)+1) > len(approvers)
 	for _, company := range approvers {

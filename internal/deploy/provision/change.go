@@ -41,18 +41,39 @@ func (m *Member) ApproveChange(env Environment, changes ...*wire.Change) (*Membe
 	return m.Join(env, slices.Collect(maps.Values(m.manifests)), agreements)
 }
 
-// ListDependencyChanges returns a change for each strict superset that a collection's descriptor lacks, unless it is approved
-// or lacks a later member of that collection.
+// ListDependencyChanges returns a change for each superset that a collection lacks and can read, unless it is approved.
 func (m *Member) ListDependencyChanges() (changes []*wire.Change) {
 	for _, collection := range m.Directory.Collections {
 		for _, id := range collection.Supersets {
-			isApproved := slices.ContainsFunc(collection.Approvals, func(approval *ledger.Approval) bool { return approval.AddedDependency == uint64(id) })
-			if _, found := collection.FindDependency(id); !found && !isApproved && m.hasLaterMembersOf(m.Directory.FindCollection(id), collection) {
+			if !collection.HasApprovedDependency(id) && m.canAdopt(collection, m.Directory.FindCollection(id)) {
 				changes = append(changes, &wire.Change{Collection: uint64(collection.ID), AddedDependency: uint64(id)})
 			}
 		}
 	}
 	return changes
+}
+
+// canAdopt gives the same result at each remaining member of collection, once all have approved the same changes.
+func (m *Member) canAdopt(collection, superset *ledger.Collection) bool {
+	members, supersetMembers := m.ListRemainingMembers(collection), m.ListRemainingMembers(superset)
+	if slices.ContainsFunc(members, func(company ledger.CompanyID) bool { return !slices.Contains(supersetMembers, company) }) {
+		return false
+	}
+	// A node finds any other superset through the approval of a removal, which must not be withheld.
+	return collection.IsFoundingSubsetOf(superset) || collection.GetApprovedFormat().GetRules().AdoptsAfterRemoval &&
+		len(m.agreements[collection.ID].WithheldKeyEpochs) == 0 && superset.IsLargerThan(members)
+}
+
+// listMembershipApprovals returns the issued approvals of the removals from collections, and of their closures.
+func (m *Member) listMembershipApprovals(collections []*ledger.Collection) (approvals []*wire.ChangeApproval) {
+	for _, collection := range collections {
+		for _, approval := range collection.Approvals {
+			if approval.GetMembership() != nil && !slices.Contains(m.agreements[collection.ID].WithheldKeyEpochs, approval.KeyEpoch) {
+				approvals = append(approvals, approval.Encode())
+			}
+		}
+	}
+	return approvals
 }
 
 // GetApprovedFormat returns the highest format that the company has approved for any collection.
@@ -69,8 +90,8 @@ func (m *Member) ListFormatChanges(format ledger.Format) (changes []*wire.Change
 	return changes
 }
 
-// listFormatApprovals returns the only approvals that filters and executors store. From then on they may write what
-// an earlier program cannot read, and that program refuses their configurations.
+// listFormatApprovals returns the approvals that filters and executors store. From then on they may write what an earlier program
+// cannot read, and that program refuses their configurations. From format 4 they also need the removals and closures, for their supersets and their pruning.
 func (m *Member) listFormatApprovals() (approvals []*wire.ChangeApproval) {
 	for _, collection := range m.Directory.Collections {
 		for _, approval := range collection.Approvals {
@@ -78,6 +99,9 @@ func (m *Member) listFormatApprovals() (approvals []*wire.ChangeApproval) {
 				approvals = append(approvals, approval.Encode())
 			}
 		}
+	}
+	if m.GetApprovedFormat().GetRules().AdoptsAfterRemoval {
+		approvals = append(approvals, m.listMembershipApprovals(m.Directory.Collections)...)
 	}
 	return approvals
 }

@@ -132,7 +132,9 @@ func (m *Member) buildProfile(
 func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.Directory {
 	directory := proto.CloneOf(m.encodeDirectory(collections, false))
 	directory.LastRefusedKey, directory.LogRetentions = nil, nil
-	directory.Delegations, directory.Restarts, directory.JoinPoints = nil, nil, nil
+	directory.Delegations, directory.Restarts = nil, nil
+	// With these and the join points, a client finds the same members and supersets as the nodes.
+	directory.Approvals = m.listMembershipApprovals(collections)
 	for _, company := range directory.Companies {
 		company.CertificateGenerations = slices.DeleteFunc(company.CertificateGenerations, func(entry *wire.CertificateGeneration) bool {
 			return ledger.NodeID(entry.Node).Role() != ledger.RoleOrderer

@@ -75,7 +75,8 @@ func (m *Member) checkDependentsClosed(collection *ledger.Collection, change *le
 	if change == nil {
 		return nil
 	}
-	for _, dependent := range consensus.ListDependentsToClose(m.Directory, collection, change) {
+	dependents, _ := consensus.ListDependentsToClose(m.Directory, collection, change)
+	for _, dependent := range dependents {
 		if last := FindLastMembershipChange(dependent); last == nil || !last.Closes {
 			return fmt.Errorf("%q cannot both leave collection %q and keep %q open, %w",
 				m.Manifest.Name, collection.Name, dependent.Name, ErrOpenDependent)
@@ -87,4 +88,20 @@ func (m *Member) checkDependentsClosed(collection *ledger.Collection, change *le
 // ApproveRemoval is ApproveKeys for the key with which the approvers of removal continue the collection.
 func (m *Member) ApproveRemoval(env Environment, removal *ledger.MembershipChange, secret *wire.CollectionSecret) (*Member, error) {
 	return m.approveKeys(env, removal.EncodeChange, []*wire.CollectionSecret{secret})
+}
+
+// CheckRemovalsOfNewcomer refuses, before format 4, to add a company to collection that was removed from one of its dependencies.
+// The join block could name a block which that company never gets, and collection could then neither be read nor adopt a dependency.
+func (m *Member) CheckRemovalsOfNewcomer(collection *ledger.Collection, manifest *wire.Company) error {
+	company := ledger.CompanyID(manifest.Id)
+	if collection.HasMember(company) || collection.GetApprovedFormat().GetRules().CopiesUnsharedEntries {
+		return nil
+	}
+	for _, id := range collection.Supersets {
+		if dependency := m.Directory.FindCollection(id); collection.HasApprovedDependency(id) && dependency.HasRemoved(company) {
+			return fmt.Errorf("%q was removed from %q, which %q reads; every member must approve format %d before it can be added",
+				manifest.Name, dependency.Name, collection.Name, ledger.Format4)
+		}
+	}
+	return nil
 }

@@ -19,6 +19,10 @@ const sampleRetention = 16 * FreshnessBound
 type Log interface {
 	GetDelivered() *ledger.Header
 	GetCommittee() *consensus.Committee
+	// FindCommittee returns the committee that orders height, or the current one if height is not committed.
+	FindCommittee(height uint64) *consensus.Committee
+	// HasApprovedClosure reports whether this company has approved a closure of this log.
+	HasApprovedClosure() bool
 	// IsReadableBy reports whether a dependent that members order may still read this log.
 	IsReadableBy(members []ledger.CompanyID) bool
 	// GetFirstHeight returns the lowest stored block, or 1 if no block is missing.
@@ -108,10 +112,10 @@ func (all Frontiers) isForeign(header *ledger.Header, id ledger.CollectionID) bo
 	return reader != nil && reader.collection.IsForeignDependency(id)
 }
 
-// IsUsable reports whether header's vector names only usable blocks.
+// IsUsable reports whether header's vector names only usable blocks, and blocks that this company never gets and never reads.
 func (all Frontiers) IsUsable(header *ledger.Header) bool {
 	for index, id := range header.Dependencies {
-		if height := header.DependencyHeights[index]; height > 0 && height > all.getUsable(id).Height && !all.isForeign(header, id) {
+		if height := header.DependencyHeights[index]; height > 0 && height > all.getUsable(id).Height && !all.isUnneeded(header, id, height) {
 			return false
 		}
 	}

@@ -30,3 +30,45 @@ func (t *progressTable) isSharedWith(peer ledger.NodeID) bool {
 func (f *Frontier) findJoinHeight(members []ledger.CompanyID) uint64 {
 	return f.log.GetCommittee().Genesis.FindJoinHeight(members...)
 }
+
+// isUnneeded reports whether header names a block that this company never gets, because a collection read it before the company joined that one.
+func (all Frontiers) isUnneeded(header *ledger.Header, id ledger.CollectionID, height uint64) bool {
+	return all.isForeign(header, id) || all[id] != nil && all[id].log.HasApprovedClosure() && all.isInherited(id, height)
+}
+
+// isInherited is ledger.Directory.IsInheritedEntry.
+func (all Frontiers) isInherited(id ledger.CollectionID, height uint64) bool {
+	for _, frontier := range all { // The result does not depend on the order.
+		if frontier.collection.HasJoinEntry(id, height) {
+			return true
+		}
+	}
+	return false
+}
+
+// isUnshared reports whether this orderer knows that one of members lacks the block at height. It needs only the ends of
+// the epochs, which no retention deletes.
+func (f *Frontier) isUnshared(height uint64, members []ledger.CompanyID) bool {
+	epochStart := f.log.FindCommittee(height + 1).Genesis
+	return !epochStart.IsReadableBy(members) || height <= f.log.GetDelivered().Height && !epochStart.IsSharedBy(members)
+}
+
+// isUnrelated reports whether the entry of id in named has another collection than this company's with that ID, and reader may skip it.
+func (all Frontiers) isUnrelated(reader, named *ledger.Header, id ledger.CollectionID) bool {
+	return reader.GetRules().CopiesUnsharedEntries && all[id] != nil && all.isForeign(named, id)
+}
+
+// CanGrowVector is false if no child of header can adopt a dependency. Before format 4, voters then check every entry
+// again, and refuse one that names a block from after the removal of a member that the collection has gained since.
+func (all Frontiers) CanGrowVector(header *ledger.Header) bool {
+	if header.GetRules().CopiesUnsharedEntries || header.GetLastAddedMember() == nil {
+		return true
+	}
+	for index, id := range header.Dependencies {
+		height := header.DependencyHeights[index]
+		if all[id] != nil && !all.isPruned(header, id, height) && !all[id].log.FindCommittee(height+1).Genesis.IsReadableBy(all.listMembers(header)) {
+			return false
+		}
+	}
+	return true
+}

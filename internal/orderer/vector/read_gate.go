@@ -67,6 +67,10 @@ func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool
 		return ledger.HeightRange{}, new(g.self.Cluster())
 	}
 	own := table.updateOwnAnnouncement(g.env.Now(), false)
+	if !g.canNameUsableBlock(table) {
+		table.addWaitingGate(g)
+		return ledger.HeightRange{}, new(g.self.Cluster())
+	}
 	lowestHeight := max(read.MinHeight, own.requiredHeight, table.findJoinHeight(g.log.GetCommittee().Members))
 	ownRange := memberRange{ledger.HeightRange{Low: lowestHeight, High: own.usableHeight}, g.self.Cluster()}
 	var submitter memberRange
@@ -95,6 +99,16 @@ func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool
 		return ledger.HeightRange{}, new(submitter.limiter)
 	}
 	return ledger.HeightRange{}, new(members[len(members)-1].limiter)
+}
+
+// canNameUsableBlock reports whether a closed vector can name the dependency's last usable block. Before format 4 none can if that
+// dependency has gained a member which lacks a block in its vector. The leader would be replaced again and again for omitting such a read.
+func (g *ReadGate) canNameUsableBlock(table *progressTable) bool {
+	if table.usable.GetLastAddedMember() == nil {
+		return true
+	}
+	reads := ledger.ReadRanges{table.collection.ID: {High: table.usable.Height}}
+	return g.frontiers.CanChooseVector(g.frontiers[g.collection.ID].log.GetDelivered(), nil, reads)
 }
 
 // findMemberRange returns the part of limits in which company's voters accept a read, and its shards can execute it.

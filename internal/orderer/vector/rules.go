@@ -80,8 +80,15 @@ func (b *vectorBuilder) setEntry(index int, height uint64) {
 		return
 	}
 	named := b.frontiers[b.dependencies[index]].log.GetHeader(height)
+	if !named.IsReadableBy(b.frontiers.listMembers(b.parent)) {
+		b.lacksBlock = true
+		return
+	}
 	b.header.DependencyHeights[index], b.header.DependencyPositions[index] = height, named.GetLastPosition()
 	for namedIndex, id := range named.Dependencies {
+		if b.frontiers.isUnrelated(b.parent, named, id) {
+			continue
+		}
 		namedHeight, ownIndex := named.DependencyHeights[namedIndex], slices.Index(b.dependencies, id)
 		if ownIndex >= 0 && namedHeight > b.header.DependencyHeights[ownIndex] && b.frontiers.isPruned(b.parent, id, namedHeight) {
 			b.header.DependencyHeights[ownIndex], b.header.DependencyPositions[ownIndex] = namedHeight, named.DependencyPositions[namedIndex]
@@ -162,7 +169,7 @@ func (all Frontiers) checkChangedEntries(header, parent *ledger.Header) (namedHe
 			return nil, fmt.Errorf("block %d records a position of %s that does not end the named block",
 				header.Height, target.collection.Name)
 		}
-		if !header.IsClosedOver(named) {
+		if !header.IsClosedOver(named, func(id ledger.CollectionID) bool { return all.isUnrelated(header, named, id) }) {
 			return nil, fmt.Errorf("vector of block %d is lower than that of the block of %s that it names",
 				header.Height, target.collection.Name)
 		}
@@ -185,12 +192,19 @@ func (all Frontiers) checkChangedEntries(header, parent *ledger.Header) (namedHe
 	return namedHeaders, deferral
 }
 
-// isPruned reports whether this company may lack the block at height of a dependency of reader for good: it was no member
+// isPruned reports whether a member of reader may lack the block at height of a dependency for good: it was no member
 // then, or the retention may have deleted the block or the base of its vector.
 func (all Frontiers) isPruned(reader *ledger.Header, id ledger.CollectionID, height uint64) bool {
 	target := all[id]
 	if height == 0 || target == nil {
 		return height > 0 && all.isForeign(reader, id)
+	}
+	if reader.GetRules().CopiesUnsharedEntries {
+		// A removed member is not told, but finds that its join block names a block which it does not get.
+		isMissing := height > target.log.GetDelivered().Height && all[ledger.CollectionID(reader.Collection)].collection.HasJoinEntry(id, height)
+		if isMissing || all.isForeign(reader, id) || target.isUnshared(height, all.listMembers(reader)) {
+			return true
+		}
 	}
 	firstHeight, horizon := target.collection.GetFirstHeight(), target.log.GetHorizon()
 	return height+1 < firstHeight || horizon > firstHeight && height < horizon+ledger.MaxBlocksPerCheckpoint
@@ -213,7 +227,7 @@ func (all Frontiers) holdsBlock(id ledger.CollectionID, height uint64) bool {
 // Executors need their blocks, and what those name in turn, to execute named.
 func (all Frontiers) holdsOmittedEntries(header, named *ledger.Header) bool {
 	for index, id := range named.Dependencies {
-		if _, found := header.FindDependency(id); !found && named.DependencyHeights[index] > all.getUsable(id).Height && !all.isForeign(named, id) {
+		if _, found := header.FindDependency(id); !found && named.DependencyHeights[index] > all.getUsable(id).Height && !all.isUnneeded(named, id, named.DependencyHeights[index]) {
 			all.holdsBlock(id, named.DependencyHeights[index])
 			return false
 		}

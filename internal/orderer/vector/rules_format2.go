@@ -16,7 +16,7 @@ import (
 func (all Frontiers) chooseFormat2Vector(header *wire.Header, parent *ledger.Header, change *ledger.Change) {
 	header.DependencyHeights = slices.Clone(parent.DependencyHeights)
 	header.DependencyPositions = slices.Clone(parent.DependencyPositions)
-	builder := &vectorBuilder{frontiers: all, dependencies: parent.Dependencies, header: header}
+	builder := &vectorBuilder{frontiers: all, parent: parent, dependencies: parent.Dependencies, header: header}
 	if change != nil && change.AddedDependency != 0 {
 		builder.dependencies = append(slices.Clip(parent.Dependencies), ledger.CollectionID(change.AddedDependency))
 		header.DependencyHeights, header.DependencyPositions = append(header.DependencyHeights, 0), append(header.DependencyPositions, 0)

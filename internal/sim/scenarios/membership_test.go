@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -343,14 +345,34 @@ func TestRemovedMemberClosesItsOwnLog(t *testing.T) {
 	}
 }
 
+// precedesRemoval reports whether the first epoch of collection has ended, and message shows only blocks before that end, and no voter's state.
+func (s *scenario) precedesRemoval(collection *ledger.Collection, message *wire.Message) bool {
+	committee := s.GetCommittee(collection)
+	if committee.Epoch == 0 || message.Epoch != 0 {
+		return false
+	}
+	end := committee.Genesis
+	isLater := func(votes *wire.Votes) bool { return votes.GetHeight() >= end.Height || votes.GetTerm() >= end.Term }
+	if status := message.GetStatus(); len(status.GetCertificates()) == 1 {
+		last := status.Certificates[0]
+		return !isLater(last) && proto.Equal(status, &wire.Status{
+			Request: status.Request, Term: last.Term, CommittedHeight: last.Height, NotarizedTerm: last.Term, NotarizedHeight: last.Height, Certificates: status.Certificates,
+		})
+	}
+	return message.GetBlocks() != nil && !slices.ContainsFunc(message.GetBlocks().Blocks, func(block *wire.Block) bool {
+		return isLater(block.Certificate) || require.Value(s.Parameters.ParseHeader(collection, block.Header)).Height >= end.Height
+	})
+}
+
 // Every orderer of c pretends to be a voter of both epochs, and asks a's voters for later content.
-func TestRemovedMemberGetsNoAnswer(t *testing.T) {
+func TestRemovedMemberGetsNothingLater(t *testing.T) {
 	runMembershipScenario(t, newTopology(2, "a+b+c", "a+c"), func(s *scenario) {
 		collection, dependent := s.FindCollection("a+b+c"), s.FindCollection("a+c")
 		s.startNodes()
 		s.awaitReceipt(s.submitAdd(1, collection, 0))
 		answerCount := s.countMessages(func(from, to ledger.NodeID, message *wire.Message) bool {
-			return from.Cluster().Company != 3 && to.Cluster().Company == 3 && (message.Collection == uint64(collection.ID) || message.GetAnnouncements() != nil)
+			return from.Cluster().Company != 3 && to.Cluster().Company == 3 && (message.Collection == uint64(collection.ID) || message.GetAnnouncements() != nil) &&
+				!s.precedesRemoval(collection, message)
 		})
 		sendRequests := func() {
 			orderers := s.ListNodes(func(n *sim.Node) bool {

@@ -10,4 +10,4 @@
 
 **Cost.** None. The limit is a validity rule of released formats, and is now documented.
 
-**Test.** `TestReadOfTooManyDependenciesIsRejected` and `TestSubmissionsThatFormNoBatchStopNoOrderer`.
+**Test.** `TestReadOfTooManyDependenciesIsRejected`, `TestReadOfTooManyDependenciesIsNotSent` and `TestSubmissionsThatFormNoBatchStopNoOrderer`.
