@@ -40,8 +40,9 @@ type Header struct {
 	// VersionRetention is that of wire.HeaderExtension. It is read-only, and nil until the members set one.
 	VersionRetention *wire.VersionRetention
 
-	collection   *Collection
-	encodedSeats [][]byte
+	collection       *Collection
+	encodedSeats     [][]byte
+	versionHoldCount uint64
 }
 
 // NewHeader encodes fields, whose FirstPosition, LogBytes, clock and configuration it derives from parent.
@@ -71,7 +72,8 @@ func (p Parameters) buildHeader(parent *Header, fields *wire.Header, delta *wire
 	if extension.VectorDelta = delta; delta != nil {
 		fields.DependencyHeights, fields.DependencyPositions, fields.AddedDependencies = nil, nil, nil
 	}
-	header, err := decodeHeader(parent.collection, wire.AppendEncoded(wire.AppendEncoded(wire.Encode(fields), extension), clock))
+	encoded := wire.AppendEncoded(wire.AppendEncoded(wire.Encode(fields), extension), clock)
+	header, err := decodeHeader(parent.collection, wire.AppendEncoded(encoded, &wire.HoldExtension{VersionHoldCount: parent.versionHoldCount}))
 	if err == nil {
 		err = header.ResolveVector(parent)
 	}
@@ -122,6 +124,9 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 			return nil, err
 		}
 		header.LogTimeDebtNs = clock.LogTimeDebtNs
+	}
+	if err := header.decodeVersionHold(); err != nil {
+		return nil, err
 	}
 	for _, id := range header.AddedDependencies {
 		header.Dependencies = append(header.Dependencies, CollectionID(id))
@@ -234,7 +239,7 @@ func (p Parameters) CheckExtends(header, parent *Header) error {
 		header.LogBytes != parent.LogBytes+p.computeCharge(&header.Header, header.IsTimedCheckpoint):
 		return fmt.Errorf("first position or log size of block %d does not follow from its parent", header.Height)
 	}
-	if err := errors.Join(checkClock(header, parent), checkRestarts(header, parent)); err != nil {
+	if err := errors.Join(checkClock(header, parent), checkRestarts(header, parent), checkVersionHold(header, parent)); err != nil {
 		return err
 	}
 	if err := p.checkVectorDelta(header, parent); err != nil {

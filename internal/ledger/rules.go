@@ -48,6 +48,8 @@ type Rules struct {
 	CopiesUnsharedEntries bool
 	// AdoptsAfterRemoval: members approve each dependency that has the remaining members and more, also if it lacks a removed founder.
 	AdoptsAfterRemoval bool
+	// HasVersionHolds: a block may start or end a hold, during which the earliest position does not move.
+	HasVersionHolds bool
 
 	// Decryption and authentication.
 

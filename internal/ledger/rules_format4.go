@@ -9,6 +9,7 @@ func buildFormat4Rules() Rules {
 	rules.RepaysClockErrors = true
 	rules.CopiesUnsharedEntries = true
 	rules.AdoptsAfterRemoval = true
+	rules.HasVersionHolds = true
 
 	// Decryption and authentication.
 

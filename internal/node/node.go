@@ -95,6 +95,8 @@ type CollectionStatus struct {
 	// FirstHeight is an orderer's lowest block. RetentionBlockers names the clusters and members that keep it from rising.
 	FirstHeight       uint64   `json:"first_height,omitempty"`
 	RetentionBlockers []string `json:"retention_blockers,omitempty"`
+	// HoldBlockers names the members for which an orderer's log keeps all versions, since a member of a dependent has not started it.
+	HoldBlockers []string `json:"hold_blockers,omitempty"`
 	// ErasedPosition is the one through which this node's store holds no block, and so nothing that a purge there has removed.
 	ErasedPosition uint64 `json:"erased_position,omitempty"`
 	// ClockSkewSeconds is how far the collection's timestamps are ahead of an orderer's clock, if that exceeds the limit.

@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"errors"
 	"fmt"
 
 	"pinegate.example/cordon/internal/consensus"
@@ -51,6 +52,8 @@ type collectionLog struct {
 	standby  *standby
 	horizon  *horizonTracker
 	offer    *approvalOffer
+	hold     *versionHold
+	started  startedMembers
 	backfill *rejoin.Backfill
 	// startWait exempts a collection that has never started from readiness.
 	startWait *startWait
@@ -108,7 +111,8 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 	log.firewall, log.standby = newFirewall(log), &standby{log: log}
 	log.catchUp, log.offer, log.recoveryOffer = newCatchUp(log), newApprovalOffer(log), newRecoveryOffer(log)
 	log.followerRecovery, log.horizon = newFollowerRecovery(log), newHorizonTracker(log)
-	if err := log.catchUp.loadCheckpointRecovery(); err != nil {
+	log.hold = newVersionHold(log)
+	if err := errors.Join(log.catchUp.loadCheckpointRecovery(), log.loadStartedMembers()); err != nil {
 		return nil, err
 	}
 	if log.startWait, err = loadStartWait(log); err != nil {
@@ -174,6 +178,7 @@ func (l *collectionLog) start() {
 	l.repair.RequestPage()
 	l.startWait.scheduleCheck()
 	l.horizon.scheduleAdvance()
+	l.hold.scheduleUpdate()
 }
 
 func (l *collectionLog) send(message *wire.Message, to ...ledger.NodeID) {
@@ -182,6 +187,7 @@ func (l *collectionLog) send(message *wire.Message, to ...ledger.NodeID) {
 }
 
 func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.Message) error {
+	l.noteSender(from)
 	// A catch-up must not outrun the disk. These messages are sent again after a timeout.
 	if l.disk.IsCongested() && (message.GetBlocks() != nil || message.GetDelivery() != nil || message.GetBatches() != nil) {
 		return nil
@@ -191,6 +197,9 @@ func (l *collectionLog) handleOrdererMessage(from ledger.NodeID, message *wire.M
 		return l.checkpoints.HandleCheckpoint(from, body.Checkpoint)
 	case *wire.Message_RetentionStatus:
 		l.horizon.handleStatus(from, body.RetentionStatus)
+		return nil
+	case *wire.Message_VersionHold:
+		l.hold.handleRequest(from, body.VersionHold.GetIsRequested())
 		return nil
 	case *wire.Message_IntervalRequest:
 		return nil // A peer of version 0.2.0 sends it.
@@ -251,6 +260,9 @@ func (l *collectionLog) handleLinkUp(peer ledger.NodeID) {
 	l.checkpoints.HandleLinkUp(peer)
 	l.offer.handleLinkUp(peer)
 	l.horizon.handleLinkUp(peer)
+	if _, isVoter := l.committee.FindSeat(peer); isVoter {
+		l.hold.scheduleUpdate()
+	}
 	l.budgetShare.Work.HandleLinkUp(peer)
 	l.catchUp.handleLinkUp(peer)
 	l.catchUp.holders.HandleLinkEvent(peer)
@@ -280,8 +292,9 @@ func (l *collectionLog) handleLinkDown(peer ledger.NodeID) {
 
 // noteCommitted takes the next block, which the store has just recorded as committed.
 func (l *collectionLog) noteCommitted(block *consensus.Block) {
-	wasKeyCommitted := l.isKeyCommitted()
+	wasKeyCommitted, parent := l.isKeyCommitted(), l.history.committed
 	l.history.appendCommitted(block)
+	l.hold.noteCommitted(block.Header, parent)
 	if !wasKeyCommitted && l.isKeyCommitted() {
 		l.isKeyChangeUnsynced = true
 		l.store.Sync(func() { l.isKeyChangeUnsynced = false })

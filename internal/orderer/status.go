@@ -56,6 +56,7 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		AddedMembers:       l.listAddedMembers(),
 		FirstHeight:        l.store.firstHeight,
 		RetentionBlockers:  l.horizon.listBlockers(),
+		HoldBlockers:       l.hold.listBlockers(),
 	}
 	switch {
 	case l.voter != nil:

@@ -48,6 +48,8 @@ const (
 	// keyStarted is empty. It marks a shared collection that had formed a quorum before its first block.
 	keyStarted      = 'u'
 	keyVotingRecord = 'v'
+	// keyStartedMember is empty. It has a version for each member that is known to have the collection.
+	keyStartedMember = 'w'
 )
 
 const (

@@ -117,7 +117,7 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 	if v.replica.GetMembershipChange() != nil {
 		return nil // This orderer has restarted, and awaits the offers again.
 	}
-	isRequired = isRequired || change != nil || v.isIdleCheckpointDue(parent) && !v.log.mempool.HasOrderableBatch()
+	isRequired = isRequired || change != nil || v.log.hold.isToggleDue(parent) || v.isIdleCheckpointDue(parent) && !v.log.mempool.HasOrderableBatch()
 	if !isRequired {
 		if !v.log.mempool.HasOrderableBatch() {
 			return nil
@@ -134,7 +134,12 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 	if content.Sections == nil && !isRequired {
 		return nil
 	}
-	return v.assembleBlock(term, parent, content, change)
+	block := v.assembleBlock(term, parent, content, change)
+	if v.log.hold.isToggleDue(parent) {
+		block.Header = ledger.ToggleVersionHold(block.Header, parent)
+		v.log.hold.noteProposal(block.Header)
+	}
+	return block
 }
 
 // selectContent omits dependency reads from a required block. A refused vector then cannot keep a term from
@@ -198,6 +203,9 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 		return consensus.ErrDeferred
 	}
 	err := v.log.frontiers.CheckVector(header, parent, reads, receivedAt)
+	if err == nil && !v.log.hold.checkProposal(header, parent) {
+		err = consensus.ErrDeferred
+	}
 	v.hasDeferredBlock = errors.Is(err, consensus.ErrDeferred)
 	return cmp.Or(err, contentErr, v.checkWork(header, receivedAt))
 }

@@ -815,6 +815,52 @@ func (x *ClockExtension) GetLogTimeDebtNs() int64 {
 	return 0
 }
 
+// HoldExtension holds a field of a header since format 4. See HeaderExtension.
+type HoldExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of blocks through this one that have started or ended a hold. While it is odd, the earliest position does not move.
+	VersionHoldCount uint64 `protobuf:"varint,41,opt,name=version_hold_count,json=versionHoldCount,proto3" json:"version_hold_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *HoldExtension) Reset() {
+	*x = HoldExtension{}
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldExtension) ProtoMessage() {}
+
+func (x *HoldExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldExtension.ProtoReflect.Descriptor instead.
+func (*HoldExtension) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HoldExtension) GetVersionHoldCount() uint64 {
+	if x != nil {
+		return x.VersionHoldCount
+	}
+	return 0
+}
+
 // Membership is the result of the MembershipChanges and Additions through a block.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -832,7 +878,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +890,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +903,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Membership) GetRemovedMembers() []uint32 {
@@ -901,7 +947,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +959,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +972,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddedMember) GetCompany() uint32 {
@@ -973,7 +1019,7 @@ type VectorDelta struct {
 
 func (x *VectorDelta) Reset() {
 	*x = VectorDelta{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1031,7 @@ func (x *VectorDelta) String() string {
 func (*VectorDelta) ProtoMessage() {}
 
 func (x *VectorDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1044,7 @@ func (x *VectorDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VectorDelta.ProtoReflect.Descriptor instead.
 func (*VectorDelta) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VectorDelta) GetBaseHeight() uint64 {
@@ -1051,7 +1097,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1109,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1122,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restart) GetCollection() uint64 {
@@ -1118,7 +1164,7 @@ type SeatVersion struct {
 
 func (x *SeatVersion) Reset() {
 	*x = SeatVersion{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1176,7 @@ func (x *SeatVersion) String() string {
 func (*SeatVersion) ProtoMessage() {}
 
 func (x *SeatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1189,7 @@ func (x *SeatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatVersion.ProtoReflect.Descriptor instead.
 func (*SeatVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SeatVersion) GetRevision() uint32 {
@@ -1172,7 +1218,7 @@ type SignedChange struct {
 
 func (x *SignedChange) Reset() {
 	*x = SignedChange{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1230,7 @@ func (x *SignedChange) String() string {
 func (*SignedChange) ProtoMessage() {}
 
 func (x *SignedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1243,7 @@ func (x *SignedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedChange.ProtoReflect.Descriptor instead.
 func (*SignedChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SignedChange) GetChange() []byte {
@@ -1228,7 +1274,7 @@ type SectionSummary struct {
 
 func (x *SectionSummary) Reset() {
 	*x = SectionSummary{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1286,7 @@ func (x *SectionSummary) String() string {
 func (*SectionSummary) ProtoMessage() {}
 
 func (x *SectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1299,7 @@ func (x *SectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SectionSummary.ProtoReflect.Descriptor instead.
 func (*SectionSummary) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SectionSummary) GetTransactionCount() uint32 {
@@ -1295,7 +1341,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1353,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1366,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Signature) GetSigner() uint32 {
@@ -1357,7 +1403,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1415,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1428,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Delivery) GetHeader() []byte {
@@ -1441,7 +1487,7 @@ type StreamedBatch struct {
 
 func (x *StreamedBatch) Reset() {
 	*x = StreamedBatch{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1499,7 @@ func (x *StreamedBatch) String() string {
 func (*StreamedBatch) ProtoMessage() {}
 
 func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1512,7 @@ func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedBatch.ProtoReflect.Descriptor instead.
 func (*StreamedBatch) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamedBatch) GetBatch() []byte {
@@ -1521,7 +1567,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1579,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1592,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Statement) GetCollection() uint64 {
@@ -1665,7 +1711,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1723,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1736,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Release) GetStatement() []byte {
@@ -1738,7 +1784,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1796,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1809,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Bundle) GetSubmissions() []*SubmissionReplies {
@@ -1785,7 +1831,7 @@ type SubmissionReplies struct {
 
 func (x *SubmissionReplies) Reset() {
 	*x = SubmissionReplies{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1843,7 @@ func (x *SubmissionReplies) String() string {
 func (*SubmissionReplies) ProtoMessage() {}
 
 func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1856,7 @@ func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReplies.ProtoReflect.Descriptor instead.
 func (*SubmissionReplies) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubmissionReplies) GetSubmissionId() []byte {
@@ -1843,7 +1889,7 @@ type StableCheckpoint struct {
 
 func (x *StableCheckpoint) Reset() {
 	*x = StableCheckpoint{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1901,7 @@ func (x *StableCheckpoint) String() string {
 func (*StableCheckpoint) ProtoMessage() {}
 
 func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1914,7 @@ func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StableCheckpoint.ProtoReflect.Descriptor instead.
 func (*StableCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StableCheckpoint) GetStatement() []byte {
@@ -1914,7 +1960,7 @@ type VersionRetention struct {
 
 func (x *VersionRetention) Reset() {
 	*x = VersionRetention{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1972,7 @@ func (x *VersionRetention) String() string {
 func (*VersionRetention) ProtoMessage() {}
 
 func (x *VersionRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +1985,7 @@ func (x *VersionRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRetention.ProtoReflect.Descriptor instead.
 func (*VersionRetention) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VersionRetention) GetRevision() uint32 {
@@ -2038,7 +2084,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
 	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
 	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\x12*\n" +
-	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10)\"\xd5\x03\n" +
+	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10*\"\xd5\x03\n" +
 	"\x0fHeaderExtension\x127\n" +
 	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\x12)\n" +
 	"\x10timed_checkpoint\x18# \x01(\bR\x0ftimedCheckpoint\x12!\n" +
@@ -2052,7 +2098,9 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\brestarts\x18' \x03(\v2\x12.cordon.v1.RestartR\brestarts\x12H\n" +
 	"\x11version_retention\x18\" \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\"9\n" +
 	"\x0eClockExtension\x12'\n" +
-	"\x10log_time_debt_ns\x18( \x01(\x03R\rlogTimeDebtNs\"\xb0\x01\n" +
+	"\x10log_time_debt_ns\x18( \x01(\x03R\rlogTimeDebtNs\"=\n" +
+	"\rHoldExtension\x12,\n" +
+	"\x12version_hold_count\x18) \x01(\x04R\x10versionHoldCount\"\xb0\x01\n" +
 	"\n" +
 	"Membership\x12'\n" +
 	"\x0fremoved_members\x18\x01 \x03(\rR\x0eremovedMembers\x12\x16\n" +
@@ -2165,7 +2213,7 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
 	(*EnvelopeExtension)(nil), // 1: cordon.v1.EnvelopeExtension
@@ -2175,36 +2223,37 @@ var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Header)(nil),            // 5: cordon.v1.Header
 	(*HeaderExtension)(nil),   // 6: cordon.v1.HeaderExtension
 	(*ClockExtension)(nil),    // 7: cordon.v1.ClockExtension
-	(*Membership)(nil),        // 8: cordon.v1.Membership
-	(*AddedMember)(nil),       // 9: cordon.v1.AddedMember
-	(*VectorDelta)(nil),       // 10: cordon.v1.VectorDelta
-	(*Restart)(nil),           // 11: cordon.v1.Restart
-	(*SeatVersion)(nil),       // 12: cordon.v1.SeatVersion
-	(*SignedChange)(nil),      // 13: cordon.v1.SignedChange
-	(*SectionSummary)(nil),    // 14: cordon.v1.SectionSummary
-	(*Signature)(nil),         // 15: cordon.v1.Signature
-	(*Delivery)(nil),          // 16: cordon.v1.Delivery
-	(*StreamedBatch)(nil),     // 17: cordon.v1.StreamedBatch
-	(*Statement)(nil),         // 18: cordon.v1.Statement
-	(*Release)(nil),           // 19: cordon.v1.Release
-	(*Bundle)(nil),            // 20: cordon.v1.Bundle
-	(*SubmissionReplies)(nil), // 21: cordon.v1.SubmissionReplies
-	(*StableCheckpoint)(nil),  // 22: cordon.v1.StableCheckpoint
-	(*VersionRetention)(nil),  // 23: cordon.v1.VersionRetention
+	(*HoldExtension)(nil),     // 8: cordon.v1.HoldExtension
+	(*Membership)(nil),        // 9: cordon.v1.Membership
+	(*AddedMember)(nil),       // 10: cordon.v1.AddedMember
+	(*VectorDelta)(nil),       // 11: cordon.v1.VectorDelta
+	(*Restart)(nil),           // 12: cordon.v1.Restart
+	(*SeatVersion)(nil),       // 13: cordon.v1.SeatVersion
+	(*SignedChange)(nil),      // 14: cordon.v1.SignedChange
+	(*SectionSummary)(nil),    // 15: cordon.v1.SectionSummary
+	(*Signature)(nil),         // 16: cordon.v1.Signature
+	(*Delivery)(nil),          // 17: cordon.v1.Delivery
+	(*StreamedBatch)(nil),     // 18: cordon.v1.StreamedBatch
+	(*Statement)(nil),         // 19: cordon.v1.Statement
+	(*Release)(nil),           // 20: cordon.v1.Release
+	(*Bundle)(nil),            // 21: cordon.v1.Bundle
+	(*SubmissionReplies)(nil), // 22: cordon.v1.SubmissionReplies
+	(*StableCheckpoint)(nil),  // 23: cordon.v1.StableCheckpoint
+	(*VersionRetention)(nil),  // 24: cordon.v1.VersionRetention
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
-	14, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
-	13, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
-	12, // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
-	8,  // 4: cordon.v1.HeaderExtension.membership:type_name -> cordon.v1.Membership
-	10, // 5: cordon.v1.HeaderExtension.vector_delta:type_name -> cordon.v1.VectorDelta
-	11, // 6: cordon.v1.HeaderExtension.restarts:type_name -> cordon.v1.Restart
-	23, // 7: cordon.v1.HeaderExtension.version_retention:type_name -> cordon.v1.VersionRetention
-	9,  // 8: cordon.v1.Membership.added_members:type_name -> cordon.v1.AddedMember
-	15, // 9: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	21, // 10: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
-	15, // 11: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
+	15, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
+	14, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
+	13, // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
+	9,  // 4: cordon.v1.HeaderExtension.membership:type_name -> cordon.v1.Membership
+	11, // 5: cordon.v1.HeaderExtension.vector_delta:type_name -> cordon.v1.VectorDelta
+	12, // 6: cordon.v1.HeaderExtension.restarts:type_name -> cordon.v1.Restart
+	24, // 7: cordon.v1.HeaderExtension.version_retention:type_name -> cordon.v1.VersionRetention
+	10, // 8: cordon.v1.Membership.added_members:type_name -> cordon.v1.AddedMember
+	16, // 9: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
+	22, // 10: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	16, // 11: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -2223,7 +2272,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,6 +134,7 @@ type Message struct {
 	//	*Message_Ping
 	//	*Message_BlockInterval
 	//	*Message_RetentionStatus
+	//	*Message_VersionHold
 	//	*Message_Attestations
 	//	*Message_Checkpoint
 	//	*Message_AnchorRequest
@@ -490,6 +491,15 @@ func (x *Message) GetRetentionStatus() *RetentionStatus {
 	return nil
 }
 
+func (x *Message) GetVersionHold() *VersionHold {
+	if x != nil {
+		if x, ok := x.Body.(*Message_VersionHold); ok {
+			return x.VersionHold
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetAttestations() *Attestations {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Attestations); ok {
@@ -760,6 +770,11 @@ type Message_RetentionStatus struct {
 	RetentionStatus *RetentionStatus `protobuf:"bytes,140,opt,name=retention_status,json=retentionStatus,proto3,oneof"`
 }
 
+type Message_VersionHold struct {
+	// Since format 4.
+	VersionHold *VersionHold `protobuf:"bytes,141,opt,name=version_hold,json=versionHold,proto3,oneof"`
+}
+
 type Message_Attestations struct {
 	Attestations *Attestations `protobuf:"bytes,9,opt,name=attestations,proto3,oneof"`
 }
@@ -880,6 +895,8 @@ func (*Message_Ping) isMessage_Body() {}
 func (*Message_BlockInterval) isMessage_Body() {}
 
 func (*Message_RetentionStatus) isMessage_Body() {}
+
+func (*Message_VersionHold) isMessage_Body() {}
 
 func (*Message_Attestations) isMessage_Body() {}
 
@@ -1911,6 +1928,51 @@ func (x *RetentionStatus) GetHorizon() uint64 {
 	return 0
 }
 
+// VersionHold tells a collection's voters whether the sender has a dependent that one of its members has not started. Since wire version 4.
+type VersionHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsRequested   bool                   `protobuf:"varint,1,opt,name=is_requested,json=isRequested,proto3" json:"is_requested,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionHold) Reset() {
+	*x = VersionHold{}
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionHold) ProtoMessage() {}
+
+func (x *VersionHold) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionHold.ProtoReflect.Descriptor instead.
+func (*VersionHold) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *VersionHold) GetIsRequested() bool {
+	if x != nil {
+		return x.IsRequested
+	}
+	return false
+}
+
 // BlockInterval asks for fewer blocks in all shared collections of the sender's company, because its cluster is overloaded.
 type BlockInterval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1924,7 +1986,7 @@ type BlockInterval struct {
 
 func (x *BlockInterval) Reset() {
 	*x = BlockInterval{}
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +1998,7 @@ func (x *BlockInterval) String() string {
 func (*BlockInterval) ProtoMessage() {}
 
 func (x *BlockInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2011,7 @@ func (x *BlockInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockInterval.ProtoReflect.Descriptor instead.
 func (*BlockInterval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BlockInterval) GetStep() uint32 {
@@ -1982,7 +2044,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[19]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2056,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[19]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2069,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -2066,7 +2128,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2140,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2153,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -2186,7 +2248,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[21]
+	mi := &file_cordon_v1_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2260,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[21]
+	mi := &file_cordon_v1_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2273,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -2288,7 +2350,7 @@ type BundleReceipts struct {
 
 func (x *BundleReceipts) Reset() {
 	*x = BundleReceipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[22]
+	mi := &file_cordon_v1_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2362,7 @@ func (x *BundleReceipts) String() string {
 func (*BundleReceipts) ProtoMessage() {}
 
 func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[22]
+	mi := &file_cordon_v1_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2375,7 @@ func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleReceipts.ProtoReflect.Descriptor instead.
 func (*BundleReceipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BundleReceipts) GetStatement() []byte {
@@ -2369,7 +2431,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[23]
+	mi := &file_cordon_v1_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2443,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[23]
+	mi := &file_cordon_v1_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2456,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -2415,7 +2477,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xd6\x15\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\x94\x16\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2459,7 +2521,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\favailability\x185 \x01(\v2\x17.cordon.v1.AvailabilityH\x00R\favailability\x12%\n" +
 	"\x04ping\x18* \x01(\v2\x0f.cordon.v1.PingH\x00R\x04ping\x12A\n" +
 	"\x0eblock_interval\x18o \x01(\v2\x18.cordon.v1.BlockIntervalH\x00R\rblockInterval\x12H\n" +
-	"\x10retention_status\x18\x8c\x01 \x01(\v2\x1a.cordon.v1.RetentionStatusH\x00R\x0fretentionStatus\x12=\n" +
+	"\x10retention_status\x18\x8c\x01 \x01(\v2\x1a.cordon.v1.RetentionStatusH\x00R\x0fretentionStatus\x12<\n" +
+	"\fversion_hold\x18\x8d\x01 \x01(\v2\x16.cordon.v1.VersionHoldH\x00R\vversionHold\x12=\n" +
 	"\fattestations\x18\t \x01(\v2\x17.cordon.v1.AttestationsH\x00R\fattestations\x12=\n" +
 	"\n" +
 	"checkpoint\x18\x14 \x01(\v2\x1b.cordon.v1.StableCheckpointH\x00R\n" +
@@ -2553,7 +2616,9 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x0fRetentionStatus\x12'\n" +
 	"\x0freleased_height\x18\x01 \x01(\x04R\x0ereleasedHeight\x12%\n" +
 	"\x0ecompany_height\x18\x02 \x01(\x04R\rcompanyHeight\x12\x18\n" +
-	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"J\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"0\n" +
+	"\vVersionHold\x12!\n" +
+	"\fis_requested\x18\x01 \x01(\bR\visRequested\"J\n" +
 	"\rBlockInterval\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12%\n" +
 	"\x0eis_measurement\x18\x02 \x01(\bR\risMeasurement\"\xb0\x01\n" +
@@ -2627,7 +2692,7 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(RejectionReason)(0),           // 0: cordon.v1.RejectionReason
 	(*Message)(nil),                // 1: cordon.v1.Message
@@ -2648,55 +2713,56 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*IntervalRequest)(nil),        // 16: cordon.v1.IntervalRequest
 	(*BudgetRequest)(nil),          // 17: cordon.v1.BudgetRequest
 	(*RetentionStatus)(nil),        // 18: cordon.v1.RetentionStatus
-	(*BlockInterval)(nil),          // 19: cordon.v1.BlockInterval
-	(*Probe)(nil),                  // 20: cordon.v1.Probe
-	(*Ack)(nil),                    // 21: cordon.v1.Ack
-	(*Receipts)(nil),               // 22: cordon.v1.Receipts
-	(*BundleReceipts)(nil),         // 23: cordon.v1.BundleReceipts
-	(*Rejection)(nil),              // 24: cordon.v1.Rejection
-	(*FetchHeader)(nil),            // 25: cordon.v1.FetchHeader
-	(*CertificateRevocation)(nil),  // 26: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),               // 27: cordon.v1.Proposal
-	(*Votes)(nil),                  // 28: cordon.v1.Votes
-	(*TermStart)(nil),              // 29: cordon.v1.TermStart
-	(*Status)(nil),                 // 30: cordon.v1.Status
-	(*BlockRequest)(nil),           // 31: cordon.v1.BlockRequest
-	(*Blocks)(nil),                 // 32: cordon.v1.Blocks
-	(*BatchRequest)(nil),           // 33: cordon.v1.BatchRequest
-	(*Batches)(nil),                // 34: cordon.v1.Batches
-	(*BatchFetch)(nil),             // 35: cordon.v1.BatchFetch
-	(*Availability)(nil),           // 36: cordon.v1.Availability
-	(*Attestations)(nil),           // 37: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),       // 38: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),          // 39: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                 // 40: cordon.v1.Anchor
-	(*HistoryRequest)(nil),         // 41: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),            // 42: cordon.v1.HistoryPage
-	(*Renewal)(nil),                // 43: cordon.v1.Renewal
-	(*FetchControl)(nil),           // 44: cordon.v1.FetchControl
-	(*Delivery)(nil),               // 45: cordon.v1.Delivery
-	(*Release)(nil),                // 46: cordon.v1.Release
-	(*StreamedBatch)(nil),          // 47: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),        // 48: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),            // 49: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),         // 50: cordon.v1.ChangeApproval
-	(*ReleaseKeyAnnouncement)(nil), // 51: cordon.v1.ReleaseKeyAnnouncement
+	(*VersionHold)(nil),            // 19: cordon.v1.VersionHold
+	(*BlockInterval)(nil),          // 20: cordon.v1.BlockInterval
+	(*Probe)(nil),                  // 21: cordon.v1.Probe
+	(*Ack)(nil),                    // 22: cordon.v1.Ack
+	(*Receipts)(nil),               // 23: cordon.v1.Receipts
+	(*BundleReceipts)(nil),         // 24: cordon.v1.BundleReceipts
+	(*Rejection)(nil),              // 25: cordon.v1.Rejection
+	(*FetchHeader)(nil),            // 26: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil),  // 27: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),               // 28: cordon.v1.Proposal
+	(*Votes)(nil),                  // 29: cordon.v1.Votes
+	(*TermStart)(nil),              // 30: cordon.v1.TermStart
+	(*Status)(nil),                 // 31: cordon.v1.Status
+	(*BlockRequest)(nil),           // 32: cordon.v1.BlockRequest
+	(*Blocks)(nil),                 // 33: cordon.v1.Blocks
+	(*BatchRequest)(nil),           // 34: cordon.v1.BatchRequest
+	(*Batches)(nil),                // 35: cordon.v1.Batches
+	(*BatchFetch)(nil),             // 36: cordon.v1.BatchFetch
+	(*Availability)(nil),           // 37: cordon.v1.Availability
+	(*Attestations)(nil),           // 38: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),       // 39: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),          // 40: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                 // 41: cordon.v1.Anchor
+	(*HistoryRequest)(nil),         // 42: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),            // 43: cordon.v1.HistoryPage
+	(*Renewal)(nil),                // 44: cordon.v1.Renewal
+	(*FetchControl)(nil),           // 45: cordon.v1.FetchControl
+	(*Delivery)(nil),               // 46: cordon.v1.Delivery
+	(*Release)(nil),                // 47: cordon.v1.Release
+	(*StreamedBatch)(nil),          // 48: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),        // 49: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),            // 50: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),         // 51: cordon.v1.ChangeApproval
+	(*ReleaseKeyAnnouncement)(nil), // 52: cordon.v1.ReleaseKeyAnnouncement
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	25, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
-	22, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	24, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	23, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
+	26, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
+	23, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	25, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	24, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
 	2,  // 4: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
 	3,  // 5: cordon.v1.Message.change_notice:type_name -> cordon.v1.ChangeNotice
-	26, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	27, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	28, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	29, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	30, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	31, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	32, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	33, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	27, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	28, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	29, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	30, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	31, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	32, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	33, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	34, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
 	4,  // 14: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
 	16, // 15: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
 	17, // 16: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
@@ -2708,43 +2774,44 @@ var file_cordon_v1_message_proto_depIdxs = []int32{
 	11, // 22: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
 	12, // 23: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
 	13, // 24: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
-	34, // 25: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	35, // 26: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	36, // 27: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	35, // 25: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	36, // 26: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	37, // 27: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
 	5,  // 28: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	19, // 29: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
+	20, // 29: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
 	18, // 30: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
-	37, // 31: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	38, // 32: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	39, // 33: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	40, // 34: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	41, // 35: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	42, // 36: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	43, // 37: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
-	44, // 38: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	45, // 39: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	46, // 40: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	20, // 41: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	21, // 42: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	47, // 43: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	48, // 44: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	9,  // 45: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	49, // 46: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	38, // 47: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	14, // 48: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	45, // 49: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	49, // 50: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	50, // 51: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	38, // 52: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	51, // 53: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
-	38, // 54: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	22, // 55: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
-	0,  // 56: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	19, // 31: cordon.v1.Message.version_hold:type_name -> cordon.v1.VersionHold
+	38, // 32: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	39, // 33: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	40, // 34: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	41, // 35: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	42, // 36: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	43, // 37: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	44, // 38: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
+	45, // 39: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	46, // 40: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	47, // 41: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	21, // 42: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	22, // 43: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	48, // 44: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	49, // 45: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	9,  // 46: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	50, // 47: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	39, // 48: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	14, // 49: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	46, // 50: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	50, // 51: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	51, // 52: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	39, // 53: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	52, // 54: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
+	39, // 55: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	23, // 56: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
+	0,  // 57: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2792,6 +2859,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Ping)(nil),
 		(*Message_BlockInterval)(nil),
 		(*Message_RetentionStatus)(nil),
+		(*Message_VersionHold)(nil),
 		(*Message_Attestations)(nil),
 		(*Message_Checkpoint)(nil),
 		(*Message_AnchorRequest)(nil),
@@ -2813,7 +2881,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

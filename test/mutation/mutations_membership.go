@@ -17,6 +17,8 @@ func init() {
 		mutation{"Membership: an omitted member gets no later block", "internal/consensus/archive.go", "if a.isOmitted(from) {", "if false {"},
 		mutation{"Membership: a cycle closes together", ordererFile, "!log.hasApprovedClosure() || ", ""},
 		mutation{"Membership: omitted members hold back deletions", "internal/executor/pruning.go", "unawareCount >= minOmittingQuorum", "unawareCount < 0"},
+		mutation{"Hold: keeps the earliest position", "internal/executor/apply/horizon.go", " || header.HoldsVersions()", ""},
+		mutation{"Hold: ends only with every cluster", "internal/orderer/version_hold.go", "<= 2*h.log.directory.OrdererFaults", "== 0"},
 		disable("Membership: dependents close first", ordererFile, "!l.frontiers.IsClosureUsable(dependent.ID)"),
 	)
 }

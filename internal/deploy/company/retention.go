@@ -97,7 +97,9 @@ func (r Retention) buildVersionRetention(directory *ledger.Directory, collection
 	last := collection.FindApprovedRetention()
 	next := &wire.VersionRetention{Revision: cmp.Or(r.Revision, last.GetRevision()+1), Seconds: uint64(*r.Versions / time.Second)}
 	for _, name := range r.Purgers {
-		index := slices.IndexFunc(directory.Companies, func(company *ledger.Company) bool { return company.Name == name && collection.HasRemainingMember(company.ID) })
+		index := slices.IndexFunc(directory.Companies, func(company *ledger.Company) bool {
+			return company.Name == name && collection.HasRemainingMember(company.ID)
+		})
 		if index < 0 {
 			return nil, fmt.Errorf("%.80q is not a member of %q", name, collection.Name)
 		}

@@ -152,12 +152,6 @@ func (a Agreement) encodeLaterMembers(directory *wire.Directory) {
 	}
 }
 
-// hasLaterMembersOf reports whether each added member that remains in collection belongs to superset.
-func (m *Member) hasLaterMembersOf(superset, collection *ledger.Collection) bool {
-	return len(collection.LaterMembers) == 0 ||
-		!slices.ContainsFunc(m.ListRemainingMembers(collection), func(company ledger.CompanyID) bool { return !superset.HasMember(company) })
-}
-
 // DecodeLaterMembers sets LaterMembers and JoinPoint to those of collection, which was decoded from directory.
 func (a *Agreement) DecodeLaterMembers(collection *ledger.Collection, directory *wire.Directory) {
 	a.LaterMembers = collection.LaterMembers

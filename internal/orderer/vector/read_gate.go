@@ -11,6 +11,8 @@ import (
 // ReaderLog is the log of the collection that reads.
 type ReaderLog interface {
 	GetCommittee() *consensus.Committee
+	// FindUnprotectedSeat returns the seat of a member that may delete the versions of dependency before it can execute a read.
+	FindUnprotectedSeat(dependency ledger.CollectionID) (seat ledger.ClusterID, found bool)
 	// HandleReadProgress reports that a read which was not executable may have become so.
 	HandleReadProgress()
 }
@@ -65,6 +67,9 @@ func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool
 	table := g.findTable(read.Dependency)
 	if table == nil || g.frontiers.IsClosedTo(read.Dependency, g.log.GetCommittee().Members) {
 		return ledger.HeightRange{}, new(g.self.Cluster())
+	}
+	if seat, found := g.log.FindUnprotectedSeat(read.Dependency); found {
+		return ledger.HeightRange{}, &seat
 	}
 	own := table.updateOwnAnnouncement(g.env.Now(), false)
 	if !g.canNameUsableBlock(table) {

@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A member that has not started a dependent yet must later execute its reads, and its executors do not know that. With
+// Rules.HasVersionHolds, the dependency's log therefore holds its earliest position for all members until then.
+// See docs/internals/membership.md, "Late members".
+
+// HoldsVersions reports whether the block keeps the earliest position from moving.
+func (h *Header) HoldsVersions() bool { return h.versionHoldCount%2 == 1 }
+
+// ToggleVersionHold returns a copy of header, which is a new child of parent, that starts or ends a hold.
+func ToggleVersionHold(header, parent *Header) *Header {
+	encoded := wire.AppendEncoded(slices.Clip(header.Encoded), &wire.HoldExtension{VersionHoldCount: parent.versionHoldCount + 1})
+	toggled, err := decodeHeader(header.collection, encoded)
+	if err == nil {
+		err = toggled.ResolveVector(parent)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("decode a header just encoded: %v", err))
+	}
+	return toggled
+}
+
+func (h *Header) decodeVersionHold() error {
+	var extension wire.HoldExtension
+	if !h.GetRules().HasVersionHolds {
+		return nil
+	}
+	err := extension.UnmarshalVTUnsafe(h.Encoded)
+	h.versionHoldCount = extension.VersionHoldCount
+	return err
+}
+
+func checkVersionHold(header, parent *Header) error {
+	if header.versionHoldCount-parent.versionHoldCount > 1 {
+		return fmt.Errorf("block %d has the hold count %d, and its parent %d", header.Height, header.versionHoldCount, parent.versionHoldCount)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package scenarios
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// retainVersionsOf gives only collection a retention of two seconds.
+func (s *scenario) retainVersionsOf(collection *ledger.Collection) {
+	for _, company := range collection.ListMembers() {
+		o := s.GetOperator(company)
+		o.ApproveChanges(ledger.NewRetentionChange(collection.ID, &wire.VersionRetention{Revision: 1, Seconds: 2}))
+		o.UpdateNodes(func(*sim.Node) bool { return true })
+		s.runUntil("the updates", o.IsIdle)
+	}
+	s.runUntil("the retention", func() bool { return s.getCommittedTip(collection).VersionRetention != nil })
+}
+
+// passRetentions rewrites the record that submitCopy reads, and causes checkpoints for several retentions.
+func (s *scenario) passRetentions(collection *ledger.Collection) {
+	for range 12 {
+		s.commitBlocks(collection, 1)
+		s.passCheckpoints(collection, 1)
+		s.runFor(time.Second)
+	}
+}
+
+// checkLateStart lets a read all in dependent while late lacks dependent, and requires that late executes it after startLate.
+func (s *scenario) checkLateStart(all, dependent *ledger.Collection, late ledger.CompanyID, startLate func()) {
+	s.commitBlocks(all, 1)
+	read := s.submitCopy(1, dependent, all)
+	s.passRetentions(all)
+	hasHolds := s.getCommittedTip(all).GetRules().HasVersionHolds
+	s.requireTrue((read.Receipt != nil) == hasHolds, "the read has the receipt %v before the late member has started", read.Receipt)
+	if blockers := s.getStatus(s.GetCommittee(all).GetCluster(1).Orderer(0), all).HoldBlockers; hasHolds {
+		s.requireTrue(slices.Equal(blockers, s.Topology.Companies[late-1:late]), "the hold waits for %q, expected the late member", blockers)
+	}
+	s.requireApplied(s.submitAdd(1, dependent, 0))
+	startLate()
+	s.requireApplied(read)
+	s.requireNoError(s.GetOperator(late).ReissueProfiles())
+	s.requireApplied(s.submitAdd(late, dependent, 0))
+
+	position, executor := s.getCommittedTip(all).GetLastPosition(), ledger.ClusterID{Company: late}.Executor(0)
+	for count := 0; s.getStatus(executor, all).ErasedPosition < position; count++ {
+		s.requireTrue(count < 40, "position %d is not erased after the hold, and the status is %+v", position, s.getStatus(executor, all))
+		s.passCheckpoints(all, 1)
+		s.requireApplied(s.submitCopy(1, dependent, all))
+		s.passCheckpoints(dependent, 1)
+		s.runFor(time.Second)
+	}
+}
+
+func TestAddedMemberThatJoinsLateExecutesEveryRead(t *testing.T) {
+	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c")
+		all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
+		s.retainVersionsOf(all)
+		joinCollection := require.Value(s.ApproveAddition(orders, 4))
+		s.waitUntilJoinBlock(orders, 4)
+		s.checkLateStart(all, orders, 4, func() { s.requireNoError(joinCollection()) })
+	})
+}
+
+func (s *scenario) waitUntilJoinBlock(collection *ledger.Collection, company ledger.CompanyID) {
+	s.runUntil("the join block", func() bool { return s.getCommittedTip(collection).HasMember(company) })
+}
+
+func TestFounderThatUpdatesLateExecutesEveryRead(t *testing.T) {
+	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+		t.Parallel()
+		topology := sim.NewTopology(1, 1, 0, 0, "a+b+c+d+e", "a+b+c+d")
+		topology.Format = format
+		s := newScenario(t, 0, topology)
+		all, orders, late := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d"), s.GetOperator(4)
+		ordersAgreement := late.Member.GetAgreement(orders.ID)
+		setAgreements := func(agreements ...provision.Agreement) {
+			late.Member = require.Value(late.Member.Join(late.Environment, late.Member.EncodeOrdererDirectory().Companies, agreements))
+			late.UpdateNodes(func(*sim.Node) bool { return true })
+		}
+		setAgreements(late.Member.GetAgreement(all.ID))
+		s.runUntil("the configurations without orders", late.IsIdle)
+		// The transport drops the messages of an unknown collection.
+		s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+			n := s.GetNode(to)
+			return n != nil && n.Directory.FindCollection(ledger.CollectionID(message.Collection)) == nil
+		}
+		s.startNodes()
+		s.retainVersionsOf(all)
+		s.checkLateStart(all, orders, 4, func() { setAgreements(late.Member.GetAgreement(all.ID), ordersAgreement) })
+	})
+}
+
+func TestHoldNeedsMoreThanOneOrderersWord(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 1, 0, 0, "a+b+c+d+e", "a+b+c"))
+	all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
+	faulty := s.ListNodes(func(n *sim.Node) bool { return n.ID == n.ID.Cluster().Orderer(3) })
+	for _, n := range faulty {
+		s.makeFaulty(n.ID)
+	}
+	sendRequests := func(isRequested bool) {
+		for _, n := range faulty {
+			body := &wire.Message_VersionHold{VersionHold: &wire.VersionHold{IsRequested: isRequested}}
+			voters := slices.DeleteFunc(slices.Clone(s.GetCommittee(all).Voters), func(id ledger.NodeID) bool { return id == n.ID })
+			n.Host.GetEnv().Send(&wire.Message{Collection: uint64(all.ID), Body: body}, voters...)
+		}
+		s.runFor(time.Second)
+		s.commitBlocks(all, 2)
+		s.runFor(time.Second)
+		s.requireTrue(s.getCommittedTip(all).HoldsVersions() != isRequested, "the faulty orderers have toggled the hold")
+	}
+	s.startNodes()
+	s.retainVersionsOf(all)
+	sendRequests(true)
+	require.Value(s.ApproveAddition(orders, 4))
+	s.waitUntilJoinBlock(orders, 4)
+	s.commitBlocks(orders, 1)
+	s.runUntil("the hold", func() bool { return s.getCommittedTip(all).HoldsVersions() })
+	sendRequests(false)
+
+	// The hold outlasts the requesters' restarts, and ends with the late member's removal.
+	for _, company := range []ledger.CompanyID{1, 2, 3} {
+		s.stopCompany(company)
+		s.restartNodes()
+		s.runFor(3 * time.Second)
+		sendRequests(false)
+	}
+	s.removeAllBut(orders, 1, 2, 3)
+	s.runUntil("the end of the hold", func() bool { return !s.getCommittedTip(all).HoldsVersions() })
+}
