@@ -100,6 +100,7 @@ func VerifyLogAt(
 	case lastHeight == 0 && log.isUndecided():
 		err = fmt.Errorf("block %d may have receipts, and is not committed; repeat the audit once the orderers are ready", log.notarized.Height)
 	default:
+		log.compareCurrent(ctx)
 		err = log.confirmCurrent(ctx)
 	}
 	result := Result{name, passed.Height, passed.GetLastPosition(), fmt.Sprintf("%x", passed.Hash[:]), passed.KeyEpoch, map[string]uint64{}, a.findings, log.firstHeight}

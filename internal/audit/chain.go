@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,7 +63,7 @@ func (c *chain) advance(ctx context.Context) bool {
 		if errors.Is(err, consensus.ErrUnknownTier) || err != nil && !c.collection.KnowsMembers(c.getLastVerified()) {
 			c.outdatedErr = fmt.Errorf("%s has a block of %s that follows a change of members which the operator's files lack; issue them again with \"cordon operator issue\"",
 				c.directory.FormatNodeName(c.orderers[0]), c.collection.Name)
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, errLongerGap) {
 			c.addFinding(c.orderers[0], c.collection, err)
 		}
 		if !hasMore {
@@ -126,7 +125,7 @@ func (c *chain) readPage(ctx context.Context, orderer ledger.NodeID) (hasMore bo
 		if block.err == nil {
 			checkLink := c.directory.CheckExtends
 			if index == 0 && len(c.verified) == 0 && block.header.Height > parent.Height+1 {
-				checkLink = c.checkPrunedGap
+				checkLink = func(header, parent *ledger.Header) error { return c.checkPrunedGap(ctx, header, parent) }
 			}
 			block.err = errors.Join(checkLink(block.header, parent), c.directory.VerifyChange(c.company, block.header), block.header.CheckSeats(c.committee.ListSeats()))
 		}
@@ -138,16 +137,6 @@ func (c *chain) readPage(ctx context.Context, orderer ledger.NodeID) (hasMore bo
 		}
 	}
 	return len(blocks) == pageBlockCount, nil
-}
-
-// checkPrunedGap accepts that the blocks between parent and header are missing, if the retention can have deleted them.
-// A certificate of the current epoch puts header on the log, once it or a descendant is finalized.
-func (c *chain) checkPrunedGap(header, parent *ledger.Header) error {
-	retention := time.Duration(c.collection.LogRetention.GetShortestSeconds()) * time.Second
-	if retention == 0 || !header.HasVector() || -header.GetClockOffset(time.Now().Add(c.clockOffset)) < retention-ledger.MaxClockError {
-		return fmt.Errorf("blocks %d to %d are missing, and no retention in this configuration explains that", parent.Height+1, header.Height-1)
-	}
-	return nil
 }
 
 type checkedBlock struct {

@@ -10,6 +10,18 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
+// compareCurrent names each orderer of the seat that does not answer, or has another block at the current height.
+func (c *chain) compareCurrent(ctx context.Context) {
+	if c.current.Height < c.firstHeight {
+		return
+	}
+	for _, orderer := range c.directory.ListOrderers(c.currentSeat) {
+		if header := c.fetchFirstHeader(ctx, orderer, c.current.Height); header != nil && header.Height == c.current.Height && header.Hash != c.current.Hash {
+			c.addFinding(orderer, c.collection, fmt.Errorf("it has another block %d than the committed one", header.Height))
+		}
+	}
+}
+
 // confirmCurrent requires that f+1 orderers hold the current block, if a member has retired a key.
 // Stolen retired keys can certify a fork of their generation, but cannot make an honest orderer store it. The hash
 // chain extends the confirmation to all earlier blocks.
