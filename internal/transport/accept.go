@@ -105,7 +105,7 @@ func (n *Network) admitSession(s *session) {
 	}
 	l := n.links[s.peer]
 	switch {
-	case s.getCertificateTime().Before(l.certificateTime):
+	case IsEarlierCertificate(s.getCertificate(), l.certificate):
 		refuseSession(s, verdictCertificateReplaced)
 	case s.greeting.isOlderThan(l.peerGreeting):
 		refuseSession(s, verdictSuperseded)

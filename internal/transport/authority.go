@@ -42,6 +42,8 @@ type Authority struct {
 	Certificate []byte
 	// Lifetime is the validity of the node and operator certificates that it issues. Zero means DefaultCertificateLifetime.
 	Lifetime time.Duration
+	// Revision orders the certificates that it issues to a node.
+	Revision uint64
 
 	parsed *x509.Certificate
 	key    ed25519.PrivateKey
@@ -107,6 +109,10 @@ func (a *Authority) IssueNode(
 		}
 	}
 	template.DNSNames, template.ExtKeyUsage = []string{SharedServerName, FormatServerName(node)}, append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	var err error
+	if template.SerialNumber, err = generateSerialNumber(random, a.Revision); err != nil {
+		return nil, err
+	}
 	return a.issueIdentity(random, template, now)
 }
 

@@ -79,7 +79,7 @@ func (n *Network) startDial(l *link) {
 
 func (n *Network) finishDial(l *link, s *session, err error) {
 	n.cancelDial(l)
-	if err == nil && s.getCertificateTime().Before(l.certificateTime) {
+	if err == nil && IsEarlierCertificate(s.getCertificate(), l.certificate) {
 		s.socket.closeDescriptor()
 		err = errCertificateReplaced
 	}

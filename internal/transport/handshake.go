@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -63,10 +64,8 @@ type session struct {
 	greeting greeting
 }
 
-// getCertificateTime orders the peer's certificates. Once a node has connected with one, its
-// earlier ones are refused, so that a replaced machine cannot displace its successor.
-func (s *session) getCertificateTime() time.Time {
-	return s.tls.ConnectionState().PeerCertificates[0].NotBefore
+func (s *session) getCertificate() *x509.Certificate {
+	return s.tls.ConnectionState().PeerCertificates[0]
 }
 
 // dialSession connects to peer and returns once peer has accepted the connection. source may be nil.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"slices"
 	"time"
 
@@ -26,8 +27,8 @@ type link struct {
 	peerGreeting greeting
 	wireVersion  wire.ProtocolVersion
 
-	// certificateTime is the start of the validity of the newest certificate that the peer has shown.
-	certificateTime time.Time
+	// certificate is the latest one that the peer has shown, or nil.
+	certificate *x509.Certificate
 
 	// dial is the attempt that is scheduled or running, if any.
 	dial        *dialAttempt
@@ -90,7 +91,7 @@ func (n *Network) attachSession(l *link, s *session, preamble []byte) {
 	c := &connection{link: l, socket: s.socket, tls: s.tls, establishedAt: time.Now()}
 	c.splitter = n.newSplitter(l.peer)
 	l.connection, l.peerGreeting, l.queue.regular.remainder = c, s.greeting, preamble
-	l.certificateTime, l.wireVersion = s.getCertificateTime(), s.getWireVersion()
+	l.certificate, l.wireVersion = s.getCertificate(), s.getWireVersion()
 	n.connections[c.socket.descriptor] = c
 	err := n.poller.Add(c.socket.descriptor)
 	if err == nil && n.isBetweenCompanies(l) {

@@ -10,6 +10,9 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// ErrLaterGeneration means that a signature is valid, but that the directory does not know its certificate yet.
+var ErrLaterGeneration = errors.New("is of an unfinished replacement, or later than this directory")
+
 // SignAsNode signs a file's content with the TLS key of identity. message must be a result of ledger.FrameMessage,
 // which differs in its first byte from everything that a TLS 1.3 handshake signs.
 func SignAsNode(identity *wire.TlsIdentity, message []byte) ([]byte, error) {
@@ -33,15 +36,17 @@ func VerifyNodeSignature(directory *ledger.Directory, node ledger.NodeID, encode
 	if err != nil {
 		return fmt.Errorf("parse TLS authority of %s: %w", company.Name, err)
 	}
-	switch {
+	switch generation := ledger.FindCertificateGeneration(company.CertificateGenerations, node); {
 	case certificate.CheckSignatureFrom(authority) != nil:
 		return fmt.Errorf("its certificate is not issued by the TLS authority of %s", company.Name)
 	case getCertificateIdentity(certificate) != formatIdentity(node):
 		return fmt.Errorf("its certificate is not that of %s", name)
-	case getCertificateGeneration(certificate) != ledger.FindCertificateGeneration(company.CertificateGenerations, node):
-		return fmt.Errorf("its certificate of %s is retired, or of an unfinished replacement", name)
+	case getCertificateGeneration(certificate) < generation:
+		return fmt.Errorf("its certificate of %s is retired", name)
 	case certificate.CheckSignature(x509.PureEd25519, message, signature) != nil:
 		return fmt.Errorf("it was altered after %s signed it", name)
+	case getCertificateGeneration(certificate) > generation:
+		return fmt.Errorf("its certificate of %s %w", name, ErrLaterGeneration)
 	}
 	return nil
 }

@@ -243,8 +243,8 @@ var mutations = []mutation{
 	// Membership.
 	disable("Transport: sends only to members", "internal/transport/send.go", "!isPermitted(collection, peer)"),
 	{"Transport: receives only from members", "internal/transport/receive.go", "case isPermitted(collection, peer):", "case collection != nil:"},
-	{"Transport: acceptor refuses a replaced certificate", "internal/transport/accept.go", "s.getCertificateTime().Before(l.certificateTime)", "false"},
-	disable("Transport: dialer refuses a replaced certificate", "internal/transport/dial.go", "s.getCertificateTime().Before(l.certificateTime)"),
+	{"Transport: acceptor refuses a replaced certificate", "internal/transport/accept.go", "IsEarlierCertificate(s.getCertificate(), l.certificate)", "false"},
+	disable("Transport: dialer refuses a replaced certificate", "internal/transport/dial.go", "IsEarlierCertificate(s.getCertificate(), l.certificate)"),
 	disable("Transport: operator listener checks the identity", "internal/transport/operator.go", "getCertificateIdentity(certificate) != operatorIdentity"),
 	{"Restore discards votes", "internal/orderer/initial_state.go", "batch.DeleteRange([]byte{keyVotingRecord}, kv.GetPrefixEnd([]byte{keyVotingRecord}))", ""},
 	{"Restore discards the checkpoint", "internal/orderer/initial_state.go", "batch.DeleteRange([]byte{keyCheckpoint}, kv.GetPrefixEnd([]byte{keyCheckpoint}))", ""},

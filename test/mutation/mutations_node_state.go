@@ -5,7 +5,7 @@ func init() {
 	mutations = append(mutations, []mutation{
 		disable("Node state: the authority's certificate", signature, "certificate.CheckSignatureFrom(authority) != nil"),
 		disable("Node state: the node's certificate", signature, "getCertificateIdentity(certificate) != formatIdentity(node)"),
-		disable("Node state: a current certificate", signature, "getCertificateGeneration(certificate) != ledger.FindCertificateGeneration(company.CertificateGenerations, node)"),
+		disable("Node state: a current certificate", signature, "getCertificateGeneration(certificate) < generation"),
 		disable("Node state: the signature", signature, "certificate.CheckSignature(x509.PureEd25519, message, signature) != nil"),
 		disable("Node state: ends with a replacement", "internal/deploy/company/node_states.go", "stored.CertificateGeneration != d.getCertificateGeneration(node)"),
 		{"Node state: confirms a public key", "internal/deploy/nodestate/state.go", "bytes.Equal(key.PublicKey, publicKey)", "bytes.Equal(nil, nil)"},

@@ -268,7 +268,7 @@ func (d *Directory) loadState() error {
 	}) {
 		return fmt.Errorf("%s is damaged: its keys do not match its parameters", path)
 	}
-	tlsAuthority.Lifetime = s.CertificateLifetime
+	tlsAuthority.Lifetime, tlsAuthority.Revision = s.CertificateLifetime, s.Revision
 	d.company = &provision.Company{
 		Parameters: parameters, Manifest: s.Manifest.Company, TLSAuthority: tlsAuthority, AuthoritySeed: s.AuthoritySeed, Clusters: s.Clusters,
 		RefusedKeyCount: s.RefusedKeyCount, ReleaseKeys: s.ReleaseKeys,

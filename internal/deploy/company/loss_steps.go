@@ -2,6 +2,7 @@ package company
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/transport"
 )
 
 // recordLaterRevisions saves the revisions in files that this directory has not issued, and returns the error of checkCurrent.
@@ -20,7 +22,8 @@ func (d *Directory) recordLaterRevisions(files []string) error {
 	later := map[uint32]uint64{}
 	maps.Copy(later, d.state.LaterRevisions)
 	for _, path := range files {
-		if state, err := nodestate.Load(path, member.Directory); err == nil && state.Node.Cluster().Company == member.GetID() &&
+		state, err := nodestate.Load(path, member.Directory)
+		if (err == nil || errors.Is(err, transport.ErrLaterGeneration)) && state.Node.Cluster().Company == member.GetID() &&
 			state.Revision > d.state.Revision+d.state.RevisionGap {
 			later[uint32(state.Node)] = state.Revision
 		}

@@ -45,12 +45,12 @@ func (d *Directory) ImportRecords(ctx context.Context, collection string, source
 		if recordCount == 0 {
 			return errors.New("the files have no records; a collection that starts empty needs no import")
 		}
+		if state != nil && state.acceptsGenesisRoots(roots) {
+			return nil // A partner may have signed the offer.
+		}
 		if isSigned {
-			if !state.acceptsGenesisRoots(roots) {
-				return fmt.Errorf("collection %q is already signed with the digest %s, but these records have %s; import them into a new collection",
-					collection, formatDigest(state.Offer.GenesisRoots), formatDigest(roots))
-			}
-			return nil
+			return fmt.Errorf("collection %q is already signed with the digest %s, but these records have %s; import them into a new collection",
+				collection, formatDigest(state.Offer.GenesisRoots), formatDigest(roots))
 		}
 		// An offer must not outlive the records that it describes.
 		delete(d.state.Collections, collection)

@@ -144,6 +144,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 
 func (d *Directory) advanceRevision() {
 	d.state.Revision, d.state.RevisionGap, d.state.LaterRevisions = d.state.Revision+d.state.RevisionGap+1, 0, nil
+	d.company.TLSAuthority.Revision = d.state.Revision
 	d.recordIssuedRetentions(d.state.Revision)
 }
 

@@ -2,6 +2,7 @@ package nodestate
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -64,6 +65,7 @@ func isStateFile(path string) bool {
 }
 
 // Load returns the state at path, which must be signed with a current certificate of its node in directory.
+// With transport.ErrLaterGeneration, it returns the state too.
 func Load(path string, directory *ledger.Directory) (State, error) {
 	content, err := boundedfile.Read(path, maxFileBytes)
 	if err != nil {
@@ -71,7 +73,7 @@ func Load(path string, directory *ledger.Directory) (State, error) {
 	}
 	state, err := decodeState(content, directory)
 	if err != nil {
-		return State{}, fmt.Errorf("%s: %w", path, err)
+		return state, fmt.Errorf("%s: %w", path, err)
 	}
 	return state, nil
 }
@@ -89,7 +91,9 @@ func decodeState(content []byte, directory *ledger.Directory) (State, error) {
 	if !isDecoded || signed.FormatVersion != formatVersion {
 		return State{}, errors.New("it is not a complete node state from \"cordon node apply\" or \"cordon node state\"")
 	}
-	if err := transport.VerifyNodeSignature(directory, signed.State.Node, signed.Certificate, frameState(signed.State), signed.Signature); err != nil {
+	if err := transport.VerifyNodeSignature(directory, signed.State.Node, signed.Certificate, frameState(signed.State), signed.Signature); errors.Is(err, transport.ErrLaterGeneration) {
+		return signed.State, cmp.Or(signed.State.checkFields(), err)
+	} else if err != nil {
 		return State{}, err
 	}
 	return signed.State, signed.State.checkFields()

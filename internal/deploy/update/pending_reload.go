@@ -59,7 +59,11 @@ func loadPendingReload(updateDirectory string) (pending pendingReload, err error
 
 // awaitOutcome waits until the node works again, and then deletes the file of saveFile.
 func (p pendingReload) awaitOutcome(ctx context.Context, configPath, socketPath, updateDirectory string) (Outcome, error) {
-	outcome, before := OutcomeLoaded, *p.Before
+	firstHeights, err := listFirstHeights(configPath)
+	if err != nil {
+		return "", err
+	}
+	outcome, before := OutcomeLoaded, *omitUnstartedCollections(*p.Before, firstHeights)
 	if isExpiredOrderer(p.Before, p.Node.Role()) {
 		outcome = OutcomeNeedsPeers
 	} else if p.NeedsExecutors {

@@ -8,7 +8,10 @@ import (
 	"syscall"
 	"time"
 
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -65,12 +68,35 @@ func newReloadTracker(before *host.Status, role ledger.Role) *reloadTracker {
 	}
 	for _, collection := range before.Collections {
 		t.lackedPartners[collection.Name] = collection.LacksPartners
-		// One that has never started may be waiting for other companies already.
-		if collection.Height > 0 || collection.WaitingFor == "" {
-			t.heights[collection.Name] = collection.Height
-		}
+		t.heights[collection.Name] = collection.Height
 	}
 	return t
+}
+
+// omitUnstartedCollections returns status without the waiting collections that are below their entry of firstHeights.
+// Those may need the updates of other nodes or companies first.
+func omitUnstartedCollections(status host.Status, firstHeights map[string]uint64) *host.Status {
+	status.Collections = slices.DeleteFunc(slices.Clone(status.Collections), func(collection node.CollectionStatus) bool {
+		return collection.Height < firstHeights[collection.Name] && collection.WaitingFor != ""
+	})
+	return &status
+}
+
+// listFirstHeights returns, by collection, the first block that the node at configPath receives.
+func listFirstHeights(configPath string) (map[string]uint64, error) {
+	nodeConfig, err := config.ReadNodeConfig(configPath)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := ledger.NewDirectory(nodeConfig.Directory, crypto.NewSuite())
+	if err != nil {
+		return nil, err
+	}
+	heights := map[string]uint64{}
+	for _, collection := range directory.Collections {
+		heights[collection.Name] = collection.GetFirstHeight()
+	}
+	return heights, nil
 }
 
 // isExpiredOrderer reports whether status is of an orderer whose certificate has expired. Those of its peers expire

@@ -81,5 +81,9 @@ func reloadIfRunning(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	return awaitReload(ctx, paths.AdminSocket, paths.Revision, before, newReloadTracker(before, ledger.RoleExecutor))
+	firstHeights, err := listFirstHeights(configPath)
+	if err != nil {
+		return err
+	}
+	return awaitReload(ctx, paths.AdminSocket, paths.Revision, before, newReloadTracker(omitUnstartedCollections(*before, firstHeights), ledger.RoleExecutor))
 }
