@@ -38,6 +38,8 @@ type messageBatchKey struct {
 type attestedRecord struct {
 	record      *wire.MessageRecord
 	attestation *wire.MessageAttestation
+	// needsClosureCheck means that the executors may have attested the record although a minority has closed their copy.
+	needsClosureCheck bool
 }
 
 func (c *Client) readMessageRecord(ctx context.Context, target *collectionState, key []byte) (attestedRecord, error) {
@@ -73,9 +75,6 @@ func (c *Client) scanMessageRecord(ctx context.Context, target *collectionState,
 // Executors of format 3 attest the records of such a copy, so the check must follow the attestation and precede its use.
 // It submits a delivery without an attestation: such a copy refuses that as closed, and any other as invalid.
 func (c *Client) checkClosure(ctx context.Context, end installedEnd) error {
-	if len(end.target.Committee) == 1 {
-		return nil
-	}
 	key := messageBatchKey{target: end.target, address: string(end.GetAddress())}
 	_, err := c.messages.closureChecks.do(ctx, key, struct{}{}, func(ctx context.Context, requests []struct{}) ([]struct{}, error) {
 		var results [1]deliveryResult
@@ -102,6 +101,7 @@ func getRefusalReason(err error) Reason {
 
 // readMessagePage returns the records of the first keys. The work of a page or the leaves of a block may end before the others.
 func (c *Client) readMessagePage(ctx context.Context, target *collectionState, shard uint32, keys [][]byte) (records []attestedRecord, err error) {
+	needsClosureCheck := len(target.Committee) > 1 && !target.getFormat().GetRules().AttestsOnlyCommonState
 	answer, err := c.queryMessageRecords(ctx, target, shard, keys...)
 	if err != nil {
 		return nil, err
@@ -111,7 +111,7 @@ func (c *Client) readMessagePage(ctx context.Context, target *collectionState, s
 		return nil, errUnexpectedResult
 	}
 	for index, row := range rows {
-		found := attestedRecord{record: &wire.MessageRecord{}}
+		found := attestedRecord{record: &wire.MessageRecord{}, needsClosureCheck: needsClosureCheck}
 		if found.record.UnmarshalVTUnsafe(row.Data) != nil {
 			return nil, errUnexpectedResult
 		}
@@ -128,7 +128,11 @@ func (c *Client) readMessagePage(ctx context.Context, target *collectionState, s
 
 func (c *Client) queryMessageRecords(ctx context.Context, target *collectionState, shard uint32, keys ...[]byte) (query.Answer, error) {
 	run := &queryRun{owner: c, target: target, source: target, readsMessages: true}
-	return run.fetchShardAnswer(ctx, &wire.Query{Shard: shard, Kind: &wire.Query_Get{Get: &wire.GetQuery{Keys: keys}}})
+	answer, err := run.fetchShardAnswer(ctx, &wire.Query{Shard: shard, Kind: &wire.Query_Get{Get: &wire.GetQuery{Keys: keys}}})
+	if failure, found := errors.AsType[*QueryError](err); found && failure.Reason == ReasonCollectionClosed {
+		err = ErrMinorityClosure
+	}
+	return answer, err
 }
 
 func (c *Client) buildAttestation(shard uint32, receipts *wire.Receipts, path []byte) *wire.MessageAttestation {

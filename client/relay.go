@@ -127,7 +127,7 @@ func (r *relay) followReleaseKeys(ctx context.Context, target *collectionState) 
 			err = r.owner.announceReleaseKeys(interval, end, announced)
 		}
 		// A copy that refuses deliveries needs no keys.
-		if err != nil && ctx.Err() == nil && getRefusalReason(err) != ReasonCollectionClosed {
+		if err != nil && ctx.Err() == nil && getRefusalReason(err) != ReasonCollectionClosed && !errors.Is(err, ErrMinorityClosure) {
 			r.reportError(target, fmt.Errorf("announce the release keys in %q: %w", target.Name, err))
 		}
 		<-interval.Done()

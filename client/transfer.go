@@ -110,13 +110,15 @@ func (t *transfer) carryAttestations(ctx context.Context) error {
 
 func (t *transfer) deliverToDestination(ctx context.Context, source, destination installedEnd, sent attestedRecord) error {
 	c := t.owner
-	if err := c.checkClosure(ctx, source); err != nil {
-		return err
+	if sent.needsClosureCheck {
+		if err := c.checkClosure(ctx, source); err != nil {
+			return err
+		}
 	}
 	delivery := &wire.MessageDelivery{Address: destination.GetAddress(), Nonce: sent.record.Nonce, Data: sent.record.Data, Attestation: sent.attestation}
 	_, err := c.submitDelivery(ctx, destination, delivery, nil)
-	if err != nil && getRefusalReason(err) == "" && ctx.Err() == nil {
-		// The handler may declare a collection that is no longer readable. An open destination refuses this second form.
+	if err != nil && getRefusalReason(err) != ReasonCollectionClosed && ctx.Err() == nil {
+		// The handler may declare a dependency or a channel that is no longer usable. An open destination refuses this second form.
 		_, secondErr := c.submitDelivery(ctx, destination, delivery, &wire.DeliveryOptions{OmitsHandlerKeys: true})
 		if secondErr == nil || getRefusalReason(secondErr) == ReasonCollectionClosed {
 			err = secondErr
@@ -134,8 +136,10 @@ func (t *transfer) deliverToDestination(ctx context.Context, source, destination
 // deliverToSource returns the source's record of the message after the delivery of its verdict.
 func (t *transfer) deliverToSource(ctx context.Context, source, destination installedEnd, sent *wire.MessageRecord, received attestedRecord) (*wire.MessageRecord, error) {
 	c, verdict := t.owner, received.record.Verdict
-	if err := c.checkClosure(ctx, destination); err != nil {
-		return nil, err
+	if received.needsClosureCheck {
+		if err := c.checkClosure(ctx, destination); err != nil {
+			return nil, err
+		}
 	}
 	record, err := c.submitDelivery(ctx, source, &wire.MessageDelivery{
 		Address: source.GetAddress(), Nonce: sent.Nonce, Data: sent.Data, Name: t.Name, Verdict: verdict, Attestation: received.attestation,

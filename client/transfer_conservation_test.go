@@ -31,13 +31,13 @@ func TestLotsAreConservedAcrossClosuresAndRemovals(t *testing.T) {
 			t.Run(fmt.Sprint("source ", changes[sourceName], " destination ", changes[destinationName]), func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(uint64(pair), uint64(format)))
-				runSupplyChain(t, format, random.Uint64(), func(s *supplyChain) { s.checkConservation(random, changes) })
+				runSupplyChain(t, format, random.Uint64(), func(s *supplyChain) { s.checkConservation(random, format, changes) })
 			})
 		}
 	})
 }
 
-func (s *supplyChain) checkConservation(random *rand.Rand, changes map[string]endChange) {
+func (s *supplyChain) checkConservation(random *rand.Rand, format ledger.Format, changes map[string]endChange) {
 	s.rejectLots()
 	var lots []string
 	shipLots := func() {
@@ -90,6 +90,7 @@ func (s *supplyChain) checkConservation(random *rand.Rand, changes map[string]en
 	if source == endClosesWithSigner {
 		reader = signerID
 	}
+	canSettle := !isBroken && (!source.isClosure() || format.GetRules().SettlesAfterClosure)
 	for _, lot := range lots {
 		isValid := false
 		statuses := s.getLotStatus(reader, sourceName, lot) + " " + s.getLotStatus(hospitalID, destinationName, lot)
@@ -97,9 +98,9 @@ func (s *supplyChain) checkConservation(random *rand.Rand, changes map[string]en
 		case "gone here", "here absent":
 			isValid = true
 		case "in_transit here":
-			isValid = isBroken || source.isClosure()
+			isValid = !canSettle
 		case "in_transit absent":
-			isValid = source.isClosure()
+			isValid = !canSettle && source.isClosure()
 		}
 		if !isValid {
 			s.t.Errorf("lot %s is %q in the source and the destination", lot, statuses)

@@ -1,14 +1,20 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
 )
 
 func (s *supplyChain) requireDelivery(shipment *Receipt, expected MessageStatus, expectedErr error) {
@@ -127,4 +133,75 @@ func TestOnlyTheEventOfSendIsAMessage(t *testing.T) {
 			t.Errorf("IsSentMessage is %t for %s", actual, data)
 		}
 	}
+}
+
+func TestClosedSourceRefunds(t *testing.T) {
+	runInTransferFormats(t, func(t *testing.T, format ledger.Format) {
+		runSupplyChain(t, format, 1, func(s *supplyChain) {
+			s.rejectLots()
+			accepted, rejected := s.shipLot("good"), s.shipLot("bad")
+			s.closeCollection(sourceName, s.members[sourceName]...)
+			s.requireDelivery(accepted, MessageAccepted, nil)
+			if format == ledger.Format3 {
+				s.requireDelivery(rejected, MessagePending, ErrRefundNeedsUpgrade)
+				// The signer upgrades its own copy without any other member.
+				s.runLocked(s.world.GetOperator(signerID).ApproveFormat)
+				s.waitForNodes([]ledger.CompanyID{signerID}, func(n *sim.Node) bool { return n.GetStatus().Ready })
+			}
+			s.runRelay(10 * time.Second)
+			s.requireLot(signerID, "good", "gone here")
+			s.requireLot(signerID, "bad", "here absent")
+		})
+	})
+}
+
+// The executors enforce the rule, so it also binds a modified client and one of v0.3.0.
+func TestMinorityCopyAttestsNothingFromFormat4(t *testing.T) {
+	runInTransferFormats(t, func(t *testing.T, format ledger.Format) {
+		runSupplyChain(t, format, 0, func(s *supplyChain) {
+			sent := s.shipLot("lot").Events[0].parseSentMessage()
+			s.removeSigner(sourceName)
+			s.closeCollection(sourceName, signerID)
+			c := s.companyClients[signerID]
+			found, err := c.readMessageRecord(s.newContext(time.Minute), require.Value(c.findTarget(sourceName)), channel.FormatOutboxKey(sent.Address, sent.Name))
+			if isAttested := found.attestation != nil; isAttested != (format == ledger.Format3) || !isAttested && !errors.Is(err, ErrMinorityClosure) {
+				t.Errorf("the record is attested: %t, with the error %v", isAttested, err)
+			}
+		})
+	})
+}
+
+func TestFirstBlockOfTermAttestsNothing(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	runSupplyChain(t, ledger.Format4, 0, func(s *supplyChain) {
+		sent, c := s.shipLot("lot").Events[0].parseSentMessage(), s.companyClients[signerID]
+		collection, target := s.world.FindCollection(sourceName), require.Value(c.findTarget(sourceName))
+		isFirstInTerm := false
+		// Each round drops the leader's proposals, so that the next leader's first block may have the query.
+		for round := 0; round < 8 && !isFirstInTerm; round++ {
+			s.runLocked(func() {
+				var leader *simnet.Host
+				s.world.Network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+					if message.Collection != uint64(collection.ID) || message.GetProposal() == nil {
+						return true
+					}
+					leader = cmp.Or(leader, from)
+					return from != leader
+				}
+			})
+			answer := require.Value(c.queryMessageRecords(s.newContext(time.Minute), target, 0, channel.FormatOutboxKey(sent.Address, sent.Name)))
+			s.runLocked(func() {
+				headers := s.world.ListHeaders(collection)
+				height := slices.IndexFunc(headers, func(header *ledger.Header) bool { return header.GetLastPosition() >= answer.LogPosition })
+				isFirstInTerm = headers[height].Term != headers[height-1].Term
+			})
+			if isAttested := len(answer.Page.MessagePaths) > 0; isAttested == isFirstInTerm {
+				t.Fatalf("the record is attested: %t, in the first block of a term: %t", isAttested, isFirstInTerm)
+			}
+		}
+		if !isFirstInTerm {
+			t.Error("no query was in the first block of a term")
+		}
+	})
 }

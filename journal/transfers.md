@@ -81,6 +81,11 @@ Members can close separately, so the rejection needs `Membership.closed_for_all`
 and every finalized block is in the closers' log. An omitted member's copy can differ only in a block that was in flight. If that member is a signer, the verdicts differ and nothing is refunded.
 Otherwise its read-only copy shows a lot that was refunded, as it may show any write in flight.
 
+**A closed source** runs `on_verdict` from format 4 on. Each member continues its own copy, which no other signer can reach, so the owner's attestation suffices there.
+Refusing a closure while messages are open was rejected: any member can send one until the closure's block, and would have a veto.
+
+**A copy that a minority has closed** [attests nothing](bugs/stale-copies/removed-signer-doubles-refunded-goods.md).
+
 **A removed signer.** The other end cannot learn of a removal from the remaining signers: a dishonest one could then declare the honest one removed, and invent messages alone.
 The removed signer gains nothing, since every message still needs all signers. A sole signer's word was always enough.
 

@@ -30,6 +30,9 @@ func newMembershipCommand(
 			for _, dependency := range dependencies {
 				err = errors.Join(err, clientcli.ListDependentContracts(command.Context(), command.OutOrStdout(), clientOptions, dependency, readers))
 			}
+			if options.AddedMember == "" {
+				err = errors.Join(err, clientcli.ReportOpenMessageCount(command.Context(), command.OutOrStdout(), clientOptions, options.Collection))
+			}
 		}
 		return formatMembershipPlan(plan, *options), err
 	})

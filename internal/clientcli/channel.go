@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/clientjson"
@@ -64,6 +65,24 @@ func ListOpenMessages(ctx context.Context, stdout io.Writer, options Options, co
 		}
 	}
 	return nil
+}
+
+// ReportOpenMessageCount prints how many open messages collection has, unless it has none or the profile cannot read them.
+// A stalled collection answers no query, so it waits for only a few seconds.
+func ReportOpenMessageCount(ctx context.Context, stdout io.Writer, options Options, collection string) error {
+	options.Timeout = 5 * time.Second
+	return options.runWithClient(ctx, func(ctx context.Context, ledger *client.Client) (err error) {
+		messageCount := 0
+		for _, listErr := range ledger.ListOpenMessages(ctx, collection) {
+			if listErr == nil {
+				messageCount++
+			}
+		}
+		if messageCount > 0 {
+			_, err = fmt.Fprintf(stdout, "Open messages of %s: %d. Let a relay settle them first; \"cordon channel pending\" lists them.\n", collection, messageCount)
+		}
+		return err
+	})
 }
 
 // RunRelay delivers messages until ctx ends. Its log has their IDs, and neither their names nor a contract's text.

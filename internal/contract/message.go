@@ -170,12 +170,12 @@ func (e *execution) checkChannelsAreUsable(call *wire.Call) *wire.Result {
 		return nil
 	}
 	installed, declaredKeys := e.Registry.installed[call.Contract], call.Keys
-	if installed.position < e.Restarts.GetPosition() {
-		return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, "a restore may have undone transfers of this collection; compare both ends of its channels, "+
-			"and then approve a new version of contract "+call.Contract)
-	}
 	if call.Function == DeliveryFunction {
 		declaredKeys = call.Keys[:max(len(call.Keys)-deliveryKeyCount, 0)]
+	}
+	if installed.position < e.Restarts.GetPosition() && !e.canRepeatDelivery(installed.program, declaredKeys) {
+		return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, "a restore may have undone transfers of this collection; compare both ends of its channels, "+
+			"and then approve a new version of contract "+call.Contract)
 	}
 	if len(e.RemovedMembers) == 0 {
 		return nil
@@ -187,6 +187,14 @@ func (e *execution) checkChannelsAreUsable(call *wire.Call) *wire.Result {
 		}
 	}
 	return nil
+}
+
+// canRepeatDelivery reports whether a delivery whose handler declares handlerKeys has the same effect as one that a restart
+// has undone. A shared collection restarts only after its closure, so it has lost only rejections and applied verdicts.
+// A message that the handler sends again would have another ID.
+func (e *execution) canRepeatDelivery(program *script.Program, handlerKeys [][]byte) bool {
+	return e.Rules.SettlesAfterClosure && e.RejectsMessages && len(e.Registry.collection.Committee) > 1 &&
+		!slices.ContainsFunc(program.Channels, func(end *channel.End) bool { return end.HasOutboxKey(handlerKeys) })
 }
 
 func listNonmemberSigners(end *channel.End, members []*wire.NamedMember) []string {
@@ -256,13 +264,15 @@ func (e *execution) receiveMessage(d *delivery, signerBit uint64, reference uint
 
 func (e *execution) settleMessage(d *delivery, signerBit uint64, reference uint16, record *wire.MessageRecord, runHandler handlerFunc) *wire.Result {
 	signers := channel.SelectVerdictSigners(record, d.Verdict)
-	if !bytes.Equal(record.Id, d.messageID) || *signers&signerBit != 0 {
+	// Only its owner delivers to a closed copy, and no other member relies on that, so the owner's attestation is enough.
+	isOwnCopy := e.RejectsMessages && e.Rules.SettlesAfterClosure
+	if !bytes.Equal(record.Id, d.messageID) || *signers&signerBit != 0 && !isOwnCopy {
 		return nil
 	}
-	if e.RejectsMessages {
+	if e.RejectsMessages && !isOwnCopy {
 		return buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, "")
 	}
-	if *signers |= signerBit; len(d.end.ListMissingSigners(*signers)) > 0 {
+	if *signers |= signerBit; len(d.end.ListMissingSigners(*signers)) > 0 && !isOwnCopy {
 		e.writeMessageRecord(reference, record)
 		return nil
 	}

@@ -375,7 +375,7 @@ func TestClosedCollectionRejectsOnlyUndecidedMessages(t *testing.T) {
 		source, destination := newChannelEnds(t)
 		message := source.sendAmount(5)
 		destination.deliver(message, undecided, []uint32{1, 2}[:signerCount]...)
-		source.env.RejectsMessages, destination.env.RejectsMessages = true, true
+		source.env.RejectsMessages, destination.env.RejectsMessages, source.env.Rules = true, true, ledger.Format3.GetRules()
 		destination.deliver(message, undecided, 1, 2)
 		destination.requireVerdict(message, expected)
 		destination.requireBalance(map[wire.MessageVerdict]string{accepted: "5"}[expected])

@@ -174,6 +174,9 @@ func (h *Header) ListMembers() []CompanyID {
 // IsClosed reports whether this block or an ancestor has closed the collection.
 func (h *Header) IsClosed() bool { return h.Membership.GetClosed() }
 
+// IsClosedByMinority reports whether this copy is closed, while the other members may have continued the log.
+func (h *Header) IsClosedByMinority() bool { return h.IsClosed() && !h.Membership.GetClosedForAll() }
+
 // HasRemoved reports whether this block or an ancestor has removed company.
 func (h *Header) HasRemoved(company CompanyID) bool {
 	return slices.Contains(h.Membership.GetRemovedMembers(), uint32(company))

@@ -122,6 +122,10 @@ type Rules struct {
 	CountsContractsPerCompany bool
 	// HasMessages: contracts can send messages to other collections, and bundles attest them.
 	HasMessages bool
+	// AttestsOnlyCommonState: a copy attests no message record that the other members' log may lack or have superseded.
+	AttestsOnlyCommonState bool
+	// SettlesAfterClosure: a collection that is closed for all members applies verdicts, and a restore does not stop its deliveries.
+	SettlesAfterClosure bool
 	// HasReverseScans: a scan can ask for descending keys.
 	HasReverseScans bool
 	// ReportsLogTime: the result of an inspection includes the log time.

@@ -19,6 +19,8 @@ func buildFormat4Rules() Rules {
 	// Budgets.
 
 	// Contracts.
+	rules.AttestsOnlyCommonState = true
+	rules.SettlesAfterClosure = true
 
 	// Block records and replies.
 

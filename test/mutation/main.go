@@ -31,7 +31,7 @@ var dependentPackages = map[string][]string{
 	"internal/executor/exchange":  {"internal/executor", "internal/sim/scenarios"},
 	"internal/executor/plan":      {"internal/executor", "internal/sim/scenarios"},
 	"internal/executor/prepare":   {"internal/executor", "internal/sim/scenarios"},
-	"internal/executor/release":   {"internal/executor", "test/users", "internal/sim/scenarios"},
+	"internal/executor/release":   {"internal/executor", "client", "test/users", "internal/sim/scenarios"},
 	"internal/executor/statesync": {"internal/executor"},
 	"internal/storage/files":      {"internal/storage/batchlog"},
 	"internal/orderer":            {"internal/sim/scenarios", "internal/sim"},

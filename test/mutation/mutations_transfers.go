@@ -18,6 +18,9 @@ func init() {
 		disable("Transfer: no message record in format 2", "internal/submission/opened.go", "!header.GetRules().HasMessages"),
 		disable("Transfer: a restart stops messages", "internal/contract/message.go", "installed.position < e.Restarts.GetPosition()"),
 		disable("Transfer: a removed signer closes its channels", "internal/contract/message.go", "end.HasOutboxKey(declaredKeys)"),
-		{"Transfer: a client uses no attestation of a minority's copy", "client/message_requests.go", "len(end.target.Committee) == 1", "true"},
+		{"Transfer: a client uses no attestation of a minority's copy", "client/message_requests.go", "len(target.Committee) > 1", "false"},
+		disable("Transfer: a minority's copy attests nothing", "internal/executor/release/attest.go", "header.IsClosedByMinority()"),
+		{"Transfer: a term's first block attests nothing", "internal/executor/release/attest.go", " && parent.Term == header.Term", " && parent != nil"},
+		{"Transfer: a restored closed source sends nothing", message, "return end.HasOutboxKey(handlerKeys)", "return false"},
 	}...)
 }

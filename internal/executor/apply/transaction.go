@@ -6,6 +6,7 @@ import (
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -89,7 +90,7 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	}
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
 	case effect.Result != nil:
-	case r.Block.Header.IsClosed() && !t.Body.IsReadOnly() && (!r.environment.RejectsMessages || !t.Body.HasOnlyDeliveries()):
+	case r.Block.Header.IsClosed() && !t.Body.IsReadOnly() && !r.isDeliveryAfterClosure(t):
 		effect.Result = buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED)
 	case t.Body.HasPurge && !r.canPurge(t):
 		effect.Result = buildRefusal(wire.Reason_REASON_PURGE_NOT_APPROVED)
@@ -132,6 +133,13 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		}
 	}
 	return Answer{t, effect.Result, t.Position}, nil
+}
+
+// isDeliveryAfterClosure reports whether t may execute in a closed collection although it writes.
+// A closed copy applies a verdict on one signer's attestation, which must therefore be its owner's.
+func (r *Run) isDeliveryAfterClosure(t *plan.Transaction) bool {
+	isOwn := ledger.CompanyID(t.Opened.Submission.Envelope.Company) == r.state.cluster.Company
+	return r.environment.RejectsMessages && t.Body.HasOnlyDeliveries() && (isOwn || !r.environment.Rules.SettlesAfterClosure)
 }
 
 // collectArguments sets r.arguments to the values of t's keys, and returns the size of the loaded data that t needs.

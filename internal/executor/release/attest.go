@@ -13,13 +13,24 @@ import (
 
 // attestMessages adds QueryPage.message_paths to the answered gets of message records, and returns
 // Statement.message_root, or nil if they have nothing to attest.
-func (b *Builder) attestMessages(header *ledger.Header, queries []*apply.Answer) []byte {
+func (b *Builder) attestMessages(header *ledger.Header, queries []*apply.Answer) (root []byte, _ error) {
 	queries = slices.DeleteFunc(slices.Clone(queries), func(a *apply.Answer) bool {
 		body := a.Transaction.Body
 		return !body.UsesMessages || body.Query.GetGet() == nil || a.Result.Verdict != wire.Verdict_VERDICT_APPLIED
 	})
 	if len(queries) == 0 {
-		return nil
+		return nil, nil
+	}
+	if header.GetRules().AttestsOnlyCommonState {
+		if header.IsClosedByMinority() {
+			for _, a := range queries {
+				a.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: wire.Reason_REASON_COLLECTION_CLOSED}
+			}
+			return nil, nil
+		}
+		if isCommon, err := b.hasCommonParent(header); !isCommon {
+			return nil, err // A client asks again for a missing path.
+		}
 	}
 	var distinctLeaves []ledger.Hash
 	isListed, leavesByQuery := map[ledger.Hash]bool{}, map[*apply.Answer][]ledger.Hash{}
@@ -39,7 +50,7 @@ func (b *Builder) attestMessages(header *ledger.Header, queries []*apply.Answer)
 		}
 	}
 	if len(distinctLeaves) == 0 {
-		return nil
+		return nil, nil
 	}
 	seed := ledger.ComputeHash("message-tree", binary.BigEndian.AppendUint32(header.Hash[:], uint32(b.Cluster.Shard)))
 	tree := channel.NewTree(distinctLeaves, b.Keys.ComputeSaltMAC(header.KeyEpoch, seed))
@@ -53,5 +64,19 @@ func (b *Builder) attestMessages(header *ledger.Header, queries []*apply.Answer)
 			a.Result.Values[0].Data = wire.AppendEncoded(a.Result.Values[0].Data, paths)
 		}
 	}
-	return new(tree.GetRoot())[:]
+	return new(tree.GetRoot())[:], nil
+}
+
+// hasCommonParent reports whether every member's log has the parent of header, whose state the block's queries read.
+// A closure can commit a notarized block that the other members drop. A quorum has seen its parent notarized, so they
+// keep the parent, unless a term between the two blocks has notarized another one.
+func (b *Builder) hasCommonParent(header *ledger.Header) (bool, error) {
+	if header.HasOneSeat() {
+		return true, nil
+	}
+	if header.Height == b.Collection.GetFirstHeight() {
+		return false, nil
+	}
+	parent, err := (&stampResolver{builder: b, collection: b.Collection}).loadHeader(header.Height - 1)
+	return err == nil && parent.Term == header.Term, err
 }

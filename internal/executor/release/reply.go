@@ -117,10 +117,13 @@ func (b *Bundle) Sign(answers []apply.Answer, sequence uint64) (*wire.Message, e
 	queries, statement := listOpenQueries(answers), b.builder.newStatement(b.block.Header, sequence)
 	if len(queries) > 0 {
 		b.budget = new(apply.NewReplyBudget(b.block))
-		if err := b.builder.answerQueries(b.block.Header, queries); err != nil {
+		err := b.builder.answerQueries(b.block.Header, queries)
+		if err == nil {
+			statement.MessageRoot, err = b.builder.attestMessages(b.block.Header, queries)
+		}
+		if err != nil {
 			return nil, err
 		}
-		statement.MessageRoot = b.builder.attestMessages(b.block.Header, queries)
 	}
 	if err := b.SealReplies(answers); err != nil {
 		return nil, err
