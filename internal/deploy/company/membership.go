@@ -269,6 +269,7 @@ func (d *Directory) approveMembershipKey(plan MembershipPlan, secret *wire.Colle
 	if err == nil {
 		d.releaseConfirmedKeys()
 		d.state.Collections[plan.collection.Name].Agreement = member.GetAgreement(plan.collection.ID)
+		d.withholdEarlierAdditions(plan)
 		d.dropUnconfirmedKeys(plan.collection.Name)
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -52,5 +53,25 @@ func (d *Directory) adoptRetentions(source *wire.NodeConfig, files []configFile)
 	if isChanged {
 		d.warnings = append(d.warnings, fmt.Sprintf("an update after revision %d has a shorter log retention, which the orderers "+
 			`never agreed on; to keep it, repeat "cordon collection retain --log"`, source.Revision))
+	}
+}
+
+// adoptReleaseKeys gives source each cluster's latest release key among files, with its share keys. One node suffices,
+// because the company's authority has certified both. One orderer also suffices to make the cluster use them.
+func (d *Directory) adoptReleaseKeys(source *wire.NodeConfig, files []configFile) {
+	for _, file := range files {
+		directory, err := ledger.NewDirectory(file.Directory, d.env.Suite)
+		if err != nil {
+			continue
+		}
+		for _, certificate := range file.Directory.ReleaseKeys {
+			cluster := ledger.ClusterID{Company: d.company.GetID(), Shard: int(certificate.Shard)}
+			key, err := directory.GetReleaseVerifier(cluster)
+			keys := ledger.FindEncodedClusterKeys(source.Directory, cluster)
+			if err == nil && keys != nil && key.Generation > keys.ShareGeneration && len(key.ShareKeys) > 0 && bytes.Equal(key.Certificate, wire.Encode(certificate)) {
+				keys.ShareGeneration, keys.ShareKeys = key.Generation, key.ShareKeys
+				source.Directory.ReleaseKeys = ledger.ReplaceReleaseKey(source.Directory.ReleaseKeys, certificate)
+			}
+		}
 	}
 }

@@ -46,6 +46,7 @@ func (d *Directory) selectRecoverySource(files []configFile) (*wire.NodeConfig, 
 	}
 	d.adoptExecutorManifest(source, selectRole(files, ledger.RoleExecutor))
 	d.adoptRefusedKey(source, files)
+	d.adoptReleaseKeys(source, files)
 	directory := source.Directory
 	for _, file := range files {
 		for _, point := range file.Directory.JoinPoints {

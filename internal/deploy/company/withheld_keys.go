@@ -37,10 +37,7 @@ func (d *Directory) withholdUnissuedKeys() {
 			if isInJoinBlock := index == 0 && c.Agreement.JoinPoint != nil; isInJoinBlock || !keyring.HasKey(secret) {
 				continue
 			}
-			if c.WithheldKeys == nil {
-				c.WithheldKeys = map[uint32]withheldKey{}
-			}
-			c.WithheldKeys[secret.KeyEpoch] = withheldKey{d.listExecutorsWithoutUpdateKey()}
+			c.withholdKey(secret.KeyEpoch, withheldKey{d.listExecutorsWithoutUpdateKey()})
 		}
 	}
 }
@@ -92,6 +89,26 @@ func (d *Directory) releaseConfirmedKeys() {
 			delete(d.state.Collections[rotation.Collection].WithheldKeys, rotation.KeyEpoch)
 		}
 	}
+}
+
+// withholdEarlierAdditions lets dropUnconfirmedKeys drop the unissued approvals of the addition in plan, which a new
+// key replaces. The log would order the earliest one, whose key the added member may lack.
+func (d *Directory) withholdEarlierAdditions(plan MembershipPlan) {
+	c := d.state.Collections[plan.collection.Name]
+	for _, approval := range plan.collection.Approvals {
+		secret := keyring.FindSecret(c.Agreement.RotatedSecrets, uint64(plan.collection.ID), approval.KeyEpoch)
+		if plan.addition != nil && approval.GetAddition() != nil && approval.GetAddition().GetCompany() == plan.addition.GetCompany() && keyring.HasKey(secret) {
+			secret.Secret = nil
+			c.withholdKey(approval.KeyEpoch, withheldKey{})
+		}
+	}
+}
+
+func (c *collectionState) withholdKey(keyEpoch uint32, key withheldKey) {
+	if c.WithheldKeys == nil {
+		c.WithheldKeys = map[uint32]withheldKey{}
+	}
+	c.WithheldKeys[keyEpoch] = key
 }
 
 // dropUnconfirmedKeys deletes the withheld approvals of the named collection, which a later rotation supersedes.
