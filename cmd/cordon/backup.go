@@ -7,11 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/clientcli"
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/keybackup"
-	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -67,21 +65,13 @@ func newBackupCommand() *cobra.Command {
 func newBackupVerifyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify DIRECTORY",
-		Short: "Check every byte of a backup against its hashes, open its store, and print its positions",
+		Short: "Check every byte of a backup against its hashes, check its store's files, and print its positions",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := backup.Open(arguments[0])
-			if err != nil {
-				return err
+			result, err := daemon.VerifyBackup(command.Context(), arguments[0])
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "%s is intact. It has %s.\n", arguments[0], describeBackup(result.Report, result.StoreBytes))
 			}
-			defer directory.Close()
-			if err := directory.VerifyChunks(command.Context()); err != nil {
-				return err
-			}
-			if err := pebblekv.CheckBackup(directory.OpenFiles()); err != nil {
-				return fmt.Errorf("the store in backup %s cannot be opened, so repeat \"cordon node backup\": %w", arguments[0], err)
-			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "%s is intact. It has %s.\n", arguments[0], describeBackup(directory.GetReport(), directory.CountBytes()))
 			return err
 		},
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -156,4 +158,24 @@ func TestDamagedManifestAndForeignDirectoryAreRefused(t *testing.T) {
 	if _, err := OpenForUpdate(f.storePath); err == nil {
 		t.Error("a directory with other files was accepted as a backup directory")
 	}
+}
+
+func TestChunkStaysReadableAfterTransientFailure(t *testing.T) {
+	f, expected := newFixture(t), map[string][]byte{"table": []byte("right")}
+	f.writeFile("table", expected["table"], longAgo)
+	require.Value(f.updateBackup(0))
+	path := f.listChunks()[0]
+	file := require.Value(os.OpenFile(path, os.O_WRONLY, 0))
+	require.Value(file.WriteAt([]byte("wrong"), 0))
+	directory := require.Value(Open(f.backupPath))
+	defer directory.Close()
+	require.ErrorIs(t, directory.VerifyChunks(t.Context()), errChecksum)
+	require.Value(file.WriteAt(expected["table"], 0))
+	require.NoError(t, errors.Join(file.Close(), directory.VerifyChunks(t.Context())))
+	if durable.IsAbsent(path) {
+		t.Error("the verification has removed the chunk")
+	}
+	// This is what a failed verification of version 0.3.0 leaves.
+	require.NoError(t, os.Rename(path, path+damageMarkerSuffix))
+	f.expectFiles(expected)
 }

@@ -22,6 +22,8 @@ import (
 
 const (
 	chunkBytes = 4 << 20
+	// damageMarkerSuffix ends the name of the file that makes the next update write a chunk again. Version 0.3.0 renamed the chunk to it.
+	damageMarkerSuffix = ".damaged"
 	// workerCount chunks are hashed, read or synced at once.
 	workerCount = 8
 )
@@ -61,7 +63,7 @@ func (d *Directory) getChunkPath(c chunk) string {
 
 func (d *Directory) hasChunk(c chunk) bool {
 	info, err := os.Stat(d.getChunkPath(c))
-	return err == nil && info.Size() == c.byteCount
+	return err == nil && info.Size() == c.byteCount && durable.IsAbsent(d.getChunkPath(c)+damageMarkerSuffix)
 }
 
 // storeChunk sets c.hash, and writes content unless the directory has it. syncChunkNames makes it durable.
@@ -112,7 +114,11 @@ func (d *Directory) walkChunks(visit func(path string, isDirectory bool) error) 
 var errChecksum = errors.New("it fails its checksum")
 
 func (d *Directory) readChunk(c chunk, content []byte) error {
-	file, err := os.Open(d.getChunkPath(c))
+	path := d.getChunkPath(c)
+	if durable.IsAbsent(path) && !durable.IsAbsent(path+damageMarkerSuffix) {
+		path += damageMarkerSuffix
+	}
+	file, err := os.Open(path)
 	if err == nil {
 		_, err = io.ReadFull(file, content)
 		_ = file.Close()

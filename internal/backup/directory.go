@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// ReportName is the file in a backup directory that "cordon company restore" reads.
+	// ReportName is the file in a backup directory that repeats the manifest's report, for an operator who has only that file at hand.
 	ReportName   = "report.json"
 	manifestName = "manifest"
 	chunksName   = "chunks"
@@ -74,6 +74,15 @@ func openLocked(path string, openFlag, lockMode int) (*Directory, error) {
 		return nil, fmt.Errorf("backup %s: %w", path, err)
 	}
 	return d, nil
+}
+
+// LoadReport reads the report of the backup directory at path from its manifest, or else the report in the file at path.
+func LoadReport(path string) (*wire.StoreReport, error) {
+	if manifestPath := filepath.Join(path, manifestName); !durable.IsAbsent(manifestPath) {
+		manifest, err := readManifest(manifestPath)
+		return manifest.GetReport(), err
+	}
+	return config.LoadStoreReport(path)
 }
 
 // Close releases the lock.

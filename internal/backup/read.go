@@ -1,14 +1,19 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -33,52 +38,88 @@ func (d *Directory) ExtractFiles(ctx context.Context, destination string) error 
 	})
 }
 
-// OpenFiles returns the verified content of each of the store's files, by name. A file that was read keeps one chunk in memory.
+// maxCachedChunkCount bounds the memory of all results of one OpenFiles.
+const maxCachedChunkCount = 8
+
+// OpenFiles returns the verified content of each of the store's files, by name.
 func (d *Directory) OpenFiles() map[string]*io.SectionReader {
-	contents := map[string]*io.SectionReader{}
+	contents, cache := map[string]*io.SectionReader{}, &chunkCache{directory: d}
 	for _, file := range d.manifest.Files {
-		contents[file.Name] = io.NewSectionReader(&fileReader{directory: d, file: file}, 0, file.ByteCount)
+		contents[file.Name] = io.NewSectionReader(fileReader{cache, file}, 0, file.ByteCount)
 	}
 	return contents
 }
 
-type fileReader struct {
+// chunkCache holds the chunks that were loaded last, oldest first.
+type chunkCache struct {
 	directory *Directory
-	file      *wire.BackupFile
+	mutex     sync.Mutex
+	chunks    []cachedChunk
+}
 
-	mutex sync.Mutex
-	// content is that of the chunk at chunkIndex, or nil.
-	content    []byte
-	chunkIndex int64
+type cachedChunk struct{ hash, content []byte }
+
+func (cache *chunkCache) loadChunk(c chunk) ([]byte, error) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if index := slices.IndexFunc(cache.chunks, func(cached cachedChunk) bool { return bytes.Equal(cached.hash, c.hash) }); index >= 0 {
+		return cache.chunks[index].content, nil
+	}
+	content := make([]byte, c.byteCount)
+	if err := cache.directory.readChunk(c, content); err != nil {
+		return nil, err
+	}
+	if len(cache.chunks) == maxCachedChunkCount {
+		cache.chunks = slices.Delete(cache.chunks, 0, 1)
+	}
+	cache.chunks = append(cache.chunks, cachedChunk{c.hash, content})
+	return content, nil
+}
+
+type fileReader struct {
+	cache *chunkCache
+	file  *wire.BackupFile
 }
 
 // ReadAt implements io.ReaderAt for a range within the file.
-func (r *fileReader) ReadAt(buffer []byte, offset int64) (byteCount int, _ error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (r fileReader) ReadAt(buffer []byte, offset int64) (byteCount int, _ error) {
 	for byteCount < len(buffer) {
 		next := offset + int64(byteCount)
-		if index := next / chunkBytes; r.content == nil || r.chunkIndex != index {
-			c := getChunk(r.file, index)
-			content := make([]byte, c.byteCount)
-			if err := r.directory.readChunk(c, content); err != nil {
-				return byteCount, err
-			}
-			r.content, r.chunkIndex = content, index
+		content, err := r.cache.loadChunk(getChunk(r.file, next/chunkBytes))
+		if err != nil {
+			return byteCount, err
 		}
-		byteCount += copy(buffer[byteCount:], r.content[next%chunkBytes:])
+		byteCount += copy(buffer[byteCount:], content[next%chunkBytes:])
 	}
 	return byteCount, nil
 }
 
-// VerifyChunks reads every chunk. It renames a damaged one if it may, so that the next update writes that chunk again.
+// VerifyReport returns an error unless the file ReportName has the manifest's report.
+func (d *Directory) VerifyReport() error {
+	report, err := config.LoadStoreReport(filepath.Join(d.path, ReportName))
+	expected := proto.CloneOf(d.GetReport())
+	// Only the file has a format version.
+	if expected.FormatVersion = report.GetFormatVersion(); err == nil && !proto.Equal(report, expected) {
+		err = errors.New("it differs from the manifest's report")
+	}
+	if err != nil {
+		return fmt.Errorf("%s of backup %s is damaged or outdated, so repeat \"cordon node backup\", or pass the directory itself to \"cordon company restore\": %w",
+			ReportName, d.path, err)
+	}
+	return nil
+}
+
+// VerifyChunks reads every chunk. It marks one that fails, so that the next update writes it again. The chunk
+// stays readable, since the failure may be transient.
 func (d *Directory) VerifyChunks(ctx context.Context) error {
 	var mutex sync.Mutex
 	var damages []error
 	err := d.visitChunks(ctx, func(c chunk, buffer []byte) error {
 		damage := d.readChunk(c, buffer)
 		if errors.Is(damage, errChecksum) || files.IsDiskDamage(damage) {
-			_ = os.Rename(d.getChunkPath(c), d.getChunkPath(c)+".damaged") // A read-only copy gets no update.
+			if marker, err := os.OpenFile(d.getChunkPath(c)+damageMarkerSuffix, os.O_CREATE, 0o600); err == nil {
+				_ = marker.Close() // A read-only copy gets no update, and so needs no marker.
+			}
 		}
 		if damage != nil {
 			mutex.Lock()

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -24,6 +25,8 @@ const modificationGranularity = 2 * time.Second
 type Source struct {
 	Path   string
 	Report *wire.StoreReport
+	// CheckFiles, unless nil, precedes any output. It gets the files' contents by name, and must check those that isChanged selects.
+	CheckFiles func(contents map[string]*io.SectionReader, isChanged func(name string) bool) error
 	// CopyFile writes exactly the first byteCount bytes of the named file.
 	CopyFile func(output io.Writer, name string, byteCount int64) error
 }
@@ -49,6 +52,9 @@ func WriteStream(output io.Writer, request io.Reader, source Source) error {
 			file.ChunkHashes = earlier.ChunkHashes
 		}
 	}
+	if err := source.checkChangedFiles(manifest.Files); err != nil {
+		return err
+	}
 	if _, err := protodelim.MarshalTo(output, manifest); err != nil {
 		return err
 	}
@@ -60,6 +66,30 @@ func WriteStream(output io.Writer, request io.Reader, source Source) error {
 		}
 	}
 	return nil
+}
+
+func (s Source) checkChangedFiles(files []*wire.BackupFile) error {
+	if s.CheckFiles == nil {
+		return nil
+	}
+	contents, isChanged := map[string]*io.SectionReader{}, map[string]bool{}
+	for _, file := range files {
+		contents[file.Name] = io.NewSectionReader(pathReader(filepath.Join(s.Path, file.Name)), 0, file.ByteCount)
+		isChanged[file.Name] = len(file.ChunkHashes) == 0
+	}
+	return s.CheckFiles(contents, func(name string) bool { return isChanged[name] })
+}
+
+// pathReader reads the file at a path, and holds no file descriptor between reads.
+type pathReader string
+
+func (r pathReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	file, err := os.Open(string(r))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close() }()
+	return file.ReadAt(buffer, offset)
 }
 
 func listFiles(directory string) (files []*wire.BackupFile, _ error) {

@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -10,9 +11,11 @@ import (
 	"sync"
 
 	"pinegate.example/cordon/internal/backup"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/votelog"
 )
@@ -23,11 +26,15 @@ const backupPath = "/backup-stream"
 // getStoreCopyPath returns the directory that holds a copy while it is sent. It is inside the data directory, where hard links work.
 func getStoreCopyPath(dataDirectory string) string { return filepath.Join(dataDirectory, "backup") }
 
+var errDamagedStore = errors.New("the previous backup is kept; repeat the command once the node has repaired its store, or use another node")
+
 // backupServer serves one backup of a running node's store at a time.
 type backupServer struct {
 	mutex      sync.Mutex
 	store      *pebblekv.Store
 	configPath string
+	// reportDamage makes the node repair its store.
+	reportDamage func(cause error)
 }
 
 // ServeHTTP implements http.Handler.
@@ -42,12 +49,19 @@ func (s *backupServer) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	}
 	if err == nil {
 		err = c.useStoreCopy(s.store, &status.Status, func(source backup.Source) error {
-			_ = backup.WriteStream(writer, request.Body, source) // After a failure the stream is short, which its reader reports.
+			// After any other failure the stream is short, which its reader reports.
+			if err := backup.WriteStream(writer, request.Body, source); errors.Is(err, errDamagedStore) {
+				return err
+			}
 			return nil
 		})
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
+	}
+	if errors.Is(err, errDamagedStore) {
+		_ = http.NewResponseController(writer).Flush() // The repair closes the connection.
+		s.reportDamage(err)
 	}
 }
 
@@ -62,9 +76,19 @@ func (c configuration) useStoreCopy(store *pebblekv.Store, status *node.Status, 
 	if err := store.WriteBackup(path); err != nil {
 		return err
 	}
-	return use(backup.Source{Path: path, Report: report, CopyFile: func(output io.Writer, name string, byteCount int64) error {
-		return copyStoreFile(output, store, filepath.Join(path, name), byteCount)
-	}})
+	return use(backup.Source{
+		Path: path, Report: report,
+		CheckFiles: func(contents map[string]*io.SectionReader, isChanged func(string) bool) error {
+			err := checkStoreCopy(ledger.NodeID(c.config.Node), contents, isChanged)
+			if errors.Is(err, kv.ErrCorrupt) {
+				return fmt.Errorf("%w; %w", err, errDamagedStore)
+			}
+			return err
+		},
+		CopyFile: func(output io.Writer, name string, byteCount int64) error {
+			return copyStoreFile(output, store, filepath.Join(path, name), byteCount)
+		},
+	})
 }
 
 func copyStoreFile(output io.Writer, store *pebblekv.Store, path string, byteCount int64) error {

@@ -147,7 +147,9 @@ func (d *daemon) runWithStore(ctx context.Context) error {
 	if err := d.checkFormat1Owner(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	backups := &backupServer{configPath: d.configPath}
+	hostContext, stopHost := context.WithCancelCause(ctx)
+	defer stopHost(nil)
+	backups := &backupServer{configPath: d.configPath, reportDamage: stopHost}
 	err := os.RemoveAll(getStoreCopyPath(d.config.DataDirectory))
 	if err == nil && ledger.NodeID(d.config.Node).Role() == ledger.RoleExecutor {
 		if err = d.convertRecords(ctx); ctx.Err() != nil {
@@ -160,5 +162,9 @@ func (d *daemon) runWithStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.runHost(ctx, backups.store, map[string]http.Handler{"POST " + backupPath: backups}), backups.store.Close())
+	err = d.runHost(hostContext, backups.store, map[string]http.Handler{"POST " + backupPath: backups})
+	if damage := context.Cause(hostContext); errors.Is(damage, kv.ErrCorrupt) {
+		err = errors.Join(damage, err)
+	}
+	return errors.Join(err, backups.store.Close())
 }

@@ -172,13 +172,18 @@ func (f *diskFile) GetName() string { return f.name }
 func (f *diskFile) GetSize() int64 { return f.size.Load() }
 
 func (f *diskFile) ReadAt(buffer []byte, offset int64) error {
-	_, err := f.file.ReadAt(buffer, offset)
+	return readExactly(f.file, f.name, buffer, offset)
+}
+
+// readExactly is File.ReadAt for the content of the file with name.
+func readExactly(content io.ReaderAt, name string, buffer []byte, offset int64) error {
+	_, err := content.ReadAt(buffer, offset)
 	switch {
 	case err == nil:
 	case offset < 0 || errors.Is(err, io.EOF):
-		return newShortReadError(f.name, offset, len(buffer))
+		return newShortReadError(name, offset, len(buffer))
 	case IsDiskDamage(err):
-		return &CorruptionError{f.name, err}
+		return &CorruptionError{name, err}
 	}
 	return err
 }

@@ -3,6 +3,8 @@ package votelog
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"slices"
 
 	"pinegate.example/cordon/internal/storage/batchlog"
 	"pinegate.example/cordon/internal/storage/kv"
@@ -39,14 +41,11 @@ func (s *Scrubber) VerifyNext(maxBytes int64) (isPassFinished bool, err error) {
 		return true, s.finishSegment(0)
 	}
 	length, _ := binary.Uvarint(entry.Value)
-	s.offset, err = batchlog.VerifySegment(s.store.GetFiles(), uint32(segment), s.offset, min(s.offset+maxBytes, int64(length)))
+	s.offset, err = verifyUpToGap(s.store, uint32(segment), s.offset, min(s.offset+maxBytes, int64(length)))
 	if err != nil {
 		// The segment may have been removed since its length was read.
 		if entry, _, lengthErr := s.store.Get(segmentLengthKey, segment); lengthErr == nil && bytes.Equal(entry.Value, []byte{0}) {
 			return false, s.finishSegment(segment)
-		}
-		if gapEnd := findGapEnd(s.store, uint32(segment), s.offset); gapEnd > 0 {
-			s.offset, err = gapEnd, nil
 		}
 	}
 	if err != nil || s.offset < int64(length) {
@@ -60,4 +59,34 @@ func (s *Scrubber) finishSegment(segment uint64) error {
 	batch.Set(scrubbedSegmentKey, 0, binary.AppendUvarint(nil, segment))
 	s.offset = 0
 	return s.store.Apply(&batch)
+}
+
+// VerifySegments checks that store has every segment, and the synced bodies of those for which isSelected holds. It writes nothing.
+func VerifySegments(store kv.Store, isSelected func(name string) bool) error {
+	names, verifyError := store.GetFiles().List("")
+	isSkipped := map[uint32]bool{}
+	for _, name := range names {
+		if segment, isSegment := batchlog.ParseSegmentName(name); isSegment {
+			isSkipped[segment] = !isSelected(name)
+		}
+	}
+	err := store.Scan(segmentLengthKey, append(slices.Clip(segmentLengthKey), 0), func(entry kv.Entry) bool {
+		segment := uint32(entry.Version)
+		length, _ := binary.Uvarint(entry.Value)
+		for offset := int64(0); verifyError == nil && offset < int64(length) && !isSkipped[segment]; {
+			offset, verifyError = verifyUpToGap(store, segment, offset, int64(length))
+		}
+		return verifyError == nil
+	})
+	return errors.Join(err, verifyError)
+}
+
+// verifyUpToGap is batchlog.VerifySegment, except that it stops without an error after a gap of an adopted segment.
+func verifyUpToGap(store kv.Store, segment uint32, offset, minEnd int64) (end int64, err error) {
+	if end, err = batchlog.VerifySegment(store.GetFiles(), segment, offset, minEnd); err != nil {
+		if gapEnd := findGapEnd(store, segment, end); gapEnd > 0 {
+			return gapEnd, nil
+		}
+	}
+	return end, err
 }

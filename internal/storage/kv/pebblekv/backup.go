@@ -25,12 +25,16 @@ func (s *Store) WriteBackup(directory string) error {
 	// Pebble syncs its log and then copies the file, which must have every byte.
 	s.tail.suspensionCount.Add(1)
 	defer s.tail.suspensionCount.Add(-1)
+	syncedLogs := s.prefixes.listPrefixes()
 	// The files are append-only, so their links hold every byte that the copied entries refer to.
 	copyEntries := func() error { return convertError(s.database.Checkpoint(directory, pebble.WithFlushedWAL())) }
 	if err := s.files.LinkAll(directory, copyEntries); err != nil {
 		return err
 	}
 	if err := s.completeManifest(directory); err != nil {
+		return err
+	}
+	if err := s.verifyCopiedLogs(directory, syncedLogs); err != nil {
 		return err
 	}
 	if err := checkDatabaseOpens(s.fileSystem, directory); err != nil {
@@ -47,6 +51,23 @@ func (s *Store) WriteBackup(directory string) error {
 		}
 	}
 	return os.WriteFile(filepath.Join(directory, formatMarker+backupSuffix), nil, 0o600)
+}
+
+// verifyCopiedLogs checks the write-ahead logs in a checkpoint, whose Open would take damage for a torn end. The memtables
+// still have those entries, so a flush repairs the store.
+func (s *Store) verifyCopiedLogs(directory string, synced []logPrefix) error {
+	copied := syncedPrefixes{fileSystem: s.fileSystem, directory: directory}
+	for _, expected := range synced {
+		actual, err := copied.readPrefix(expected.ID, expected.Length)
+		switch {
+		case expected.ID.IsManifest, errors.Is(err, os.ErrNotExist):
+		case err != nil:
+			return err
+		case actual != expected:
+			return errors.Join(fmt.Errorf("%s was damaged; repeat the backup", expected.ID.formatName()), convertError(s.database.Flush()))
+		}
+	}
+	return nil
 }
 
 // completeManifest replaces an empty manifest in a checkpoint with the store's. Pebble copies only the bytes that this

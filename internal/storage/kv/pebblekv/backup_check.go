@@ -1,27 +1,61 @@
 package pebblekv
 
 import (
+	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"pinegate.example/cordon/internal/storage/files"
+	"pinegate.example/cordon/internal/storage/kv"
 )
 
-// CheckBackup returns an error unless Pebble can open the files of a directory from WriteBackup, given by name.
-// It reads the manifest and the logs, compares each table's size with the manifest, and writes nothing.
-func CheckBackup(contents map[string]*io.SectionReader) error {
+// FileVerifier checks the files of store for which isSelected holds. The store is read-only.
+type FileVerifier func(store kv.Store, isSelected func(name string) bool) error
+
+// CheckBackup returns an error unless Pebble can open the files of a directory from WriteBackup, given by name, and those for
+// which isSelected holds pass their checksums. verifyFiles checks the files of kv.Store.GetFiles. Nothing is written.
+func CheckBackup(contents map[string]*io.SectionReader, isSelected func(diskName string) bool, verifyFiles FileVerifier) error {
 	names := vfs.NewMem()
 	for name := range contents {
 		if _, err := names.Create(name, vfs.WriteCategoryUnspecified); err != nil {
 			return err
 		}
 	}
-	return checkDatabaseOpens(sectionFS{names, contents}, "/")
+	fileSystem, selectedFiles := sectionFS{names, contents}, map[string]bool{}
+	for _, diskName := range slices.Sorted(maps.Keys(contents)) {
+		if name, isFile := files.ParseDiskName(diskName); isFile {
+			selectedFiles[name] = isSelected(diskName)
+		} else if isSelected(diskName) {
+			if err := verifyBlocks(fileSystem, diskName); err != nil {
+				return err
+			}
+		}
+	}
+	return useReadOnlyDatabase(fileSystem, "/", func(database *pebble.DB) error {
+		return verifyFiles(copiedStore{&Store{database: database}, contents}, func(name string) bool { return selectedFiles[name] })
+	})
 }
 
+// copiedStore is the read-only kv.Store of a backup.
+type copiedStore struct {
+	*Store
+	directory files.SectionDirectory
+}
+
+func (s copiedStore) GetFiles() files.Directory { return s.directory }
+
 func checkDatabaseOpens(fileSystem vfs.FS, directory string) error {
+	return useReadOnlyDatabase(fileSystem, directory, func(*pebble.DB) error { return nil })
+}
+
+// useReadOnlyDatabase reads the manifest and the logs, compares each table's size with the manifest, and then calls use.
+func useReadOnlyDatabase(fileSystem vfs.FS, directory string, use func(*pebble.DB) error) error {
 	names, err := fileSystem.List(directory)
 	if err != nil {
 		return err
@@ -33,10 +67,10 @@ func checkDatabaseOpens(fileSystem vfs.FS, directory string) error {
 	options.FS, options.ReadOnly, options.DisableTableStats = unlockedFS{fileSystem}, true, true
 	options.Logger, options.EventListener = &reporter{logger: slog.Default()}, nil
 	database, err := pebble.Open(directory, options)
-	if err == nil {
-		err = database.Close()
+	if err != nil {
+		return convertError(err)
 	}
-	return convertError(err)
+	return errors.Join(use(database), convertError(database.Close()))
 }
 
 // unlockedFS creates no lock file.

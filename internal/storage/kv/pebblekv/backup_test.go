@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -68,6 +69,26 @@ func TestBackupAfterKilledOpenHasEveryEntry(t *testing.T) {
 	}
 }
 
+func checkAllFiles(contents map[string]*io.SectionReader) error {
+	return CheckBackup(contents, func(string) bool { return true }, func(kv.Store, func(string) bool) error { return nil })
+}
+
+func TestCheckBackupFindsChangedByteInTableOrBlobFile(t *testing.T) {
+	directory := t.TempDir()
+	writeBatchAndBackup(t, directory, 0)
+	path, contents, bytesByName := writeBatchAndBackup(t, directory, 1), map[string]*io.SectionReader{}, map[string][]byte{}
+	for _, entry := range require.Value(os.ReadDir(path)) {
+		content := require.Value(os.ReadFile(filepath.Join(path, entry.Name())))
+		contents[entry.Name()], bytesByName[filepath.Ext(entry.Name())] = io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), content
+	}
+	for _, extension := range []string{".sst", ".blob"} {
+		bytesByName[extension][50]++
+		require.ErrorIs(t, checkAllFiles(contents), kv.ErrCorrupt)
+		bytesByName[extension][50]--
+		require.NoError(t, checkAllFiles(contents))
+	}
+}
+
 func TestCheckBackupFindsEmptyOrMissingFile(t *testing.T) {
 	directory := t.TempDir()
 	writeBatchAndBackup(t, directory, 0)
@@ -76,7 +97,7 @@ func TestCheckBackupFindsEmptyOrMissingFile(t *testing.T) {
 		content := require.Value(os.ReadFile(filepath.Join(path, entry.Name())))
 		intact[entry.Name()] = io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
 	}
-	require.NoError(t, CheckBackup(intact))
+	require.NoError(t, checkAllFiles(intact))
 	for name := range intact {
 		damaged := maps.Clone(intact)
 		switch {
@@ -87,8 +108,20 @@ func TestCheckBackupFindsEmptyOrMissingFile(t *testing.T) {
 		default:
 			continue
 		}
-		if err := CheckBackup(damaged); !errors.Is(err, kv.ErrCorrupt) {
+		if err := checkAllFiles(damaged); !errors.Is(err, kv.ErrCorrupt) {
 			t.Errorf("without the content of %s the check returned %v, expected corruption", name, err)
 		}
 	}
+}
+
+func TestBackupOfDamagedLogFailsOnce(t *testing.T) {
+	directory := t.TempDir()
+	store := openTestStore(t, directory, LogOptions())
+	require.NoError(t, errors.Join(store.Apply(buildBatch(0, 1000)), store.Sync()))
+	file := require.Value(os.OpenFile(slices.Max(require.Value(filepath.Glob(filepath.Join(directory, "*.log")))), os.O_WRONLY, 0))
+	require.Value(file.WriteAt([]byte("damage"), 100))
+	if err := errors.Join(file.Close(), store.WriteBackup(filepath.Join(t.TempDir(), "first"))); err == nil || errors.Is(err, kv.ErrCorrupt) {
+		t.Errorf("the backup has the error %v, expected one that keeps the store", err)
+	}
+	require.NoError(t, errors.Join(store.WriteBackup(filepath.Join(t.TempDir(), "second")), store.Close()))
 }

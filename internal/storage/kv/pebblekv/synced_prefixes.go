@@ -160,6 +160,12 @@ func (s *syncedPrefixes) readPrefix(id logID, maxLength int64) (logPrefix, error
 	return prefix, errors.Join(err, file.Close())
 }
 
+func (s *syncedPrefixes) listPrefixes() []logPrefix {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.prefixes)
+}
+
 // recordSync lists a prefix that is durable, as is its file's name.
 func (s *syncedPrefixes) recordSync(prefix logPrefix) error {
 	if err := s.replacePrefix(prefix); err != nil {
