@@ -14,21 +14,32 @@ import (
 //
 // A company that leaves a collection which can continue without it stops listening as soon as it has approved that, unless needsBlocksToLeave.
 // An orderer that recovers a lost disk would otherwise follow the others' log past its own company's last block.
-// Such an orderer also assumes that every approved change has committed, since it may already hold later batches.
 func (l *collectionLog) isFormerMember(peer ledger.NodeID) bool {
 	company := peer.Cluster().Company
 	if !slices.Contains(l.committee.Members, company) {
 		return l.collection.HasMember(company)
 	}
 	return slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool {
-		return change.Omits(l.collection, company) && (l.isRecovering() || change.Closes && l.committee.CanContinueWithout(change) && !l.needsBlocksToLeave(change))
+		return change.Omits(l.collection, company) && change.Closes && l.committee.CanContinueWithout(change) && !l.needsBlocksToLeave(change)
 	})
+}
+
+// isWithheld reports whether message may not pass between peer and a recovering orderer, because an approved change omits peer.
+// That orderer may already hold batches from after the change, although its log lacks it. A voter still exchanges the other
+// messages: the change may be pending, and only an omitted member may have the blocks before an addition.
+func (l *collectionLog) isWithheld(peer ledger.NodeID, message *wire.Message, isOutgoing bool) bool {
+	disclosesBatches := message.GetBatchFetch() != nil || message.GetBatchRequest() != nil
+	if isOutgoing {
+		disclosesBatches = message.GetBatches() != nil
+	}
+	return len(l.membershipChanges) > 0 && (disclosesBatches || l.voter == nil) && l.isRecovering() &&
+		slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool { return change.Omits(l.collection, peer.Cluster().Company) })
 }
 
 // needsBlocksToLeave holds at a voter that cannot start the closure yet, since a dependent may name blocks that only the other
 // members have. It has sent no report for change, and so is like a voter that gets its update later.
 func (l *collectionLog) needsBlocksToLeave(change *ledger.MembershipChange) bool {
-	return l.voter != nil && l.voter.replica.GetMembershipChange() == nil && l.awaitsDependentClosure(change)
+	return l.voter != nil && !l.isRecovering() && l.voter.replica.GetMembershipChange() == nil && l.awaitsDependentClosure(change)
 }
 
 // isArchiveQuery reports whether message asks an archive for an epoch in which the company of peer was a member. A former
@@ -53,15 +64,18 @@ func (l *collectionLog) isExcludedPeer(peer ledger.NodeID) bool {
 	return l.isFormerMember(peer) || !l.collection.HasMember(peer.Cluster().Company)
 }
 
-// memberEnv is the Env of a shared log. It sends nothing to the peers for which isExcludedPeer holds.
+// memberEnv is the Env of a shared log. It sends nothing to the peers for which isExcludedPeer or isWithheld holds.
 type memberEnv struct {
 	node.Env
 	log *collectionLog
 }
 
 func (e memberEnv) Send(message *wire.Message, to ...ledger.NodeID) {
-	if slices.ContainsFunc(to, e.log.isExcludedPeer) {
-		to = slices.DeleteFunc(slices.Clone(to), e.log.isExcludedPeer)
+	isExcluded := func(peer ledger.NodeID) bool {
+		return e.log.isExcludedPeer(peer) || e.log.isWithheld(peer, message, true)
+	}
+	if slices.ContainsFunc(to, isExcluded) {
+		to = slices.DeleteFunc(slices.Clone(to), isExcluded)
 	}
 	e.Env.Send(message, to...)
 }

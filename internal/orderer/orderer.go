@@ -172,7 +172,7 @@ func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	switch {
 	case from.Role() == ledger.RoleClient:
 		err = o.handleClientMessage(from, log, message)
-	case log != nil && log.isFormerMember(from) && !log.isArchiveQuery(from, message):
+	case log != nil && (log.isFormerMember(from) || log.isWithheld(from, message, false)) && !log.isArchiveQuery(from, message):
 		// Nobody has told the sender, so this is no misbehavior.
 	case from.Role() == ledger.RoleOrderer && o.isSharedWith(from, message) && o.fetcher.HandleMessage(from, message):
 	case message.GetAnchorRequest() != nil:
