@@ -54,8 +54,7 @@ func (l *collectionLog) continueAtAnchor(anchor *rejoin.Anchor) bool {
 		return true
 	}
 	height := anchor.Header.Height
-	// Retired keys can attest any height of an earlier generation.
-	if height <= l.history.committed.Height || height < l.store.horizon || l.getGeneration(anchor.Header) < l.getGeneration(l.history.committed) {
+	if height < l.store.horizon || height <= l.history.delivered.Height || !l.canBeOnLog(anchor.Header) {
 		return false
 	}
 	l.outdated.hasStoredAnchor = true
@@ -65,6 +64,15 @@ func (l *collectionLog) continueAtAnchor(anchor *rejoin.Anchor) bool {
 			"the retention has deleted block %d of collection %s, which continues at block %d", l.history.delivered.Height+1, l.collection.Name, height)})
 	})
 	return true
+}
+
+// canBeOnLog takes an attested header above the delivered one. A voter that was cut off from its own cluster has committed such blocks
+// with the other members, and lacks only their attestations. Retired keys can attest any height of an earlier generation.
+func (l *collectionLog) canBeOnLog(header *ledger.Header) bool {
+	if header.Height <= l.history.committed.Height {
+		return l.history.getHeader(header.Height).Hash == header.Hash
+	}
+	return l.getGeneration(header) >= l.getGeneration(l.history.committed)
 }
 
 // deleteOutdatedBlocks deletes the records below the first stored block, which only continueAtAnchor leaves. It runs before any write is

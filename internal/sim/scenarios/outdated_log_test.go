@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
@@ -65,6 +66,33 @@ func TestOutdatedOrdererContinuesAtAnAnchor(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The voter keeps committing with b, but gets no attestation, and so delivers nothing.
+func TestVoterThatWasCutOffFromItsClusterContinuesAtAnAnchor(t *testing.T) {
+	t.Parallel()
+	runSeed(t, 0, sim.NewTopology(1, 1, 0, 0, "a+b"), func(s *scenario) {
+		collection, isolated := s.FindCollection("a+b"), s.GetNode(firstCluster.Orderer(3))
+		s.startNodes()
+		s.retainLogs(1, 2)
+		s.commitBlocks(collection, 5)
+		s.AvoidedOrderers = []ledger.NodeID{isolated.ID}
+		var peers []*simnet.Host
+		for index := range 3 {
+			peers = append(peers, s.GetNode(firstCluster.Orderer(index)).Host)
+		}
+		s.Network.Partition([]*simnet.Host{isolated.Host}, peers, simnet.PartitionNoticed)
+		s.extendLogOnShard0(collection, prunableHeight)
+		s.runFor(2 * time.Second)
+		s.commitBlocks(collection, 1)
+		s.runUntil("pruning", func() bool { return s.getStatus(firstCluster.Orderer(0), collection).FirstHeight > 50 })
+		s.runFor(2 * time.Second)
+		committedCount, deliveredHeight := require.Value(countHeadersThrough(isolated, collection, math.MaxUint64)), s.getStatus(isolated.ID, collection).Height
+		s.requireTrue(committedCount >= prunableHeight && deliveredHeight < 50, "the voter has committed %d blocks and delivered %d", committedCount, deliveredHeight)
+		s.Network.Heal()
+		s.runUntil("the delivery", func() bool { return s.getStatus(isolated.ID, collection).Height >= prunableHeight })
+		s.awaitReadiness(1)
+	})
 }
 
 // Two orderers lose their disks, and first hear only from one whose log ends below the horizon.

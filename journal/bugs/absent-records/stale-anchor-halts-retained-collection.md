@@ -11,6 +11,9 @@ A recovering orderer starts that search on one peer's horizon.
 
 **Rejected.** Waiting for an anchor at the highest stated horizon lets one faulty peer block every recovery. Letting every orderer believe one peer lets that peer make a lagging cluster skip blocks that only it holds.
 
+**Failed attempt.** The first version required an anchor above the last committed block. A voter that is cut off from its own cluster goes on committing with the other members,
+and delivers nothing, so it refused every anchor. A model-run test of this fix found that (`TestVoterThatWasCutOffFromItsClusterContinuesAtAnAnchor`).
+
 **Cost.** The machine restarts once for each outdated collection.
 
 **Test.** `TestEmptiedOrderersRecoverFromAnOutdatedAnchor`, `TestOutdatedOrdererContinuesAtAnAnchor` and `TestFalseHorizonMakesNoOrdererSkipBlocks`.
