@@ -16,9 +16,10 @@ import (
 type csvReader struct {
 	*table
 	lineSelection
-	visit  visitFunc
-	report *skipReport
-	footer footerDetector
+	visit     visitFunc
+	report    *skipReport
+	footer    footerDetector
+	numbering numberingDetector
 	// titles holds the skipped rows above the first header, and titleCellCounts their numbers of nonempty cells.
 	titles          map[string]bool
 	titleCellCounts []int
@@ -116,12 +117,13 @@ func (r *csvReader) readRow(line int, row []byte) error {
 		}
 		r.titleShapedLine = 0
 		r.footer.acceptRows()
+		r.numbering.acceptRows()
 		return nil
 	case slices.EqualFunc(cells, r.columns, matchesName):
 		if err := cmp.Or(r.checkNoFooter(), r.checkNoTitle(r.titleShapedLine)); err != nil {
 			return err
 		}
-		r.footer, r.repeatedTitleLine = newFooterDetector(r.table), 0
+		r.footer, r.numbering, r.repeatedTitleLine = newFooterDetector(r.table), numberingDetector{}, 0
 	case r.titles[string(trimLine(row))]:
 		r.repeatedTitleLine = line
 	case r.parser.hasDittoMarks(row):
@@ -148,6 +150,7 @@ func (r *csvReader) readRecord(line int, row []byte, cellCount int) error {
 		r.titleShapedLine = line
 	}
 	r.footer.observeRow(line, r.parser.cells, cellCount)
+	r.numbering.observeRow(line, r.parser.cells, r.keyIndexes)
 	if cellCount == 1 && r.keyOnlyTitleLine > 0 {
 		return r.checkNoTitle(r.keyOnlyTitleLine) // The table has records of that title's shape.
 	}
@@ -170,10 +173,14 @@ func (r *csvReader) checkNoTitle(titleLine int) error {
 }
 
 func (r *csvReader) checkNoFooter() error {
-	if !r.footer.hasFooter() {
-		return nil
+	const alternatives = "a total, footer or title"
+	switch {
+	case r.footer.hasFooter():
+		return r.newAmbiguityError(r.footer.lines, alternatives)
+	case r.numbering.hasFooter():
+		return r.newAmbiguityError(r.numbering.lines, alternatives)
 	}
-	return r.newAmbiguityError(r.footer.lines, "a total, footer or title")
+	return nil
 }
 
 // fitsHeader reports whether cells has the shape of a record: the header's columns, and a key.

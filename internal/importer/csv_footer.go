@@ -1,10 +1,8 @@
 package importer
 
 import (
-	"bytes"
 	"math"
 	"slices"
-	"unicode"
 )
 
 const (
@@ -12,8 +10,6 @@ const (
 	maxFooterRowCount = 5
 	// maxCaptionCellCount allows a label and a value.
 	maxCaptionCellCount = 2
-	// minNumberedRowCount is how many keys with a digit make a last key without one a caption.
-	minNumberedRowCount = 2
 	// sumTolerance is the relative rounding error that a column's sum may have.
 	sumTolerance = 1e-9
 )
@@ -29,10 +25,6 @@ type footerDetector struct {
 	minCellCount, minFooterCellCount int
 	hasSeveralCells                  bool
 	sums                             []columnSum
-	// numberedRowCount counts the first rows whose keys all have a digit. It is zero once a record's key has none.
-	numberedRowCount int
-	// hasUnnumberedKey means that some row's key has no digit.
-	hasUnnumberedKey bool
 	// totalIndex is the column in which a row of lines holds the total, or -1.
 	totalIndex int
 }
@@ -44,13 +36,6 @@ func newFooterDetector(t *table) footerDetector {
 // observeRow takes each row that fits the header.
 func (d *footerDetector) observeRow(line int, cells [][]byte, cellCount int) {
 	isCaption := cellCount == 1 && d.hasSeveralCells || cellCount <= maxCaptionCellCount && cellCount < d.minCellCount
-	if slices.ContainsFunc(d.keyIndexes, func(index int) bool { return bytes.ContainsFunc(cells[index], unicode.IsDigit) }) {
-		if !d.hasUnnumberedKey {
-			d.numberedRowCount++
-		}
-	} else {
-		d.hasUnnumberedKey, isCaption = true, isCaption || d.numberedRowCount >= minNumberedRowCount
-	}
 	isBelowTotal := d.totalIndex >= 0 && parseAmount(cells[d.totalIndex]) == amount{}
 	isTotal := false
 	for index, cell := range cells[:min(len(cells), len(d.sums))] {
@@ -72,9 +57,6 @@ func (d *footerDetector) observeRow(line int, cells [][]byte, cellCount int) {
 // acceptRows counts all rows so far as records.
 func (d *footerDetector) acceptRows() {
 	d.rowCount, d.minCellCount, d.totalIndex = 0, d.minFooterCellCount, -1
-	if d.hasUnnumberedKey {
-		d.numberedRowCount = 0
-	}
 }
 
 func (d *footerDetector) hasFooter() bool { return d.rowCount > 0 && d.rowCount <= maxFooterRowCount }

@@ -13,6 +13,8 @@ func TestLastKeyWithoutDigitBelowNumberedKeysIsAmbiguous(t *testing.T) {
 		table + "Geprüft von,Ann\nDatum,9.1.2027\n":  "4-5",
 		table + "Approved by,Ann\nL-9,Bern\n":        "",
 		table + "spare,Ann\nL-9,Bern\nlost,Geneva\n": "",
+		table + "a,x\nb,x\nc,x\nd,x\ne,x\nf,x\n":     "",
+		table + "a,x\nb,x\nc,x\nd,x\ne,x\nEnd,\n":    "9",
 		"id,site\nL-7,Basel\nspare,Lyon\n":           "",
 	} {
 		_, err := readKeys(t, Options{}, content)

@@ -8,6 +8,9 @@
 
 **Fix.** A last row whose key has no digit is ambiguous if the keys of all rows above it have one, and there are at least two of those.
 
+**Failed attempt.** The first version counted such rows as captions. In a list sorted by name that began with `3M` and `7-Eleven`, their run then grew too long for a footer, and hid a real one.
+A model-run test of the change found that. The two rules now count their rows separately.
+
 **Limit.** `Approved by,Ann` below `New York,Bob` differs from a record only in the meaning of its words. Two files with the same bytes can then mean different things,
 so the only rule that never imports it asks about every file. `TestFooterWithShapeOfRecordsIsRecord` has that boundary.
 
