@@ -165,6 +165,8 @@ func (d *Database) prepareBatch(ctx context.Context, b *batch) (statements []bou
 		{"INSERT INTO cordon_events VALUES %s", 6, b.events},
 		{"INSERT INTO cordon_event_keys VALUES %s ON CONFLICT DO NOTHING", 3, b.eventKeys},
 		{"DELETE FROM cordon_events WHERE " + buildPurgeCondition("collection, position", "cordon_event_keys"), 3, purged},
+		// A mirror of v0.3.0 adds no event keys, even after another mirror has created their table.
+		{"DELETE FROM cordon_events WHERE " + buildPurgeCondition("collection, position", "cordon_history"), 3, purged},
 		{"DELETE FROM cordon_event_keys WHERE " + buildPurgeCondition("collection, key, position", "cordon_event_keys"), 3, purged},
 		{"UPDATE cordon_history SET value = NULL, binary_value = NULL WHERE " + buildPurgeCondition("collection, key, position", "cordon_history"), 3, purged},
 	} {

@@ -31,6 +31,7 @@ func TestMirrorErasesEveryCopy(t *testing.T) {
 		for name, test := range map[string]struct{ purgedPrefix, statement string }{
 			"deleted history":  {"in/", "DELETE FROM cordon_history"},
 			"other prefix":     {"out/", "SELECT 1"},
+			"events of v0.3.0": {"in/", "DELETE FROM cordon_event_keys"},
 			"tables of v0.3.0": {"in/", "DROP TABLE IF EXISTS cordon_event_keys"},
 		} {
 			t.Run(driver+" "+name, func(t *testing.T) {
