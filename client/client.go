@@ -187,7 +187,7 @@ func (c *Client) Submit(ctx context.Context, transaction Transaction) (*Receipt,
 	if err != nil {
 		return nil, &NotSentError{Cause: err}
 	}
-	if err := pending.confirmPositions(c.listPositionChecks(pending.target, transaction.Operations)); err != nil {
+	if err := pending.runChecks(c.listPositionChecks(pending.target, transaction.Operations)); err != nil {
 		return nil, err
 	}
 	return pending.waitForResult()

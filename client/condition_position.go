@@ -46,16 +46,16 @@ func (c *call) confirmPositions(checks []Query) error {
 	return nil
 }
 
-// startAfterChecks is start after confirmPositions, without blocking.
+// startAfterChecks is start after runChecks, without blocking.
 func (c *call) startAfterChecks(checks []Query) {
-	if len(checks) == 0 {
+	if len(checks) == 0 && !c.needsPurgeCheck() {
 		c.start()
 		return
 	}
 	c.owner.engine.resolvers.addResolvers(1)
 	go func() {
 		defer c.owner.engine.resolvers.addResolvers(-1)
-		if err := c.confirmPositions(checks); err != nil {
+		if err := c.runChecks(checks); err != nil {
 			c.done(Result{Err: err})
 		} else {
 			c.start()

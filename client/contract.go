@@ -55,10 +55,11 @@ func convertEvents(encoded []*wire.Event) (events []Event) {
 type Contract struct {
 	// Name has 1 to 64 lower-case letters, digits, hyphens and underscores.
 	Name string `json:"name"`
-	// Source, Functions and ProtectedPrefixes are of the installed version. ListContracts leaves them empty.
+	// Source, Functions and the prefixes are of the installed version. ListContracts leaves them empty.
 	Source            []byte   `json:"-"`
 	Functions         []string `json:"functions,omitempty"`
 	ProtectedPrefixes []string `json:"protected_prefixes,omitempty"`
+	PurgeablePrefixes []string `json:"purgeable_prefixes,omitempty"`
 	// Version counts installations. It is zero until every member has approved one source.
 	Version uint64 `json:"version"`
 	// Digest is the SHA-256 of the installed source, in hexadecimal.
@@ -241,7 +242,7 @@ func (c *Client) GetContract(ctx context.Context, collection, name string) (*Con
 	if err != nil {
 		return nil, err
 	}
-	found.Functions, found.ProtectedPrefixes = program.Functions, program.ProtectedPrefixes
+	found.Functions, found.ProtectedPrefixes, found.PurgeablePrefixes = program.Functions, program.ProtectedPrefixes, program.PurgeablePrefixes
 	return found, nil
 }
 

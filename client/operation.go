@@ -45,9 +45,9 @@ func Put(key string, value []byte) Operation { return Operation{kind: kindPut, k
 // Delete removes the record under key, if there is one.
 func Delete(key string) Operation { return Operation{kind: kindDelete, key: key} }
 
-// Purge is Delete that also erases every earlier version of key, even if a contract protects it. Queries stop returning
+// Purge is Delete that also erases every earlier version of key. Queries stop returning
 // those at once, and the nodes delete them once the retention has passed. It needs the role purger and the members' approval.
-// No later operation of the transaction may write key.
+// A protected key must be under its contract's PURGEABLE_PREFIXES. No later operation of the transaction may write key.
 func Purge(key string) Operation { return Operation{kind: kindPurge, key: key} }
 
 // Add adds amount to the decimal 64-bit integer under key, which is zero if

@@ -80,8 +80,8 @@ and the orderers' erasure, and combined them with restores and changes of member
 |---|---|---|
 | After a removal, a dependent that still had the removed member could never read the collection, so its vector never passed a base. Nothing was deleted, no purge completed, and an emptied executor never became ready | Fixed. Rule 4 now takes the members from the collection's last stored header, and uses timestamps for a dependent with any other member. Voters refuse that dependent's reads. If it reads again, its position is fresh or follows a join block | `TestChangeOfMembersDoesNotBlockErasure` |
 | An added member has approved no retention, so its orderers kept copies of small batches in their database | Fixed. The log's own retention disables the copies too | `TestAddedMemberKeepsNoBodyInItsDatabase` |
-| The refusal of a reused idempotency key writes the earlier outcome again, with its result. If that follows a purge, the executors report the erasure while the copy remains | **Open.** A later base deletes the copy. Omitting the result would cost the first transaction's retries their receipt | `TestKnownBugReusedKeyDelaysErasureOfOutcome` |
-| The earliest position does not move in a closed collection, so a purge shortly before a closure never completes | Documented, by reading | |
+| The refusal of a reused idempotency key writes the earlier outcome again, with its result. If that follows a purge, the executors report the erasure while the copy remains | [Fixed later](bugs/remaining-copies/reused-key-delays-erasure.md) | `TestErasureIsReportedOnlyAfterCopyOfOutcomeIsGone` |
+| The earliest position does not move in a closed collection, so a purge shortly before a closure never completes | [Fixed in format 4](bugs/remaining-copies/closure-stops-erasure.md) | `TestPurgeCompletesInClosedCollection` |
 | A restore accepts a checkpoint between the one that scheduled an installed base and the one that certified it. An executor that must then fetch that checkpoint waits for a later one | By reading, not reproduced. It needs an executor's store that is newer than the orderers' by about an eighth of the retention, and an earlier backup avoids it. Nor does a restore check the checkpoints of a base's dependents | |
 | The timestamps of rule 4 assume that a dependent's quorum is less than 60 s behind in the collection. With four or more members, that quorum may omit this company | By reading, not reproduced. A staler read would stop the dependent at this company | |
 

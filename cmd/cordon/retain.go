@@ -35,6 +35,7 @@ func newRetainCommand() *cobra.Command {
 	flags.StringVar(&logText, "log", "", "how long orderers keep a block: a `duration` such as 30d or 36h, or forever")
 	flags.StringVar(&versionsText, "versions", "", "how long a past position stays readable: a `duration` as for --log")
 	flags.StringSliceVar(&retention.Purgers, "purgers", nil, "the `members` whose clients may purge records (default none)")
+	flags.BoolVar(&retention.AllowsProtectedPurges, "purge-protected", false, "accept that, until format 4, --purgers can delete records that a contract protects")
 	flags.Uint32Var(&retention.Revision, "revision", 0, "the `number` of this agreement on --versions (default the company's next)")
 	return command
 }

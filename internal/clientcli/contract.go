@@ -187,6 +187,9 @@ func printContractState(output io.Writer, shown *client.Contract, sourceDigest s
 		fmt.Fprintf(output, "version %d, %s, installed at position %d on %s\nfunctions: %s\nprotected prefixes: %q\n", shown.Version, shown.Digest,
 			shown.Position, shown.InstalledAt.Format(time.RFC3339), strings.Join(shown.Functions, ", "), shown.ProtectedPrefixes)
 	}
+	if len(shown.PurgeablePrefixes) > 0 {
+		fmt.Fprintf(output, "purgeable prefixes: %q\n", shown.PurgeablePrefixes)
+	}
 	for _, proposal := range shown.Proposals {
 		fmt.Fprintf(output, "proposal %s, approved by %s\n", proposal.Digest, strings.Join(proposal.ApprovedBy, ", "))
 	}

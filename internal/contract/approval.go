@@ -65,6 +65,9 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	if err := script.CheckSourceText(name+".star", source); err != nil && !hasFormat1Rules {
 		return refuse("%v", err)
 	}
+	if program.PurgeableError != nil && env.Rules.ProtectsFromPurges && !r.isInstalledSource(name, digest[:]) {
+		return refuse("%v", program.PurgeableError)
+	}
 	for _, prefix := range program.ProtectedPrefixes {
 		if other := r.findOverlap(name, []byte(prefix)); other != "" {
 			return refuse("protected prefix %+q overlaps one of contract %s", prefix, other)
@@ -172,6 +175,12 @@ func getInstalledDigest(entry *wire.ContractEntry) []byte {
 	return emptySourceDigest[:]
 }
 
+func (r *Registry) isInstalledSource(name string, digest []byte) bool {
+	return slices.ContainsFunc(r.manifest.Contracts, func(entry *wire.ContractEntry) bool {
+		return entry.Name == name && bytes.Equal(getInstalledDigest(entry), digest)
+	})
+}
+
 // addApproval returns a copy of entry in which approval replaces its company's earlier one. An
 // approval of the installed source, which at first is the empty one, only withdraws the earlier one.
 // A tentative approval replaces only a tentative one.
@@ -193,6 +202,10 @@ func addVersion(entry *wire.ContractEntry, digest []byte, env *Environment) {
 		LogTimeOffsetNs: env.LogTimeOffsetNs, HasFormat2Dialect: env.Rules.HasCorrectedDialect,
 	}
 	entry.Versions, entry.Approvals = dropExpiredVersions(append(slices.Clone(entry.Versions), version), env), nil
+	// The log time of a quiet collection lags. Outcomes expire by log time, so only the limit drops versions earlier.
+	if len(entry.Versions) > MaxRetainedVersions && env.Rules.LimitsVersionsByTimestamp && env.TimestampNs-entry.Versions[1].TimestampNs > int64(VersionRetention) {
+		entry.Versions = entry.Versions[1:]
+	}
 }
 
 func dropExpiredVersions(versions []*wire.ContractVersion, env *Environment) []*wire.ContractVersion {

@@ -177,7 +177,7 @@ func (e *execution) executeOperation(operation *wire.Operation) (returned []uint
 		e.writeRecord(e.consumeKeys(1)[0], kind.Put.Value)
 	case *wire.Operation_Delete:
 		if key := e.consumeKeys(1)[0]; e.keys[key].IsPurged {
-			e.records[key] = &wire.Value{Position: e.Position}
+			e.purgeRecord(key)
 		} else {
 			e.setRecord(key, &wire.Value{Position: e.Position})
 		}

@@ -6,7 +6,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// NewPurge returns the operation that deletes key, also under a contract's protection, and erases its versions.
+// NewPurge returns the operation that deletes key and erases its versions.
 func NewPurge(key []byte) *wire.Operation {
 	deletion := &wire.Delete{}
 	deletion.ProtoReflect().SetUnknown(wire.Encode(&wire.Purge{Key: key}))
@@ -35,4 +35,13 @@ func (t *Transaction) declareDeletion(deletion *wire.Delete) error {
 	}
 	t.HasPurge = true
 	return t.declareKey(Key{Name: purge.Key, IsWritten: true, IsOverwritten: true, IsPurged: true})
+}
+
+// purgeRecord deletes the record, and sets e.protector if its contract has not declared it purgeable.
+func (e *execution) purgeRecord(key uint16) {
+	e.records[key] = &wire.Value{Position: e.Position}
+	name := e.keys[key].Name
+	if protector := e.Registry.findProtector(name); protector != "" && e.Rules.ProtectsFromPurges && e.Registry.installed[protector].program.ProtectsFromPurge(name) {
+		e.protector = protector
+	}
 }

@@ -170,15 +170,24 @@ func parseStaging(encoded []byte) (*Transaction, error) {
 }
 
 func parseStagedValues(encoded []byte, message *wire.StagedValues) (*Transaction, error) {
+	digest, err := ComputeStagedDigest(message.Values)
+	if err != nil {
+		return nil, err
+	}
+	return newStagedValues(encoded, message, digest), nil
+}
+
+// ComputeStagedDigest returns the StagedValues.Digest that belongs to values, which is StagedValues.Encoded.
+func ComputeStagedDigest(values []byte) (ledger.Hash, error) {
 	var references []byte
-	for rest := message.Values; len(rest) > 0; {
+	for rest := values; len(rest) > 0; {
 		value, length := protowire.ConsumeBytes(rest)
 		if len(value) < minStagedValueBytes || len(value) > ledger.MaxValueBytes {
-			return nil, errMalformedStaging
+			return ledger.Hash{}, errMalformedStaging
 		}
 		references, rest = appendValueReference(references, value), rest[length:]
 	}
-	return newStagedValues(encoded, message, computePartDigest(references)), nil
+	return computePartDigest(references), nil
 }
 
 func parseStagedTransaction(encoded []byte, message *wire.StagedTransaction) (*Transaction, error) {

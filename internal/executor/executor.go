@@ -171,8 +171,8 @@ func (e *Executor) GetStatus() node.Status {
 			Position:          p.progress.position,
 			CheckpointHeight:  p.inbox.checkpoint.Height,
 			Format:            p.progress.format,
-			ErasedPosition:    e.store.GetErasedPosition(uint64(p.worker.collection.ID)),
-			RetentionBlockers: p.listPruningBlockers(),
+			ErasedPosition:    p.getErasedPosition(),
+			RetentionBlockers: append(p.listPruningBlockers(), p.listErasureBlockers()...),
 			WaitingFor:        p.describeWait(),
 		})
 	}

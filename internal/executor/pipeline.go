@@ -67,6 +67,7 @@ type pipeline struct {
 	replica   *statesync.Replica
 	readiness *statesync.Readiness
 	pruner    pruner
+	erasure   erasureReport
 	sharedServices
 
 	hasGenesis bool
@@ -135,6 +136,7 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 		readers: []*pipeline{p}, siblingCheckpoints: map[int]ledger.Checkpoint{},
 		pollTimer: env.NewTimer(p.advancePruning), pauseTimer: env.NewTimer(p.advancePruning),
 	}
+	p.erasure.pauseTimer = env.NewTimer(p.advanceCopyScan)
 	p.stallTimer = env.NewTimer(func() {
 		p.isStalled = true
 		p.advance()
@@ -218,6 +220,7 @@ func (p *pipeline) advance() {
 		p.readiness.Advance(p.progress.height)
 	}
 	p.advancePruning()
+	p.advanceCopyScan()
 	p.dropReleasedBundles()
 	p.dropSalvage()
 	p.maintainer.startIfNeeded()

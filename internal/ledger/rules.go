@@ -41,6 +41,8 @@ type Rules struct {
 	HasLogRetention bool
 	// HasVersionRetention: a change may limit how long past positions stay readable.
 	HasVersionRetention bool
+	// RetainsAfterClosure: the earliest position also moves in a closed collection.
+	RetainsAfterClosure bool
 	// RepaysClockErrors: after the timestamp has stepped back, the log time is slower until it has lost as much.
 	RepaysClockErrors bool
 	// CopiesUnsharedEntries: closure copies an entry that names a block which a member of the collection lacks, without checking that
@@ -83,6 +85,8 @@ type Rules struct {
 	ComparesCanonicalCalls bool
 	// ChecksVersionsFirst: a call of a version that is not installed gets no refusal that its keys cause.
 	ChecksVersionsFirst bool
+	// CopiesNoErasableValues: a repetition stages no value, and an extended outcome from before the earliest position loses its result.
+	CopiesNoErasableValues bool
 
 	// Budgets.
 
@@ -132,6 +136,10 @@ type Rules struct {
 	ReportsLogTime bool
 	// RefusesUnreachedPositions: a condition may not name a position after the state that its transaction reads.
 	RefusesUnreachedPositions bool
+	// ProtectsFromPurges: a protected key can be purged only if its contract declares it purgeable.
+	ProtectsFromPurges bool
+	// LimitsVersionsByTimestamp: a contract at the limit of versions drops those that are old by timestamp, although not in log time.
+	LimitsVersionsByTimestamp bool
 
 	// Block records and replies.
 

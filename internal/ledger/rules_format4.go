@@ -6,6 +6,7 @@ func buildFormat4Rules() Rules {
 	rules := buildFormat3Rules()
 
 	// Ordering.
+	rules.RetainsAfterClosure = true
 	rules.RepaysClockErrors = true
 	rules.CopiesUnsharedEntries = true
 	rules.AdoptsAfterRemoval = true
@@ -15,12 +16,15 @@ func buildFormat4Rules() Rules {
 
 	// Outcomes and retries.
 	rules.ChecksVersionsFirst = true
+	rules.CopiesNoErasableValues = true
 
 	// Budgets.
 
 	// Contracts.
 	rules.AttestsOnlyCommonState = true
 	rules.SettlesAfterClosure = true
+	rules.ProtectsFromPurges = true
+	rules.LimitsVersionsByTimestamp = true
 
 	// Block records and replies.
 

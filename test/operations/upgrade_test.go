@@ -127,7 +127,7 @@ func (u *upgrade) backUpNodes(nodes ...local.Node) (restore func()) {
 		for _, node := range nodes {
 			oldConfigPath := node.GetConfigPath() + ".old"
 			require.NoError(u.t, os.WriteFile(oldConfigPath, oldConfigs[node.Name], 0o600))
-			u.expectError(`unknown storage format: found version "4"`, u.oldProgram, "node --config %s", oldConfigPath)
+			u.expectError("unknown storage format: found version", u.oldProgram, "node --config %s", oldConfigPath)
 			harness.EraseDisk(u.t, node.GetDataDirectory())
 			u.runProgram(u.newProgram, "node restore --config %s %s", node.GetConfigPath(), u.getPath(node.Name+".backup"))
 		}

@@ -2,6 +2,7 @@ package script
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -22,8 +23,9 @@ const (
 
 const (
 	// keysSuffix makes the name of the function that declares an entry point's keys.
-	keysSuffix       = "_keys"
-	prefixesVariable = "PROTECTED_PREFIXES"
+	keysSuffix        = "_keys"
+	prefixesVariable  = "PROTECTED_PREFIXES"
+	purgeableVariable = "PURGEABLE_PREFIXES"
 	// sourceByteSteps is the charge for parsing and compiling one byte.
 	sourceByteSteps = 8
 	byteOrderMark   = "\uFEFF"
@@ -37,6 +39,10 @@ type Program struct {
 	Functions []string
 	// ProtectedPrefixes holds the key prefixes that only this contract may write, sorted.
 	ProtectedPrefixes []string
+	// PurgeablePrefixes holds the key prefixes under which a purge overrides the protection.
+	PurgeablePrefixes []string
+	// PurgeableError describes a malformed declaration of those. Earlier formats may have installed it, so it declares none.
+	PurgeableError error
 	// Channels holds the declared channels.
 	Channels []*channel.End
 
@@ -69,6 +75,7 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 		p.separateHandlers()
 		p.Functions = slices.Sorted(maps.Keys(p.entryPoints))
 		p.setProtectedPrefixes(globals[prefixesVariable])
+		p.PurgeablePrefixes, p.PurgeableError = p.parsePrefixes(purgeableVariable, globals[purgeableVariable])
 	})
 	if failure != nil {
 		return nil, failure
@@ -166,20 +173,35 @@ func (p *Program) addEntryPoint(globals starlark.StringDict, keysName string) {
 	p.entryPoints[name] = entryPoint{declareKeys, run}
 }
 
-func (p *Program) setProtectedPrefixes(value starlark.Value) {
+// parsePrefixes takes the value of the global name, which may be nil.
+func (p *Program) parsePrefixes(name string, value starlark.Value) (prefixes []string, _ error) {
 	if value == nil {
-		return
+		return nil, nil
 	}
 	list, isList := value.(*starlark.List)
 	if !isList || list.Len() > MaxProtectedPrefixCount {
-		failf("%s: %s must be a list of at most %d strings", p.fileName, prefixesVariable, MaxProtectedPrefixCount)
+		return nil, fmt.Errorf("%s: %s must be a list of at most %d strings", p.fileName, name, MaxProtectedPrefixCount)
 	}
 	for element := range list.Elements() {
 		prefix, isString := element.(starlark.String)
 		if !isString || len(prefix) > MaxProtectedPrefixBytes {
-			failf("%s: each of %s must be a string of at most %d bytes", p.fileName, prefixesVariable, MaxProtectedPrefixBytes)
+			return nil, fmt.Errorf("%s: each of %s must be a string of at most %d bytes", p.fileName, name, MaxProtectedPrefixBytes)
 		}
-		p.ProtectedPrefixes = append(p.ProtectedPrefixes, string(prefix))
+		prefixes = append(prefixes, string(prefix))
+	}
+	return prefixes, nil
+}
+
+// ProtectsFromPurge reports whether key has a protected prefix, and no purgeable one.
+func (p *Program) ProtectsFromPurge(key []byte) bool {
+	isPrefix := func(prefix string) bool { return strings.HasPrefix(string(key), prefix) }
+	return slices.ContainsFunc(p.ProtectedPrefixes, isPrefix) && !slices.ContainsFunc(p.PurgeablePrefixes, isPrefix)
+}
+
+func (p *Program) setProtectedPrefixes(value starlark.Value) {
+	var err error
+	if p.ProtectedPrefixes, err = p.parsePrefixes(prefixesVariable, value); err != nil {
+		failf("%s", err.Error())
 	}
 	slices.Sort(p.ProtectedPrefixes)
 	// Dropping each prefix that a shorter one covers lets the registry use binary search.

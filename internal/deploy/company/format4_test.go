@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 )
@@ -68,4 +70,23 @@ func TestOnlyBundleOfFormat4HasRequiredFormat(t *testing.T) {
 			t.Errorf("the configuration has required_format %d, expected %d", actual, expected)
 		}
 	}
+}
+
+func TestNewPurgerNeedsFormat4OrConsent(t *testing.T) {
+	t.Parallel()
+	c := startFormat2Ceremony(t)
+	retain := func(name string, hasConsent bool, purgers ...string) func(*Directory) error {
+		return func(d *Directory) error {
+			_, err := d.Retain(name, Retention{Log: new(time.Hour), Versions: new(time.Hour), Purgers: purgers, AllowsProtectedPurges: hasConsent})
+			return err
+		}
+	}
+	confirmFormat := func(s *nodestate.State) {
+		s.Collections = []nodestate.Collection{{ID: require.Value(ledger.NewDirectory(c.readConfig(firstOrderer).Directory, crypto.NewSuite())).ComputeCollectionID("a+b"), Format: ledger.Format4}}
+	}
+	c.runSteps("a", approveWithoutStates(ledger.Format4), retain("a", false, "a"), retain("all", true, "b"), retain("all", false, "b"))
+	c.confirmRunningNodes(confirmFormat, allOrderers[0])
+	c.requireError(c.runStep("a", retain("a+b", false, "b")), "--purge-protected")
+	c.confirmRunningNodes(confirmFormat, allOrderers[1])
+	c.runSteps("a", retain("a+b", false, "b"))
 }

@@ -18,6 +18,8 @@ type Retention struct {
 	Log, Versions *time.Duration
 	// Purgers names the members that may purge. It and Revision belong to Versions.
 	Purgers []string
+	// AllowsProtectedPurges accepts that new Purgers can delete protected records while the collection is in format 3.
+	AllowsProtectedPurges bool
 	// Revision must be equal at all members. Zero means the one after the company's last.
 	Revision uint32
 }
@@ -82,6 +84,9 @@ func (d *Directory) Retain(name string, retention Retention) (revision uint32, _
 	}
 	if len(versions.GetPurgingCompanies()) > 0 && log.GetSeconds() == 0 {
 		return 0, errors.New("purging needs a finite retention of the log, which holds every value's ciphertext")
+	}
+	if err := d.checkNewPurgers(collection, versions); err != nil && !retention.AllowsProtectedPurges {
+		return 0, err
 	}
 	if versions != nil {
 		if err := d.ApproveChanges(ledger.NewRetentionChange(collection.ID, versions)); err != nil {

@@ -41,7 +41,7 @@ func (r *Run) executeClaim(s *sectionRun, t *plan.Transaction) (Answer, error) {
 	}
 	storedSeconds, _ := records.CutExpiry(stored.Data)
 	expirySeconds := max(storedSeconds, r.computeOutcomeExpiry(t)+uint64(ledger.ClaimValidity/time.Second))
-	r.repeatData = wire.AppendEncoded(records.AppendExpiry(r.repeatData[:0], expirySeconds), record)
+	r.repeatData = r.encodeExtendedOutcome(expirySeconds, record)
 	if !bytes.Equal(r.repeatData, stored.Data) {
 		if !r.takeWriteBytes(s, t, valueChargeBytes+len(s.Keys[t.RepeatSlot].Name)+len(r.repeatData)) {
 			return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil

@@ -46,11 +46,20 @@ func (r *Run) extendOutcomes(s *sectionRun, t *plan.Transaction) (isComplete boo
 		case !r.takeWriteBytes(s, t, valueChargeBytes+len(s.Keys[slot].Name)+len(stored.Data)):
 			isComplete = false
 		case outcome.UnmarshalVTUnsafe(encoded) == nil: // decodeOutcome reports a corrupt record.
-			data := wire.AppendEncoded(records.AppendExpiry(nil, expirySeconds), &outcome)
-			r.setValue(s, slot, &wire.Value{Exists: true, Data: data, Position: t.Position})
+			r.setValue(s, slot, &wire.Value{Exists: true, Data: r.encodeExtendedOutcome(expirySeconds, &outcome), Position: t.Position})
 		}
 	}
 	return isComplete
+}
+
+// encodeExtendedOutcome returns the data that rewrites an outcome record with a later expiry. It omits a result that
+// no answer shows any more, since each copy of that would delay the erasure of its values until a base has passed the copy.
+func (r *Run) encodeExtendedOutcome(expirySeconds uint64, outcome *wire.Outcome) []byte {
+	isPruned := outcome.Position != 0 && outcome.Position <= r.GetEarliest().GetPosition() && !outcome.IsFence
+	if isPruned && r.environment.Rules.CopiesNoErasableValues {
+		return records.EncodeReducedOutcome(expirySeconds, outcome)
+	}
+	return wire.AppendEncoded(records.AppendExpiry(nil, expirySeconds), outcome)
 }
 
 // loadUnexpiredRecord returns an expiring record as a block with the log time logSeconds reads it at position.

@@ -33,7 +33,7 @@ func (r *Run) GetEarliest() *wire.HorizonPoint { return r.horizon.GetEarliest() 
 func (r *Run) advanceHorizon() {
 	header, horizon := r.Block.Header, r.horizon
 	retentionNs, nowNs := int64(header.VersionRetention.GetSeconds())*int64(time.Second), header.GetLogTimeNs()
-	if retentionNs == 0 || header.HoldsVersions() || header.CountTransactions() == 0 || header.IsClosed() {
+	if retentionNs == 0 || header.HoldsVersions() || header.CountTransactions() == 0 || header.IsClosed() && !r.environment.Rules.RetainsAfterClosure {
 		return
 	}
 	isChanged := false

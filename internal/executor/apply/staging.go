@@ -17,12 +17,28 @@ import (
 const stagedValueSeconds = 30
 
 // storeStagedValues is idempotent and writes about as many bytes as t has, so it needs no outcome record and no budget.
-func (r *Run) storeStagedValues(t *plan.Transaction) Answer {
-	staged := t.Body.StagedValues
+func (r *Run) storeStagedValues(t *plan.Transaction) (Answer, error) {
+	// A provisional result has no proof.
+	answer, staged := Answer{t, &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Provisional: true}, t.Position}, t.Body.StagedValues
+	if r.environment.Rules.CopiesNoErasableValues {
+		if hasOutcome, err := r.hasLocalOutcome(t); hasOutcome || err != nil {
+			return answer, err // The staged transaction is a repetition, whose values may have been purged since.
+		}
+	}
 	r.repeatData = append(records.AppendExpiry(r.repeatData[:0], r.Block.Header.GetLogSeconds()+stagedValueSeconds), staged.Encoded...)
 	r.writeValue(new(t.BuildStagedKey(r.Block.Shard, staged.Digest)), &wire.Value{Exists: true, Data: r.repeatData, Position: t.Position})
-	// A provisional result has no proof.
-	return Answer{t, &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Provisional: true}, t.Position}
+	return answer, nil
+}
+
+// hasLocalOutcome reports whether this shard has an outcome or a fence under the idempotency key of t.
+func (r *Run) hasLocalOutcome(t *plan.Transaction) (bool, error) {
+	name := plan.BuildOutcomeKey(t.Opened, t.Body.IdempotencyKey)
+	stored, err := r.loadCurrentExpiring(plan.Key{Name: name, Space: plan.SpaceExpiring, Shard: uint8(r.Block.Shard), Need: plan.NeedData})
+	if err != nil || !stored.Exists {
+		return false, err
+	}
+	record, err := decodeRecord(stored.Data, stored.Position, false)
+	return err == nil && !isClaim(record), err
 }
 
 // lacksStagedValues depends only on exchanged values, so all shards that execute t agree.

@@ -47,7 +47,7 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		return r.executeClaim(s, t)
 	}
 	if t.Body.StagedValues != nil {
-		return r.storeStagedValues(t), nil
+		return r.storeStagedValues(t)
 	}
 	if t.Body.HasUnboundCall() {
 		// The installed versions alone refuse it, so all shards have the same result.

@@ -20,9 +20,17 @@ type StagedPart struct {
 
 // BuildStagedKey returns the key of the values with digest that the client of t has staged under its idempotency key.
 func (t *Transaction) BuildStagedKey(shard int, digest ledger.Hash) Key {
-	outcomeKey := t.repeatKey.getName()
+	return Key{Name: buildStagedName(t.repeatKey.getName(), digest), Space: SpaceExpiring, Shard: uint8(shard), Need: NeedMetadata}
+}
+
+func buildStagedName(outcomeKey []byte, digest ledger.Hash) []byte {
 	hash := ledger.ComputeHash("staged record", slices.Concat(outcomeKey, digest[:]))
-	return Key{Name: slices.Concat(outcomeKey[:timeGroupBytes], hash[:]), Space: SpaceExpiring, Shard: uint8(shard), Need: NeedMetadata}
+	return slices.Concat(outcomeKey[:timeGroupBytes], hash[:])
+}
+
+// IsStagedKeyOf reports whether name is the key of the values with digest that are staged for the outcome under outcomeKey.
+func IsStagedKeyOf(name, outcomeKey []byte, digest ledger.Hash) bool {
+	return slices.Equal(name[:timeGroupBytes], outcomeKey[:timeGroupBytes]) && slices.Equal(name, buildStagedName(outcomeKey, digest))
 }
 
 func (t *Transaction) countStagedBytes() (byteCount int) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/ledger/ledgertest"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/wire"
@@ -28,11 +30,16 @@ func findValue(n *sim.Node, value []byte) error {
 }
 
 // The refusal of a reused idempotency key writes the earlier outcome again, with the values that it returned.
-func TestKnownBugReusedKeyDelaysErasureOfOutcome(t *testing.T) {
+func TestErasureIsReportedOnlyAfterCopyOfOutcomeIsGone(t *testing.T) {
+	t.Parallel()
+	ledgertest.RunFromFormat(t, ledger.Format3, reuseKeyBeforeErasure)
+}
+
+func reuseKeyBeforeErasure(t *testing.T, format ledger.Format) {
 	t.Parallel()
 	const secret = "diagnosis-of-the-patient"
 	findValueAfterErasure := func(reusesKey bool) error {
-		s := newScenario(t, 0, newTopology(1, "a"))
+		s := newScenario(t, 0, newTopologyInFormat(format, 1, "a"))
 		collection, executor, key := s.FindCollection("a"), s.GetNode(firstCluster.Executor(0)), []byte("patient")
 		s.startNodes()
 		s.retainVersions(8*time.Second, 1)
@@ -63,5 +70,5 @@ func TestKnownBugReusedKeyDelaysErasureOfOutcome(t *testing.T) {
 		return violation
 	}
 	require.NoError(t, findValueAfterErasure(false))
-	require.ExpectFailure(t, findValueAfterErasure(true), "still has the value")
+	require.NoError(t, findValueAfterErasure(true))
 }

@@ -1,0 +1,149 @@
+package apply
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A base erases the blocks before it, but a later block can hold a copy of their values. A reused idempotency key rewrites
+// an outcome with its result, and in format 3 a repetition stages its values again. Either needs an unexpired outcome
+// from before the base, so only the blocks until the last such expiry can have a copy.
+
+const (
+	// maxOutcomeSeconds bounds the log time from the block that writes an outcome to its expiry. The hour covers the submission's lifetime.
+	maxOutcomeSeconds = uint64((ledger.OutcomeRetention + ledger.ClaimValidity + time.Hour) / time.Second)
+	// copyScanStepBytes bounds the block records that one step reads.
+	copyScanStepBytes = 4 << 20
+)
+
+// CopyScan finds the copies of a base's erased values in later blocks. It reads only the store, so
+// it also covers blocks that another executor or an earlier release has executed.
+type CopyScan struct {
+	loader Loader
+	base   *wire.Snapshot
+	// height is that of the last scanned block. isComplete is set once no later block can have a copy.
+	height            uint64
+	isComplete        bool
+	lastExpirySeconds uint64
+	// cleanPosition precedes every outcome whose result a scanned block has copied.
+	cleanPosition uint64
+
+	// hasPurge is set if this shard has a purge through the base. Staged values are of this shard's keys.
+	hasPurge bool
+	// isExecuted has the keys of the staged values in the scanned blocks. It is true if the transaction
+	// of those first executed after the base. Each entry stands for at least one large transaction.
+	isExecuted      map[string]bool
+	unexecutedCount int
+	// recent holds the unexpired ones of those whose transaction has not executed, oldest first.
+	recent []stagedWrite
+}
+
+type stagedWrite struct {
+	key           []byte
+	digest        ledger.Hash
+	expirySeconds uint64
+}
+
+// NewCopyScan returns a scan that has read nothing. base is the installed one.
+func NewCopyScan(loader Loader, base *wire.Snapshot) *CopyScan {
+	return &CopyScan{loader: loader, base: base, height: base.Height, cleanPosition: base.Position, isExecuted: map[string]bool{}}
+}
+
+// GetCleanPosition returns the highest position through the base of whose erased values no scanned block has a copy.
+// Staged values do not name the transaction that they repeat, so they make it zero.
+func (c *CopyScan) GetCleanPosition() uint64 {
+	if c.unexecutedCount > 0 {
+		return 0
+	}
+	return c.cleanPosition
+}
+
+// HasReached reports whether the scan covers the blocks through height.
+func (c *CopyScan) HasReached(height uint64) bool { return c.isComplete || c.height >= height }
+
+// RunStep does a bounded part of the work for HasReached(height). The store must have those blocks.
+func (c *CopyScan) RunStep(height uint64) error {
+	for byteCount := 0; byteCount < copyScanStepBytes && !c.HasReached(height); c.height++ {
+		encoded, found, err := c.loader.Store.GetBlock(uint64(c.loader.Collection), c.height+1)
+		if err != nil {
+			return err
+		}
+		record, header := wire.BlockRecord{}, ledger.Header{}
+		if !found || record.UnmarshalVTUnsafe(encoded) != nil || header.UnmarshalVTUnsafe(record.Header) != nil {
+			return fmt.Errorf("%w: record of block %d", kv.ErrInconsistent, c.height+1)
+		}
+		if err := c.scanBlock(&header, record.Writes); err != nil {
+			return err
+		}
+		byteCount += len(encoded)
+	}
+	return nil
+}
+
+func (c *CopyScan) scanBlock(header *ledger.Header, writes []*wire.RecordWrite) error {
+	nowSeconds := header.GetLogSeconds()
+	if header.Height == c.base.Height+1 {
+		purgePosition, err := c.loader.LoadLastPurge(c.base.Position)
+		if err != nil {
+			return err
+		}
+		c.hasPurge, c.lastExpirySeconds = purgePosition > 0, nowSeconds+maxOutcomeSeconds
+	}
+	c.recent = slices.DeleteFunc(c.recent, func(staged stagedWrite) bool { return staged.expirySeconds < nowSeconds })
+	for _, write := range writes {
+		switch {
+		case records.Namespace(write.Namespace) != records.NamespaceExpiring:
+		case plan.IsOutcomeKey(write.Key):
+			if err := c.scanOutcome(write); err != nil {
+				return err
+			}
+		case plan.IsStagedKey(write.Key) && c.hasPurge && nowSeconds <= c.lastExpirySeconds && !header.GetRules().CopiesNoErasableValues:
+			c.scanStagedValues(write)
+		}
+	}
+	c.isComplete = nowSeconds > c.lastExpirySeconds+stagedValueSeconds
+	return nil
+}
+
+func (c *CopyScan) scanStagedValues(write *wire.RecordWrite) {
+	isExecuted, isKnown := c.isExecuted[string(write.Key)]
+	if !isKnown {
+		c.isExecuted[string(write.Key)] = false
+		c.unexecutedCount++
+	}
+	if expirySeconds, values := records.CutExpiry(write.Data); !isExecuted {
+		digest, _ := contract.ComputeStagedDigest(values) // Execution has checked the values.
+		c.recent = append(c.recent, stagedWrite{bytes.Clone(write.Key), digest, expirySeconds})
+	}
+}
+
+func (c *CopyScan) scanOutcome(write *wire.RecordWrite) error {
+	outcome, err := decodeRecord(write.Data, write.Position, false)
+	switch {
+	case err != nil || outcome.IsFence || isClaim(outcome):
+	case outcome.Position > c.base.Position:
+		c.recent = slices.DeleteFunc(c.recent, func(staged stagedWrite) bool {
+			if plan.IsStagedKeyOf(staged.key, write.Key, staged.digest) && !c.isExecuted[string(staged.key)] {
+				c.isExecuted[string(staged.key)] = true
+				c.unexecutedCount--
+			}
+			return c.isExecuted[string(staged.key)]
+		})
+	default:
+		expirySeconds, _ := records.CutExpiry(write.Data)
+		c.lastExpirySeconds = max(c.lastExpirySeconds, expirySeconds)
+		if outcome.Result != nil || len(outcome.WrittenValues) > 0 {
+			c.cleanPosition = min(c.cleanPosition, outcome.Position-1)
+		}
+	}
+	return err
+}

@@ -1,0 +1,148 @@
+package scenarios
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/ledger/ledgertest"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
+)
+
+var erasedValue = []byte("diagnosis-of-the-patient")
+
+func newTopologyInFormat(format ledger.Format, shardCount int, collections ...string) sim.Topology {
+	topology := newTopology(shardCount, collections...)
+	topology.Format = format
+	return topology
+}
+
+// allowPurges gives collection a version retention of 8 s, and returns a client of company 1 that may purge.
+func (s *scenario) allowPurges(collection *ledger.Collection) *rawClient {
+	for _, company := range collection.ListMembers() {
+		o := s.GetOperator(company)
+		o.ApproveChanges(ledger.NewRetentionChange(collection.ID, &wire.VersionRetention{Revision: 1, Seconds: 8, PurgingCompanies: []uint32{1}}))
+		o.UpdateNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleOrderer })
+		s.runUntil("the updates", o.IsIdle)
+	}
+	s.runUntil("the retention", func() bool { return s.getTip(collection).VersionRetention != nil })
+	c, member := s.newRawClient(1, 0), s.Consortium.GetMember(1)
+	env := provision.Environment{Random: rand.NewChaCha8([32]byte{}), Now: s.Network.Now(), Suite: member.Directory.Suite}
+	spec := provision.ClientSpec{Name: "purger", Roles: []string{"purger"}}
+	profile := require.Value(member.BuildClientProfile(env, spec, func(_, _ ledger.NodeID) string { return "" }))
+	c.identity = require.Value(submission.NewIdentity(env.Suite, profile.SigningSeed, profile.Credentials))
+	return c
+}
+
+func (c *rawClient) applyOperations(collection *ledger.Collection, idempotencyKey string, operations ...*wire.Operation) uint64 {
+	return c.awaitApplied(c.sendDraft(collection, c.newDraft(idempotencyKey, operations...)), 0).Position
+}
+
+func newPutOf(key, value []byte) *wire.Operation {
+	return &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Key: key, Value: value}}}
+}
+
+// runUntilErased calls produceBlocks until executor reports the erasure of position, and then searches its files.
+func (s *scenario) runUntilErased(executor ledger.NodeID, collection *ledger.Collection, position uint64, produceBlocks func()) {
+	s.t.Helper()
+	for count := 0; s.getStatus(executor, collection).ErasedPosition < position; count++ {
+		s.requireTrue(count < 150, "position %d is not erased, and the status is %+v", position, s.getStatus(executor, collection))
+		produceBlocks()
+		s.runFor(500 * time.Millisecond)
+	}
+	s.requireNoError(findValue(s.GetNode(executor), erasedValue))
+}
+
+func TestErasureIsReportedOnlyAfterStagedValuesOfRetryAreGone(t *testing.T) {
+	t.Parallel()
+	ledgertest.RunFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
+		t.Parallel()
+		s := newScenario(t, 0, newTopologyInFormat(format, 2, "a"))
+		collection, executor := s.FindCollection("a"), firstCluster.Executor(0)
+		s.startNodes()
+		c, value := s.allowPurges(collection), bytes.Repeat(erasedValue, 1000)
+		draft := c.newDraft("admission", newPutOf(c.findKey(0), value), newPutOf(c.findKey(1), value))
+		staged := draft.Transactions[0].Stage()
+		applyStaged := func() (position uint64) {
+			for _, transaction := range append(staged.BuildStagedValues(2), staged) {
+				draft = c.newDraft("admission", newRead(0, c.findKey(0)))
+				draft.Transactions[0] = transaction
+				draft.Cluster.Shard, draft.IsCrossShard = transaction.Locate(2)
+				position = c.awaitApplied(c.sendDraft(collection, draft), 0).Position
+			}
+			return position
+		}
+		firstPosition := applyStaged()
+		purgePosition := c.applyOperations(collection, "purge", contract.NewPurge(c.findKey(0)), contract.NewPurge(c.findKey(1)))
+		// The next block starts a step of the horizon.
+		s.runFor(3 * time.Second)
+		s.passCheckpoints(collection, 1)
+		s.requireTrue(applyStaged() == firstPosition, "the retry did not get the first receipt")
+		retryPosition := s.getTip(collection).GetLastPosition()
+
+		// A restart must not forget the copy.
+		s.runUntilErased(executor, collection, purgePosition, func() {
+			if s.passCheckpoints(collection, 1); s.Random.IntN(4) == 0 {
+				s.GetNode(executor).Crash(sim.KillProcess)
+				s.GetNode(executor).Restart()
+			}
+		})
+		if isDelayed := s.getStatus(executor, collection).ErasedPosition >= retryPosition; isDelayed != (format == ledger.Format3) {
+			t.Errorf("the erasure waited for the retry: %t", isDelayed)
+		}
+	})
+}
+
+func TestRepeatedReuseOfKeyDoesNotPreventErasure(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, newTopology(1, "a"))
+	collection, key := s.FindCollection("a"), []byte("patient")
+	s.startNodes()
+	c := s.allowPurges(collection)
+	c.applyOperations(collection, "put", newPutOf(key, erasedValue))
+	c.applyOperations(collection, "reader", newRead(0, key), newPayment(c.findKey(0)))
+	s.runUntilErased(firstCluster.Executor(0), collection, c.applyOperations(collection, "purge", contract.NewPurge(key)), func() {
+		s.passCheckpoints(collection, 1)
+		reuse := c.sendDraft(collection, c.newDraft("reader", newPayment(c.findKey(0))))
+		c.awaitOutcome(reuse, 0, wire.Verdict_VERDICT_REFUSED, wire.Reason_REASON_IDEMPOTENCY_KEY_REUSED)
+	})
+}
+
+// Company 1 needs no other member for the change to format 4, once it has closed the collection.
+func TestPurgeCompletesInClosedCollection(t *testing.T) {
+	t.Parallel()
+	for name, changes := range map[string][]*ledger.MembershipChange{
+		"closure": {newClosure(1, 2, 3)}, "removal": {newRemoval(2, 3), newClosure(1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ledgertest.RunFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
+				t.Parallel()
+				s := newScenario(t, 0, newTopologyInFormat(format, 1, "a+b+c"))
+				collection, key := s.FindCollection("a+b+c"), []byte("patient")
+				s.startNodes()
+				c := s.allowPurges(collection)
+				c.applyOperations(collection, "put", newPutOf(key, erasedValue))
+				purgePosition := c.applyOperations(collection, "purge", contract.NewPurge(key))
+				for _, change := range changes {
+					s.ChangeMembership(collection, change)
+					s.awaitMembershipChange(collection, change)
+				}
+				s.GetOperator(1).ApproveFormat()
+				s.runUntil("the updates", s.GetOperator(1).IsIdle)
+				padding := bytes.Repeat([]byte("p"), ledger.MaxKeyBytes)
+				s.runUntilErased(firstCluster.Executor(0), collection, purgePosition, func() {
+					for range 4 {
+						c.sendDraft(collection, c.newDraft("advance", newRead(0, padding)))
+					}
+				})
+			})
+		})
+	}
+}
