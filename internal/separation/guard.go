@@ -58,6 +58,7 @@ func claimMachine() (io.Closer, error) {
 
 func (m *machine) runGuards(ctx context.Context, dataDirectory string, logger *slog.Logger) error {
 	sampled := *m
+	sampled.isStarting = true
 	sampled.nonAdjacent, sampled.otherForbidden = selectSample(m.nonAdjacent), selectSample(m.otherForbidden)
 	checks := []Check{CheckForwarding, CheckReversePath, CheckNonAdjacent}
 	if !m.isVirtual {

@@ -16,7 +16,9 @@ import (
 
 // machine is a validated wire.MachineWiring.
 type machine struct {
-	isVirtual  bool
+	isVirtual bool
+	// isStarting is set for the checks that can keep a node from starting.
+	isStarting bool
 	interfaces []plannedInterface
 	allowed    []target
 	// nonAdjacent and otherForbidden divide the forbidden endpoints.
@@ -37,6 +39,8 @@ type target struct {
 	// isNeighbor means that the node shares a segment with this machine, though perhaps not at address.
 	isNeighbor   bool
 	isOwnCluster bool
+	// isOfPartner means that another company has chosen the address.
+	isOfPartner bool
 }
 
 func (t target) String() string {
@@ -67,6 +71,7 @@ func parseMachine(config *wire.NodeConfig, directory *ledger.Directory) (*machin
 		return target{
 			name: directory.FormatNodeName(node), address: address,
 			isNeighbor: directory.IsPathAllowed(self, node), isOwnCluster: node.Cluster() == self.Cluster(),
+			isOfPartner: node.Cluster().Company != self.Cluster().Company,
 		}
 	}
 	for _, peer := range wiring.AllowedPeers {

@@ -27,12 +27,17 @@ func checkAllowedPaths(ctx context.Context, result *Result, targets []target, ti
 	return err
 }
 
-func checkForbiddenPaths(ctx context.Context, result *Result, targets []target, timeout time.Duration) error {
+// checkForbiddenPaths lets no partner prevent a start. In a virtual network, its manifest can name any address that answers this machine.
+func (m *machine) checkForbiddenPaths(ctx context.Context, result *Result, targets []target, timeout time.Duration) error {
 	failures, err := probeTargets(ctx, targets, timeout)
 	result.ItemCount = len(targets)
 	for index, failure := range failures {
-		if failure == nil {
-			result.addFinding("%s is forbidden but reachable; %s", targets[index], disconnectRemedy)
+		switch probed := targets[index]; {
+		case failure != nil:
+		case probed.isOfPartner && m.isVirtual && m.isStarting:
+			result.Warnings = append(result.Warnings, fmt.Sprintf("%s is forbidden but reachable; have that company correct its manifest, or %s", probed, disconnectRemedy))
+		default:
+			result.addFinding("%s is forbidden but reachable; %s", probed, disconnectRemedy)
 		}
 	}
 	return err

@@ -136,9 +136,9 @@ func (m *machine) runCheck(ctx context.Context, result *Result, timeout time.Dur
 	case CheckAllowed:
 		return checkAllowedPaths(ctx, result, m.allowed, timeout)
 	case CheckNonAdjacent:
-		return checkForbiddenPaths(ctx, result, m.nonAdjacent, timeout)
+		return m.checkForbiddenPaths(ctx, result, m.nonAdjacent, timeout)
 	case CheckOtherForbidden:
-		return checkForbiddenPaths(ctx, result, m.otherForbidden, timeout)
+		return m.checkForbiddenPaths(ctx, result, m.otherForbidden, timeout)
 	default:
 		return m.checkLinkLayer(ctx, result, timeout)
 	}

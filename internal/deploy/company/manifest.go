@@ -184,6 +184,7 @@ func (d *Directory) AddPeer(path, fingerprint string) (name string, err error) {
 // storePeer keeps the addresses that manifest replaces, until BuildPlan finds the new ones usable.
 func (d *Directory) storePeer(manifest Manifest) {
 	name := manifest.Company.Name
+	manifest.Company = d.keepKnownKeys(manifest)
 	if _, isKnown := d.state.Peers[name]; isKnown && d.state.PreviousOrderers[name] == nil {
 		if d.state.PreviousOrderers == nil {
 			d.state.PreviousOrderers = map[string][]*wire.Endpoint{}
@@ -192,6 +193,30 @@ func (d *Directory) storePeer(manifest Manifest) {
 	}
 	delete(d.state.RecoveredOrderers, name)
 	d.state.Peers[name] = manifest
+}
+
+// keepKnownKeys returns the company of manifest, unless that undoes a key or a replacement that the nodes may have.
+// It then returns the stored one, with the certificates that manifest retires.
+func (d *Directory) keepKnownKeys(manifest Manifest) *wire.Company {
+	known, isKnown := d.state.Peers[manifest.Company.Name]
+	// Before the first proposal, no node has the peer's keys.
+	if !isKnown || len(d.state.Collections) == 0 {
+		return manifest.Company
+	}
+	err := update.CheckCompaniesKept([]*wire.Company{known.Company}, []*wire.Company{manifest.Company})
+	if err == nil {
+		return manifest.Company
+	}
+	d.warnings = append(d.warnings, fmt.Sprintf(`kept the earlier keys of %q, whose new manifest contradicts them: %v; that company may need "cordon company recover"`,
+		manifest.Company.Name, err))
+	kept := proto.CloneOf(known.Company)
+	for _, entry := range manifest.Company.CertificateGenerations {
+		if entry.GetGeneration() > ledger.FindCertificateGeneration(kept.CertificateGenerations, ledger.NodeID(entry.GetNode())) {
+			isSameNode := func(held *wire.CertificateGeneration) bool { return held.Node == entry.Node }
+			kept.CertificateGenerations = append(slices.DeleteFunc(kept.CertificateGenerations, isSameNode), entry)
+		}
+	}
+	return kept
 }
 
 func (d *Directory) checkPeer(manifest Manifest) error {

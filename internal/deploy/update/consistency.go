@@ -28,7 +28,7 @@ func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory
 	}
 	for _, err := range []error{
 		checkCollectionsKept(earlier, later),
-		CheckCompaniesKept(current.Directory.Companies, changes.Directory.Companies),
+		CheckCompaniesKept(omitAdvancedPartners(current, changes.Directory.Companies), changes.Directory.Companies),
 		checkSecretsKept(current, changes, earlier),
 		checkSettingsKept(current, earlier, later, retentionRevisions),
 	} {
@@ -104,7 +104,19 @@ func describeChange(change *ledger.Change) string {
 	}
 }
 
-// CheckCompaniesKept returns an error unless a node with the manifests earlier accepts an update with later.
+// omitAdvancedPartners returns the node's manifests, except those of partners whose manifest in later has something that the node lacks.
+// That is no sign of an old copy, even if it contradicts the node's. Version 0.3.0 stored such manifests of a partner that had restored its directory.
+func omitAdvancedPartners(current *wire.NodeConfig, later []*wire.Company) []*wire.Company {
+	return slices.DeleteFunc(slices.Clone(current.Directory.Companies), func(held *wire.Company) bool {
+		index := slices.IndexFunc(later, func(company *wire.Company) bool {
+			return company.Id == held.Id && bytes.Equal(company.AuthorityKey, held.AuthorityKey)
+		})
+		return index >= 0 && ledger.CompanyID(held.Id) != ledger.NodeID(current.Node).Cluster().Company &&
+			CheckCompaniesKept(later[index:index+1], []*wire.Company{held}) != nil
+	})
+}
+
+// CheckCompaniesKept returns an error unless each of later has the keys and replacements of its company in earlier.
 func CheckCompaniesKept(earlier, later []*wire.Company) error {
 	for _, held := range earlier {
 		index := slices.IndexFunc(later, func(company *wire.Company) bool { return company.Id == held.Id })

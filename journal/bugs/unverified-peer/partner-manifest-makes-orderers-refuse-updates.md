@@ -1,0 +1,14 @@
+# A partner's manifest made a company's orderers refuse every update
+
+**Found by** a model-run test of the operator's tools.
+
+**Symptom.** A partner restored an old directory, and replaced an orderer a second time. The company stored the new manifest, and its orderers then refused each update as one from an old copy.
+
+**Cause.** Only one of the three paths that store a manifest checked that it extends the earlier one.
+
+**Fix.** Storing a manifest keeps the earlier keys if it does not extend them, and says so. Its addresses, message key and retired certificates are adopted.
+A node no longer takes a partner's manifest for the sign of an old copy if it has something that the node lacks, which frees the directories in which v0.3.0 stored one.
+
+**Cost.** The company does not learn that partner's later retired keys, unless its manifest extends the stored one again.
+
+**Tests.** `TestContradictoryPartnerManifestBlocksNoUpdate`, `TestOrdererAcceptsContradictoryPartnerManifestThatEarlierReleaseStored`.
