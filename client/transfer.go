@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -33,6 +34,8 @@ type transfer struct {
 	destination *collectionState
 	// deliveredAt is when the destination last got this company's attestation.
 	deliveredAt time.Time
+	// deliveredReason is the reason of the rejection in the first delivery that showed one.
+	deliveredReason string
 }
 
 func (t *transfer) complete(ctx context.Context) error {
@@ -116,7 +119,9 @@ func (t *transfer) deliverToDestination(ctx context.Context, source, destination
 		}
 	}
 	delivery := &wire.MessageDelivery{Address: destination.GetAddress(), Nonce: sent.record.Nonce, Data: sent.record.Data, Attestation: sent.attestation}
-	_, err := c.submitDelivery(ctx, destination, delivery, nil)
+	record, err := c.submitDelivery(ctx, destination, delivery, nil)
+	// A text that the handler has computed is only in the result of the delivery that ran it.
+	t.deliveredReason = cmp.Or(t.deliveredReason, record.GetRejectionReason())
 	if err != nil && getRefusalReason(err) != ReasonCollectionClosed && ctx.Err() == nil {
 		// The handler may declare a dependency or a channel that is no longer usable. An open destination refuses this second form.
 		_, secondErr := c.submitDelivery(ctx, destination, delivery, &wire.DeliveryOptions{OmitsHandlerKeys: true})
@@ -162,7 +167,7 @@ func (t *transfer) setFinalStatus(received *wire.MessageRecord) {
 	case wire.MessageVerdict_MESSAGE_VERDICT_ACCEPTED:
 		t.Status = MessageAccepted
 	case wire.MessageVerdict_MESSAGE_VERDICT_REJECTED:
-		t.Status, t.Reason = MessageRejected, received.RejectionReason
+		t.Status, t.Reason = MessageRejected, cmp.Or(t.deliveredReason, received.RejectionReason)
 	default:
 		t.Status = MessageSettled
 	}

@@ -2,6 +2,7 @@ package contract
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
@@ -42,6 +43,9 @@ const (
 	rejected  = wire.MessageVerdict_MESSAGE_VERDICT_REJECTED
 )
 
+// omittedReason replaces the text of a rejection that may quote a record.
+const omittedReason = "only the client that completed the delivery got the handler's text"
+
 // delivery is a decoded, unverified MessageDelivery for one contract.
 type delivery struct {
 	wire.MessageDelivery
@@ -52,6 +56,8 @@ type delivery struct {
 	encoded []byte
 	// input has the handler and its argument.
 	input script.Call
+	// computedReason is the text of the handler's rejection in this delivery, if the message's record omits it.
+	computedReason string
 }
 
 func parseDelivery(call *wire.Call, program *script.Program) (*delivery, error) {
@@ -157,6 +163,7 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	value := &wire.Value{Exists: bytes.Equal(record.Id, d.messageID)}
 	if value.Exists {
 		record.Data = nil // The caller has it.
+		record.RejectionReason = cmp.Or(d.computedReason, record.RejectionReason)
 		value.Data = wire.Encode(record)
 	}
 	result.Values, e.returnedBytes = append(result.Values, value), e.returnedBytes+len(value.Data)
@@ -256,6 +263,10 @@ func (e *execution) receiveMessage(d *delivery, signerBit uint64, reference uint
 		}
 		if record.Verdict = accepted; failure != nil {
 			record.Verdict, record.RejectionReason = rejected, failure.StableMessage
+			// The record is permanent, and its readers need not be allowed to read what the handler has.
+			if e.Rules.StoresOnlyLiteralRejections && !e.callRecords.program.ContainsText(failure.StableMessage) {
+				d.computedReason, record.RejectionReason = failure.StableMessage, omittedReason
+			}
 		}
 	}
 	e.writeMessageRecord(reference, record)

@@ -140,6 +140,8 @@ type Rules struct {
 	ProtectsFromPurges bool
 	// LimitsVersionsByTimestamp: a contract at the limit of versions drops those that are old by timestamp, although not in log time.
 	LimitsVersionsByTimestamp bool
+	// StoresOnlyLiteralRejections: a message's record keeps the text of its rejection only if that is a part of the contract's source.
+	StoresOnlyLiteralRejections bool
 
 	// Block records and replies.
 

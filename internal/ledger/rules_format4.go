@@ -25,6 +25,7 @@ func buildFormat4Rules() Rules {
 	rules.SettlesAfterClosure = true
 	rules.ProtectsFromPurges = true
 	rules.LimitsVersionsByTimestamp = true
+	rules.StoresOnlyLiteralRejections = true
 
 	// Block records and replies.
 

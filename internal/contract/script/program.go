@@ -47,11 +47,15 @@ type Program struct {
 	Channels []*channel.End
 
 	fileName    string
+	source      string
 	entryPoints map[string]entryPoint
 	handlers    map[Handler]entryPoint
 }
 
 type entryPoint struct{ declareKeys, run *starlark.Function }
+
+// ContainsText reports whether text is a part of the program's source, and so quotes no record or argument.
+func (p *Program) ContainsText(text string) bool { return strings.Contains(p.source, text) }
 
 // Compile checks source and runs its top level. fileName appears in errors.
 func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) {
@@ -61,7 +65,8 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 			failf("%s: source must be UTF-8 of at most %d bytes; it has %d", fileName, MaxSourceBytes, len(source))
 		}
 		m.chargeSteps(len(source) * sourceByteSteps)
-		compiled, environment := compileSource(fileName, strings.TrimPrefix(string(source), byteOrderMark), budget)
+		p.source = strings.TrimPrefix(string(source), byteOrderMark)
+		compiled, environment := compileSource(fileName, p.source, budget)
 		m.program = p
 		globals, err := compiled.Init(&m.thread, environment)
 		failOnError(err)
