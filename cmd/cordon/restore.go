@@ -4,12 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/company"
 	"pinegate.example/cordon/internal/deploy/keybackup"
@@ -20,6 +19,7 @@ const nodeKeysSuffix = ".keys"
 
 func newCompanyRestoreCommand() *cobra.Command {
 	var inventoryPath, secretKeyPath string
+	var skippedNames []string
 	var options company.RestoreOptions
 	var command *cobra.Command
 	const summary = "Write the updates that bring the company back from its backups and stopped nodes"
@@ -31,9 +31,9 @@ func newCompanyRestoreCommand() *cobra.Command {
 		if err != nil {
 			return "", err
 		}
-		plans, err := directory.PlanRestore(reportPaths)
+		plans, err := directory.PlanRestore(reportPaths, skippedNames)
 		if err == nil {
-			_, err = fmt.Fprint(command.OutOrStdout(), restoreplan.Describe(plans))
+			_, err = fmt.Fprint(command.OutOrStdout(), restoreplan.Describe(plans, time.Now()))
 		}
 		if err == nil {
 			err = directory.WriteRestore(plans, options)
@@ -46,6 +46,7 @@ func newCompanyRestoreCommand() *cobra.Command {
 	command.Flags().StringVar(&secretKeyPath, "secret-key", "", "the recovery key's secret `file`, which decrypts the keys of lost machines")
 	command.Flags().StringVar(&options.AcceptedLoss, "accept-loss-after", "",
 		"give up the private transactions after this `ID`, and assert that the lost machines stay disconnected")
+	command.Flags().StringArrayVar(&skippedNames, "skip-collection", nil, "leave the stores of the collection with this `name` as they are; repeatable")
 	return command
 }
 
@@ -56,9 +57,7 @@ func loadRestoreInputs(paths []string, secretKeyPath string, options *company.Re
 		switch {
 		case err != nil:
 			return nil, err
-		case info.IsDir():
-			reportPaths = append(reportPaths, filepath.Join(path, backup.ReportName))
-		case !strings.HasSuffix(path, nodeKeysSuffix):
+		case info.IsDir() || !strings.HasSuffix(path, nodeKeysSuffix):
 			reportPaths = append(reportPaths, path)
 		case secretKeyPath == "":
 			return nil, errors.New("--secret-key is required to read " + path)

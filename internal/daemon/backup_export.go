@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/backup"
+	"pinegate.example/cordon/internal/executor"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/records"
@@ -71,10 +71,5 @@ func scanBackup(ctx context.Context, directory *backup.Directory, workPath strin
 	if err != nil {
 		return err
 	}
-	var visitErr error
-	err = records.NewStore(store).ScanRecords(collection, records.NamespaceUser, nil, nil, position, func(key []byte, value records.Value) bool {
-		visitErr = cmp.Or(ctx.Err(), visit(key, value.Data))
-		return visitErr == nil
-	})
-	return errors.Join(err, visitErr, store.Close())
+	return errors.Join(executor.ScanUnpurgedRecords(ctx, records.NewStore(store), collection, position, visit), store.Close())
 }

@@ -54,7 +54,7 @@ func RewindStore(store kv.Store, role ledger.Role, directory *ledger.Directory) 
 		return orderer.DiscardCheckpoints(store)
 	}
 	for _, collection := range directory.Collections {
-		if hasBase, err := records.NewStore(store).HasBase(uint64(collection.ID)); err != nil || hasBase {
+		if base, err := records.NewStore(store).ReadBase(uint64(collection.ID)); err != nil || base != nil {
 			return cmp.Or(err, fmt.Errorf("the retention of collection %q has deleted its genesis; use \"cordon company restore\"", collection.Name))
 		}
 	}

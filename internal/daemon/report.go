@@ -95,7 +95,7 @@ func (c configuration) buildReport(store kv.Store, status *node.Status) (*wire.S
 		if self.Role() == ledger.RoleOrderer {
 			part, err = c.reportLog(store, collection, findCollectionStatus(status, collection).Height)
 		} else {
-			part, err = reportRecords(records.NewStore(store), collection, status)
+			part, err = c.reportRecords(records.NewStore(store), collection, status)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("collection %q: %w; use another node of this cluster and tier", collection.Name, err)
@@ -128,17 +128,10 @@ func (c configuration) reportLog(store kv.Store, collection *ledger.Collection, 
 	}
 }
 
-func reportRecords(store *records.Store, collection *ledger.Collection, status *node.Status) (*wire.CollectionReport, error) {
-	report := &wire.CollectionReport{Collection: uint64(collection.ID)}
+func (c configuration) reportRecords(store *records.Store, collection *ledger.Collection, status *node.Status) (*wire.CollectionReport, error) {
 	if status == nil {
-		progress, err := executor.ReadProgress(store, collection.ID)
-		if err != nil {
-			return nil, err
-		}
-		report.Height, report.Position = progress.Height, progress.Position
-	} else {
-		reached := findCollectionStatus(status, collection)
-		report.Height, report.Position = reached.Height, reached.Position
+		return executor.ReportCollection(store, c.directory, collection)
 	}
-	return report, store.CheckComplete(report.Collection)
+	reached := findCollectionStatus(status, collection)
+	return executor.ReportRunningCollection(store, collection, reached.Height, reached.Position)
 }

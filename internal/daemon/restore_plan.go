@@ -70,7 +70,7 @@ func (d *daemon) checkRestorePlan(store kv.Store, plan *wire.RestorePlan) (err e
 		case self.Role() == ledger.RoleOrderer:
 			err = orderer.CheckRestorePlan(store, d.directory, self, part)
 		default:
-			err = executor.CheckRestorePlan(store, part)
+			err = executor.CheckRestorePlan(store, d.directory, part)
 		}
 		if err != nil {
 			return fmt.Errorf("collection %q: %w; give this node the store whose report \"cordon company restore\" has read, "+

@@ -10,24 +10,20 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// ReadProgress returns the last stored block of a collection.
-func ReadProgress(store *records.Store, collection ledger.CollectionID) (*wire.ExecutorProgress, error) {
-	stored := &wire.ExecutorProgress{}
-	encoded, _, err := store.GetProgress(uint64(collection))
-	return stored, errors.Join(err, stored.UnmarshalVT(encoded))
-}
-
 // CheckRestorePlan returns an error unless the store of a stopped executor is what plan relies on.
-func CheckRestorePlan(backend kv.Store, plan *wire.CollectionPlan) error {
-	store := records.NewStore(backend)
-	hasBase, err := store.HasBase(plan.Collection)
-	if err != nil || plan.MinHeight == 0 && !hasBase {
+func CheckRestorePlan(backend kv.Store, directory *ledger.Directory, plan *wire.CollectionPlan) error {
+	store, collection := records.NewStore(backend), directory.FindCollection(ledger.CollectionID(plan.Collection))
+	minHeight, err := findMinResumeHeight(store, directory, collection)
+	if err != nil {
 		return err
 	}
-	stored, err := ReadProgress(store, ledger.CollectionID(plan.Collection))
-	if height := ledger.GetCheckpointHeight(plan.Checkpoint); err == nil && height < store.GetBase(plan.Collection).GetBase().GetHeight() {
-		err = fmt.Errorf("the retention has deleted versions that the blocks after %d may read; restore this executor from an earlier backup", height)
+	if height := ledger.GetCheckpointHeight(plan.Checkpoint) - plan.SiblingLag; height < minHeight {
+		return fmt.Errorf("the retention has deleted versions that the blocks after %d may read; restore this executor from an earlier backup", height)
 	}
+	if plan.MinHeight == 0 {
+		return nil
+	}
+	stored, err := ReadProgress(store, collection.ID)
 	if err == nil && stored.Height < plan.MinHeight {
 		err = fmt.Errorf("the store ends at block %d, expected at least %d", stored.Height, plan.MinHeight)
 	}

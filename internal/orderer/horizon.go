@@ -57,14 +57,15 @@ func (h *horizonTracker) getRetention() time.Duration {
 func (h *horizonTracker) handleTick() {
 	log, releasedHeight := h.log, uint64(0)
 	tip, firstHeight := log.history.delivered, log.store.firstHeight
-	lastHeight := min(log.checkpoints.GetStable().Height, log.getMaxFirstHeight())
-	if h.getRetention() == 0 || !tip.GetRules().HasLogRetention {
+	lastHeight, maxHeight := min(log.checkpoints.GetStable().Height, tip.Height), log.getMaxFirstHeight()
+	if h.getRetention() == 0 || maxHeight < firstHeight || !tip.GetRules().HasLogRetention {
 		lastHeight = 0
 	}
 	reader, finishRead := newFlushedStore(log.records, log.directory.Parameters, log.collection), log.store.protectHeight(firstHeight)
 	log.store.awaitFlush([]uint64{lastHeight}, func() {
 		log.store.runRead(func() (err error) {
-			releasedHeight, err = reader.findLastBlockBefore(tip.GetLogTimeNs()-h.getRetention().Nanoseconds(), firstHeight, lastHeight)
+			releasedHeight, err = reader.findLastCheckpointBefore(tip.GetLogTimeNs()-h.getRetention().Nanoseconds(), firstHeight, lastHeight)
+			releasedHeight = min(releasedHeight, maxHeight)
 			return err
 		}, func() {
 			finishRead()
@@ -75,6 +76,19 @@ func (h *horizonTracker) handleTick() {
 			}
 		})
 	})
+}
+
+// findLastCheckpointBefore is findLastBlockBefore for the blocks that cause a checkpoint. Executors resume only from
+// a checkpoint, so a backup that is younger than the retention needs the blocks from the last one before it.
+func (r recordReader) findLastCheckpointBefore(logTimeNs int64, firstHeight, lastHeight uint64) (uint64, error) {
+	height, err := r.findLastBlockBefore(logTimeNs, firstHeight, lastHeight)
+	for ; err == nil && height >= max(firstHeight, 1); height-- {
+		var header *ledger.Header
+		if header, err = r.readHeader(height); err == nil && r.parameters.IsCheckpoint(header) {
+			return height, nil
+		}
+	}
+	return 0, err
 }
 
 // findLastBlockBefore returns the highest of the heights firstHeight to lastHeight whose log time is at most logTimeNs, or zero.

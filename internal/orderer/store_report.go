@@ -58,7 +58,7 @@ func (s *logStore) readCompleteTip() (*ledger.Header, error) {
 }
 
 // sampleCheckpoints returns stable checkpoints through lastHeight. For any earlier height, one of them
-// is lower by at most a checkpoint interval and an eighth of the distance to lastHeight.
+// is lower by at most a checkpoint interval and an eighth of the distance to lastHeight. They include the earliest one at or above the horizon.
 func (s *logStore) sampleCheckpoints(lastHeight uint64) (checkpoints []*wire.StableCheckpoint, _ error) {
 	// A store of v0.2.0 has no history of checkpoints.
 	current := &wire.StableCheckpoint{}
@@ -66,6 +66,15 @@ func (s *logStore) sampleCheckpoints(lastHeight uint64) (checkpoints []*wire.Sta
 		return nil, err
 	} else if found {
 		checkpoints = append(checkpoints, current)
+	}
+	if s.horizon > s.collection.GetFirstHeight() {
+		earliest, err := s.readEarliestCheckpoint(lastHeight)
+		if err != nil {
+			return nil, err
+		}
+		if earliest != nil {
+			checkpoints = append(checkpoints, earliest)
+		}
 	}
 	for height := lastHeight; height > 0; {
 		entry, found, err := s.records.Get(s.buildKey(keyCheckpointHistory), height)
@@ -79,6 +88,21 @@ func (s *logStore) sampleCheckpoints(lastHeight uint64) (checkpoints []*wire.Sta
 		checkpoints, height = append(checkpoints, checkpoint), entry.Version-min(entry.Version, 1+(lastHeight-entry.Version)/8)
 	}
 	return checkpoints, nil
+}
+
+// readEarliestCheckpoint returns the lowest stable checkpoint from the horizon through lastHeight, or nil.
+func (s *logStore) readEarliestCheckpoint(lastHeight uint64) (earliest *wire.StableCheckpoint, _ error) {
+	err := s.scanRecords(keyCheckpointHistory, nil, func(entry kv.Entry) (bool, error) {
+		if entry.Version < s.horizon || entry.Version > lastHeight {
+			return entry.Version >= s.horizon, nil
+		}
+		earliest = &wire.StableCheckpoint{}
+		if err := earliest.UnmarshalVT(entry.Value); err != nil {
+			return false, markInconsistent(err)
+		}
+		return true, nil
+	})
+	return earliest, err
 }
 
 func (s *logStore) reportVectorBase(report *wire.CollectionReport, tip *ledger.Header) error {

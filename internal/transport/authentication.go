@@ -19,27 +19,33 @@ type authenticator struct {
 	certificate tls.Certificate
 	// partners is clientGenerations in a client.
 	partners *partnerGenerations
+	// ignoresValidityPeriod is set only for a check that opens no connection.
+	ignoresValidityPeriod bool
 }
 
 // newAuthenticator checks that identity is a valid certificate and key of self.
 func newAuthenticator(directory *ledger.Directory, self ledger.NodeID, identity *wire.TlsIdentity) (*authenticator, error) {
-	leaf, key, err := parseIdentity(identity)
-	if err != nil {
+	a := &authenticator{directory: directory, self: self}
+	if err := a.setIdentity(identity); err != nil {
 		return nil, err
 	}
-	a := &authenticator{
-		directory:   directory,
-		self:        self,
-		certificate: tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf},
+	return a, nil
+}
+
+func (a *authenticator) setIdentity(identity *wire.TlsIdentity) error {
+	leaf, key, err := parseIdentity(identity)
+	if err != nil {
+		return err
 	}
+	a.certificate = tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}
 	id, err := a.verifyCertificate(leaf)
 	if err != nil {
-		return nil, fmt.Errorf("own TLS identity: %w", err)
+		return fmt.Errorf("own TLS identity: %w", err)
 	}
-	if id != self {
-		return nil, fmt.Errorf("own TLS certificate is that of %s, expected %s", directory.FormatNodeName(id), directory.FormatNodeName(self))
+	if id != a.self {
+		return fmt.Errorf("own TLS certificate is that of %s, expected %s", a.directory.FormatNodeName(id), a.directory.FormatNodeName(a.self))
 	}
-	return a, nil
+	return nil
 }
 
 // buildTLSConfig returns a configuration for either side. The handshake fails
@@ -135,7 +141,7 @@ func (a *authenticator) checkIssuer(certificate *x509.Certificate, company *ledg
 	}
 	// Filters and executors have no route to a time source.
 	hasClock := a.self.Role() == ledger.RoleClient || a.self.Role() == ledger.RoleOrderer
-	if now := time.Now(); hasClock && (now.Before(certificate.NotBefore) || now.After(certificate.NotAfter)) {
+	if now := time.Now(); hasClock && !a.ignoresValidityPeriod && (now.Before(certificate.NotBefore) || now.After(certificate.NotAfter)) {
 		return fmt.Errorf("certificate of %s is valid only from %s to %s", holder,
 			certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339))
 	}
@@ -162,6 +168,11 @@ func parseCertificateID(certificate *x509.Certificate) (ledger.NodeID, error) {
 func CheckIdentity(directory *ledger.Directory, node ledger.NodeID, identity *wire.TlsIdentity) error {
 	_, err := newAuthenticator(directory, node, identity)
 	return err
+}
+
+// CheckIdentityOrigin is CheckIdentity for a certificate that may have expired.
+func CheckIdentityOrigin(directory *ledger.Directory, node ledger.NodeID, identity *wire.TlsIdentity) error {
+	return (&authenticator{directory: directory, self: node, ignoresValidityPeriod: true}).setIdentity(identity)
 }
 
 // ErrForeignCertificate is wrapped by the error for a certificate that its company has not issued.

@@ -265,7 +265,7 @@ func (x *StoreReport) GetRestartPosition() uint64 {
 	return 0
 }
 
-// CollectionReport is one collection's part of a StoreReport. An executor sets only the first three fields and the name.
+// CollectionReport is one collection's part of a StoreReport. An executor sets only the first three fields, the name and min_resume_height.
 type CollectionReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -274,7 +274,7 @@ type CollectionReport struct {
 	Position     uint64       `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	Header       []byte       `protobuf:"bytes,4,opt,name=header,proto3" json:"header,omitempty"`
 	Attestations []*Signature `protobuf:"bytes,5,rep,name=attestations,proto3" json:"attestations,omitempty"`
-	// Stable checkpoints, newest first and at growing distances.
+	// Stable checkpoints, at distances that grow with their age.
 	Checkpoints []*StableCheckpoint `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// The shard that has the company's seat after that block.
 	SeatShard uint32 `protobuf:"varint,7,opt,name=seat_shard,json=seatShard,proto3" json:"seat_shard,omitempty"`
@@ -290,9 +290,12 @@ type CollectionReport struct {
 	// If header has a vector delta, the header and the attestations of its base.
 	VectorBase *Delivery `protobuf:"bytes,14,opt,name=vector_base,json=vectorBase,proto3" json:"vector_base,omitempty"`
 	// The retention has deleted the blocks below this height, or may do so.
-	Horizon       uint64 `protobuf:"varint,13,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Horizon uint64 `protobuf:"varint,13,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The lowest checkpoint from which any shard can execute again with this executor's store. The blocks after an earlier one may
+	// read versions that a base has deleted. A running executor considers only the collection's own base, and not its dependencies'.
+	MinResumeHeight uint64 `protobuf:"varint,15,opt,name=min_resume_height,json=minResumeHeight,proto3" json:"min_resume_height,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CollectionReport) Reset() {
@@ -423,6 +426,13 @@ func (x *CollectionReport) GetHorizon() uint64 {
 	return 0
 }
 
+func (x *CollectionReport) GetMinResumeHeight() uint64 {
+	if x != nil {
+		return x.MinResumeHeight
+	}
+	return 0
+}
+
 // RestorePlan is what "cordon company restore" asks of one orderer or executor before its next start.
 type RestorePlan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -496,7 +506,9 @@ type CollectionPlan struct {
 	// The plan relies on this orderer's CollectionReport.stored_height.
 	MaxStoredHeight *uint64 `protobuf:"varint,4,opt,name=max_stored_height,json=maxStoredHeight,proto3,oneof" json:"max_stored_height,omitempty"`
 	// The header and the certificate of a restart.
-	Restart       *Block `protobuf:"bytes,5,opt,name=restart,proto3" json:"restart,omitempty"`
+	Restart *Block `protobuf:"bytes,5,opt,name=restart,proto3" json:"restart,omitempty"`
+	// For an executor: how far the lowest checkpoint of any shard is below this cluster's.
+	SiblingLag    uint64 `protobuf:"varint,6,opt,name=sibling_lag,json=siblingLag,proto3" json:"sibling_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +578,13 @@ func (x *CollectionPlan) GetRestart() *Block {
 	return nil
 }
 
+func (x *CollectionPlan) GetSiblingLag() uint64 {
+	if x != nil {
+		return x.SiblingLag
+	}
+	return 0
+}
+
 var File_cordon_v1_backup_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_backup_proto_rawDesc = "" +
@@ -594,7 +613,7 @@ const file_cordon_v1_backup_proto_rawDesc = "" +
 	"\tnode_name\x18\a \x01(\tR\bnodeName\x12\x1f\n" +
 	"\vshard_count\x18\b \x01(\rR\n" +
 	"shardCount\x12)\n" +
-	"\x10restart_position\x18\t \x01(\x04R\x0frestartPosition\"\x90\x04\n" +
+	"\x10restart_position\x18\t \x01(\x04R\x0frestartPosition\"\xbc\x04\n" +
 	"\x10CollectionReport\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -614,11 +633,12 @@ const file_cordon_v1_backup_proto_rawDesc = "" +
 	"\x04name\x18\f \x01(\tR\x04name\x124\n" +
 	"\vvector_base\x18\x0e \x01(\v2\x13.cordon.v1.DeliveryR\n" +
 	"vectorBase\x12\x18\n" +
-	"\ahorizon\x18\r \x01(\x04R\ahorizon\"\x8d\x01\n" +
+	"\ahorizon\x18\r \x01(\x04R\ahorizon\x12*\n" +
+	"\x11min_resume_height\x18\x0f \x01(\x04R\x0fminResumeHeight\"\x8d\x01\n" +
 	"\vRestorePlan\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
-	"\vcollections\x18\x03 \x03(\v2\x19.cordon.v1.CollectionPlanR\vcollections\"\xff\x01\n" +
+	"\vcollections\x18\x03 \x03(\v2\x19.cordon.v1.CollectionPlanR\vcollections\"\xa0\x02\n" +
 	"\x0eCollectionPlan\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -629,7 +649,9 @@ const file_cordon_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\x12/\n" +
 	"\x11max_stored_height\x18\x04 \x01(\x04H\x00R\x0fmaxStoredHeight\x88\x01\x01\x12*\n" +
-	"\arestart\x18\x05 \x01(\v2\x10.cordon.v1.BlockR\arestartB\x14\n" +
+	"\arestart\x18\x05 \x01(\v2\x10.cordon.v1.BlockR\arestart\x12\x1f\n" +
+	"\vsibling_lag\x18\x06 \x01(\x04R\n" +
+	"siblingLagB\x14\n" +
 	"\x12_max_stored_heightB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (

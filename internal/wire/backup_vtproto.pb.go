@@ -261,6 +261,11 @@ func (m *CollectionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinResumeHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinResumeHeight))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.VectorBase != nil {
 		size, err := m.VectorBase.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -478,6 +483,11 @@ func (m *CollectionPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SiblingLag != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiblingLag))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Restart != nil {
 		size, err := m.Restart.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -671,6 +681,9 @@ func (m *CollectionReport) SizeVT() (n int) {
 		l = m.VectorBase.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MinResumeHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinResumeHeight))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -719,6 +732,9 @@ func (m *CollectionPlan) SizeVT() (n int) {
 	if m.Restart != nil {
 		l = m.Restart.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SiblingLag != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiblingLag))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1761,6 +1777,25 @@ func (m *CollectionReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinResumeHeight", wireType)
+			}
+			m.MinResumeHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinResumeHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2056,6 +2091,25 @@ func (m *CollectionPlan) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiblingLag", wireType)
+			}
+			m.SiblingLag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiblingLag |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3118,6 +3172,25 @@ func (m *CollectionReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinResumeHeight", wireType)
+			}
+			m.MinResumeHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinResumeHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3413,6 +3486,25 @@ func (m *CollectionPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiblingLag", wireType)
+			}
+			m.SiblingLag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiblingLag |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

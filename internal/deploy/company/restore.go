@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/deploy/provision"
@@ -16,8 +19,9 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// PlanRestore returns a plan for each of the company's collections. reportPaths are the reports of its backups and stopped nodes.
-func (d *Directory) PlanRestore(reportPaths []string) (plans []*restoreplan.Plan, _ error) {
+// PlanRestore returns a plan for each of the company's collections except skippedNames, whose stores then stay as they are.
+// reportPaths are the reports of its backups and stopped nodes.
+func (d *Directory) PlanRestore(reportPaths, skippedNames []string) (plans []*restoreplan.Plan, _ error) {
 	member, err := d.join()
 	if err != nil {
 		return nil, err
@@ -26,24 +30,53 @@ func (d *Directory) PlanRestore(reportPaths []string) (plans []*restoreplan.Plan
 	if err != nil {
 		return nil, err
 	}
+	for _, name := range skippedNames {
+		if member.Directory.FindCollection(member.Parameters.ComputeCollectionID(name)) == nil {
+			return nil, fmt.Errorf("the company has no collection %q to skip", name)
+		}
+	}
+	var problems []error
 	for _, collection := range member.Directory.Collections {
+		if slices.Contains(skippedNames, collection.Name) {
+			d.warnings = append(d.warnings, fmt.Sprintf("collection %q is not restored, and may not answer until a later restore includes it", collection.Name))
+			continue
+		}
 		authorized := collection.Restarts
 		collection.Restarts = nil
 		plan, err := restoreplan.Build(member.Directory.TrustRetiredKeys(), collection, reports)
 		if err != nil {
-			return nil, err
+			problems = append(problems, fmt.Errorf("%w. To restore only the other collections, pass --skip-collection %s", err, collection.Name))
+			continue
 		}
 		// Some nodes may have the restart of an unfinished restore, and only a later one can supersede that.
 		plan.NeedsRestart = plan.NeedsRestart || authorized.GetPosition() > plan.Tip.Restarts.GetPosition()
+		if plan.ImportedShards, err = d.listImportedShards(collection); err != nil {
+			return nil, err
+		}
 		plans = append(plans, plan)
 	}
+	if len(problems) > 0 {
+		return nil, errors.Join(problems...)
+	}
 	return plans, nil
+}
+
+// listImportedShards returns the shards whose genesis may have records. A recovered directory lacks the roots.
+func (d *Directory) listImportedShards(collection *ledger.Collection) (shards []int, _ error) {
+	emptyRoots, err := provision.ListEmptyGenesisRoots(d.state.Spec.ShardCount)
+	roots := d.state.Collections[collection.Name].Offer.GenesisRoots
+	for shard, emptyRoot := range emptyRoots {
+		if collection.JoinBlock != nil || len(roots) == 0 || roots[shard] != emptyRoot {
+			shards = append(shards, shard)
+		}
+	}
+	return shards, err
 }
 
 func (d *Directory) loadReports(paths []string) (reports []restoreplan.Report, _ error) {
 	nodes := slices.DeleteFunc(d.company.Parameters.ListCompanyNodes(d.company.GetID()), func(node ledger.NodeID) bool { return node.Role() == ledger.RoleFilter })
 	for _, path := range paths {
-		report, err := config.LoadStoreReport(path)
+		report, err := backup.LoadReport(path)
 		if err != nil {
 			return nil, err
 		}
@@ -115,7 +148,7 @@ func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptio
 				update.RestorePlan.Collections = append(update.RestorePlan.Collections, plan.BuildNodePlan(node, restarts[index]))
 			}
 		}
-		return d.writeLostConfig(path, node, options)
+		return d.writeLostConfig(path, node, plans, options)
 	}
 	_, err = d.WriteUpdates(options.UpdateOptions)
 	return err
@@ -163,12 +196,12 @@ func (d *Directory) retireAllCertificates() error {
 	return d.signManifest()
 }
 
-// checkConfigOrigin requires that nodeConfig has its node's TLS key, of any generation, since anyone can encrypt to the recovery key.
+// checkConfigOrigin requires that nodeConfig has its node's TLS key, of any generation and age, since anyone can encrypt to the recovery key.
 func checkConfigOrigin(directory *ledger.Directory, nodeConfig *wire.NodeConfig) error {
 	node := ledger.NodeID(nodeConfig.Node)
 	own, err := ledger.NewDirectory(nodeConfig.Directory, directory.Suite)
 	if err == nil {
-		err = transport.CheckIdentity(own, node, nodeConfig.Tls)
+		err = transport.CheckIdentityOrigin(own, node, nodeConfig.Tls)
 	}
 	if company := directory.FindCompany(node.Cluster().Company); err == nil && (company == nil || !bytes.Equal(own.FindCompany(company.ID).TLSAuthority, company.TLSAuthority)) {
 		err = errors.New("they are from another company directory")
@@ -179,7 +212,7 @@ func checkConfigOrigin(directory *ledger.Directory, nodeConfig *wire.NodeConfig)
 	return nil
 }
 
-func (d *Directory) writeLostConfig(path string, node ledger.NodeID, options RestoreOptions) error {
+func (d *Directory) writeLostConfig(path string, node ledger.NodeID, plans []*restoreplan.Plan, options RestoreOptions) error {
 	var latest *wire.NodeConfig
 	for _, nodeConfig := range options.LostConfigs {
 		if ledger.NodeID(nodeConfig.Node) == node && (latest == nil || nodeConfig.Revision > latest.Revision) {
@@ -189,6 +222,11 @@ func (d *Directory) writeLostConfig(path string, node ledger.NodeID, options Res
 	if latest == nil {
 		return nil
 	}
+	// "cordon node restore" refuses a backup with blocks that a listed restart has abandoned, but a plan may supersede that restart.
+	latest = proto.CloneOf(latest)
+	latest.Directory.Restarts = slices.DeleteFunc(latest.Directory.Restarts, func(restart *wire.Restart) bool {
+		return slices.ContainsFunc(plans, func(plan *restoreplan.Plan) bool { return plan.Supersedes(restart) })
+	})
 	if err := config.SaveNodeConfig(filepath.Join(path, provision.ConfigName), latest); err != nil || options.Inventory == nil {
 		return err
 	}

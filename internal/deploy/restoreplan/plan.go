@@ -1,8 +1,10 @@
 package restoreplan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
@@ -21,6 +23,8 @@ type Plan struct {
 	ReportedPosition uint64
 	// Checkpoints has, by shard, the checkpoint from which the executors execute the log again.
 	Checkpoints []ledger.Checkpoint
+	// ImportedShards lists the shards whose genesis has records, which no log holds. The caller of Build sets it.
+	ImportedShards []int
 
 	orderers, executors sourceList
 }
@@ -45,20 +49,41 @@ func Build(directory *ledger.Directory, collection *ledger.Collection, reports [
 	for shard := range directory.ShardCount {
 		p.Checkpoints = append(p.Checkpoints, p.selectCheckpoint(shard))
 	}
-	return p, p.checkHorizons()
+	return p, cmp.Or(p.checkHorizons(), p.checkBases())
 }
 
 // checkHorizons requires that the retention has deleted no block that a shard must fetch or execute again.
 func (p *Plan) checkHorizons() error {
 	for shard, checkpoint := range p.Checkpoints {
 		for _, orderer := range p.orderers {
-			if orderer.Horizon > max(checkpoint.Height, 1) {
+			if orderer.Horizon > max(checkpoint.Height, p.Collection.GetFirstHeight()) {
 				return fmt.Errorf("collection %q: shard %d can resume only from block %d, but the retention has deleted the blocks before %d from %s; "+
 					"use later backups or, for every cluster, backups of about the same time", p.Collection.Name, shard, checkpoint.Height, orderer.Horizon, orderer.path)
 			}
 		}
 	}
 	return nil
+}
+
+// checkBases requires that no base in an executor's store has deleted a version that a shard must read again.
+func (p *Plan) checkBases() error {
+	var paths []string
+	height := p.getLowestCheckpointHeight()
+	for _, s := range p.executors {
+		if height < s.MinResumeHeight {
+			paths = append(paths, s.path)
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	slices.Sort(paths)
+	return fmt.Errorf("collection %q: the retention has deleted versions that the blocks after %d may read from the stores of %s; "+
+		"omit those reports, and restore their executors from an earlier backup", p.Collection.Name, height, strings.Join(paths, ", "))
+}
+
+func (p *Plan) getLowestCheckpointHeight() uint64 {
+	return slices.MinFunc(p.Checkpoints, func(a, b ledger.Checkpoint) int { return cmp.Compare(a.Height, b.Height) }).Height
 }
 
 // isComplete reports whether every shard can get its batches of all blocks through the tip of candidate.
@@ -111,6 +136,11 @@ func (p *Plan) selectCheckpoint(shard int) (selected ledger.Checkpoint) {
 	return selected
 }
 
+// Supersedes reports whether restart is one of the collection's that the recovered log does not have.
+func (p *Plan) Supersedes(restart *wire.Restart) bool {
+	return ledger.CollectionID(restart.Collection) == p.Collection.ID && restart.NextPosition > p.Tip.Restarts.GetPosition()
+}
+
 // BuildNodePlan returns the part of an orderer or an executor. restart is nil unless the plan needs one.
 func (p *Plan) BuildNodePlan(node ledger.NodeID, restart *wire.Block) *wire.CollectionPlan {
 	shard := node.Cluster().Shard
@@ -119,6 +149,8 @@ func (p *Plan) BuildNodePlan(node ledger.NodeID, restart *wire.Block) *wire.Coll
 	if node.Role() == ledger.RoleOrderer {
 		tier = p.orderers.selectShard(shard)
 		neededHeight = min(tier.getMaxHeight(), p.Tip.Height)
+	} else {
+		plan.SiblingLag = neededHeight - p.getLowestCheckpointHeight()
 	}
 	// A node that has not reported may start empty, unless only a backup has the needed blocks.
 	if !slices.ContainsFunc(tier, func(s *source) bool { return s.isSurvivor && s.Height >= neededHeight }) {

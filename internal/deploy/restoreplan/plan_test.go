@@ -99,3 +99,14 @@ func TestOneReportCannotOverruleItsPeers(t *testing.T) {
 		t.Error("two seats for one epoch were accepted")
 	}
 }
+
+func TestExecutorsBaseMustNotPassAnyShardsCheckpoint(t *testing.T) {
+	for minHeight, isValid := range map[uint64]bool{10: true, 11: false} {
+		executor := buildBackup(seat.Executor(0), 40, 0)
+		executor.MinResumeHeight = minHeight
+		p := &Plan{Collection: &ledger.Collection{}, executors: sourceList{executor}, Checkpoints: []ledger.Checkpoint{{Height: 30}, {Height: 10}}}
+		if err := p.checkBases(); (err == nil) != isValid {
+			t.Errorf("a store that resumes from block %d gives the error %v", minHeight, err)
+		}
+	}
+}

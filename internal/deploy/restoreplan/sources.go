@@ -24,6 +24,7 @@ type source struct {
 	path       string
 	node       ledger.NodeID
 	isSurvivor bool
+	timeNs     int64
 	// tip and checkpoints are verified, and only an orderer has them.
 	tip         *ledger.Header
 	checkpoints []ledger.Checkpoint
@@ -38,7 +39,7 @@ func listSources(directory *ledger.Directory, collection *ledger.Collection, rep
 			if ledger.CollectionID(reported.Collection) != collection.ID {
 				continue
 			}
-			s := &source{CollectionReport: reported, path: report.Path, node: ledger.NodeID(report.Node), isSurvivor: report.IsSurvivor}
+			s := &source{CollectionReport: reported, path: report.Path, node: ledger.NodeID(report.Node), isSurvivor: report.IsSurvivor, timeNs: report.TimeNs}
 			if s.node.Role() == ledger.RoleOrderer {
 				if err := s.verifyOrdererReport(directory, collection); err != nil {
 					return nil, fmt.Errorf("%s: %w", report.Path, err)

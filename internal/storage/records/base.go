@@ -27,10 +27,10 @@ func (s *Store) GetBase(collection uint64) *wire.Snapshot {
 	return nil
 }
 
-// HasBase is GetBase for a collection that need not be open.
-func (s *Store) HasBase(collection uint64) (bool, error) {
+// ReadBase is GetBase for a collection that need not be open. It may run beside the Store that has it open.
+func (s *Store) ReadBase(collection uint64) (*wire.Snapshot, error) {
 	history, err := s.loadHistoryState(collection)
-	return findBase(history) != nil, err
+	return findBase(history), err
 }
 
 // GetReleasedHeight returns the last height that an open collection's ReleaseBase has stored. It does not block.

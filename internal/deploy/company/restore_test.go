@@ -1,0 +1,142 @@
+package company
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/restoreplan"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// restoreInput describes the reports of an orderer's and an executor's backup of the company a, which hold no block.
+type restoreInput struct {
+	age time.Duration
+	// modifyReport may be nil. It returns false to omit the collection.
+	modifyReport func(role ledger.Role, report *wire.CollectionReport) bool
+	skippedNames []string
+}
+
+func (c ceremony) planRestore(d *Directory, input restoreInput) ([]*restoreplan.Plan, error) {
+	var paths []string
+	cluster := ledger.ClusterID{Company: d.company.GetID()}
+	for _, node := range []ledger.NodeID{cluster.Orderer(0), cluster.Executor(0)} {
+		report := &wire.StoreReport{Node: uint32(node), AuthorityKey: d.company.Manifest.AuthorityKey, TimeNs: time.Now().Add(-input.age).UnixNano()}
+		for _, collection := range require.Value(d.join()).Directory.Collections {
+			held := &wire.CollectionReport{Collection: uint64(collection.ID), Name: collection.Name}
+			if node.Role() == ledger.RoleOrderer && len(collection.Committee) == 1 {
+				held.RequiredHeights, held.PendingHeights = []uint64{0}, []uint64{0}
+			}
+			if input.modifyReport == nil || input.modifyReport(node.Role(), held) {
+				report.Collections = append(report.Collections, held)
+			}
+		}
+		paths = append(paths, filepath.Join(c.TempDir(), "report.json"))
+		c.requireNoError(config.SaveStoreReport(paths[len(paths)-1], report))
+	}
+	return d.PlanRestore(paths, input.skippedNames)
+}
+
+// requireRestoreLine requires that the plan's line of collection contains expected.
+func (c ceremony) requireRestoreLine(input restoreInput, collection, expected string) {
+	c.Helper()
+	c.requireNoError(c.runStep("a", func(d *Directory) error {
+		plans, err := c.planRestore(d, input)
+		description := restoreplan.Describe(plans, time.Now())
+		for line := range strings.Lines(description) {
+			if strings.HasPrefix(line, collection+": ") && strings.Contains(line, expected) && (expected == "nothing is lost" || !strings.Contains(line, "nothing is lost")) {
+				return nil
+			}
+		}
+		return fmt.Errorf("the plan is %q with the error %w, expected %q for %s", description, err, expected, collection)
+	}))
+}
+
+func TestRestoreNamesImportedRecordsThatNoStoreHas(t *testing.T) {
+	t.Parallel()
+	c := startCeremony(t)
+	c.requireNoError(c.importRecord("ab", "a+b", "value"))
+	c.runSteps("abc", c.propose, c.sign, c.accept)
+	c.requireRestoreLine(restoreInput{}, "a+b", "nothing is lost")
+	withoutExecutors := restoreInput{modifyReport: func(role ledger.Role, _ *wire.CollectionReport) bool { return role == ledger.RoleOrderer }}
+	c.requireRestoreLine(withoutExecutors, "a+b", "Supplying imported records")
+	c.requireRestoreLine(withoutExecutors, "all", "nothing is lost")
+}
+
+func TestRestoreNamesBackupsOlderThanTheLogRetention(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.Retain("a+b", Retention{Log: new(2 * time.Hour)})
+		return err
+	})
+	c.requireRestoreLine(restoreInput{age: time.Hour}, "a+b", "nothing is lost")
+	c.requireRestoreLine(restoreInput{age: 3 * time.Hour}, "a+b", "younger than the log retention")
+	c.requireRestoreLine(restoreInput{age: 3 * time.Hour}, "all", "nothing is lost")
+}
+
+func TestOneCollectionsProblemDoesNotRefuseTheOthers(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	input := restoreInput{modifyReport: func(role ledger.Role, report *wire.CollectionReport) bool {
+		if role == ledger.RoleOrderer && report.Name == "a+b" {
+			report.Horizon = 40
+		}
+		return true
+	}}
+	planRestore := func(d *Directory) error {
+		_, err := c.planRestore(d, input)
+		return err
+	}
+	c.requireError(c.runStep("a", planRestore), "--skip-collection a+b")
+	input.skippedNames = []string{"a+c"}
+	c.requireError(c.runStep("a", planRestore), `no collection "a+c"`)
+	input.skippedNames = []string{"a+b"}
+	c.requireRestoreLine(input, "all", "nothing is lost")
+}
+
+// restoreOrderer writes a restore with the key backup lost, and returns the configuration that the orderer's new machine gets.
+func (c ceremony) restoreOrderer(output string, lost *wire.NodeConfig) *wire.NodeConfig {
+	c.Helper()
+	c.requireNoError(c.runStep("a", func(d *Directory) error {
+		plans, err := c.planRestore(d, restoreInput{})
+		c.requireNoError(err)
+		return d.WriteRestore(plans, RestoreOptions{
+			UpdateOptions: UpdateOptions{OutputDirectory: filepath.Join(c.root, output)}, AcceptedLoss: "a:0", LostConfigs: []*wire.NodeConfig{lost},
+		})
+	}))
+	return require.Value(config.ReadNodeConfig(filepath.Join(c.root, output, "a-s0-orderer0", provision.ConfigName)))
+}
+
+func TestSecondRestoreListsNoRestartThatItSupersedes(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	lost := c.readConfig("a-s0-orderer0")
+	c.restoreOrderer("first", lost)
+	c.requireNoError(c.runStep("a", func(d *Directory) error {
+		lost.Directory.Restarts = d.state.Collections["a"].Agreement.Restarts
+		return nil
+	}))
+	if restarts := c.restoreOrderer("second", lost).Directory.Restarts; len(lost.Directory.Restarts) != 1 || len(restarts) > 0 {
+		t.Errorf("the key backup has the restarts %v, and the new machine gets %v", lost.Directory.Restarts, restarts)
+	}
+}
+
+func TestRestoreAcceptsAnExpiredCertificateInAKeyBackup(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	lost := c.readConfig("a-s0-orderer0")
+	c.requireNoError(c.runStep("a", func(d *Directory) error {
+		authority := *d.company.TLSAuthority
+		authority.Lifetime = time.Hour
+		lost.Tls = require.Value(authority.IssueNode(d.env.Random, ledger.NodeID(lost.Node), 0, d.env.Now.Add(-48*time.Hour)))
+		return nil
+	}))
+	c.restoreOrderer("restore", lost)
+}

@@ -1,0 +1,68 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"sort"
+
+	"pinegate.example/cordon/internal/executor/apply"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// ScanUnpurgedRecords visits the records as of position, except those that any block of store has purged since.
+// No executor may use store. Position 0 selects the genesis.
+func ScanUnpurgedRecords(ctx context.Context, store *records.Store, collection, position uint64, visit func(key, value []byte) error) error {
+	progress, err := ReadProgress(store, ledger.CollectionID(collection))
+	if err != nil {
+		return err
+	}
+	if position == 0 {
+		// The report of v0.3.0 has that position for an added member's genesis too.
+		if position, err = findGenesisPosition(store, collection, progress.Height); err != nil {
+			return err
+		}
+	}
+	loader := apply.Loader{Store: store, Collection: ledger.CollectionID(collection)}
+	lastPurgePosition, err := loader.LoadLastPurge(progress.Position)
+	if err != nil {
+		return err
+	}
+	var visitErr error
+	err = store.ScanRecords(collection, records.NamespaceUser, nil, nil, position, func(key []byte, value records.Value) bool {
+		var purgePosition uint64
+		if lastPurgePosition > position {
+			purgePosition, visitErr = loader.LoadPurge(key, progress.Position)
+		}
+		if visitErr = cmp.Or(visitErr, ctx.Err()); visitErr == nil && purgePosition <= position {
+			visitErr = visit(key, value.Data)
+		}
+		return visitErr == nil
+	})
+	return errors.Join(err, visitErr)
+}
+
+// findGenesisPosition returns a position after which store has exactly its genesis. lastHeight is that of its last block, or zero.
+func findGenesisPosition(store *records.Store, collection, lastHeight uint64) (_ uint64, err error) {
+	var first []byte
+	sort.Search(int(lastHeight), func(offset int) bool {
+		encoded, found, readErr := store.GetBlockWithoutWrites(collection, uint64(offset)+1)
+		if err = errors.Join(err, readErr); found {
+			first = encoded
+		}
+		return found
+	})
+	if err != nil || first == nil {
+		return math.MaxInt64, err
+	}
+	var record wire.BlockRecord
+	var header wire.Header
+	if err := record.UnmarshalVTUnsafe(first); err != nil {
+		return 0, err
+	}
+	err = header.UnmarshalVTUnsafe(record.Header)
+	return header.FirstPosition - 1, err
+}
