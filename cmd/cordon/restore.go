@@ -45,7 +45,7 @@ func newCompanyRestoreCommand() *cobra.Command {
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file`, if a machine is new")
 	command.Flags().StringVar(&secretKeyPath, "secret-key", "", "the recovery key's secret `file`, which decrypts the keys of lost machines")
 	command.Flags().StringVar(&options.AcceptedLoss, "accept-loss-after", "",
-		"give up the private transactions after this `ID`, and assert that the lost machines stay disconnected")
+		"give up the transactions after these comma-separated `IDs`, and assert that the lost machines stay disconnected")
 	command.Flags().StringArrayVar(&skippedNames, "skip-collection", nil, "leave the stores of the collection with this `name` as they are; repeatable")
 	return command
 }

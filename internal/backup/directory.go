@@ -78,11 +78,14 @@ func openLocked(path string, openFlag, lockMode int) (*Directory, error) {
 
 // LoadReport reads the report of the backup directory at path from its manifest, or else the report in the file at path.
 func LoadReport(path string) (*wire.StoreReport, error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return config.LoadStoreReport(path)
+	}
 	if manifestPath := filepath.Join(path, manifestName); !durable.IsAbsent(manifestPath) {
 		manifest, err := readManifest(manifestPath)
 		return manifest.GetReport(), err
 	}
-	return config.LoadStoreReport(path)
+	return config.LoadStoreReport(filepath.Join(path, ReportName))
 }
 
 // Close releases the lock.

@@ -147,7 +147,7 @@ func (d *disaster) restoreWithLoss() uint64 {
 	command := d.destroyMachines()
 	refused := harness.StartCommand(d.t, nil, append(strings.Fields(command), "--dir", d.GetCompanyDirectory("maker"))...)
 	err := refused.WaitForExit()
-	match := regexp.MustCompile(`--accept-loss-after maker:(\d+)`).FindStringSubmatch(refused.GetStandardError())
+	match := regexp.MustCompile(`--accept-loss-after \S*\bmaker:(\d+)\S*`).FindStringSubmatch(refused.GetStandardError())
 	if err == nil || match == nil {
 		d.t.Fatalf("the restore ended with %v and %q, expected a request to accept the loss", err, refused.GetStandardError())
 	}

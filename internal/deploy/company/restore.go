@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -99,15 +100,27 @@ func (d *Directory) loadReports(paths []string) (reports []restoreplan.Report, _
 // RestoreOptions are the inputs of WriteRestore.
 type RestoreOptions struct {
 	UpdateOptions
-	// AcceptedLoss must be FormatRecoveryPoint of the plan that needs a restart, if there is one.
+	// AcceptedLoss must list the recovery point of each plan that may lose a write, separated by commas.
 	AcceptedLoss string
 	// LostConfigs are the last configurations of nodes that get a new machine. Their directories also get that and the system files.
 	LostConfigs []*wire.NodeConfig
 }
 
-// FormatRecoveryPoint names the last position that plan recovers from the company's own stores.
-func FormatRecoveryPoint(plan *restoreplan.Plan) string {
-	return fmt.Sprintf("%s:%d", plan.Collection.Name, plan.Tip.GetLastPosition())
+// checkAcceptedLoss requires that acceptedLoss names the last recovered position of each of plans that may lose a write.
+func checkAcceptedLoss(plans []*restoreplan.Plan, acceptedLoss string) error {
+	var points []string
+	for _, plan := range plans {
+		if plan.MayLoseWrites() {
+			points = append(points, fmt.Sprintf("%s:%d", plan.Collection.Name, plan.Tip.GetLastPosition()))
+		}
+	}
+	slices.Sort(points)
+	accepted := strings.Split(acceptedLoss, ",")
+	if !slices.ContainsFunc(points, func(point string) bool { return !slices.Contains(accepted, point) }) {
+		return nil
+	}
+	return fmt.Errorf("nothing was written, because transactions after %s may be lost; add the reports of further stores or, "+
+		"once every machine that does not take part is disconnected for good, pass --accept-loss-after %s", strings.Join(points, " and "), strings.Join(points, ","))
 }
 
 // WriteRestore writes an update for each node, with its part of plans. The updates retire every earlier TLS certificate
@@ -122,15 +135,13 @@ func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptio
 			return err
 		}
 	}
+	if err := checkAcceptedLoss(plans, options.AcceptedLoss); err != nil {
+		return err
+	}
 	restarts := make([]*wire.Block, len(plans))
 	for index, plan := range plans {
 		if !plan.NeedsRestart {
 			continue
-		}
-		// The blocks after a closure hold no write.
-		if point := FormatRecoveryPoint(plan); !plan.Tip.IsClosed() && options.AcceptedLoss != point {
-			return fmt.Errorf("nothing was written, because transactions after %s may be lost; add the reports of further stores or, "+
-				"once every machine that does not take part is disconnected for good, pass --accept-loss-after %s", point, point)
 		}
 		if restarts[index], err = d.authorizeRestart(member, plan); err != nil {
 			return fmt.Errorf("collection %q: %w", plan.Collection.Name, err)

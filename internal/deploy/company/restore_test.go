@@ -140,3 +140,21 @@ func TestRestoreAcceptsAnExpiredCertificateInAKeyBackup(t *testing.T) {
 	}))
 	c.restoreOrderer("restore", lost)
 }
+
+func TestRestoreOfClosedSourceNeedsAnAcceptedLoss(t *testing.T) {
+	for _, test := range []struct {
+		format                  ledger.Format
+		isClosedForAll, mayLose bool
+	}{{ledger.Format4, true, true}, {ledger.Format4, false, false}, {ledger.Format3, true, false}} {
+		collection := &ledger.Collection{Name: "a+b", Format: test.format}
+		closed := &restoreplan.Plan{Collection: collection, Tip: ledger.NewGenesisHeader(collection), NeedsRestart: true}
+		closed.Tip.Membership = &wire.Membership{Closed: true, ClosedForAll: test.isClosedForAll}
+		private := &restoreplan.Plan{Collection: &ledger.Collection{Name: "a"}, Tip: ledger.NewGenesisHeader(collection), NeedsRestart: true}
+		plans := []*restoreplan.Plan{private, closed}
+		require.NoError(t, checkAcceptedLoss(plans, "a:0,a+b:0"))
+		isComplete := strings.Contains(restoreplan.Describe(plans, time.Now()), "all of its records are recovered")
+		if err := checkAcceptedLoss(plans, "a:0"); (err != nil) != test.mayLose || isComplete == test.mayLose {
+			t.Errorf("%+v: the error is %v, and the plan reports every record: %t", test, err, isComplete)
+		}
+	}
+}

@@ -24,6 +24,9 @@ func Describe(plans []*Plan, now time.Time) string {
 func (p *Plan) describeLog(hasNoCaveat bool) string {
 	isShared := !p.Tip.HasOneSeat()
 	switch position := p.Tip.GetLastPosition(); {
+	case p.Tip.IsClosed() && p.MayLoseWrites():
+		return fmt.Sprintf("it is closed, and recovered through position %d. If it has applied the verdict of a transfer since, that message is open again. "+
+			"Submit the revocations again", position)
 	case p.Tip.IsClosed() && hasNoCaveat:
 		return "it is closed, and all of its records are recovered. Submit the revocations again"
 	case p.Tip.IsClosed():

@@ -136,6 +136,13 @@ func (p *Plan) selectCheckpoint(shard int) (selected ledger.Checkpoint) {
 	return selected
 }
 
+// MayLoseWrites reports whether the plan abandons blocks that may hold a write. After a closure, the only writes that a
+// delivery cannot repeat are a source's verdicts, and the company may have upgraded its copy after the tip.
+func (p *Plan) MayLoseWrites() bool {
+	appliesVerdicts := p.Tip.Membership.GetClosedForAll() && p.Collection.GetApprovedFormat().GetRules().SettlesAfterClosure
+	return p.NeedsRestart && (!p.Tip.IsClosed() || appliesVerdicts)
+}
+
 // Supersedes reports whether restart is one of the collection's that the recovered log does not have.
 func (p *Plan) Supersedes(restart *wire.Restart) bool {
 	return ledger.CollectionID(restart.Collection) == p.Collection.ID && restart.NextPosition > p.Tip.Restarts.GetPosition()
