@@ -14,6 +14,12 @@ type DependencyRead struct {
 	Section int
 	// MinHeight was usable at this orderer when the batch arrived. A lower height could hide a confirmed write.
 	MinHeight uint64
+	// ParentHeight is the dependency's entry in the parent block, below which no block can read.
+	ParentHeight uint64
+	// FreshHeights holds, by member, a height that its voters accept for this batch however old that height becomes.
+	FreshHeights map[CompanyID]uint64
+	// A shard with a steady lag need not be awaited while it is below LateHeight. It then executes the read, and its later blocks, late.
+	LateHeight uint64
 }
 
 // ReadRanges holds, for each dependency that a block reads, the heights that are executable for all of its batches.

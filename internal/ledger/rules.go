@@ -24,6 +24,8 @@ type Rules struct {
 	HasDelegationKeys bool
 	// AdvancesOnlyReadDependencies: a minimum declares a read. Only such entries of the vector must be fresh and may be raised.
 	AdvancesOnlyReadDependencies bool
+	// MeasuresFreshnessAtArrival: a read must be fresh as of its batch's arrival at the voter, instead of the proposal's.
+	MeasuresFreshnessAtArrival bool
 	// HasLongVectors: a collection may add any number of dependencies, a header may omit
 	// the unchanged entries, and a block has fewer transactions if it has many dependencies.
 	HasLongVectors bool

@@ -7,6 +7,7 @@ func buildFormat4Rules() Rules {
 
 	// Ordering.
 	rules.RetainsAfterClosure = true
+	rules.MeasuresFreshnessAtArrival = true
 	rules.RepaysClockErrors = true
 	rules.CopiesUnsharedEntries = true
 	rules.AdoptsAfterRemoval = true

@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/orderer/admission"
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/orderer/rejoin"
+	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -88,7 +89,13 @@ func (a logAdapter) IsDependencyClosed(id ledger.CollectionID) bool {
 
 func (a logAdapter) GetReadGate() mempool.ReadGate { return a.log.readGate }
 
+// FindStall includes this cluster's executors. They would hold up every later block while they execute the dependency's backlog.
 func (a logAdapter) FindStall(dependency ledger.CollectionID, section int) (time.Time, bool) {
+	if read := a.log.logByID[dependency]; read != nil {
+		if deliveredAt, found := read.budgetShare.Work.FindOldestUnanswered(); found && a.log.env.Now().Sub(deliveredAt) > vector.MaxReadLateness {
+			return deliveredAt.Add(vector.MaxReadLateness), true
+		}
+	}
 	return a.log.readGate.FindStall(dependency, section)
 }
 

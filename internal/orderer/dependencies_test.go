@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/vector"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -114,6 +115,27 @@ func TestOnlyReadEntriesMustBeFresh(t *testing.T) {
 	c.checkVerdict(stale, "stale")
 	stale.Header.Term++
 	c.checkVerdict(stale, "stale")
+}
+
+func TestReadMustBeFreshAtArrivalOfEveryBatch(t *testing.T) {
+	for format, expected := range map[ledger.Format]string{ledger.Format3: "stale", ledger.Format4: ""} {
+		c := startClusterWith(t, setFormat(buildDirectory(), format))
+		c.appendBlock(privateName, nil, 1)
+		// No announcement arrives, so the batches stay in the pool.
+		c.OnDeliver = func(_, _ *simnet.Host, _ *wire.Message) bool { return false }
+		offerRead := func() *ledger.Batch {
+			batch := c.buildBatch(privateName, 1, c.setMinimum(largestName, 0))
+			body := &wire.Message_Batches{Batches: &wire.Batches{Batches: [][]byte{batch.Encoded}}}
+			c.FindHost(c.subject.self).GetMachine().HandleMessage(c.subject.self.Cluster().Orderer((c.subject.self.Index()+1)%4), &wire.Message{Collection: uint64(c.subject.collection.ID), Body: body})
+			return batch
+		}
+		early := offerRead()
+		c.appendBlock(largestName, nil, 1)
+		c.RunFor(2 * vector.FreshnessBound)
+		c.checkVerdict(c.buildBlock(privateName, nil, early), expected)
+		c.checkVerdict(c.buildBlock(privateName, nil, offerRead(), early), "stale")
+		c.checkVerdict(c.buildBlock(privateName, nil, append(c.buildReads(largestName), early)...), "stale")
+	}
 }
 
 func TestOnlyReadsAndClosureRaiseEntries(t *testing.T) {

@@ -198,11 +198,11 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	if v.log.exceedsEpochRate(header.Change, time.Unix(0, header.TimestampNs)) {
 		return fmt.Errorf("the member has replaced its seat %d times within %s", maxSeatChangeCount, seatChangeWindow)
 	}
-	reads, isKnown := v.log.mempool.ListReads(block)
+	reads, arrivalHeights, isKnown := v.log.mempool.ListReads(block)
 	if !isKnown {
 		return consensus.ErrDeferred
 	}
-	err := v.log.frontiers.CheckVector(header, parent, reads, receivedAt)
+	err := v.log.frontiers.CheckVector(header, parent, reads, arrivalHeights, receivedAt)
 	if err == nil && !v.log.hold.checkProposal(header, parent) {
 		err = consensus.ErrDeferred
 	}

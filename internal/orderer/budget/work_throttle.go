@@ -58,6 +58,14 @@ func (w *WorkThrottle) NoteAnswered(height uint64, voters []ledger.NodeID) (hasC
 	return w.updateRequest(voters)
 }
 
+// FindOldestUnanswered returns when this orderer delivered the oldest block for which its executors owe a release.
+func (w *WorkThrottle) FindOldestUnanswered() (deliveredAt time.Time, found bool) {
+	if len(w.backlog.markers) == 0 {
+		return time.Time{}, false
+	}
+	return w.backlog.markers[0].deliveredAt, true
+}
+
 func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	b, now := w.budget, w.budget.env.Now()
 	var own step

@@ -13,20 +13,20 @@ import (
 // blockChecker decides whether a voter may vote for the batches of a proposed block.
 type blockChecker struct {
 	*member
-	// findVerified returns a batch whose signatures need no check, or nil.
-	findVerified func(ledger.Hash) *ledger.Batch
-	onVerdict    func()
+	pool      *pool
+	onVerdict func()
 
 	// verdict is the result for checkedBlock, since consensus asks again while anything defers its vote.
 	checkedBlock *consensus.Block
 	verdict      error
 	isVerifying  bool
 	// reads are the collections for which checkedBlock has a minimum.
-	reads []ledger.CollectionID
+	reads          []ledger.CollectionID
+	arrivalHeights map[ledger.CollectionID]uint64
 }
 
-func newBlockChecker(m *member, findVerified func(ledger.Hash) *ledger.Batch, onVerdict func()) *blockChecker {
-	return &blockChecker{member: m, findVerified: findVerified, onVerdict: onVerdict}
+func newBlockChecker(m *member, p *pool, onVerdict func()) *blockChecker {
+	return &blockChecker{member: m, pool: p, onVerdict: onVerdict}
 }
 
 func (c *blockChecker) checkBlock(block *consensus.Block, ancestors chain) error {
@@ -45,7 +45,7 @@ func (c *blockChecker) checkBlock(block *consensus.Block, ancestors chain) error
 // verifyBodies checks the clients' signatures in the batches that did not pass through the pool.
 func (c *blockChecker) verifyBodies(block *consensus.Block) {
 	unverified := slices.DeleteFunc(slices.Clone(block.Batches), func(batch *ledger.Batch) bool {
-		return batch.IsRecovery || c.findVerified(batch.Digest) != nil
+		return batch.IsRecovery || c.pool.findBody(batch.Digest) != nil
 	})
 	for _, batch := range unverified {
 		if c.isExempt(batch) {
@@ -105,7 +105,7 @@ func (c *blockChecker) checkContent(block *consensus.Block, ancestors chain) err
 	if !header.HasReservations(reservedBytes) {
 		return fmt.Errorf("block %d does not count all of its declared steps", header.Height)
 	}
-	c.reads = listReads(summaries)
+	c.reads, c.arrivalHeights = listReads(summaries), c.pool.findArrivalHeights(summaries)
 	return nil
 }
 

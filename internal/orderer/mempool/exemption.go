@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"encoding/binary"
+	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/timing"
@@ -33,18 +34,24 @@ func (m *member) isExempt(batch *ledger.Batch) bool {
 // isPostponed reports whether the pool holds e's body under an exemption, and has not started to verify it.
 func (e *entry) isPostponed() bool { return e.state == stateVerifying && len(e.verifiers) == 0 }
 
+// getPostponementTimeout scans the requests of all members' orderers, so a scan of the queue calls it once.
+func (p *pool) getPostponementTimeout() time.Duration {
+	return p.replica.GetLeaderTimeout()/2 + p.log.GetBlockInterval()
+}
+
 // canPostpone reports whether this voter is exempt from verifying e, and has no need to propose or forward it yet.
 // Both need a verdict: a forged batch would otherwise cost an honest leader its term.
-func (p *pool) canPostpone(e *entry) bool {
-	leader, timeout := p.log.GetLeader(), p.replica.GetLeaderTimeout()/2+p.log.GetBlockInterval()
+func (p *pool) canPostpone(e *entry, timeout time.Duration) bool {
+	leader := p.log.GetLeader()
 	return p.isExempt(e.body) && !e.isUrgent && leader != p.Self && !p.env.IsLinkDown(leader) &&
 		timing.GetRemaining(timeout, e.since, p.env.Now()) > 0
 }
 
 // verifyPostponed starts to verify the entries that can no longer be postponed.
 func (p *pool) verifyPostponed() {
+	timeout := p.getPostponementTimeout()
 	for _, e := range p.queue {
-		if e.isPostponed() && !p.canPostpone(e) {
+		if e.isPostponed() && !p.canPostpone(e, timeout) {
 			e.verifiers = append(e.verifiers, e.account)
 			p.verification.addBatches(e.account, []*ledger.Batch{e.body})
 		}

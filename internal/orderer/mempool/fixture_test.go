@@ -56,6 +56,7 @@ func newTestVoter(collectionName string) *testVoter {
 		network: simnet.New(1, directory.Parameters), committee: consensus.NewCommittee(directory.Parameters, collection),
 		tip: ledger.NewGenesisHeader(collection), remote: ledger.ClusterID{Company: 1, Shard: 1 - collection.Committee[0].Shard},
 	}
+	v.readGate = &blockedGate{}
 	v.Directory, v.Collection, v.leader = directory, collection, collection.Committee[0].Orderer(0)
 	host := fetchtest.AddNode(v.network, directory.Parameters, v.leader)
 	v.Config = v.attachFetcher(v.buildConfig(v.leader), host.Fetcher)

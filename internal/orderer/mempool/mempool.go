@@ -121,7 +121,7 @@ func (m *Mempool) Start() {
 func (m *Mempool) SetReplica(replica Replica) {
 	m.RemoveReplica()
 	m.pool = newPool(m.member, replica)
-	m.checker = newBlockChecker(m.member, m.pool.findBody, replica.Advance)
+	m.checker = newBlockChecker(m.member, m.pool, replica.Advance)
 }
 
 // RemoveReplica runs at the end of an epoch, which none of the pooled batches outlives.
@@ -133,7 +133,8 @@ func (m *Mempool) RemoveReplica() {
 }
 
 // SubmitBatch has verified submissions of one section ordered, and calls onDelivered with the height of their block.
-// The height is zero if all of them have expired first, or if their reads have stalled for the lifetime of a batch.
+// The height is zero if all of them have expired first, if their reads have stalled for the lifetime of a batch,
+// or if earlier reads have used up their quota.
 func (m *Mempool) SubmitBatch(submissions []*ledger.Submission, onDelivered func(height uint64)) {
 	if batch := cmp.Or(m.findUploadedBatch(submissions), m.outbox.findUploadingBatch(submissions)); batch != nil {
 		m.outbox.adoptBatch(batch, onDelivered)

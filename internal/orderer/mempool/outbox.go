@@ -57,6 +57,8 @@ type outbox struct {
 	queue        []*sentBatch
 	sentByDigest map[ledger.Hash]*sentBatch
 	usage        usage
+	// readUsage counts the batches that have a minimum.
+	readUsage usage
 	// uploadUsage counts the batches whose upload has started and not finished.
 	uploadUsage usage
 	// latency is the time from a batch's first offer to its delivery.
@@ -93,7 +95,7 @@ func (o *outbox) getTimeout() time.Duration {
 }
 
 func (o *outbox) submitNew(submissions []*ledger.Submission, callbacks ...func(height uint64)) {
-	if batch := o.formBatch(submissions); batch != nil {
+	if batch := o.formBatch(submissions); batch != nil && o.hasRoomForReads(batch) {
 		o.submit(batch, callbacks...)
 		return
 	}
@@ -131,7 +133,17 @@ func (o *outbox) addBatch(batch *ledger.Batch, callbacks ...func(height uint64))
 	now := o.env.Now()
 	sent := &sentBatch{Batch: batch, callbacks: callbacks, sentAt: now, timedFrom: now}
 	o.queue, o.sentByDigest[batch.Digest], o.usage = append(o.queue, sent), sent, o.usage.add(&batch.BatchSummary)
+	if len(batch.Minimums) > 0 {
+		o.readUsage = o.readUsage.add(&batch.BatchSummary)
+	}
 	return sent
+}
+
+func (o *outbox) subtractUsage(sent *sentBatch) {
+	o.usage = o.usage.subtract(&sent.BatchSummary)
+	if len(sent.Minimums) > 0 {
+		o.readUsage = o.readUsage.subtract(&sent.BatchSummary)
+	}
 }
 
 // adoptBatch takes another origin's batch, which this orderer offers only by digest.
@@ -225,7 +237,8 @@ func (o *outbox) dropExpired() {
 			return false
 		}
 		delete(o.sentByDigest, sent.Digest)
-		o.usage, callbacks = o.usage.subtract(&sent.BatchSummary), append(callbacks, sent.callbacks...)
+		o.subtractUsage(sent)
+		callbacks = append(callbacks, sent.callbacks...)
 		return true
 	})
 	for _, callback := range callbacks {
@@ -238,6 +251,7 @@ func (o *outbox) noteDelivered(header *ledger.Header, batches []*ledger.Batch) {
 	for _, batch := range batches {
 		if sent := o.sentByDigest[batch.Digest]; sent != nil {
 			delete(o.sentByDigest, batch.Digest)
+			o.noteOrderedReads(&sent.BatchSummary)
 			if !sent.isAdopted {
 				o.addLatencySample(max(o.env.Now().Sub(sent.sentAt), 0))
 			}
@@ -259,7 +273,7 @@ func (o *outbox) noteDelivered(header *ledger.Header, batches []*ledger.Batch) {
 			delete(o.sentByDigest, sent.Digest)
 			expired = append(expired, sent)
 		}
-		o.usage = o.usage.subtract(&sent.BatchSummary)
+		o.subtractUsage(sent)
 		return true
 	})
 	if len(o.queue) == 0 {

@@ -118,13 +118,16 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 	noteOffered := func(e *entry, isUrgent bool) {
 		e.isUrgent, e.mayBeUploading = e.isUrgent || isUrgent, e.mayBeUploading && !isUrgent
 		e.isEarlyCopy = e.isEarlyCopy && e.mayBeUploading && received.fanout != wire.Fanout_FANOUT_UNSPECIFIED
+		if received.isOverdue {
+			p.renewDeferral(e)
+		}
 		if e.state == stateDeferred && received.fanout == wire.Fanout_FANOUT_UNSPECIFIED {
 			p.countOfferer(e, received.sender)
 		}
 		if e.state == stateDeferred && isUrgent && e.reads == nil {
 			p.updateState(e, ancestors)
 		}
-		if e.isPostponed() && p.canPostpone(e) {
+		if e.isPostponed() && p.canPostpone(e, p.getPostponementTimeout()) {
 			return
 		}
 		// The first sender's queue may be long, so each further sender's queue takes the batch too.
@@ -225,7 +228,10 @@ func (p *pool) addAvailability(sender ledger.NodeID, message *wire.Availability)
 			e = &entry{BatchSummary: complete.BatchSummary, certificate: complete, account: account{sender: complete.Origin}}
 			p.insert(e)
 		}
-		e.isUrgent = e.isUrgent || message.Overdue
+		if message.Overdue {
+			e.isUrgent = true
+			p.renewDeferral(e)
+		}
 		p.updateState(e, ancestors)
 	}
 	p.advance()
@@ -234,7 +240,7 @@ func (p *pool) addAvailability(sender ledger.NodeID, message *wire.Availability)
 
 func (p *pool) insert(e *entry) {
 	e.arrivedAt = p.env.Now()
-	e.since = e.arrivedAt
+	e.since, e.arrivalHeights = e.arrivedAt, p.listFreshHeights(e.BatchSummary)
 	p.queue = append(p.queue, e)
 	p.entryByDigest[e.Digest] = e
 	if e.body != nil {

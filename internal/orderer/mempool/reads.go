@@ -22,8 +22,14 @@ type ReadGate interface {
 	NewRead(dependency ledger.CollectionID, batch *ledger.BatchSummary) ledger.DependencyRead
 	// FindExecutableRange returns the heights at which read can be ordered. If there is none, Mempool.RetryReads follows.
 	FindExecutableRange(read ledger.DependencyRead) (executable ledger.HeightRange, found bool)
+	// GetFreshHeight returns the lowest height of dependency that this voter now accepts.
+	GetFreshHeight(dependency ledger.CollectionID) uint64
+	// FixFreshHeights sets read.FreshHeights to the members' current bounds. Their voters must hold its batch.
+	FixFreshHeights(read *ledger.DependencyRead)
 	// NoteOverdueRead takes a read of one of this orderer's batches, each time that the batch is overdue.
-	NoteOverdueRead(read ledger.DependencyRead)
+	NoteOverdueRead(read ledger.DependencyRead, lagTimeout time.Duration)
+	// NoteOrderedRead takes such a read when the batch is delivered.
+	NoteOrderedRead(dependency ledger.CollectionID, section int)
 }
 
 // readState is what a voter knows about the dependency reads of one batch.
@@ -32,6 +38,9 @@ type readState struct {
 	reads []checkedRead
 	// blockedSince is the start of the current period in which a read has not been executable, or zero.
 	blockedSince time.Time
+	// arrivalHeights has, for each minimum, the lowest height that was fresh when the batch arrived.
+	arrivalHeights []uint64
+	waitState
 }
 
 // checkedRead has the heights that its last check found executable.
@@ -62,7 +71,7 @@ func (p *pool) areReadsOrderable(e *entry, tip *ledger.Header) bool {
 func (p *pool) needsAnnouncements(e *entry) bool {
 	leader := p.log.GetLeader()
 	return leader == p.Self || e.isUrgent || p.env.IsLinkDown(leader) ||
-		timing.GetRemaining(p.log.GetBlockInterval()+p.replica.GetLeaderTimeout()/2, e.arrivedAt, p.env.Now()) == 0
+		timing.GetRemaining(p.getPostponementTimeout(), e.arrivedAt, p.env.Now()) == 0
 }
 
 // checkReads reports whether the reads of e are executable in a child of tip.
@@ -76,6 +85,7 @@ func (p *pool) checkReads(e *entry, tip *ledger.Header) bool {
 	}
 	for index := range e.reads {
 		var found bool
+		p.updateReadBounds(e, &e.reads[index].DependencyRead, tip)
 		e.reads[index].executable, found = gate.FindExecutableRange(e.reads[index].DependencyRead)
 		isExecutable = isExecutable && found
 	}
@@ -84,24 +94,14 @@ func (p *pool) checkReads(e *entry, tip *ledger.Header) bool {
 	} else if e.blockedSince.IsZero() {
 		e.blockedSince = p.env.Now()
 	}
+	if !isExecutable && e.waitingSince.IsZero() {
+		e.waitingSince = p.env.Now()
+	}
 	return isExecutable
 }
 
 func (p *pool) canSelectReads(e *entry, tip *ledger.Header, allowsReads bool) bool {
 	return len(e.Minimums) == 0 || allowsReads && (!hasReads(e.BatchSummary, tip) || p.checkReads(e, tip))
-}
-
-// collectReadRanges takes the entries of a block, which have just passed checkReads.
-func collectReadRanges(selected []*entry) (ranges ledger.ReadRanges) {
-	for _, e := range selected {
-		for _, read := range e.reads {
-			if ranges == nil {
-				ranges = ledger.ReadRanges{}
-			}
-			ranges.AddRange(read.Dependency, read.executable)
-		}
-	}
-	return ranges
 }
 
 // recheckReads updates the states of the entries that wait for announcements, or of all that have reads.
@@ -120,6 +120,9 @@ func (p *pool) recheckReads(includesExecutable bool) {
 		isAnyUnblocked = isAnyUnblocked || isBlocked && e.state == stateOrderable && (e.blockedSince.IsZero() || !hasReads(e.BatchSummary, ancestors.tip))
 	}
 	p.rechecks.NoteRecheck(checkedCount, p.env.Now())
+	if includesExecutable {
+		p.offerWaitingReads()
+	}
 	if isAnyUnblocked {
 		p.advance()
 	}
@@ -144,14 +147,31 @@ func (o *outbox) noteOverdueReads(summary *ledger.BatchSummary) {
 	for _, minimum := range summary.Minimums {
 		if hasReads(summary, tip) && slices.Contains(tip.Dependencies, minimum.Collection) {
 			gate := o.log.GetReadGate()
-			gate.NoteOverdueRead(gate.NewRead(minimum.Collection, summary))
+			gate.NoteOverdueRead(gate.NewRead(minimum.Collection, summary), getLagTimeout(tip))
 		}
 	}
 }
 
-// ListReads returns the collections for which block has a minimum. They are known once CheckBlock has checked its content.
-func (m *Mempool) ListReads(block *consensus.Block) (reads []ledger.CollectionID, isKnown bool) {
-	return m.checker.reads, m.checker.checkedBlock == block
+func (o *outbox) noteOrderedReads(summary *ledger.BatchSummary) {
+	for _, minimum := range summary.Minimums {
+		o.log.GetReadGate().NoteOrderedRead(minimum.Collection, summary.Section)
+	}
+}
+
+// hasRoomForReads reports whether the outbox may take batch. A stalled read stays until it is ordered, so reads have only
+// a part of outboxQuota, and large ones only a part of that.
+func (o *outbox) hasRoomForReads(batch *ledger.Batch) bool {
+	quota := readQuota
+	if batch.ByteCount > maxSmallReadBytes {
+		quota = largeReadQuota
+	}
+	return !hasReads(&batch.BatchSummary, o.log.GetCommitted()) || !o.readUsage.hasReached(quota) || o.sentByDigest[batch.Digest] != nil
+}
+
+// ListReads returns the collections for which block has a minimum, and for each the height that was fresh when the last
+// batch with that minimum arrived. They are known once CheckBlock has checked its content.
+func (m *Mempool) ListReads(block *consensus.Block) (reads []ledger.CollectionID, arrivalHeights map[ledger.CollectionID]uint64, isKnown bool) {
+	return m.checker.reads, m.checker.arrivalHeights, m.checker.checkedBlock == block
 }
 
 func listReads(summaries []*ledger.BatchSummary) (reads []ledger.CollectionID) {

@@ -20,7 +20,10 @@ func (g *blockedGate) FindExecutableRange(ledger.DependencyRead) (ledger.HeightR
 	return ledger.HeightRange{}, false
 }
 
-func (*blockedGate) NoteOverdueRead(ledger.DependencyRead) {}
+func (*blockedGate) GetFreshHeight(ledger.CollectionID) uint64            { return 0 }
+func (*blockedGate) FixFreshHeights(*ledger.DependencyRead)               {}
+func (*blockedGate) NoteOverdueRead(ledger.DependencyRead, time.Duration) {}
+func (*blockedGate) NoteOrderedRead(ledger.CollectionID, int)             {}
 
 func TestAnnouncementsRecheckBacklogOfReadsAtBoundedRate(t *testing.T) {
 	const announcementCount, maxCheckCount = 1000, 30_000

@@ -50,7 +50,7 @@ func computeBlockShare(summary *ledger.BatchSummary) int {
 
 // selectEntries returns what fits in the next block, in position order. Accounts take
 // turns by their share of the block, so that one with a backlog does not delay the others.
-func (p *pool) selectEntries(ancestors chain, allowsReads bool) (selected []*entry) {
+func (p *pool) selectEntries(ancestors chain, allowsReads bool) (selected []*entry, reads blockReads) {
 	type candidate struct {
 		*entry
 		bytesAhead int
@@ -82,14 +82,16 @@ func (p *pool) selectEntries(ancestors chain, allowsReads bool) (selected []*ent
 		if byteCount > ledger.MaxBlockBytes || transactionCount > ancestors.tip.ComputeMaxTransactionCount() {
 			break
 		}
-		selected = append(selected, c.entry)
+		if reads.addEntry(c.entry) {
+			selected = append(selected, c.entry)
+		}
 	}
 	slices.SortStableFunc(selected, func(a, b *entry) int { return a.Section - b.Section })
-	return selected
+	return selected, reads
 }
 
 func (p *pool) selectContent(ancestors chain, allowsReads bool) Content {
-	selected := p.selectEntries(ancestors, allowsReads)
+	selected, reads := p.selectEntries(ancestors, allowsReads)
 	if len(selected) == 0 {
 		return Content{}
 	}
@@ -108,7 +110,7 @@ func (p *pool) selectContent(ancestors chain, allowsReads bool) Content {
 		block.Availability = wire.Encode(p.encodeCertificates(certificates, ancestors))
 	}
 	block.InlineBatches = p.distributeBodies(selected)
-	return Content{block, sections, collectReadRanges(selected)}
+	return Content{block, sections, reads.ranges}
 }
 
 // distributeBodies takes a block's entries. It returns the bodies that only

@@ -86,6 +86,7 @@ func (p *pool) handleNewLeader() {
 	p.inlineLimit.noteNewTerm()
 	for _, e := range p.queue {
 		e.isForwarded, e.isUrgent, e.complaintCount, e.extensionCount = false, true, 0, 0
+		e.resetWait()
 	}
 	if len(p.queue) > 0 {
 		p.watchTimer.Reset(0)
@@ -161,6 +162,10 @@ func (p *pool) forwardEntries(entries []*entry, isOverdue bool, to ...ledger.Nod
 	} else {
 		p.sendDigests(bodies, isOverdue, to...)
 	}
+	p.forwardCertificates(certificates, isOverdue, to...)
+}
+
+func (p *pool) forwardCertificates(certificates []*certificate, isOverdue bool, to ...ledger.NodeID) {
 	message := p.encodeCertificates(certificates, p.getCommittedChain())
 	message.Overdue = isOverdue
 	p.sendAvailability(message, to...)

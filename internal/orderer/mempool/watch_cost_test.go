@@ -1,12 +1,10 @@
 package mempool_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -22,9 +20,8 @@ func (c *timeoutCounter) GetLeaderTimeout() time.Duration {
 	return c.testVoter.GetLeaderTimeout()
 }
 
-// Each urgent batch makes a voter compute the leader's timeout again for every entry whose verification it has postponed.
-// See journal/bugs/coupled-progress/lagging-shard-starves-reads.md.
-func TestKnownBugUrgentBatchRecomputesTimeoutForEachPostponedEntry(t *testing.T) {
+// Each urgent batch makes a voter scan the entries whose verification it has postponed.
+func TestUrgentBatchComputesTimeoutOncePerScan(t *testing.T) {
 	const urgentCount, postponedCount = 20, 200
 	countCallsPerUrgentBatch := func(postponedCount int) int {
 		v := newTestVoter("maker")
@@ -47,9 +44,7 @@ func TestKnownBugUrgentBatchRecomputesTimeoutForEachPostponedEntry(t *testing.T)
 		}
 		return counter.callCount / urgentCount
 	}
-	var violation error
 	if shortCount, longCount := countCallsPerUrgentBatch(1), countCallsPerUrgentBatch(postponedCount); longCount > 2*shortCount {
-		violation = fmt.Errorf("an urgent batch computes the timeout %d times with %d postponed entries, and %d times with one", longCount, postponedCount, shortCount)
+		t.Errorf("an urgent batch computes the timeout %d times with %d postponed entries, and %d times with one", longCount, postponedCount, shortCount)
 	}
-	require.ExpectFailure(t, violation, "computes the timeout")
 }

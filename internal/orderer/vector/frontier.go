@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"math"
 	"sort"
 	"time"
 
@@ -104,6 +105,14 @@ func (all Frontiers) getUsable(id ledger.CollectionID) *ledger.Header {
 		return frontier.usable
 	}
 	return emptyLogHeader
+}
+
+// GetFreshHeight returns the lowest height of a collection that is fresh at moment. No height of an unknown collection is.
+func (all Frontiers) GetFreshHeight(id ledger.CollectionID, moment time.Time) uint64 {
+	if all[id] == nil {
+		return math.MaxUint64
+	}
+	return all[id].getRequiredHeight(moment.Add(-FreshnessBound))
 }
 
 // isForeign is Collection.IsForeignDependency for the collection of header. No block after the join block reads such a dependency.

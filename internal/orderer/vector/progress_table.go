@@ -24,6 +24,7 @@ type clusterProgress struct {
 	usableHeight uint64
 	// exchangedHeight is as in wire.Announcement. It never decreases.
 	exchangedHeight uint64
+	pace
 }
 
 type memberProgress struct {
@@ -102,7 +103,12 @@ func selectHighest(heights []uint64, count int) uint64 {
 }
 
 func (t *progressTable) setAnnouncement(from ledger.NodeID, received announcement, isBroadcast bool) {
+	cluster := t.getCluster(from.Cluster())
+	previousHeight, observedAt := cluster.usableHeight, cluster.findObservationTime(t.parameters.OrdererFaults)
 	t.getMember(from.Cluster().Company).setAnnouncement(from, received, t.parameters.OrdererFaults)
+	if cluster.usableHeight > previousHeight {
+		t.noteAdvance(cluster, observedAt, received.receivedAt)
+	}
 	if isBroadcast && from.Cluster().Company == t.self.Cluster().Company {
 		t.broadcasts.setAnnouncement(from, received, t.parameters.OrdererFaults)
 	}
@@ -135,6 +141,11 @@ func (t *progressTable) updateOwnAnnouncement(now time.Time, isBroadcast bool) a
 	own := announcement{t.usable.Height, t.getRequiredHeight(now.Add(-requiredAge)), exchangedHeight, now}
 	t.setAnnouncement(t.self, own, isBroadcast)
 	return own
+}
+
+// getOwnAnnouncement returns the last result of updateOwnAnnouncement.
+func (t *progressTable) getOwnAnnouncement() announcement {
+	return t.getCluster(t.self.Cluster()).announcements[t.self.Index()]
 }
 
 // findAcceptedRange returns the heights that 2f+1 voters of seat hold, and accept as fresh. It may be empty.

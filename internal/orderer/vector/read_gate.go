@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 )
 
 // ReaderLog is the log of the collection that reads.
@@ -24,11 +25,15 @@ type ReadGate struct {
 	collection *ledger.Collection
 	log        ReaderLog
 	probes     []*stallProbe
+	// probeTimer runs the evaluations that probeEvaluationPeriod has postponed.
+	probeTimer node.Timer
 }
 
 // NewReadGate returns the gate of collection.
 func NewReadGate(announcer *Announcer, collection *ledger.Collection, log ReaderLog) *ReadGate {
-	return &ReadGate{Announcer: announcer, collection: collection, log: log}
+	g := &ReadGate{Announcer: announcer, collection: collection, log: log}
+	g.probeTimer = g.env.NewTimer(g.handleProgress)
+	return g
 }
 
 // NewRead returns the read of a dependency by a batch that arrives now.
@@ -43,6 +48,28 @@ func (g *ReadGate) NewRead(dependency ledger.CollectionID, batch *ledger.BatchSu
 func (g *ReadGate) FindExecutableRange(read ledger.DependencyRead) (executable ledger.HeightRange, found bool) {
 	executable, blocker := g.evaluateRead(read, true)
 	return executable, blocker == nil
+}
+
+// GetFreshHeight returns the lowest height of dependency that this voter now accepts.
+func (g *ReadGate) GetFreshHeight(dependency ledger.CollectionID) uint64 {
+	return g.frontiers.GetFreshHeight(dependency, g.env.Now())
+}
+
+// FixFreshHeights adds the members that have announced their bounds to read.FreshHeights. Their voters must hold its batch.
+func (g *ReadGate) FixFreshHeights(read *ledger.DependencyRead) {
+	table := g.findTable(read.Dependency)
+	if read.FreshHeights == nil {
+		read.FreshHeights = map[ledger.CompanyID]uint64{}
+	}
+	for _, company := range g.log.GetCommittee().Members {
+		if _, isFixed := read.FreshHeights[company]; isFixed || table == nil {
+			continue
+		}
+		table.updateOwnAnnouncement(g.env.Now(), false)
+		if accepted, isKnown := g.findAcceptedRange(table, company); isKnown {
+			read.FreshHeights[company] = accepted.Low
+		}
+	}
 }
 
 // ReportReadDemand tells this company's orderers that a read waits for a minimum in a known dependency, so that its standbys fetch blocks.
@@ -76,13 +103,31 @@ func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool
 		table.addWaitingGate(g)
 		return ledger.HeightRange{}, new(g.self.Cluster())
 	}
-	lowestHeight := max(read.MinHeight, own.requiredHeight, table.findJoinHeight(g.log.GetCommittee().Members))
-	ownRange := memberRange{ledger.HeightRange{Low: lowestHeight, High: own.usableHeight}, g.self.Cluster()}
+	for _, company := range g.log.GetCommittee().Members {
+		g.requestAnnouncements(g.collection, table, company, max(read.MinHeight, own.requiredHeight, g.findJoinHeight(table)), allowsLookahead)
+	}
+	if executable, blocker = g.findQuorumRange(table, read, false); blocker == nil {
+		return executable, nil
+	}
+	if read.LateHeight > 0 {
+		if late, lateBlocker := g.findQuorumRange(table, read, true); lateBlocker == nil {
+			return ledger.HeightRange{Low: late.Low, High: late.Low}, nil
+		}
+	}
+	table.addWaitingGate(g)
+	return ledger.HeightRange{}, blocker
+}
+
+func (g *ReadGate) findJoinHeight(table *progressTable) uint64 {
+	return table.findJoinHeight(g.log.GetCommittee().Members)
+}
+
+// findQuorumRange returns the heights that the ranges of a quorum share, or else a cluster that read waits for.
+func (g *ReadGate) findQuorumRange(table *progressTable, read ledger.DependencyRead, isLate bool) (executable ledger.HeightRange, blocker *ledger.ClusterID) {
 	var submitter memberRange
 	members := make([]memberRange, 0, 8)
 	for _, company := range g.log.GetCommittee().Members {
-		g.requestAnnouncements(g.collection, table, company, ownRange.Low, allowsLookahead)
-		members = append(members, g.findMemberRange(table, company, read.Section, ownRange))
+		members = append(members, g.findMemberRange(table, company, read, isLate))
 		if company == read.Submitter {
 			submitter = members[len(members)-1]
 		}
@@ -99,7 +144,6 @@ func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool
 			return executable, nil
 		}
 	}
-	table.addWaitingGate(g)
 	if submitter.Low > submitter.High {
 		return ledger.HeightRange{}, new(submitter.limiter)
 	}
@@ -116,24 +160,37 @@ func (g *ReadGate) canNameUsableBlock(table *progressTable) bool {
 	return g.frontiers.CanChooseVector(g.frontiers[g.collection.ID].log.GetDelivered(), nil, reads)
 }
 
-// findMemberRange returns the part of limits in which company's voters accept a read, and its shards can execute it.
-func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyID, section int, limits memberRange) memberRange {
-	seat := g.log.GetCommittee().GetCluster(company)
-	accepted, isKnown := table.findAcceptedRange(seat, g.env.Now())
+// findAcceptedRange returns the heights that both this orderer and company's voters hold, and now accept as fresh.
+func (g *ReadGate) findAcceptedRange(table *progressTable, company ledger.CompanyID) (accepted memberRange, isKnown bool) {
+	own, seat := table.getOwnAnnouncement(), g.log.GetCommittee().GetCluster(company)
+	accepted.HeightRange, isKnown = table.findAcceptedRange(seat, g.env.Now())
+	accepted.Low, accepted.limiter = max(accepted.Low, own.requiredHeight), seat
+	if own.usableHeight <= accepted.High {
+		accepted.High, accepted.limiter = own.usableHeight, g.self.Cluster()
+	}
+	return accepted, isKnown
+}
+
+// findMemberRange returns the heights at which company's voters accept read, and its shards can execute it.
+// With isLate, it disregards the shards whose steady lag keeps them below every such height.
+func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyID, read ledger.DependencyRead, isLate bool) memberRange {
+	limits, isKnown := g.findAcceptedRange(table, company)
 	if !isKnown {
-		return memberRange{ledger.HeightRange{Low: 1}, seat}
+		return memberRange{ledger.HeightRange{Low: 1}, g.log.GetCommittee().GetCluster(company)}
 	}
-	limits.Low = max(limits.Low, accepted.Low)
-	if accepted.High < limits.High {
-		limits.High, limits.limiter = accepted.High, seat
+	freshHeight := limits.Low
+	if fixedHeight, isFixed := read.FreshHeights[company]; isFixed {
+		freshHeight = min(freshHeight, max(fixedHeight, read.ParentHeight))
 	}
+	limits.Low = max(freshHeight, read.MinHeight, g.findJoinHeight(table))
+	isLate = isLate && table.willExecute(company, limits.Low, g.env.Now())
 	for shard := range g.directory.ShardCount {
 		cluster := ledger.ClusterID{Company: company, Shard: shard}
 		// A stopped cluster executes nothing of the reading collection, so no read can delay it.
-		if section != shard && section != g.directory.ShardCount || g.IsUnreachable(cluster) {
+		if read.Section != shard && read.Section != g.directory.ShardCount || g.IsUnreachable(cluster) {
 			continue
 		}
-		if height := table.findExecutableHeight(cluster); height < limits.High {
+		if height := table.findExecutableHeight(cluster); height < limits.High && (!isLate || height >= min(freshHeight, read.LateHeight)) {
 			limits.High, limits.limiter = height, cluster
 			if height < table.getCluster(cluster).usableHeight {
 				limits.limiter = table.findSlowestCluster(company)

@@ -99,8 +99,10 @@ func (b *vectorBuilder) setEntry(index int, height uint64) {
 
 // CheckVector verifies that a monotonic vector is committed, held by this company and closed. reads are the
 // collections for which the block's batches have a minimum. Their entries must be fresh, and the others no
-// higher than closure requires.
-func (all Frontiers) CheckVector(header, parent *ledger.Header, reads []ledger.CollectionID, receivedAt time.Time) error {
+// higher than closure requires. A height in arrivalHeights is fresh too: it was so when the last batch with that read arrived.
+func (all Frontiers) CheckVector(
+	header, parent *ledger.Header, reads []ledger.CollectionID, arrivalHeights map[ledger.CollectionID]uint64, receivedAt time.Time,
+) error {
 	if !header.GetRules().AdvancesOnlyReadDependencies {
 		return all.checkFormat2Vector(header, parent, receivedAt)
 	}
@@ -108,6 +110,10 @@ func (all Frontiers) CheckVector(header, parent *ledger.Header, reads []ledger.C
 		return fmt.Errorf("vector of block %d or of its parent is unknown", header.Height)
 	}
 	for _, id := range reads {
+		freshHeight := all.GetFreshHeight(id, receivedAt)
+		if arrivalHeight, found := arrivalHeights[id]; found && header.GetRules().MeasuresFreshnessAtArrival {
+			freshHeight = min(freshHeight, arrivalHeight)
+		}
 		switch index, found := header.FindDependency(id); {
 		case !found:
 			// The minimum has no effect. The verdict must not show whether this company has such a collection.
@@ -117,7 +123,7 @@ func (all Frontiers) CheckVector(header, parent *ledger.Header, reads []ledger.C
 			}
 		case all.IsClosedTo(id, all.listMembers(header)):
 			return fmt.Errorf("block %d reads %s, which is closed to its members", header.Height, all[id].collection.Name)
-		case header.DependencyHeights[index] < max(all[id].getRequiredHeight(receivedAt.Add(-FreshnessBound)), all[id].findJoinHeight(all.listMembers(header))):
+		case header.DependencyHeights[index] < max(freshHeight, all[id].findJoinHeight(all.listMembers(header))):
 			return fmt.Errorf("block %d reads a stale position of %s", header.Height, all[id].collection.Name)
 		}
 	}

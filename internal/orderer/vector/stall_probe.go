@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/timing"
 )
 
@@ -14,16 +15,26 @@ const (
 	probeInterval = 500 * time.Millisecond
 	// probeLifetime ends a probe that neither an overdue batch nor a submission has needed.
 	probeLifetime = 5 * time.Second
+	// probeEvaluationPeriod bounds the cost of a blocked probe, for which every orderer of every member sends announcements.
+	probeEvaluationPeriod = 20 * time.Millisecond
+	// A cluster that has not advanced for advanceTimeout has stopped, instead of lagging.
+	advanceTimeout = 5 * time.Second
 )
 
 // stallProbe tells an origin whether its overdue batch waits for a dependency. The origin then forms no further batch
-// with that read, because such batches would use up its quotas, which all of its clients share.
+// with that read, because such batches would use up its quotas, which all of its clients share. A read that waits
+// only for a cluster which lags has not stalled, since a later copy of it would have to wait as long again.
 type stallProbe struct {
 	read ledger.DependencyRead
 	// blocker is the cluster that the read waits for, or nil once the read is executable.
 	blocker *ledger.ClusterID
 	// changedAt is when the probe started, and later when it found the read executable.
 	changedAt, usedAt time.Time
+	evaluatedAt       time.Time
+	// orderedAt is when the probe started, and later when a batch with its read was last delivered.
+	orderedAt time.Time
+	// lagTimeout is how long after orderedAt a lag counts as a stall.
+	lagTimeout time.Duration
 }
 
 func (g *ReadGate) findProbe(dependency ledger.CollectionID, section int) *stallProbe {
@@ -36,14 +47,24 @@ func (g *ReadGate) findProbe(dependency ledger.CollectionID, section int) *stall
 }
 
 // NoteOverdueRead takes a read of one of this orderer's batches, each time that the batch is overdue.
-func (g *ReadGate) NoteOverdueRead(read ledger.DependencyRead) {
+// lagTimeout is the longest time for which voters keep a read that waits for a lagging cluster.
+func (g *ReadGate) NoteOverdueRead(read ledger.DependencyRead, lagTimeout time.Duration) {
 	g.removeExpiredProbes()
 	if probe, now := g.findProbe(read.Dependency, read.Section), g.env.Now(); probe != nil {
 		probe.usedAt = now
 	} else {
-		g.probes = append(g.probes, &stallProbe{read: read, blocker: new(g.self.Cluster()), changedAt: now, usedAt: now})
+		g.probes = append(g.probes, &stallProbe{
+			read: read, blocker: new(g.self.Cluster()), changedAt: now, usedAt: now, orderedAt: now, lagTimeout: lagTimeout,
+		})
 	}
 	g.updateProbes()
+}
+
+// NoteOrderedRead takes a read of one of this orderer's batches, when the batch is delivered.
+func (g *ReadGate) NoteOrderedRead(dependency ledger.CollectionID, section int) {
+	if probe := g.findProbe(dependency, section); probe != nil {
+		probe.orderedAt = g.env.Now()
+	}
 }
 
 func (g *ReadGate) removeExpiredProbes() {
@@ -66,12 +87,17 @@ func (g *ReadGate) updateProbe(probe *stallProbe) {
 	if probe.blocker == nil {
 		return
 	}
+	if timing.GetRemaining(probeEvaluationPeriod, probe.evaluatedAt, g.env.Now()) > 0 {
+		node.StartTimer(g.probeTimer, probeEvaluationPeriod)
+		return
+	}
+	probe.evaluatedAt = g.env.Now()
 	if _, probe.blocker = g.evaluateRead(probe.read, false); probe.blocker == nil {
 		probe.changedAt = g.env.Now()
 	}
 }
 
-// FindStall reports whether this orderer's reads of dependency in section are not known to be executable, and since when.
+// FindStall reports whether this orderer's reads of dependency in section have stalled, and since when.
 func (g *ReadGate) FindStall(dependency ledger.CollectionID, section int) (since time.Time, isStalled bool) {
 	probe := g.findProbe(dependency, section)
 	if probe == nil {
@@ -79,7 +105,17 @@ func (g *ReadGate) FindStall(dependency ledger.CollectionID, section int) (since
 	}
 	probe.usedAt = g.env.Now()
 	g.updateProbe(probe)
-	return probe.changedAt, probe.blocker != nil
+	return probe.changedAt, probe.blocker != nil && !g.isOnlyLagging(probe)
+}
+
+// isOnlyLagging reports whether the blocker of probe still advances, and such reads are still ordered.
+func (g *ReadGate) isOnlyLagging(probe *stallProbe) bool {
+	table, now := g.findTable(probe.read.Dependency), g.env.Now()
+	if table == nil || timing.GetRemaining(probe.lagTimeout, probe.orderedAt, now) == 0 {
+		return false
+	}
+	advancedAt := table.getCluster(*probe.blocker).advancedAt
+	return advancedAt.After(probe.changedAt) && timing.GetRemaining(advanceTimeout, advancedAt, now) > 0
 }
 
 // DescribeStall says what the reads of this orderer's clients wait for, or returns "".

@@ -1,43 +1,172 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
 )
 
-// A shard gets every block of the dependency with a constant delay. If that is too long, none of its heights is still fresh.
-func TestKnownBugConstantLagOfShardStarvesReads(t *testing.T) {
-	t.Parallel()
-	const writeInterval, readDuration = 100 * time.Millisecond, 5 * time.Second
-	checkReadUnderLoad := func(delay time.Duration) error {
-		s := newScenario(t, 0, newTopology(3, "a+b", "a"))
-		shared, private := s.FindCollection("a+b"), s.FindCollection("a")
-		lagging := s.findClusterWithoutSeat(shared, private)
-		s.startNodes()
-		for _, from := range s.Parameters.ListOrderers(shared.Committee[0]) {
+// lagLoad writes a dependency continuously, while one cluster of company 1 gets its blocks late.
+type lagLoad struct {
+	*scenario
+	dependency, reader *ledger.Collection
+	lagging            ledger.ClusterID
+	writes             []*sim.Transaction
+	isStopped          bool
+}
+
+const lagWriteInterval = 100 * time.Millisecond
+
+// startLagLoad delays the messages from senders to the orderers of lagging, and runs until that lag has built up.
+func (s *scenario) startLagLoad(dependency, reader *ledger.Collection, lagging ledger.ClusterID, lag time.Duration, senders ...ledger.ClusterID) *lagLoad {
+	l := &lagLoad{scenario: s, dependency: dependency, reader: reader, lagging: lagging}
+	s.startNodes()
+	for _, sender := range senders {
+		for _, from := range s.Parameters.ListOrderers(sender) {
 			for _, to := range s.Parameters.ListOrderers(lagging) {
-				s.Network.SetConditions(s.GetNode(from).Host, s.GetNode(to).Host, simnet.Conditions{MinDelay: delay, MaxDelay: delay})
+				s.Network.SetConditions(s.GetNode(from).Host, s.GetNode(to).Host, simnet.Conditions{MinDelay: lag, MaxDelay: lag})
 			}
 		}
-		writeFor := func(duration time.Duration) {
-			for range duration / writeInterval {
-				s.submitAdd(2, shared, 0)
-				s.runFor(writeInterval)
-			}
-		}
-		writeFor(2 * time.Second)
-		read := s.submitShardRead(1, private, shared, lagging.Shard)
-		writeFor(readDuration)
-		hadReceipt := read.Receipt != nil
-		if s.awaitReceipt(read); !hadReceipt {
-			return fmt.Errorf("at a lag of %v, the read had no receipt after %v of writes to its dependency", delay, readDuration)
-		}
-		return nil
 	}
-	require.NoError(t, checkReadUnderLoad(400*time.Millisecond))
-	require.ExpectFailure(t, checkReadUnderLoad(800*time.Millisecond), "had no receipt")
+	var writeNext func()
+	writeNext = func() {
+		if !l.isStopped {
+			l.writes = append(l.writes, s.submitAdd(dependency.Committee[len(dependency.Committee)-1].Company, dependency, lagging.Shard))
+			s.Network.Schedule(lagWriteInterval, writeNext)
+		}
+	}
+	writeNext()
+	s.runFor(2*lag + 2*time.Second)
+	return l
+}
+
+func newLaggingShardLoad(t *testing.T, format ledger.Format, lag time.Duration) *lagLoad {
+	topology := sim.NewTopology(3, 1, 0, 0, "a+b", "a")
+	topology.Format, topology.CheckpointBytes = format, ledger.DefaultCheckpointBytes
+	s := newScenario(t, 0, topology)
+	shared, private := s.FindCollection("a+b"), s.FindCollection("a")
+	return s.startLagLoad(shared, private, s.findClusterWithoutSeat(shared, private), lag, shared.Committee[0])
+}
+
+// measureLag returns the age of the first block of the dependency that the lagging cluster lacks.
+// That can exceed the link's delay, since a follower fetches missing blocks in rounds.
+func (l *lagLoad) measureLag() time.Duration {
+	height := l.getStatus(l.lagging.Orderer(0), l.dependency).Height
+	if height >= l.getTip(l.dependency).Height {
+		return 0
+	}
+	return l.Network.Now().Sub(time.Unix(0, l.delivered[l.dependency.ID][height+1].TimestampNs))
+}
+
+// checkLatencies submits reads to shard for 2 s. Until those have receipts, it also submits plain writes to shard, and reads
+// to otherShards. It returns an error if the reads take much longer than the lag, or the writes longer than isWriteDelayed allows.
+func (l *lagLoad) checkLatencies(shard int, isWriteDelayed bool, otherShards ...int) error {
+	const period, readCount, timeout, overhead = 250 * time.Millisecond, 8, 40 * time.Second, 1500 * time.Millisecond
+	complaintCount := l.countComplaints(l.reader)
+	var reads, writes []*sim.Transaction
+	var lag time.Duration
+	for step := 0; step < readCount || slices.ContainsFunc(reads, func(read *sim.Transaction) bool { return read.Receipt == nil }); step++ {
+		if step < readCount {
+			reads = append(reads, l.submitShardRead(1, l.reader, l.dependency, shard))
+		} else if step == int(timeout/period) {
+			return fmt.Errorf("a read has no receipt after %v, at a lag of up to %v", timeout, lag)
+		}
+		for _, other := range otherShards {
+			l.submitShardRead(1, l.reader, l.dependency, other)
+		}
+		writes = append(writes, l.submitAdd(1, l.reader, shard))
+		l.runFor(period)
+		lag = max(lag, l.measureLag())
+	}
+	l.isStopped = true
+	var latencies []time.Duration
+	for _, read := range reads {
+		latencies = append(latencies, l.awaitReceipt(read))
+		for _, write := range l.writes {
+			isEarlier := write.Receipt != nil && write.Entry.CompletedNs < read.Entry.ScheduledNs-int64(time.Second)
+			l.requireTrue(!isEarlier || *read.Entry.SourcePosition >= write.Receipt.Position, "a read has the stale position %d", *read.Entry.SourcePosition)
+		}
+	}
+	slices.Sort(latencies)
+	writeLatency, maxWriteLatency := l.awaitMaxLatency(writes), maxFaultFreeLatency
+	if isWriteDelayed {
+		maxWriteLatency = lag + overhead
+	}
+	l.requireTrue(*complaintCount == 0, "%d complaints about the leader", *complaintCount)
+	l.Network.ClearConditions()
+	l.requireNoError(l.Finish())
+	result := fmt.Sprintf("at a lag of up to %v, the reads took %v and the writes up to %v", lag, latencies, writeLatency)
+	// An origin may reject its first read before it has seen the shard advance. That read's retry waits again.
+	if l.t.Log(result); latencies[readCount/2] > lag+overhead || slices.Max(latencies) > 2*(lag+overhead) || writeLatency > maxWriteLatency {
+		return errors.New(result)
+	}
+	return nil
+}
+
+func TestReadWaitsForLagOfShardAndDelaysNoWrite(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 800 * time.Millisecond, 2 * time.Second, 7 * time.Second, 15 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			l := newLaggingShardLoad(t, ledger.Format4, delay)
+			require.NoError(t, l.checkLatencies(l.lagging.Shard, false))
+		})
+	}
+}
+
+// No read can have a lower height than an earlier block's, or in format 3 than a fresh one. The shard's writes then wait too.
+func TestLaggingShardExecutesReadLate(t *testing.T) {
+	for _, delay := range []time.Duration{800 * time.Millisecond, 3 * time.Second} {
+		t.Run(fmt.Sprint("format 3/", delay), func(t *testing.T) {
+			t.Parallel()
+			l := newLaggingShardLoad(t, ledger.Format3, delay)
+			require.NoError(t, l.checkLatencies(l.lagging.Shard, true))
+		})
+		t.Run(fmt.Sprint("reads on every shard/", delay), func(t *testing.T) {
+			t.Parallel()
+			l := newLaggingShardLoad(t, ledger.Format4, delay)
+			require.NoError(t, l.checkLatencies(l.lagging.Shard, true, (l.lagging.Shard+1)%3, (l.lagging.Shard+2)%3))
+		})
+	}
+}
+
+// The dependency commits without a, whose votes the reading collection needs.
+func TestReadWaitsForLagOfMember(t *testing.T) {
+	t.Parallel()
+	const lag = 3 * time.Second
+	topology := sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a+b")
+	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
+	s := newScenario(t, 0, topology)
+	all, pair := s.FindCollection("a+b+c+d"), s.FindCollection("a+b")
+	s.requireTrue(all.Committee[0] != pair.Committee[0], "one cluster has both seats")
+	l := s.startLagLoad(all, pair, all.Committee[0], lag, all.Committee[1:]...)
+	require.NoError(t, l.checkLatencies(pair.Committee[0].Shard, false))
+}
+
+func TestKnownBugReadsOfOtherShardsStarveShardWithLongLag(t *testing.T) {
+	t.Parallel()
+	l := newLaggingShardLoad(t, ledger.Format4, 7*time.Second)
+	require.ExpectFailure(t, l.checkLatencies(l.lagging.Shard, true, (l.lagging.Shard+1)%3), "a read has no receipt")
+}
+
+// The shard has read at every block of the dependency, and then gets no further one.
+func TestShardThatStopsReceivingDependencyGetsNoLateRead(t *testing.T) {
+	t.Parallel()
+	l := newLaggingShardLoad(t, ledger.Format3, time.Millisecond)
+	for range 10 {
+		l.submitShardRead(1, l.reader, l.dependency, l.lagging.Shard)
+		l.runFor(lagWriteInterval)
+	}
+	l.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		return to.Cluster() == l.lagging && message.Collection == uint64(l.dependency.ID) && message.GetAnnouncements() == nil
+	}
+	l.runFor(2 * lagWriteInterval)
+	l.requireOnlyReadWaits(l.submitShardRead(1, l.reader, l.dependency, l.lagging.Shard), 1, l.reader, l.lagging.Shard)
 }

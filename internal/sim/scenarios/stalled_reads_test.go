@@ -23,7 +23,7 @@ func (s *scenario) checkWriteLatency(company ledger.CompanyID, collection *ledge
 }
 
 // The executor of b misses the blocks of a+b, and then needs about a minute for them.
-func TestKnownBugReadOfBackloggedDependencyStallsCollection(t *testing.T) {
+func TestReadOfBackloggedDependencyDelaysNoWrite(t *testing.T) {
 	t.Parallel()
 	topology := sim.NewTopology(1, 1, 0, 0, "a+b", "b")
 	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
@@ -39,13 +39,16 @@ func TestKnownBugReadOfBackloggedDependencyStallsCollection(t *testing.T) {
 	s.Network.MaxJobDelay = 100 * time.Millisecond
 	executor.Restart()
 	require.NoError(t, s.checkWriteLatency(2, private, 0, 3*time.Second))
-	s.submitCopy(2, private, shared)
+	read := s.submitCopy(2, private, shared)
 	s.runFor(time.Second)
-	require.ExpectFailure(t, s.checkWriteLatency(2, private, 0, 3*time.Second), "has no receipt")
+	require.NoError(t, s.checkWriteLatency(2, private, 0, 3*time.Second))
+	s.Network.MaxJobDelay = time.Millisecond
+	s.awaitReceipt(read)
+	s.requireTrue(*read.Entry.SourcePosition >= 600, "the read has the stale position %d", *read.Entry.SourcePosition)
 }
 
 // No announcement shows progress, so every read stalls. One client sends 2 MB with a read of each dependency to every orderer.
-func TestKnownBugStalledReadsFillOutbox(t *testing.T) {
+func TestStalledReadsLeaveRoomForOtherTransactions(t *testing.T) {
 	t.Parallel()
 	dependencies := []string{"a+b", "a+c", "a+d", "a+b+c", "a+b+d", "a+c+d", "a+b+c+d"}
 	topology := sim.NewTopology(2, 1, 0, 0, append(dependencies, "a")...)
@@ -77,7 +80,7 @@ func TestKnownBugStalledReadsFillOutbox(t *testing.T) {
 		}
 		s.runFor(2 * time.Second)
 	}
-	require.ExpectFailure(t, s.checkWriteLatency(1, private, cluster.Shard, 5*time.Second), "has no receipt")
+	require.NoError(t, s.checkWriteLatency(1, private, cluster.Shard, time.Second))
 }
 
 // Company a reaches no other member. A read in its private collection cannot learn that b has a later receipt.

@@ -1,6 +1,6 @@
 # A shard with a constant lag starves dependency reads
 
-**Open.** Found while looking for the cause of [the collapse under `dependency-reads`](../../separate-machines-latency.md#open-problems), by a model-written review and in the simulator.
+**Fixed, except for a lag above 5 s beside other shards' reads or in format 3.** Found while looking for the cause of [the collapse under `dependency-reads`](../../separate-machines-latency.md#open-problems), by a model-written review and in the simulator.
 
 **Symptom.** A shard gets every block of a dependency, but late. Its reads then wait until the writes to that dependency end. One run of each delay, with a write every 100 ms for 10 s after the read:
 
@@ -42,10 +42,28 @@ of `all` gave 339 samples in 25 s. Neither was saturated, so these shares are on
 **The best suspect for the saturation** is quadratic, and starts only under overload. Each urgent batch runs `pool.watchLeader`, which scans the whole queue. Its `verifyPostponed` calls `canPostpone` for each
 postponed entry, and that computes the leader timeout and the block interval again. The rechecks of reads also compute the timeout for each entry. Once orderers request a block interval,
 each such computation scans the requests of every cluster of every member: 2.4 to 3.3 µs with 128 requests, in three runs of a microbenchmark. As an estimate, 600 urgent batches per second over 300 postponed entries
-would take half a core. Computing the timeout once for each scan would change no behavior. That is neither done nor measured.
+would take half a core.
+The timeout is now computed once for each scan, and a probe is evaluated at most every 20 ms. No test shows that either saturated the voter, so the collapse stays open.
 
-**Not tried.** Evaluating a probe at most every 25 ms would remove a part of the added CPU time, and backing off the requests of a long stall a part of the messages. Neither ends the starvation.
-That needs the dependency's blocks to be paced by its slowest needed cluster, or a weaker freshness rule.
+**Fix.** In format 4, a voter measures freshness at the arrival of a batch, so the bound of a waiting read stays fixed. The leader relies on that only after it has offered the batch to every voter.
+A vector has one entry per dependency, so another shard's read can still raise it. The leader then orders the read at once if the shard's lag is steady and at most 5 s, as it does in format 3.
+An origin no longer rejects reads while the cluster that they wait for advances. One simulator run of each, with eight reads:
 
-**Tests.** `TestKnownBugConstantLagOfShardStarvesReads`. `TestKnownBugUrgentBatchRecomputesTimeoutForEachPostponedEntry` confirms the quadratic count: an urgent batch computes the timeout
-205 times with 200 postponed entries, and 6 times with one. Computing it once for each scan ends that expected failure, although the scan itself remains. Neither test shows that this saturated the voter.
+| Case | Longest lag | Reads | The shard's plain writes |
+|---|---|---|---|
+| Format 4 | 1.4 s | 1.3 to 2.1 s | 13 ms |
+| Format 4 | 8.5 s | 7.5 to 9.2 s | 15 ms |
+| Format 4 | 16.5 s | 15.5 to 17.2 s | 14 ms |
+| Format 4, a member's seat of the dependency lags | 3.0 s | 3.5 s | 16 ms |
+| Format 4, reads on every shard | 4.5 s | 3.3 to 5.0 s | Up to 4.5 s |
+| Format 3 | 4.5 s | 3.0 to 5.9 s | Up to 4.7 s |
+
+**Rejected on paper.** Late execution without a limit stops a private shard for the whole lag. Holding back the other shards' reads spreads one cluster's lag to all, and lets a faulty member slow them.
+Pacing the dependency lets one member throttle all.
+
+**Failed attempt.** Executing late whenever the entry exceeded the read's arrival height delayed writes by the lag, because the shard's own earlier reads raise it too. The entry must also exceed the shard's height.
+
+**Cost.** A read that waits returns a position as old as its wait. A shard that stops receiving the dependency just after a late read stalls until it resumes.
+
+**Tests.** `TestReadWaitsForLagOfShardAndDelaysNoWrite`, `TestLaggingShardExecutesReadLate`, `TestReadWaitsForLagOfMember`, `TestShardThatStopsReceivingDependencyGetsNoLateRead`,
+`TestReadMustBeFreshAtArrivalOfEveryBatch` and `TestUrgentBatchComputesTimeoutOncePerScan`. `TestKnownBugReadsOfOtherShardsStarveShardWithLongLag` shows what remains.
