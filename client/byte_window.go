@@ -87,6 +87,16 @@ func (w *byteWindow) hasRoomAfter(addedBytes int) bool {
 	return w.inFlightBytes+addedBytes < max(minWindowBytes, w.answeredBytes, w.previousAnsweredBytes) && w.estimateDelay(addedBytes) < maxQueueDelay
 }
 
+// isLateAfter reports whether c would miss its deadline after a wait of delay. The first part of a staged transaction also
+// needs the time for the later rounds.
+func (c *call) isLateAfter(delay time.Duration, now time.Time) bool {
+	if c.onAdmitted != nil {
+		delay *= stagedRoundCount
+	}
+	deadline, hasDeadline := c.ctx.Deadline()
+	return hasDeadline && delay > max(deadline.Sub(now)/deadlineDivisor, 0)
+}
+
 // fitIntoWindow leaves in r, which is about to enter the window, only the calls that the window admits. A call that would
 // miss its deadline lets later ones pass, since it would end as unknown and take the link from calls that have time.
 func (t *route) fitIntoWindow(r *request, now time.Time) {
@@ -104,10 +114,13 @@ func (t *route) fitIntoWindow(r *request, now time.Time) {
 			break
 		}
 		pending, delay := calls[index], window.estimateDelay(addedBytes)
-		if deadline, hasDeadline := pending.ctx.Deadline(); hasDeadline && delay > max(deadline.Sub(now)/deadlineDivisor, 0) {
+		if pending.isLateAfter(delay, now) {
 			lateCalls = append(lateCalls, pending)
-		} else {
-			r.calls, addedBytes = append(r.calls, pending), addedBytes+countTransferBytes(pending)
+			continue
+		}
+		r.calls, addedBytes = append(r.calls, pending), addedBytes+countTransferBytes(pending)
+		if pending.onAdmitted != nil {
+			go pending.onAdmitted()
 		}
 	}
 	if len(lateCalls) > 0 {

@@ -45,6 +45,10 @@ type call struct {
 	hasEnlargedReservation bool
 	// staged is the form of transaction without its large values, while the shards are expected to have those.
 	staged atomic.Pointer[contract.Transaction]
+	// isFollowUp is set for the later submissions of a staged transaction, once a window has admitted its first part.
+	isFollowUp bool
+	// onAdmitted is set for that first part. It runs in a goroutine of its own, each time that a window admits the part.
+	onAdmitted func()
 	// probedPosition is the position of a key probe, once it has its reply.
 	probedPosition atomic.Uint64
 

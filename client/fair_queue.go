@@ -6,6 +6,8 @@ const (
 	// The first size class ends at firstClassBytes, and each further one at four times the end of the previous one.
 	firstClassBytes = 16 << 10
 	queueClassCount = 5
+	// Follow-up calls have classes of their own, with followUpWeight times the share, since their first parts are already sent.
+	followUpWeight = 8
 )
 
 // fairRanks divides a route's bytes equally among the size classes of its calls, so that a backlog of large calls does not
@@ -14,7 +16,7 @@ type fairRanks struct {
 	// servedRank is the highest one that has left the queue.
 	servedRank uint64
 	// endRanks holds, by class, the rank after the bytes of its latest call.
-	endRanks [queueClassCount]uint64
+	endRanks [2 * queueClassCount]uint64
 }
 
 func classifySize(pending *call) int {
@@ -22,7 +24,10 @@ func classifySize(pending *call) int {
 }
 
 // assignRank returns a positive rank for byteCount further bytes of class.
-func (f *fairRanks) assignRank(class, byteCount int) uint64 {
+func (f *fairRanks) assignRank(class int, isFollowUp bool, byteCount int) uint64 {
+	if isFollowUp {
+		class, byteCount = class+queueClassCount, byteCount/followUpWeight
+	}
 	rank := max(f.servedRank, f.endRanks[class]) + 1
 	f.endRanks[class] = rank + uint64(byteCount)
 	return rank

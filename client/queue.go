@@ -42,6 +42,7 @@ type batchKey struct {
 	owner        *Client
 	isCrossShard bool
 	isKeyProbe   bool
+	isFollowUp   bool
 	sizeClass    int
 	// isKeyClaimed is submission.Draft.IsKeyClaimed. A claim sets it too, to share submissions with claimed transactions.
 	isKeyClaimed bool
@@ -60,6 +61,7 @@ func (c *call) buildBatchKey(isCrossShard bool) batchKey {
 	return batchKey{
 		owner: c.owner, isCrossShard: isCrossShard, dependencyIDs: string(dependencyIDs), firstCredentialIndex: c.firstCredentialIndex,
 		credentialIndex: c.owner.identity.FindCredential(c.target.Collection, c.transaction, time.Now()),
+		isFollowUp:      c.isFollowUp,
 		isKeyClaimed:    !c.keyClaimedAt.IsZero() || c.transaction.Claim != nil,
 	}
 }
@@ -87,7 +89,7 @@ type sendQueue struct {
 func (q *sendQueue) addCall(key batchKey, pending *call, latency time.Duration, now time.Time) {
 	key.sizeClass = classifySize(pending)
 	source, packingInterval := q.packer.recordCall(key, latency, now)
-	r, rank := source.open, q.ranks.assignRank(key.sizeClass, countTransferBytes(pending))
+	r, rank := source.open, q.ranks.assignRank(key.sizeClass, key.isFollowUp, countTransferBytes(pending))
 	if r == nil || !r.hasRoomFor(pending) {
 		r = &request{batchKey: key, route: pending.route, rank: rank, sender: source, checkedAt: now}
 		if source.open = r; packingInterval > 0 {

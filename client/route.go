@@ -149,7 +149,7 @@ func (t *route) sendRequest(r *request, now time.Time) {
 func (t *route) moveToBack(r *request) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	r.rank = t.queue.ranks.assignRank(r.sizeClass, countTransferBytes(r.calls...))
+	r.rank = t.queue.ranks.assignRank(r.sizeClass, r.isFollowUp, countTransferBytes(r.calls...))
 }
 
 func (t *route) findRequest(submissionID []byte) *request {

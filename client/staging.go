@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 // A call stops waiting for its values to be staged once one of their shards has answered nothing for maxStagingSilence.
 // The complete transaction may not need that shard. It would only add to the load of one that is slow.
 const maxStagingSilence = 3 * time.Second
+
+// A staged transaction may wait behind a window's bytes with its first part, with its other parts, and with itself.
+const stagedRoundCount = 3
 
 // getEncoding returns what the next submission of c carries.
 func (c *call) getEncoding() *contract.Transaction {
@@ -22,6 +26,9 @@ func (c *call) getEncoding() *contract.Transaction {
 
 // stageValues sends each shard its own large values of a cross-shard transaction, and then queues the call. If any of
 // them fails, the call carries the complete transaction. It returns false if the transaction has no staged form.
+//
+// Only the first part competes with other calls. If each shard's window chose among the parts itself, few transactions
+// would get all of theirs sent during an overload.
 func (c *call) stageValues() bool {
 	if !c.target.getFormat().GetRules().StagesValues {
 		return false
@@ -46,14 +53,24 @@ func (c *call) stageValues() bool {
 		}
 		if remainingCount.Add(-1) == 0 {
 			cancel()
+			c.isFollowUp = c.staged.Load() != nil
 			c.route.addCall(c, c.buildBatchKey(true))
 		}
 	}
-	for _, values := range parts {
-		part := &call{ctx: ctx, owner: c.owner, target: c.target, transaction: values, done: finishPart, firstCredentialIndex: c.firstCredentialIndex}
+	startPart := func(part *call) {
+		part.ctx, part.owner, part.target, part.firstCredentialIndex = ctx, c.owner, c.target, c.firstCredentialIndex
 		part.start()
 		part.cancelAfterSilence(timeout, cancel)
 	}
+	startOtherParts := sync.OnceFunc(func() {
+		for _, values := range parts[1:] {
+			startPart(&call{transaction: values, done: finishPart, isFollowUp: true})
+		}
+	})
+	startPart(&call{transaction: parts[0], onAdmitted: startOtherParts, done: func(result Result) {
+		finishPart(result)
+		startOtherParts() // If this part was never admitted, they end with ctx.
+	}})
 	return true
 }
 

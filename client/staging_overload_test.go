@@ -69,9 +69,9 @@ func TestOverloadedUplinkAnswersSingleShardTransactions(t *testing.T) {
 	})
 }
 
-func TestKnownBugOverloadedUplinkStarvesStagedTransactions(t *testing.T) {
+func TestOverloadedUplinkAnswersStagedTransactions(t *testing.T) {
 	require.SkipIfShort(t)
 	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
-		require.ExpectFailure(t, checkReceiptsOnOverloadedUplink(t, l, 0, 1), "the second half of the load has")
+		require.NoError(t, checkReceiptsOnOverloadedUplink(t, l, 0, 1, 2))
 	})
 }
