@@ -65,20 +65,23 @@ type feedPosition struct {
 	Position uint64 `json:"position"`
 }
 
-// streamFeed reports a temporary error to an EventSource as an event, since any status but 200 would stop it permanently.
 func (e *exchange) streamFeed() error {
-	err := e.sendEvents()
-	if err == nil || !e.prefersMediaType(eventsContentType) {
+	if err := e.sendEvents(); err != nil && !e.sendProblemAsEvent(convertError(err)) {
 		return err
 	}
-	failure := convertError(err)
-	if !failure.isTemporary() {
-		return failure
+	return nil
+}
+
+// sendProblemAsEvent reports a temporary failure to an EventSource as an event, since any status but 200 would stop it
+// permanently. It returns false, and sends nothing, for another failure or caller.
+func (e *exchange) sendProblemAsEvent(failure *problem) bool {
+	if !failure.isTemporary() || !isReadRequest(e.request) || !e.prefersMediaType(eventsContentType) {
+		return false
 	}
-	// A connection starts with an empty event ID, so the event repeats the caller's, which sendEvents has validated.
+	// A connection starts with an empty event ID, so the event repeats the caller's. A header has no line break.
 	sendBytes(e.writer, http.StatusOK, eventsContentType,
 		fmt.Appendf(nil, "retry: 1000\nevent: problem\nid: %s\ndata: %s\n", e.request.Header.Get("Last-Event-ID"), encodeLine(failure)))
-	return nil
+	return true
 }
 
 func (e *exchange) sendEvents() error {

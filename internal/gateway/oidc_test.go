@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -26,7 +27,8 @@ const testIssuer = "https://provider.test"
 // testProvider is the default HTTP transport during a test. A key is identified by one letter.
 type testProvider struct {
 	// keyIDs is nil during an outage.
-	keyIDs atomic.Pointer[string]
+	keyIDs  atomic.Pointer[string]
+	gateway *gateway
 }
 
 func deriveProviderKey(keyID rune) ed25519.PrivateKey {
@@ -70,6 +72,7 @@ func runWithProvider(t *testing.T, test func(t *testing.T, provider *testProvide
 	profile := openUserServingProfile(t)
 	synctest.Test(t, func(t *testing.T) {
 		g := newGateway(t.Context(), time.Minute)
+		provider.gateway = g
 		file := &usersFile{oidc: &oidcSettings{issuer: testIssuer, audience: "cordon", nameClaim: "sub"}}
 		g.identities.Store(&identitySet{oidc: newOIDCVerifier(file, &caller{openedProfile: profile, ledger: profile.ledger, revoked: t.Context()})})
 		test(t, provider, func(token string, expected int) *caller {
@@ -131,5 +134,16 @@ func TestJWTIsRefusedBeforeItsValidityPeriod(t *testing.T) {
 		requireStatus(token, http.StatusUnauthorized)
 		time.Sleep(40 * time.Second)
 		requireStatus(token, http.StatusOK)
+	})
+}
+
+func TestProviderOutageKeepsAnEventSourceReconnecting(t *testing.T) {
+	runWithProvider(t, func(t *testing.T, provider *testProvider, _ func(string, int) *caller) {
+		request, recorder := httptest.NewRequest(http.MethodGet, "http://localhost/v1/collections/maker/feed", nil), httptest.NewRecorder()
+		request.Header = http.Header{"Authorization": {"Bearer " + signTestToken('a', 0)}, "Accept": {eventsContentType}, "Last-Event-Id": {"7"}}
+		provider.gateway.ServeHTTP(recorder, request)
+		if body := recorder.Body.String(); recorder.Code != http.StatusOK || !strings.Contains(body, "event: problem\nid: 7\n") {
+			t.Errorf("the response is %d %q, expected a problem event", recorder.Code, body)
+		}
 	})
 }

@@ -75,7 +75,9 @@ func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch from, denial := g.authenticateCaller(request); {
 	case denial != nil:
 		header.Set("Connection", "close")
-		g.sendProblem(writer, denial)
+		if e := (&exchange{writer: writer, request: request}); path.Base(request.URL.Path) != "feed" || !e.sendProblemAsEvent(denial) {
+			g.sendProblem(writer, denial)
+		}
 	case request.URL.Path != path.Clean("/"+request.URL.Path):
 		// The mux would answer with a redirect.
 		g.sendUnknownPath(writer, request)

@@ -10,6 +10,9 @@
 
 **Rejected.** A new key set of the library every minute would end all streams that often, since it does not tell which keys it holds.
 
+**Failed attempt.** At first, a feed that reconnected during such an outage got the status 503, which stops an EventSource for good. A model-run test of the change found that.
+It now gets a `problem` event (`TestProviderOutageKeepsAnEventSourceReconnecting`).
+
 **Cost.** One request to the provider every 10 s. After 45 s of a provider's outage, JWTs get 503; listed users are not affected.
 
 **Tests.** `TestWithdrawnProviderKeyEndsAccessWithinAMinute` and `TestProviderOutageCannotHideAWithdrawal`.
