@@ -1,10 +1,14 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -22,6 +26,17 @@ func TestRetryProbesReplacedVersionByLogTime(t *testing.T) {
 			if positions := snapshot.listEarlierPositions(body); !slices.Equal(positions, expected) {
 				t.Errorf("%s after an upgrade with a clock error of %s, a retry probes %v, expected %v", age, clockError, positions, expected)
 			}
+		}
+	}
+}
+
+// Only an upgrade explains a later failure. A provisional reuse means that the call itself has an outcome.
+func TestOnlyUpgradeBecomesReasonOfLaterFailure(t *testing.T) {
+	for refusal, expected := range map[Reason]Reason{ReasonContractUpgraded: ReasonContractUpgraded, ReasonIdempotencyKeyReused: ReasonNoReply} {
+		r := &resolver{call: &call{transaction: &contract.Transaction{}}, sentAt: time.Now(), reason: ReasonNoReply}
+		r.noteResult(r.call.transaction, Result{Receipt: &Receipt{Reason: refusal, reply: &submission.Receipt{Result: wire.Result{Provisional: true}}}})
+		if unknown, _ := errors.AsType[*UnknownError](r.convertError(context.DeadlineExceeded)); unknown.Reason != expected {
+			t.Errorf("after a provisional %s, the reason is %s, expected %s", refusal, unknown.Reason, expected)
 		}
 	}
 }

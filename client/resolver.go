@@ -159,8 +159,8 @@ func (r *resolver) noteResult(encoding *contract.Transaction, result Result) {
 	r.call.hasFreshKey, r.answeredAt = false, time.Now()
 	if unknown, isUnknown := errors.AsType[*UnknownError](result.Err); isUnknown {
 		r.reason = unknown.Reason
-	} else if result.Receipt != nil && result.Receipt.reply.Result.Provisional {
-		r.reason = result.Receipt.Reason
+	} else if result.Receipt != nil && result.Receipt.Reason == ReasonContractUpgraded {
+		r.reason = ReasonContractUpgraded
 	}
 	if lacksClaim(result) {
 		r.unclaimedCount++

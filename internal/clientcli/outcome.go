@@ -32,13 +32,13 @@ const connectionAdvice = `Check that the orderers are running, for example with 
 func explainOutcome(result client.Result, idempotencyKey string, operations []clientjson.Operation) error {
 	if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown {
 		if unknown.Reason == client.ReasonKeyUsedBeforeUpgrade || unknown.Reason == client.ReasonHistoryPruned {
-			return &OutcomeError{ExitUnknown, fmt.Sprintf("%v\n%s", unknown, clientjson.ExplainReason(unknown.Reason))}
+			return &OutcomeError{ExitUnknown, fmt.Sprintf("%v\n%s", unknown, clientjson.ExplainUnknownReason(unknown.Reason))}
 		}
 		if unknown.IsReadOnly() {
-			return &OutcomeError{ExitUnknown, fmt.Sprintf("%v\n%s\nNothing has changed; repeat the command.", unknown, clientjson.ExplainReason(unknown.Reason))}
+			return &OutcomeError{ExitUnknown, fmt.Sprintf("%v\n%s\nNothing has changed; repeat the command.", unknown, clientjson.ExplainUnknownReason(unknown.Reason))}
 		}
 		return &OutcomeError{ExitUnknown, fmt.Sprintf("%v\n%s\nIt may have applied. To find out without applying it twice, repeat the command with --idempotency-key %q",
-			unknown, clientjson.ExplainReason(unknown.Reason), idempotencyKey)}
+			unknown, clientjson.ExplainUnknownReason(unknown.Reason), idempotencyKey)}
 	}
 	switch {
 	case errors.Is(result.Err, client.ErrUnreachable):

@@ -1,6 +1,7 @@
 package clientcli
 
 import (
+	"strings"
 	"testing"
 
 	"pinegate.example/cordon/client"
@@ -13,5 +14,12 @@ func TestFailedQueryGetsNoAdviceForTransactions(t *testing.T) {
 		if message := explainQueryError(failure).Error(); message != failure.Error() {
 			t.Errorf("the message is %q, expected %q", message, failure)
 		}
+	}
+}
+
+func TestUnknownOutcomeGetsNoAdviceToChooseNewKey(t *testing.T) {
+	result := client.Result{Err: &client.UnknownError{Reason: client.ReasonIdempotencyKeyReused}}
+	if message := explainOutcome(result, "key", nil).Error(); strings.Contains(message, "choose a new one") {
+		t.Errorf("the message is %q, expected no advice that could apply the call twice", message)
 	}
 }

@@ -43,3 +43,11 @@ var explanations = map[client.Reason]string{
 
 // ExplainReason returns the meaning of reason and a remedy, or an empty string.
 func ExplainReason(reason client.Reason) string { return explanations[reason] }
+
+// ExplainUnknownReason is ExplainReason for a transaction without a receipt, which must not be sent under a new key.
+func ExplainUnknownReason(reason client.Reason) string {
+	if reason == client.ReasonIdempotencyKeyReused {
+		return "the call may have applied under an earlier version of its contract; query the key's outcome"
+	}
+	return explanations[reason]
+}

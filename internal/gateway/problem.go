@@ -132,14 +132,11 @@ func convertError(err error) *problem {
 	} else if unknown, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown {
 		reason = unknown.Reason
 	}
-	if explanation := clientjson.ExplainReason(reason); explanation != "" {
+	if explanation := clientjson.ExplainUnknownReason(reason); explanation != "" {
 		code, isPermanent := permanentReasonCodes[reason]
 		// After a timeout, the reason may be the claim of one faulty orderer.
 		if !isPermanent || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 			code = codeUnavailable
-		}
-		if reason == client.ReasonIdempotencyKeyReused {
-			explanation = "the call may have applied under an earlier version of its contract; query the key's outcome"
 		}
 		return newProblem(code, "%v: %s", err, explanation)
 	}

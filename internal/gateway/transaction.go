@@ -190,6 +190,7 @@ func explainOutcome(result client.Result, outcome *transactionOutcome, remedy st
 	case client.StatusNotSent:
 		failure = convertError(result.Err)
 	default:
+		explanation = clientjson.ExplainUnknownReason(outcome.Reason)
 		failure = newProblem(codeUnknownOutcome, "%v: %s. It may have applied; to find out without applying it twice, %s", result.Err, explanation, remedy)
 		if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown && unknown.IsReadOnly() {
 			failure = newProblem(codeUnknownOutcome, "%v: %s. Nothing has changed; repeat the request", result.Err, explanation)
