@@ -139,7 +139,7 @@ func TestJWTIsRefusedBeforeItsValidityPeriod(t *testing.T) {
 
 func TestProviderOutageKeepsAnEventSourceReconnecting(t *testing.T) {
 	runWithProvider(t, func(t *testing.T, provider *testProvider, _ func(string, int) *caller) {
-		request, recorder := httptest.NewRequest(http.MethodGet, "http://localhost/v1/collections/maker/feed", nil), httptest.NewRecorder()
+		request, recorder := httptest.NewRequest(http.MethodGet, "http://localhost/v1/collections/maker/feed", nil), &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
 		request.Header = http.Header{"Authorization": {"Bearer " + signTestToken('a', 0)}, "Accept": {eventsContentType}, "Last-Event-Id": {"7"}}
 		provider.gateway.ServeHTTP(recorder, request)
 		if body := recorder.Body.String(); recorder.Code != http.StatusOK || !strings.Contains(body, "event: problem\nid: 7\n") {
